@@ -1,4 +1,3 @@
-# Expected failure: does not show the post after `doctor --repair`
 """One flipped bit in the store's `format` file blocks every command, also the repair that the error advises.
 
 Steps: a device without a network writes a post. Flip one bit in the word `tangle` of `store/format`. Run

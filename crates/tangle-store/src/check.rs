@@ -7,7 +7,7 @@ use tangle_core::{Post, TangleId, verify_posts};
 
 use crate::blob_faults::BlobFaults;
 use crate::disk::{Disk, FileName, TreeName};
-use crate::format::read_format_version;
+use crate::format::{is_format_file_damaged, read_format_version};
 use crate::index::catalog::Catalog;
 use crate::index::recovery::Recovery;
 use crate::limits::{FORMAT_VERSION, MAX_BATCH_POSTS};
@@ -60,6 +60,9 @@ pub(crate) fn check_records(disk: &Arc<dyn Disk>, depth: CheckDepth) -> Result<C
 fn check_files(disk: &Arc<dyn Disk>, files: &[FileName], depth: CheckDepth) -> Result<CheckReport> {
     let options = StoreOptions { max_memtable_bytes: usize::MAX, ..StoreOptions::for_relay() };
     let Recovery { index, report: open_report, mut problems, .. } = Recovery::read_disk(disk, files, &options)?;
+    if is_format_file_damaged(&**disk)? {
+        problems.push(format!("{} is damaged", FileName::Format));
+    }
     if !Catalog::read_file(&**disk, index.header.marker)?.is_intact {
         problems.push(format!("{} is missing or damaged", FileName::Catalog));
     }

@@ -4,29 +4,56 @@ use std::io;
 use std::sync::Arc;
 
 use crate::disk::{Disk, FileName, read_if_intact};
-use crate::index::catalog::write_catalog;
+use crate::index::catalog::{Catalog, write_catalog};
 use crate::index::schema::Header;
 use crate::limits::FORMAT_VERSION;
 use crate::log::frame::LogPosition;
+use crate::log::record::Marker;
 use crate::migration::migrate_store;
+use crate::migration::version_1::has_version_1_data;
 use crate::{Result, StoreError};
 
 const FORMAT_PREFIX: &str = "tangle-store ";
 
+fn encode_format_file(version: u32) -> Vec<u8> {
+    format!("{FORMAT_PREFIX}{version}\n").into_bytes()
+}
+
 pub(crate) fn write_format_file(disk: &dyn Disk, version: u32) -> io::Result<()> {
-    disk.replace_file(FileName::Format, format!("{FORMAT_PREFIX}{version}\n").as_bytes())?;
+    disk.replace_file(FileName::Format, &encode_format_file(version))?;
     disk.sync_directory()
 }
 
-/// Fails unless this program can open or migrate the store.
+/// Returns the version in an intact line, or else the digit at the version's offset.
+fn parse_version(contents: &[u8]) -> Option<u32> {
+    let version = str::from_utf8(contents).ok().and_then(|text| text.strip_suffix('\n')?.strip_prefix(FORMAT_PREFIX));
+    let version = version.and_then(|text| text.parse().ok());
+    version.or_else(|| char::from(*contents.get(FORMAT_PREFIX.len())?).to_digit(10)).filter(|version| *version > 0)
+}
+
+/// Fails unless this program can open or migrate the store. The `format` file has no checksum, so the checksummed files
+/// decide between the supported versions wherever the presence of a catalog does not confirm it.
 pub(crate) fn read_format_version(disk: &dyn Disk) -> Result<u32> {
-    let contents = read_if_intact(disk, FileName::Format, 0)?.unwrap_or_default();
-    let version = str::from_utf8(&contents).ok().and_then(|text| text.trim().strip_prefix(FORMAT_PREFIX)?.parse().ok());
-    match version {
-        Some(version @ 1..=FORMAT_VERSION) => Ok(version),
-        Some(found) => Err(StoreError::UnsupportedVersion { found, supported: FORMAT_VERSION }),
-        None => Err(StoreError::NotAStore),
+    let contents = read_if_intact(disk, FileName::Format, 0)?.ok_or(StoreError::NotAStore)?;
+    let files = disk.list_files()?;
+    match (parse_version(&contents), files.contains(&FileName::Catalog)) {
+        (Some(found), _) if found > FORMAT_VERSION => {
+            Err(StoreError::UnsupportedVersion { found, supported: FORMAT_VERSION })
+        }
+        (Some(FORMAT_VERSION), true) => Ok(FORMAT_VERSION),
+        _ if has_version_1_data(disk, &files)? => Ok(1),
+        (Some(version), false) => Ok(version),
+        (Some(_), true) => Ok(FORMAT_VERSION),
+        (None, _) => {
+            let header = Catalog::read_file(disk, Marker::default())?.header;
+            header.map(|_| FORMAT_VERSION).ok_or(StoreError::NotAStore)
+        }
     }
+}
+
+/// Tells whether the `format` file of a store of the present version differs from what was written.
+pub(crate) fn is_format_file_damaged(disk: &dyn Disk) -> io::Result<bool> {
+    Ok(disk.read_to_end(FileName::Format, 0)? != encode_format_file(FORMAT_VERSION))
 }
 
 /// Creates a store on an empty disk, and migrates an older one. Returns whether the disk was empty.
@@ -45,6 +72,11 @@ pub(crate) fn prepare_store(disk: &Arc<dyn Disk>) -> Result<bool> {
     } else if read_format_version(&**disk)? < FORMAT_VERSION {
         migrate_store(disk)?;
     } else {
+        if is_format_file_damaged(&**disk)? {
+            // The store also opens with the damaged file, so a full disk is no reason to fail.
+            let result = write_format_file(&**disk, FORMAT_VERSION);
+            tracing::error!(file = %FileName::Format, ?result, "a file is damaged; writing it again");
+        }
         // An interrupted process may have left the name of any file unsynced, this one's too.
         disk.sync_directory()?;
     }

@@ -162,19 +162,9 @@ impl Contents {
     }
 
     fn replay_segment(&mut self, segment: u32, bytes: Bytes, mut offset: usize) {
-        let find_frame_end = |offset: usize| {
-            let (length, rest) = bytes.get(offset + MARKER_BYTES..)?.split_first_chunk::<4>()?;
-            let (checksum, rest) = rest.split_first_chunk::<4>()?;
-            let records = rest.get(..u32::from_le_bytes(*length) as usize)?;
-            let mut hasher = crc32fast::Hasher::new();
-            hasher.update([segment, offset as u32, records.len() as u32].map(u32::to_le_bytes).as_flattened());
-            hasher.update(records);
-            (hasher.finalize().to_le_bytes() == *checksum).then_some(offset + FRAME_HEADER_BYTES + records.len())
-        };
-        let is_frame =
-            |offset: &usize| bytes[*offset..].starts_with(&bytes[..MARKER_BYTES]) && find_frame_end(*offset).is_some();
+        let is_frame = |offset: &usize| is_intact_frame(segment, &bytes, *offset);
         while offset < bytes.len() {
-            let intact_end = find_frame_end(offset);
+            let intact_end = find_frame_end(segment, &bytes, offset);
             let end = intact_end.or_else(|| (offset + 1..bytes.len()).find(is_frame));
             if end.is_none() && segment == self.end.segment {
                 let is_padding = bytes[offset..].iter().all(|byte| *byte == 0);
@@ -229,4 +219,36 @@ impl Contents {
             RecordKind::DeleteValue => drop(self.values.remove(&record.metadata[..])),
         }
     }
+}
+
+/// Returns the end of the frame at `offset` of the `bytes` of `segment`, if its checksum matches.
+fn find_frame_end(segment: u32, bytes: &[u8], offset: usize) -> Option<usize> {
+    let (length, rest) = bytes.get(offset + MARKER_BYTES..)?.split_first_chunk::<4>()?;
+    let (checksum, rest) = rest.split_first_chunk::<4>()?;
+    let records = rest.get(..u32::from_le_bytes(*length) as usize)?;
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update([segment, offset as u32, records.len() as u32].map(u32::to_le_bytes).as_flattened());
+    hasher.update(records);
+    (hasher.finalize().to_le_bytes() == *checksum).then_some(offset + FRAME_HEADER_BYTES + records.len())
+}
+
+fn is_intact_frame(segment: u32, bytes: &[u8], offset: usize) -> bool {
+    bytes[offset..].starts_with(&bytes[..MARKER_BYTES]) && find_frame_end(segment, bytes, offset).is_some()
+}
+
+/// Tells whether `files` include a snapshot, or a segment with an intact frame of format 1.
+pub(crate) fn has_version_1_data(disk: &dyn Disk, files: &[FileName]) -> io::Result<bool> {
+    for &name in files {
+        let is_version_1 = match name {
+            FileName::Snapshot(_) => true,
+            FileName::Segment(segment) => read_if_intact(disk, name, 0)?.is_some_and(|bytes| {
+                (MARKER_BYTES..bytes.len()).any(|offset| is_intact_frame(segment, &bytes, offset))
+            }),
+            _ => false,
+        };
+        if is_version_1 {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }

@@ -39,7 +39,7 @@ fn one_damaged_byte_costs_no_post_and_sync_refills_the_reported_loss_of_two() {
         } else {
             commit_without_flushes(store, &feed);
         }
-        for name in intact_disk.list_files().unwrap().into_iter().filter(|name| *name != FileName::Format) {
+        for name in intact_disk.list_files().unwrap() {
             let length = intact_disk.get_length(name).unwrap();
             for (offset, byte_count) in (0..length).flat_map(|offset| [(offset, 1), (offset, 2)]) {
                 let disk = Arc::new(intact_disk.copy_contents());

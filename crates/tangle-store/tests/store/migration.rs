@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use tangle_store::{Arrival, Disk, FileDisk, FileName, MemoryDisk, Store, StoreError, StoreOptions, back_up_store};
+use tangle_store::{
+    Arrival, Disk, FileDisk, FileName, MemoryDisk, Store, StoreError, StoreOptions, back_up_store, check_store,
+};
 
 use crate::support::*;
 
@@ -87,4 +89,38 @@ fn damage_in_a_store_of_format_version_1_is_reported_and_costs_one_record() {
     assert!(lost_count < 13);
     ingest_posts(&mut store, feed.id, feed.get_posts(..lost_count));
     assert_eq!(read_all_posts(&mut store, feed.id), feed.get_posts(..13));
+}
+
+#[test]
+fn damaged_format_file_costs_nothing_in_either_format() {
+    let (unmigrated, migrated) = (load_fixture(), load_fixture());
+    open_store(&migrated).close().unwrap();
+    for intact_disk in [unmigrated, migrated] {
+        let intact = intact_disk.read_to_end(FileName::Format, 0).unwrap();
+        let mut variants = vec![b"tangle-store 2\n".to_vec(), b"tangle-store 1\n".to_vec(), vec![0; 15], Vec::new()];
+        for (offset, bit) in (0..intact.len()).flat_map(|offset| (0..8).map(move |bit| (offset, bit))) {
+            let mut damaged = intact.clone();
+            damaged[offset] ^= 1 << bit;
+            // A later version's digit cannot be told from that version's file.
+            variants.extend((!(b'3'..=b'9').contains(&damaged[13])).then_some(damaged));
+        }
+        for contents in variants {
+            let disk = Arc::new(intact_disk.copy_contents());
+            disk.replace_file(FileName::Format, &contents).unwrap();
+            check_contents(&disk);
+            assert_eq!(disk.read_to_end(FileName::Format, 0).unwrap(), b"tangle-store 2\n");
+        }
+    }
+}
+
+#[test]
+fn store_of_format_2_is_not_migrated_when_its_format_file_names_version_1() {
+    let (disk, feed) = (create_disk(), Feed::new(1, 5, 30));
+    let mut store = open_store(&disk);
+    commit_one_by_one(&mut store, &feed);
+    store.close().unwrap();
+    disk.replace_file(FileName::Format, b"tangle-store 1\n").unwrap();
+    let report = check_store(disk.clone()).unwrap();
+    assert_eq!(read_all_posts(&mut open_store(&disk), feed.id), feed.get_posts(..));
+    assert_eq!(report.problems, ["format is damaged"]);
 }
