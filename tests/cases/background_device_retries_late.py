@@ -1,6 +1,4 @@
 # Requires: root
-# Expected failure: converged after
-# Racy: the failure depends on timing
 """A background device needs about 100 s to converge after its relays were down for 3 s.
 
 Steps: three relays and two members, one of them with `is_background: true`. All relays stop for 3 s and start

@@ -1,6 +1,4 @@
 # Requires: root nft
-# Expected failure: same gateway True
-# Racy: the failure depends on timing
 """A device that posts every 2 s never leaves a gateway that cannot save, and reports no `delivery_problem`.
 
 Steps: three relays. The device's gateway loses its connections to the two other relays; the device still reaches

@@ -1,6 +1,4 @@
 # Requires: cc
-# Expected failure: disconnections from healthy relays
-# Racy: the failure depends on timing
 """A device whose own disk stalls during a download must keep its connection to a healthy relay. Needs cc.
 
 Steps: a device follows a feed of 40,000 posts on three healthy relays. After the first posts arrive, its fsync and

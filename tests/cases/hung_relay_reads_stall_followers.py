@@ -1,6 +1,4 @@
 # Requires: strace
-# Expected failure: of 60 posts after
-# Racy: the failure depends on timing
 """One relay whose disk hangs on reads keeps a returning member from its feeds for up to minutes, and is "ready".
 
 Steps: 6 relays. A member of 60 feeds is offline while a post is saved in each. Then the disk reads of one relay,

@@ -1,4 +1,3 @@
-# Expected failure: expected exit code 1 within 60 s
 """`tangle post --wait` never ends while the post cannot be saved, if other people keep posting in any followed feed.
 
 Steps: two of three relays are down, so nothing can be saved. Zhao posts in Garden every 5 s. Wu runs

@@ -1,4 +1,3 @@
-# Expected failure: saving took .* expected at most 10 s
 """After SIGHUP raises identity_storage_bytes, a refused post stays unsaved for the rest of the 60 s retry time.
 
 Steps: run 3 relays with identity_storage_bytes = 50,000. Publish a post of 60,000 bytes, which they refuse.

@@ -1,4 +1,3 @@
-# Expected failure: expected at most 9 s for each command
 """Without a daemon, `feed grant`, `feed invite` and others wait about 10 s for relays that do not answer.
 
 Steps: stop all relays with SIGSTOP, like a network that drops packets. Time `feed invite` and `feed grant`.

@@ -1,6 +1,4 @@
 # Requires: root
-# Expected failure: the reader left its hung gateway
-# Racy: the failure depends on timing
 """One delayed handshake makes a device keep a dead gateway for 10 to 12 s, at any later time in that session.
 
 Steps: three relays. All are paused for 4.8 s while a device connects, so its handshake takes that long. The network

@@ -1,6 +1,4 @@
 # Requires: strace
-# Expected failure: ^/readyz: \d+
-# Racy: the failure depends on timing
 """A lasting read error in one file of one relay keeps its devices from their feeds for good, although two homes are
 intact.
 

@@ -134,6 +134,7 @@ impl From<tangle_device::Status> for Status {
             feed_count: status.feed_count as u64,
             current_feed_count: status.current_feed_count as u64,
             received_post_count: status.received_post_count,
+            progress_count: status.progress_count,
             access_warnings: Vec::new(),
             delivery_problem: status.delivery_problem.map(|problem| DeliveryProblem {
                 code: serde_json::json!(problem.cause).as_str().unwrap_or_default().to_owned(),

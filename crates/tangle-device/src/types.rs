@@ -73,6 +73,8 @@ pub struct Status {
     pub current_feed_count: usize,
     /// The posts committed from peers since the start. Its growth is the progress of a long transfer.
     pub received_post_count: u64,
+    /// Grows when a catch-up or the saving of the oldest unsaved posts advances. Live posts and retries do not count.
+    pub progress_count: u64,
     /// The posts that this device signed and that lack two receipts.
     pub unsaved_count: u64,
     /// The unsaved posts that another device has reported as committed.

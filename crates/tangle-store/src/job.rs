@@ -6,7 +6,7 @@ use std::{fmt, io};
 
 use tangle_core::TangleId;
 
-use crate::disk::{Disk, FileName};
+use crate::disk::{Disk, FileName, MonitoredDisk};
 use crate::index::change::Change;
 use crate::log::writer::LogWriter;
 use crate::operation::{Operation, ValueChange, build_frame};
@@ -40,6 +40,7 @@ pub(crate) enum Task {
     /// Does no work. Its round trip lets the owner serve other tangles before insertion into this one continues.
     Resume(TangleId),
     Load(LoadRequest),
+    RetryRead(Arc<MonitoredDisk>),
     Maintain(MaintenanceTask),
     WriteUnsynced(UnsyncedWrite),
     Function(Priority, Box<dyn FnOnce() -> Box<dyn Any + Send> + Send>),
@@ -61,6 +62,7 @@ pub(crate) enum Outcome {
     Verified(Priority, Vec<VerifiedChunk>),
     Resumed(TangleId),
     Loaded(LoadResult),
+    ReadRetried,
     Maintained(Completion),
     UnsyncedWritten(io::Result<()>),
     Output(Box<dyn Any + Send>),
@@ -79,6 +81,7 @@ impl Job {
     pub fn lane(&self) -> Lane {
         match &self.0 {
             Task::Load(request) if !request.is_rebuild() => Lane::Read,
+            Task::RetryRead(_) => Lane::Read,
             Task::Verify(..) | Task::Resume(_) | Task::Load(_) | Task::Function(..) => Lane::Compute,
             Task::Disk { .. } | Task::WriteUnsynced(_) => Lane::Disk,
             Task::Maintain(_) => Lane::Maintenance,
@@ -105,6 +108,10 @@ impl Job {
             Task::Verify(priority, chunks) => Outcome::Verified(priority, verify_chunks(chunks)),
             Task::Resume(tangle) => Outcome::Resumed(tangle),
             Task::Load(request) => Outcome::Loaded(request.run()),
+            Task::RetryRead(disk) => {
+                disk.run_retry();
+                Outcome::ReadRetried
+            }
             Task::WriteUnsynced(write) => Outcome::UnsyncedWritten(write.run()),
             Task::Maintain(task) => Outcome::Maintained(task()),
             Task::Function(_, function) => Outcome::Output(function()),

@@ -69,6 +69,9 @@ pub struct Status {
     pub current_feed_count: u64,
     /// The posts committed from peers since the start. Its growth is the progress of a long transfer.
     pub received_post_count: u64,
+    /// Grows when a catch-up or the saving of the oldest unsaved posts advances. Live posts and retries do not count.
+    #[serde(default)]
+    pub progress_count: u64,
     /// Present while own posts do not get saved.
     pub delivery_problem: Option<DeliveryProblem>,
     /// Revocations that are not in effect yet, and their side effects.

@@ -48,7 +48,7 @@ impl Device {
             move |node: &DeviceNode| Vec::from_iter(feeds.iter().copied().filter(|feed| !node.is_tangle_synced(feed)));
         let list_remaining = list_unsynced.clone();
         let check_feeds = move |node: &mut DeviceNode| {
-            Ok((!node.is_relay_expected() || list_unsynced(node).is_empty()).then_some(()))
+            Ok((!node.is_catch_up_expected() || list_unsynced(node).is_empty()).then_some(()))
         };
         self.wait_until(CATCH_UP_TIMEOUT, check_feeds).await?;
         self.call(move |node, _| Ok(list_remaining(node))).await

@@ -224,7 +224,7 @@ impl Device {
 
     /// Waits for `condition` for as long as a relay may bring it about, up to [`CATCH_UP_TIMEOUT`].
     async fn catch_up(&self, condition: impl Fn(&mut DeviceNode) -> bool + Send + Sync + 'static) -> Result<bool> {
-        self.wait_while(CATCH_UP_TIMEOUT, DeviceNode::is_relay_expected, condition).await
+        self.wait_while(CATCH_UP_TIMEOUT, DeviceNode::is_catch_up_expected, condition).await
     }
 
     pub async fn get_status(&self) -> Result<Status> {

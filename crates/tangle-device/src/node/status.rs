@@ -44,6 +44,7 @@ impl DeviceNode {
             feed_count: self.feed_list.followed.len(),
             current_feed_count: self.feed_list.followed.len().saturating_sub(stale_feed_count),
             received_post_count: self.commits.received_post_count,
+            progress_count: self.gateway.progress_count,
             unsaved_count: self.outbox.get_unsaved_count(),
             peer_copy_count: self.outbox.get_peer_copy_count(),
             access_warnings,

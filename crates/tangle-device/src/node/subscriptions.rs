@@ -130,6 +130,24 @@ impl Subscriptions {
         self.get_refusal(tangle).is_some() || self.is_deferred(tangle)
     }
 
+    /// Tells whether a working gateway would get the tangle's posts saved. Any relay would repeat a refusal, unless its
+    /// reason is one relay's store.
+    pub fn expects_receipts(&self, tangle: &TangleId) -> bool {
+        !self.is_deferred(tangle)
+            && self.get_refusal(tangle).is_none_or(|refusal| refusal.code == RefusalCode::StoreUnavailable)
+    }
+
+    /// Tells whether `channel` takes no more uploads, and is to be replaced.
+    pub fn is_channel_refused(&self, tangle: &TangleId, channel: ChannelId) -> bool {
+        let session = self.tangles.get(tangle).map(|state| &state.session);
+        session.is_some_and(|session| session.channel == Some(channel) && session.reopen_time.is_some())
+    }
+
+    /// Tells whether the tangle's channels on this connection have been refused, or have ended repeatedly.
+    pub fn is_failing(&self, tangle: &TangleId) -> bool {
+        self.tangles.get(tangle).is_some_and(|state| state.session.refusal.is_some() || state.session.failure_count > 1)
+    }
+
     /// The identity log and the feed lists are small, and may have revocations, so they are never deferred.
     fn is_deferred(&self, tangle: &TangleId) -> bool {
         let state = self.tangles.get(tangle).filter(|state| state.purpose == Purpose::Feed);

@@ -23,6 +23,7 @@ mod overlay;
 mod pairing;
 mod peer_limits;
 mod peers;
+mod progress;
 mod reactions;
 mod restores;
 mod revocations;

@@ -18,6 +18,7 @@ use crate::limits::{
     MAX_PEER_QUEUE_BYTES, OVERLOAD_RETRY_DELAY, POLICY_RETRY_DELAY, REQUEST_COST_BYTES,
     REVOCATION_OTHER_POST_BYTES_PER_DAY,
 };
+use crate::placement::RelayId;
 
 /// The retry time for a key whose `add_key` may be on its way.
 const UNKNOWN_KEY_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -202,6 +203,19 @@ impl Gateway {
             }
         }
         true
+    }
+
+    /// Makes the devices repeat the uploads that this relay has refused, as their gateway or as a home.
+    pub fn retry_refused_uploads(&mut self, context: &mut Context) {
+        let relays = context.mesh.list_other_relays().chain([RelayId::LOCAL]);
+        for connection in Vec::from_iter(relays.filter_map(|relay| Some(context.mesh.get_connection(relay)?.id))) {
+            context.engine.resync_refused_channels(context.io, connection);
+            for id in self.routes.list_routes_on(connection) {
+                if self.routes.get_route(id).is_some_and(|route| route.is_refusing) {
+                    self.close_route(context, id, Some(CloseReason::Resync), true);
+                }
+            }
+        }
     }
 
     /// Removes a route. The device is told `reason`, if any.

@@ -3,6 +3,7 @@
 mod connections;
 mod dispatch;
 mod monitor;
+mod read_monitor;
 mod revocation_wait;
 mod status;
 
@@ -17,6 +18,7 @@ use tangle_sync::{ConnectionId, Engine, Event, Io, Node, Reader, Time};
 
 use self::connections::ConnectionTable;
 use self::monitor::ResourceMonitor;
+use self::read_monitor::ReadMonitor;
 use self::revocation_wait::{RevocationWait, is_wait_required};
 use crate::clock::FleetClock;
 use crate::context::Context;
@@ -56,6 +58,7 @@ struct Roles {
     key: SecretKey,
     connections: ConnectionTable,
     monitor: ResourceMonitor,
+    read_monitor: ReadMonitor,
     gateway: Gateway,
     home: Home,
     clock: FleetClock,
@@ -121,6 +124,7 @@ impl RelayNode {
             key,
             connections: ConnectionTable::default(),
             monitor: ResourceMonitor::default(),
+            read_monitor: ReadMonitor::new(seed),
             gateway: Gateway::default(),
             home: Home::load(&mut store),
             clock: FleetClock::default(),
@@ -166,7 +170,8 @@ impl RelayNode {
 
     /// Applies new options. Sessions of identities that are no longer allowed end.
     pub fn set_options(&mut self, now: Time, io: &mut dyn Io, options: RelayOptions) {
-        if self.options.limits != options.limits {
+        let has_new_limits = self.options.limits != options.limits;
+        if has_new_limits {
             self.roles.gateway.reset_rates();
         }
         self.options = options;
@@ -174,6 +179,9 @@ impl RelayNode {
             context.mesh.apply_options(context.io, context.options);
             roles.replication.apply_options(context);
             roles.gateway.apply_policy(context);
+            if has_new_limits {
+                roles.gateway.retry_refused_uploads(context);
+            }
         });
     }
 
@@ -325,6 +333,7 @@ impl Roles {
         }
         context.mesh.restart_connections(now, context.io);
         self.monitor.restart();
+        self.read_monitor.restart();
         self.tick_time = now;
         self.gateway.await_peers(now);
         self.replication.forget_currentness(context);
@@ -340,6 +349,7 @@ impl Roles {
         let lateness = now - std::mem::replace(&mut self.tick_time, now + TICK_INTERVAL);
         self.update_slowness(context, lateness);
         self.roster_reservation.take_if(|(_, timeout)| *timeout <= now);
+        self.read_monitor.handle_tick(now, context.engine.get_store_mut(), context.mesh);
         self.update_disk_state(context);
         let absences = context.mesh.list_absences();
         if absences != self.absences {

@@ -12,6 +12,7 @@ pub(super) enum DiskState {
     #[default]
     Writable,
     Stalled,
+    Unreadable,
     Failed,
 }
 
@@ -92,10 +93,11 @@ impl ResourceMonitor {
     }
 
     /// Returns the previous state if it has changed.
-    pub fn update_state(&mut self, store: &Store, now: Duration) -> Option<DiskState> {
+    pub fn update_state(&mut self, store: &Store, now: Duration, is_unreadable: bool) -> Option<DiskState> {
         let state = match store.get_write_error() {
             Some(_) => DiskState::Failed,
             None if self.get_commit_delay(now) >= STALLED_COMMIT_TIMEOUT => DiskState::Stalled,
+            None if is_unreadable => DiskState::Unreadable,
             None => DiskState::Writable,
         };
         (state != self.disk_state).then(|| std::mem::replace(&mut self.disk_state, state))

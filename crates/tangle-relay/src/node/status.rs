@@ -17,11 +17,15 @@ use crate::shard::ShardRouter;
 use crate::status::{Counters, RelayStatus, StatusDetails};
 
 impl Roles {
-    /// Makes the other relays route around this one while its commits fail or hang.
+    /// Makes the other relays route around this one while its commits or reads fail or hang.
     pub(super) fn update_disk_state(&mut self, context: &mut Context) {
-        let store = context.engine.get_store();
-        let Some(previous_state) = self.monitor.update_state(store, context.now.monotonic) else { return };
+        let (store, is_unreadable) = (context.engine.get_store(), self.read_monitor.is_withdrawn());
+        let Some(previous_state) = self.monitor.update_state(store, context.now.monotonic, is_unreadable) else {
+            return;
+        };
         match self.monitor.disk_state {
+            DiskState::Unreadable => tracing::error!("other relays take over until reads succeed"),
+            DiskState::Writable if previous_state == DiskState::Unreadable => tracing::info!("this relay serves again"),
             DiskState::Writable => tracing::info!("writing to the store works again"),
             DiskState::Stalled => tracing::error!("a commit hangs; other relays take over until it ends"),
             DiskState::Failed => {
@@ -85,6 +89,8 @@ impl Roles {
             Some(format!("the store cannot be written: {error}; free disk space or replace the disk"))
         } else if self.monitor.disk_state == DiskState::Stalled {
             Some(format!("a commit has hung for over {STALLED_COMMIT_TIMEOUT:?}; check the disk"))
+        } else if let Some(problem) = self.read_monitor.get_problem() {
+            Some(problem.to_owned())
         } else if !mesh.is_in_service(RelayId::LOCAL) {
             Some("the roster lists this relay as draining, or not at all".to_owned())
         } else {

@@ -4,6 +4,7 @@ mod access;
 #[cfg(unix)]
 mod file;
 mod memory;
+mod monitored;
 mod slots;
 #[cfg(unix)]
 mod unreadable;
@@ -14,6 +15,7 @@ pub(crate) use access::{DiskReader, FileAppender};
 #[cfg(unix)]
 pub use file::FileDisk;
 pub use memory::MemoryDisk;
+pub(crate) use monitored::MonitoredDisk;
 pub use slots::{SlotDisk, SlotPool};
 #[cfg(unix)]
 pub use unreadable::ReplacedFile;

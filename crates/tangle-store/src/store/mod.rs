@@ -5,6 +5,7 @@ pub(crate) mod blocking;
 mod cold_graphs;
 mod commit;
 pub(crate) mod content;
+mod disk_health;
 mod first_appends;
 mod graph_cache;
 mod graph_opening;
@@ -42,7 +43,7 @@ use self::lost_posts::LostPosts;
 use self::maintenance::Maintenance;
 use self::rows::{RowStore, TangleRows};
 use crate::blob_faults::SharedBlobFaults;
-use crate::disk::Disk;
+use crate::disk::{Disk, MonitoredDisk};
 use crate::index::Index;
 use crate::index::schema::IndexedTangle;
 use crate::job::{Outcome, Task};
@@ -60,6 +61,8 @@ use crate::{Job, JobResult, OpenReport, Result, StoreError, StoreEvent, StoreOpt
 /// atomically. Dropping a store is like a crash: it loses only what was not reported as durable.
 pub struct Store {
     disk: Arc<dyn Disk>,
+    /// The same object as `disk`.
+    monitored_disk: Arc<MonitoredDisk>,
     options: StoreOptions,
     /// What is durable.
     index: Index,
@@ -148,6 +151,7 @@ impl Store {
                 chunks.into_iter().for_each(|chunk| self.receive_verified_chunk(chunk));
             }
             Outcome::Loaded(result) => self.finish_load(result),
+            Outcome::ReadRetried => {}
             Outcome::Maintained(outcome) => self.finish_maintenance_task(outcome),
             Outcome::UnsyncedWritten(result) => self.unsynced.finish_write(result),
             Outcome::Resumed(tangle) => self.resume_submissions(&tangle),

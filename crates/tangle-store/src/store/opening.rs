@@ -8,7 +8,7 @@ use super::commit::CommitQueue;
 use super::reclamation::{Reclamation, create_reserve};
 use super::rows::RowStore;
 use super::{Store, TangleState};
-use crate::disk::{Disk, FileName, TreeName};
+use crate::disk::{Disk, FileName, MonitoredDisk, TreeName};
 use crate::format::prepare_store;
 use crate::index::catalog::Catalog;
 use crate::index::recovery::Recovery;
@@ -29,6 +29,8 @@ const MAX_SEQUENCE_GAP: u64 = 1 << 30;
 impl Store {
     /// Opens the store on `disk`: creates it if the disk is empty, migrates an older format, and recovers after a crash.
     pub fn open(disk: Arc<dyn Disk>, options: StoreOptions) -> Result<Self> {
+        let monitored_disk = Arc::new(MonitoredDisk::new(disk));
+        let disk: Arc<dyn Disk> = monitored_disk.clone();
         let (was_empty, files) = (prepare_store(&disk)?, disk.list_files()?);
         let recovery = Recovery::read_disk(&disk, &files, &options)?;
         let mut unused_files = recovery.list_unused_files();
@@ -84,6 +86,7 @@ impl Store {
             open_report: OpenReport { was_empty, ..report },
             counters: StoreStatistics { damage_count: problems.len() as u64, ..StoreStatistics::default() },
             disk,
+            monitored_disk,
             index,
             options,
         };

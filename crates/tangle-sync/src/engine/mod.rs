@@ -377,6 +377,15 @@ impl Engine {
         }
     }
 
+    /// Makes the peer reopen the channels of `connection` whose uploads were refused, as after a change of the limits.
+    pub fn resync_refused_channels(&mut self, io: &mut dyn Io, connection: ConnectionId) {
+        for key in self.channels.list_keys(connection) {
+            if self.channels.get_active(key).is_some_and(Channel::is_refusing_uploads) {
+                self.fail_channel(io, key, ChannelError::Closed(CloseReason::Resync));
+            }
+        }
+    }
+
     /// Forgets a lost connection, and returns its channels.
     pub fn remove_connection(&mut self, connection: ConnectionId) -> Vec<(ChannelId, TangleId)> {
         self.connections.remove(connection);

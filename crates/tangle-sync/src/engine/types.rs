@@ -109,6 +109,9 @@ pub struct StreamOffsets {
     pub committed_bytes: u64,
     /// Whether the peer has this end's whole log once it has committed `sent_bytes`.
     pub has_sent_log: bool,
+    /// No log entry below this index waits to be sent. It is 0 until the difference is known.
+    pub first_unsent_index: u32,
+    pub log_length: u32,
 }
 
 /// Counters of one connection. They omit the channels of identity logs.

@@ -45,6 +45,7 @@ impl RelayWait {
         let mut progress = Progress::new(self.output);
         let started_at = Instant::now();
         let (mut progressed_at, mut previous_counts, mut last_transfer_step) = (started_at, None, None);
+        let (mut progress_count, mut was_connected) = (0, false);
         loop {
             let status: Status = self.client.get("/v1/status").await?;
             if is_done(&status).await? {
@@ -55,7 +56,11 @@ impl RelayWait {
             last_transfer_step = transfer_step.or(last_transfer_step);
             let counts =
                 Some((status.received_post_count, status.current_feed_count, status.unsaved_count, last_transfer_step));
-            if std::mem::replace(&mut previous_counts, counts) != counts {
+            // These counts also change with live posts and retries, which must not prolong a wait for a stalled upload.
+            let is_upload_stalled = status.delivery_problem.is_some() && was_connected;
+            was_connected |= status.is_connected;
+            let has_activity = std::mem::replace(&mut previous_counts, counts) != counts && !is_upload_stalled;
+            if std::mem::replace(&mut progress_count, status.progress_count) != status.progress_count || has_activity {
                 progressed_at = Instant::now();
             }
             if !status.is_connected && progressed_at.elapsed() > BRIEF_CONNECT_TIMEOUT {

@@ -167,7 +167,11 @@ impl DeviceNode {
         id: AccessChangeId,
         mut operation: Operation,
     ) -> Option<Result<Option<AccessReport>>> {
-        if self.is_relay_expected() && now.monotonic < operation.deadline && self.is_waiting(now, &mut operation) {
+        let is_answer_expected = match operation.phase {
+            Phase::CatchingUp { .. } => self.is_catch_up_expected(),
+            Phase::Confirming { .. } => self.is_relay_expected(),
+        };
+        if is_answer_expected && now.monotonic < operation.deadline && self.is_waiting(now, &mut operation) {
             self.access.changes.operations.insert(id, operation);
             return None;
         }

@@ -1,7 +1,7 @@
 //! Routes what comes from the gateway, and sends what the components have for it.
 
 use tangle_core::{Receipt, TangleId};
-use tangle_sync::{ControlMessage, EngineEvent, Frame, FrameError, Io, Time, admit_all};
+use tangle_sync::{ChannelMessage, ControlMessage, EngineEvent, Frame, FrameError, Io, Time, admit_all};
 
 use crate::Result;
 use crate::node::DeviceNode;
@@ -12,7 +12,8 @@ use crate::node::invite::Route;
 impl DeviceNode {
     pub(super) fn flush_gateway(&mut self, now: Time, io: &mut dyn Io) {
         let is_waiting = self.subscriptions.awaits_gateway()
-            || self.outbox.list_tangles().any(|tangle| !self.subscriptions.is_blocked(tangle));
+            || self.outbox.list_tangles().any(|tangle| self.subscriptions.expects_receipts(tangle));
+        self.gateway.progress.update_awaited_posts(&self.outbox, &self.subscriptions);
         self.gateway.flush(&mut self.context, now, io, is_waiting);
         let connection = self.gateway.get_trusted_connection();
         let receipt_connection = connection.filter(|_| !self.gateway.is_provisional());
@@ -85,19 +86,21 @@ impl DeviceNode {
     }
 
     pub(super) fn handle_gateway_frame(&mut self, now: Time, io: &mut dyn Io, frame: Result<Frame, FrameError>) {
-        let Self { context, gateway, subscriptions, .. } = self;
+        let Self { context, gateway, subscriptions, outbox, .. } = self;
         match frame {
             Ok(Frame::Channel { channel, body }) => {
                 let engine = &mut context.engine;
-                // Live posts of other feeds must not hide that a catch-up or an upload is stalled.
-                let is_awaited = |tangle| !subscriptions.is_current(&tangle) || !engine.is_delivered(channel);
-                let is_awaited = engine.get_tangle(channel).is_some_and(is_awaited);
+                let kind = engine.get_tangle(channel).and_then(|tangle| {
+                    let (message, offsets) = (ChannelMessage::decode(&body).ok()?, engine.get_stream_offsets(channel));
+                    gateway.progress.classify_message((outbox, subscriptions), (tangle, channel), offsets, &message)
+                });
+                gateway.record_channel_frame(body.len());
                 engine.handle_message(io, channel, &body, &mut admit_all);
-                if is_awaited && engine.get_tangle(channel).is_some() {
-                    gateway.record_progress();
+                if let Some(kind) = kind.filter(|_| engine.get_tangle(channel).is_some()) {
+                    gateway.record_progress(kind);
                 }
             }
-            Ok(Frame::Control(message)) => match gateway.handle_message(context, now, message) {
+            Ok(Frame::Control(message)) => match gateway.handle_message(context, now, io, message) {
                 None => {}
                 Some(ControlMessage::Homes(homes)) => self.access.deliveries.handle_homes(homes),
                 Some(ControlMessage::ReceiptsOutdated) => {
@@ -138,10 +141,13 @@ impl DeviceNode {
             let receipt = receipt.clone();
             self.run_step(now, tangle, "apply a receipt", move |node, now| {
                 let is_synced = |tangle: &TangleId| node.subscriptions.is_synced(tangle);
+                let first_index = node.outbox.get_range(&tangle).start;
                 if node.outbox.handle_receipt(&mut node.context, now, &receipt, coverage, is_synced)? {
                     node.context.record_change();
-                    if node.subscriptions.are_all_current() {
-                        node.gateway.record_progress();
+                    if node.gateway.progress.is_post_awaited(&tangle, first_index)
+                        && !node.outbox.get_range(&tangle).contains(&first_index)
+                    {
+                        node.gateway.record_saved_post(node.subscriptions.awaits_gateway());
                     }
                 }
                 Ok(())

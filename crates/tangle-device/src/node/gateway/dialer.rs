@@ -25,8 +25,8 @@ const ROUND_LENGTH: usize = 4;
 /// From then on one in this many attempts goes to a fallback, which would otherwise wait behind a long roster.
 const FALLBACK_PERIOD: u32 = 3;
 const MIN_VERSION_BACKOFF: Duration = Duration::from_secs(2);
-/// With backoff, the delay after each failure once the network counts as unreachable.
-const BACKOFF_DELAY: Duration = Duration::from_secs(100);
+/// With backoff, the time between attempts once the network counts as unreachable. A round takes under 10 s.
+const BACKOFF_DELAY: Duration = Duration::from_secs(2);
 const MAX_AVOIDANCE: Duration = Duration::from_secs(300);
 
 struct Candidate {
@@ -176,6 +176,7 @@ impl Dialer {
         self.attempt_count += 1;
         let is_preferred = self.preference.as_ref().is_some_and(|(address, _)| *address == candidate.address);
         let delay = match self.round_trip.filter(|_| is_preferred && self.attempt_count == 1) {
+            _ if self.is_backing_off() => BACKOFF_DELAY,
             Some(round_trip) => (2 * round_trip).clamp(MIN_STAGGER, STAGGER),
             None => STAGGER * self.attempt_count.min(MAX_STAGGER_STEPS),
         };
@@ -216,11 +217,13 @@ impl Dialer {
         self.record_failure(now, &address, &reason.to_string(), backoff, rng);
         let retry_time = now.monotonic + (FAILURE_DELAY_STEP * self.failure_count).min(MAX_FAILURE_DELAY);
         self.failure_count += 1;
-        self.next_attempt_time = Some(match self.has_backoff && self.has_failed() {
-            true => now.monotonic + BACKOFF_DELAY,
-            false => self.next_attempt_time.map_or(retry_time, |time| time.min(retry_time)),
-        });
+        let retry_time = if self.is_backing_off() { now.monotonic + BACKOFF_DELAY } else { retry_time };
+        self.next_attempt_time = Some(self.next_attempt_time.map_or(retry_time, |time| time.min(retry_time)));
         true
+    }
+
+    fn is_backing_off(&self) -> bool {
+        self.has_backoff && self.has_failed()
     }
 
     /// Records why `address` failed, and avoids it briefly or for `retry_after`.

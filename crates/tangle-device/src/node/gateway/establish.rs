@@ -7,10 +7,29 @@ use tangle_core::PublicKey;
 use tangle_sync::{ConnectionId, ConnectionInfo, Io, Time, send_control_message};
 
 use super::timeouts::Timeouts;
-use super::{Gateway, SESSION_LIFETIME, Session, Wait};
-use crate::node::Context;
+use super::{Gateway, Probe, SESSION_LIFETIME, Session, Wait};
+use crate::node::{Context, take_due_timer};
+
+/// An operation does not wait to catch up once no relay has completed a handshake for this long.
+const CATCH_UP_CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Gateway {
+    /// Tells whether an operation should wait for the relays' posts before it acts.
+    pub fn is_catch_up_expected(&self) -> bool {
+        self.is_relay_expected() && !self.is_connect_overdue
+    }
+
+    pub(super) fn update_connect_deadline(&mut self, context: &mut Context, now: Time) {
+        if self.is_established() || !self.uses_relays() {
+            (self.connect_deadline, self.is_connect_overdue) = (None, false);
+        } else if take_due_timer(&mut self.connect_deadline, now) {
+            self.is_connect_overdue = true;
+            context.record_change();
+        } else if !self.is_connect_overdue {
+            self.connect_deadline.get_or_insert(now.monotonic + CATCH_UP_CONNECT_TIMEOUT);
+        }
+    }
+
     /// Starts the attempt that is due. One at a time carries the request, and none does while the network is unreachable.
     /// The others expect no key, so that a relay with a new key can still supply the roster that lists it.
     pub(super) fn dial_relay(&mut self, context: &mut Context, now: Time, io: &mut dyn Io) {
@@ -91,6 +110,8 @@ impl Gateway {
             is_background: false,
             timeouts: Timeouts::from_round_trip(Duration::ZERO),
             expiry_time: None,
+            small_frame_bytes: 0,
+            probe: Probe::Due(now.monotonic),
         });
         self.trust_session_if_listed();
     }

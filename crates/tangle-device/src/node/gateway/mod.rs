@@ -1,8 +1,11 @@
 //! The device's one relay connection: choosing it, authenticating it against the roster, and replacing it.
 
 mod dialer;
+mod disk_stall;
 mod establish;
 mod network;
+mod probe;
+mod progress;
 mod provisional;
 mod timeouts;
 
@@ -17,7 +20,10 @@ use tangle_sync::{
 };
 
 pub(super) use self::dialer::Dialer;
-use self::timeouts::{Timeouts, Traffic};
+use self::disk_stall::DiskStallTimer;
+use self::probe::Probe;
+use self::progress::ProgressTracker;
+use self::timeouts::{SMALL_FRAME_BYTES, Timeouts, Traffic};
 use super::{Context, take_due_timer};
 
 /// A gateway that leaves the device waiting for one to one and a half times this long is replaced, if another relay
@@ -65,6 +71,13 @@ pub(super) struct Gateway {
     /// When the last established session stopped carrying posts.
     last_input_time: Duration,
     events: VecDeque<GatewayEvent>,
+    pub progress: ProgressTracker,
+    disk_stall_timer: DiskStallTimer,
+    /// While no session is established: when operations stop waiting to catch up, and whether that time has passed.
+    connect_deadline: Option<Duration>,
+    is_connect_overdue: bool,
+    /// See [`Status::progress_count`](crate::Status::progress_count).
+    pub progress_count: u64,
 }
 
 struct Session {
@@ -91,6 +104,9 @@ struct Session {
     /// What the gateway has been told.
     is_background: bool,
     timeouts: Timeouts,
+    probe: Probe,
+    /// See [`Traffic`].
+    small_frame_bytes: u64,
     /// `None` once the session's lifetime is over, or its relay is slow.
     expiry_time: Option<Duration>,
 }
@@ -168,17 +184,12 @@ impl Gateway {
             Wait::Until(time, _) => [session.expiry_time, Some(time + session.timeouts.get_stall_extension())],
             Wait::None | Wait::Stalled(..) => [session.expiry_time, None],
         });
-        session_times.chain([self.dialer.next_attempt_time]).flatten().min()
+        let probe_time = self.session.as_ref().and_then(Session::get_probe_time);
+        session_times.chain([self.dialer.next_attempt_time, self.connect_deadline, probe_time]).flatten().min()
     }
 
     pub fn poll_event(&mut self) -> Option<GatewayEvent> {
         self.events.pop_front()
-    }
-
-    pub fn record_progress(&mut self) {
-        if let Some(session) = &mut self.session {
-            session.wait = Wait::None;
-        }
     }
 
     pub fn set_online(&mut self, context: &mut Context, now: Time, is_online: bool) {
@@ -199,6 +210,8 @@ impl Gateway {
         self.obsolete_connections.drain(..).for_each(|connection| io.close(connection));
         self.dialer.skips_fallbacks = self.is_provisional() && self.roster.is_some();
         let is_waiting = is_waiting || !self.is_connected();
+        let disk_stall = self.disk_stall_timer.measure_stall(context.get_store(), now.monotonic);
+        self.update_connect_deadline(context, now);
         let Some(session) = self.session.as_mut().filter(|session| session.is_established) else {
             if self.uses_relays() {
                 return self.dial_relay(context, now, io);
@@ -216,9 +229,17 @@ impl Gateway {
         }
         let needs_replacement =
             io.is_silent(session.connection) || session.expiry_time.is_none() || session.is_provisional;
-        let connection = session.connection;
-        let measure_traffic =
-            || Traffic::measure(io, connection, context.engine.get_statistics(connection).posts_received);
+        session.send_probe_if_due(now, io);
+        let (connection, small_frame_bytes) = (session.connection, session.small_frame_bytes);
+        let measure_traffic = || {
+            Traffic::measure(
+                io,
+                connection,
+                context.engine.get_statistics(connection).posts_received,
+                small_frame_bytes,
+            )
+        };
+        session.extend_wait(now, disk_stall);
         if let Wait::Until(time, traffic) = session.wait
             && time + session.timeouts.get_stall_extension() <= now.monotonic
         {
@@ -273,11 +294,17 @@ impl Gateway {
         &mut self,
         context: &mut Context,
         now: Time,
+        io: &mut dyn Io,
         message: ControlMessage,
     ) -> Option<ControlMessage> {
         let session = self.session.as_mut()?;
         session.refusal = None;
+        session.small_frame_bytes += SMALL_FRAME_BYTES;
+        if let ControlMessage::Receipt(receipt) = &message {
+            session.small_frame_bytes += size_of_val(&receipt.post_ids[..]) as u64;
+        }
         match message {
+            ControlMessage::Homes(homes) if homes.is_empty() => session.handle_probe_answer(now, io),
             ControlMessage::Welcome { status, features: _ } => {
                 if session.key_status.replace(status).is_none() {
                     tracing::info!(address = session.address, ?status, "connected to a relay");

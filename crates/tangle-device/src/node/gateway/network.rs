@@ -113,6 +113,11 @@ impl DeviceNode {
         self.gateway.is_relay_expected()
     }
 
+    /// Like [`Self::is_relay_expected`], but false once the attempts to connect have had no answer for 3 s.
+    pub(crate) fn is_catch_up_expected(&self) -> bool {
+        self.gateway.is_catch_up_expected()
+    }
+
     /// Tells whether the device is online and has a network.
     pub fn uses_relays(&self) -> bool {
         self.gateway.uses_relays()

@@ -14,6 +14,13 @@ const STALL_ROUND_TRIPS: u32 = 4;
 const KEEPALIVE_ROUND_TRIPS: u32 = 6;
 /// More input than this is not only heartbeats and control messages.
 const MIN_PROGRESS_BYTES: u64 = 4096;
+/// A frame up to this size, or a control message, adds at most this much to the input, with the transport's overhead.
+pub(super) const SMALL_FRAME_BYTES: u64 = 512;
+/// A longer round trip is measured again at [`PROBE_INTERVAL`], since its cause may have ended.
+const MIN_PROBED_ROUND_TRIP: Duration = Duration::from_millis(500);
+pub(super) const PROBE_INTERVAL: Duration = Duration::from_secs(10);
+/// A handshake takes at most this many round trips of a probe.
+const HANDSHAKE_ROUND_TRIPS: u32 = 3;
 
 #[derive(Clone, Copy)]
 pub(super) struct Timeouts {
@@ -23,6 +30,16 @@ pub(super) struct Timeouts {
 impl Timeouts {
     pub fn from_round_trip(round_trip: Duration) -> Self {
         Self { extra_round_trip: round_trip.min(MAX_ROUND_TRIP).saturating_sub(BASE_ROUND_TRIP) }
+    }
+
+    pub fn needs_probe(self) -> bool {
+        self.extra_round_trip + BASE_ROUND_TRIP > MIN_PROBED_ROUND_TRIP
+    }
+
+    /// Returns the timeouts after a probe that took `round_trip`. They never grow, since a probe may wait behind posts.
+    pub fn apply_probe(self, round_trip: Duration) -> Self {
+        let measured = Self::from_round_trip(HANDSHAKE_ROUND_TRIPS * round_trip);
+        Self { extra_round_trip: self.extra_round_trip.min(measured.extra_round_trip) }
     }
 
     pub fn apply_to_transport(self, io: &mut dyn Io, connection: ConnectionId, is_background: bool) {
@@ -55,18 +72,27 @@ pub(super) struct Traffic {
     received_bytes: u64,
     queued_bytes: usize,
     received_post_count: u64,
+    /// An upper bound of the part of `received_bytes` that carried control messages and small frames.
+    small_frame_bytes: u64,
 }
 
 impl Traffic {
-    pub fn measure(io: &dyn Io, connection: ConnectionId, received_post_count: u64) -> Self {
+    pub fn measure(io: &dyn Io, connection: ConnectionId, received_post_count: u64, small_frame_bytes: u64) -> Self {
         let (sent_bytes, received_bytes) = io.get_traffic(connection);
-        Self { sent_bytes, received_bytes, queued_bytes: io.get_queued_bytes(connection), received_post_count }
+        Self {
+            sent_bytes,
+            received_bytes,
+            queued_bytes: io.get_queued_bytes(connection),
+            received_post_count,
+            small_frame_bytes,
+        }
     }
 
     /// Tells whether the link, not the gateway, has delayed the device since `earlier`.
     pub fn is_transferring_since(&self, earlier: &Self) -> bool {
         let is_sending = self.queued_bytes > 0 && self.sent_bytes > earlier.sent_bytes;
-        let is_receiving = self.received_bytes > earlier.received_bytes + MIN_PROGRESS_BYTES;
+        let small_frame_bytes = self.small_frame_bytes - earlier.small_frame_bytes;
+        let is_receiving = self.received_bytes > earlier.received_bytes + small_frame_bytes + MIN_PROGRESS_BYTES;
         is_sending || (is_receiving && self.received_post_count == earlier.received_post_count)
     }
 }
@@ -84,6 +110,7 @@ mod tests {
             (Traffic { sent_bytes: 9000, ..start }, false),
             (Traffic { queued_bytes: 9000, received_bytes: 100, ..start }, false),
             (Traffic { received_bytes: 9000, received_post_count: 30, ..start }, false),
+            (Traffic { received_bytes: 9000, small_frame_bytes: 8000, ..start }, false),
         ];
         for (traffic, expected) in cases {
             assert_eq!(traffic.is_transferring_since(&start), expected, "{traffic:?}");

@@ -16,7 +16,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use tangle_core::{Coverage, PostId, Receipt, TangleId};
+use tangle_core::{Coverage, IdPrefix, PostId, Receipt, TangleId};
 use tangle_sync::limits::MAX_RECEIPT_REQUEST_IDS;
 use tangle_sync::{ChannelId, ConnectionId, ControlMessage, Io, Time, send_control_message};
 
@@ -29,6 +29,8 @@ use crate::{Error, OwnPostState, Result};
 
 /// The stored bounds include at most this many needless log entries, which a start after a crash visits.
 const MAX_BOUNDS_LAG: u32 = 1024;
+/// Bounds the search of [`Outbox::is_recent_post`].
+const RECENT_POST_COUNT: usize = 64;
 
 struct UnreadTangle {
     error: Error,
@@ -363,6 +365,12 @@ impl Outbox {
     /// Returns the smallest range of log entries that has all unsaved posts of `tangle`.
     pub fn get_range(&self, tangle: &TangleId) -> Range<u32> {
         self.tangles.get(tangle).map_or(0..0, TangleOutbox::get_range)
+    }
+
+    /// Tells whether `prefix` names one of the newest unsaved posts of `tangle`, at `start_index` or later.
+    pub fn is_recent_post(&self, tangle: &TangleId, start_index: u32, prefix: &IdPrefix) -> bool {
+        let posts = self.tangles.get(tangle).into_iter().flat_map(|outbox| outbox.posts.range(start_index..).rev());
+        posts.take(RECENT_POST_COUNT).any(|(_, post)| post.id.0.starts_with(prefix))
     }
 
     fn count_bounded_entries(&self, tangle: &TangleId, entry_count: u32) -> u32 {

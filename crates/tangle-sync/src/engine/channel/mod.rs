@@ -175,6 +175,8 @@ impl Channel {
             acknowledged_bytes: self.sender.credit.acknowledged_bytes,
             committed_bytes: self.receiver.credit.committed_bytes,
             has_sent_log: matches!(self.phase, Phase::Streaming) && self.sender.has_sent_log(log_length),
+            first_unsent_index: if self.phase.is_streaming() { self.sender.get_first_unsent_index() } else { 0 },
+            log_length,
         }
     }
 

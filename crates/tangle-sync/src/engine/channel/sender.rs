@@ -158,6 +158,10 @@ impl Sender {
         self.has_sent_queue() && self.withheld.is_empty() && self.cursor == log_length
     }
 
+    pub fn get_first_unsent_index(&self) -> u32 {
+        self.queue.get_front().map_or(self.cursor, |range| range.start)
+    }
+
     fn has_sent_queue(&self) -> bool {
         let may_release_withheld = matches!(self.access, AccessCheck::Stale(_)) && !self.withheld.is_empty();
         self.announcement != Announcement::Refused && self.queue.is_empty() && !may_release_withheld
