@@ -1,9 +1,8 @@
-# Expected failure: has the role \['writer'\] after leaving
 """A request to join that `feed leave` cancelled still makes the person a member, and uses up the invite.
 
 Steps: with the admin offline, Zhao runs `feed join`, then `feed leave`, both with the relays reachable. The admin
 syncs.
-Expected: Zhao is no member, and the invite is unused: "a request from before leaving never brings the person back"
+Expected: Zhao is no member after the next sync: "a request from before leaving never brings the person back"
 (docs/invites.md Rules), and `status` reports the outcome truthfully.
 With the bug: Zhao is a writer and the invite is used up, while Zhao's status says "Could not join Garden: the feed
 was left before an admin answered".

@@ -1,4 +1,3 @@
-# Expected failure: roles \['writer'\], expected none
 """`tangle feed leave` prints "Left", but the person keeps a role that this device had not received.
 
 Steps: 3 relays. The owner grants a role. The member's device, offline, follows the feed and leaves it, and then

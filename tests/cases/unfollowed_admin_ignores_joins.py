@@ -1,4 +1,3 @@
-# Expected failure: the join has an outcome
 """A request to join gets no answer while the admin's daemon runs, if the admin has unfollowed the feed.
 
 Steps: the owner creates an invite, and runs `feed unfollow`, which keeps the role. The owner's daemon stays online.
@@ -21,6 +20,7 @@ def main() -> None:
     with Network(3) as network:
         owner, newcomer = network.create_person("Wu"), network.create_person("Zhao")
         feed = owner.create_feed("Garden")
+        post = owner.publish_post(feed, "Welcome")
         ticket = owner.call("POST", f"/feeds/{feed}/invites", {})["ticket"]
         if not IS_CONTROL:
             owner.call("DELETE", f"/feeds/{feed}/subscription")
@@ -29,6 +29,7 @@ def main() -> None:
         wait_until(
             lambda: newcomer.call("GET", "/joins")["joins"][0]["state"] != "pending", "the join has an outcome", 15
         )
+        wait_until(lambda: newcomer.call("GET", f"/posts/{post}")["text"] == "Welcome", "the newcomer reads the post")
 
 
 if __name__ == "__main__":

@@ -1,5 +1,4 @@
 # Requires: TANGLE_OLD_BINARY
-# Expected failure: the admin grants the pending request
 """A request to join that waits at the relays during the upgrade from 0.1.1 is never answered.
 
 Steps: under 0.1.1 (TANGLE_OLD_BINARY), an admin creates an invite and stops. A newcomer asks to join, is told that

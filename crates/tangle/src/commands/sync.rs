@@ -98,6 +98,13 @@ async fn sync_with_relays(session: &Session, is_discovery_enabled: bool) -> anyh
         return Err(create_error(PROVISIONAL_NOTE, "sync again once the other relays are reachable"));
     }
     if let Some(device) = session.device.as_ref().filter(|_| status.is_current)
+        && device.call(|node, _| Ok(node.is_checking_departures())).await?
+    {
+        let are_checked = async |_: &Status| Ok(!device.call(|node, _| Ok(node.is_checking_departures())).await?);
+        session.get_relay_wait().wait_until(Duration::MAX, are_checked).await?;
+        status = session.get_relay_wait().wait_until(Duration::MAX, is_done).await?;
+    }
+    if let Some(device) = session.device.as_ref().filter(|_| status.is_current)
         && device.call(|node, now| Ok(node.count_open_invites(now))).await? > 0
     {
         tokio::time::sleep(MAILBOX_DELAY).await;

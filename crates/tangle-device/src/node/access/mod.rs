@@ -117,7 +117,11 @@ impl DeviceNode {
             AccessChange::Remove { identities, .. } => identities[..] == [self.get_identity()],
             change => matches!(change, AccessChange::Leave { .. }),
         };
+        let may_lack_grant = matches!(change, AccessChange::Leave { .. }) && !self.is_tangle_current(&tangle);
         let result = self.sign_access_change(now, change);
+        if may_lack_grant && result.is_ok() {
+            self.invites.record_stale_departure(&mut self.context, tangle);
+        }
         if is_departure && result.is_ok() {
             self.invites.cancel_join(&mut self.context, tangle);
         }

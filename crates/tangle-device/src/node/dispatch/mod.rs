@@ -153,7 +153,9 @@ impl DeviceNode {
             self.update_subscription(tangle);
         }
         self.access.notices.skip_left_feeds(&mut self.context, &self.feed_list);
-        while let Some(tangle) = self.access.poll_changed_tangle() {
+        while let Some(tangle) =
+            self.access.poll_changed_tangle().or_else(|| self.invites.departures.poll_changed_feed())
+        {
             self.update_subscription(tangle);
         }
         while let Some(tangle) = self.outbox.poll_changed_tangle() {
@@ -167,7 +169,7 @@ impl DeviceNode {
         let has_unsaved_posts = self.outbox.has_unsaved_posts(&tangle);
         let is_followed = self.is_tangle_followed(&tangle);
         let is_left = self.feed_list.is_left(&tangle) && self.get_store().contains_tangle(&tangle);
-        let goal = if is_left {
+        let goal = if is_left && !self.invites.departures.contains(&tangle) {
             Some(Goal::Delete)
         } else {
             self.outbox.has_own_posts(&tangle).then_some(Goal::KeepOwnPostsSaved)
@@ -179,6 +181,7 @@ impl DeviceNode {
             let is_needed = has_unsaved_posts
                 || self.audit.is_uploading(&tangle)
                 || self.access.needs_tangle(&tangle)
+                || self.invites.departures.contains(&tangle)
                 || self.invites.lookups.contains(&tangle);
             is_needed.then_some(Purpose::Temporary)
         };

@@ -92,6 +92,11 @@ impl Answerer {
         self.next_timeout
     }
 
+    /// Iterates over the invites with queued requests.
+    pub fn iterate_invites(&self) -> impl Iterator<Item = &InviteId> {
+        self.queues.keys()
+    }
+
     pub fn has_requests(&self) -> bool {
         let mut requests = self.queues.values().flat_map(|queue| &queue.requests);
         requests.any(|request| !matches!(request.dependency, Some(Dependency::Departure(_))))

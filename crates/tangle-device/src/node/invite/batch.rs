@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tangle_core::{Graph, IdentityId, KeyLevel, KeyProof, VerifiedPost};
+use tangle_core::{Graph, IdentityId, KeyLevel, KeyProof, PostId, PublicKey, VerifiedPost};
 use tangle_sync::{ControlMessage, MailboxRemoval, Time};
 
 use super::answer::{Dependency, QueuedRequest};
@@ -18,7 +18,9 @@ use crate::{Contact, InviteState, JoinRefusal, Result};
 
 /// A request that a holder of the ticket signed.
 struct VerifiedRequest {
-    request: JoinRequest,
+    departures: Vec<PostId>,
+    /// A request from version 0.1 has none.
+    reply_key: Option<PublicKey>,
     identity: IdentityId,
     /// All that the request and this device have of the identity log, ancestors first.
     identity_posts: Vec<VerifiedPost>,
@@ -56,14 +58,15 @@ pub(super) fn answer_batch(
             }
             let find_departure = |graph: &Graph| {
                 let has_role = graph.get_role(&verified.identity) >= Some(record.terms.role);
-                verified.request.departures.iter().copied().find(|id| has_role && graph.get_index(id).is_none())
+                verified.departures.iter().copied().find(|id| has_role && graph.get_index(id).is_none())
             };
             if let Some(departure) = context.get_store_mut().read_uncommitted_graph(&record.feed, find_departure)? {
                 dependencies.insert(index, Dependency::Departure(departure));
                 continue;
             }
-            let reply_key = verified.request.reply_key;
-            answers.push((queued.route, reply_key, decide_request(context, now, record, verified, &mut admitted)?));
+            let reply_key = verified.reply_key;
+            let answer = decide_request(context, now, record, verified, &mut admitted)?;
+            answers.extend(reply_key.map(|reply_key| (queued.route, reply_key, answer)));
         }
         hashes.push(queued.hash);
     }
@@ -97,21 +100,43 @@ fn verify_request(
     keys: &AdminKeys,
     message: &[u8],
 ) -> Result<Option<VerifiedRequest>> {
+    if let Some((identity, excerpt)) =
+        record.get_legacy_rendezvous().and_then(|rendezvous| rendezvous.open_legacy_request(message))
+    {
+        let presented_posts = Contact::decode_excerpt(excerpt).unwrap_or_default();
+        let (_, identity_posts) = merge_identity_posts(context, record, identity, presented_posts)?;
+        let request =
+            VerifiedRequest { departures: Vec::new(), reply_key: None, identity, identity_posts, is_live_device: true };
+        return Ok(Some(request).filter(|request| !request.identity_posts.is_empty()));
+    }
     let opened = JoinRequest::open_message(keys, &record.terms.request_key, message);
     let Some(request) = opened.filter(|request| request.feed == record.feed) else { return Ok(None) };
     let presented_posts = Contact::decode_excerpt(request.identity_excerpt.clone()).unwrap_or_default();
     let unverified_posts: Vec<_> = presented_posts.iter().cloned().map(VerifiedPost::into_post).collect();
     let Some(proof) = KeyProof::from_posts(&unverified_posts, &request.key) else { return Ok(None) };
-    let (identity, mut posts) = (proof.identity(), Vec::new());
+    let identity = proof.identity();
+    let (log, identity_posts) = merge_identity_posts(context, record, identity, presented_posts)?;
+    let level = proof.authenticate(Some(&log)).map(|principal| principal.level);
+    let is_live_device = matches!(level, Ok(KeyLevel::Standard | KeyLevel::Manage));
+    let (departures, reply_key) = (request.departures, Some(request.reply_key));
+    Ok(Some(VerifiedRequest { departures, reply_key, identity, identity_posts, is_live_device }))
+}
+
+/// Returns the log of `identity` that `presented_posts` and the stored posts form, and its posts in order.
+fn merge_identity_posts(
+    context: &mut Context,
+    record: &InviteRecord,
+    identity: IdentityId,
+    presented_posts: Vec<VerifiedPost>,
+) -> Result<(Graph, Vec<VerifiedPost>)> {
+    let mut posts = Vec::new();
     for tangle in [identity, record.feed] {
         let list_posts = |graph: &Graph| graph.list_identity_posts(&identity);
         posts.extend(context.get_store_mut().read_uncommitted_graph(&tangle, list_posts)?);
     }
     let mut log = Graph::new(identity);
     let identity_posts = log.insert([posts, presented_posts].concat()).appended;
-    let level = proof.authenticate(Some(&log)).map(|principal| principal.level);
-    let is_live_device = matches!(level, Ok(KeyLevel::Standard | KeyLevel::Manage));
-    Ok(Some(VerifiedRequest { request, identity, identity_posts, is_live_device }))
+    Ok((log, identity_posts))
 }
 
 /// Adds the requester to `admitted`, the subjects of the next grant, if it needs and may have the role.
@@ -122,7 +147,7 @@ fn decide_request(
     verified: VerifiedRequest,
     admitted: &mut BTreeMap<IdentityId, Vec<VerifiedPost>>,
 ) -> Result<Answer> {
-    let VerifiedRequest { request, identity, identity_posts, is_live_device } = verified;
+    let VerifiedRequest { departures: named_departures, identity, identity_posts, is_live_device, .. } = verified;
     let (role, is_excluded, departures) = context.get_store_mut().read_uncommitted_graph(&record.feed, |graph| {
         (graph.get_role(&identity), is_excluded(graph, record, &identity), list_departures(graph, &identity))
     })?;
@@ -139,7 +164,7 @@ fn decide_request(
         _ if is_excluded => JoinRefusal::Removed,
         _ if !has_use => JoinRefusal::UsedUp,
         _ if context.clock.get_time_ms(now) >= record.terms.expires_ms => JoinRefusal::Expired,
-        _ if !departures.iter().all(|post| request.departures.contains(post)) => {
+        _ if !departures.iter().all(|post| named_departures.contains(post)) => {
             return Ok(Answer::Outdated { departures });
         }
         _ => {

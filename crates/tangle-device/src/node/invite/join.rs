@@ -81,6 +81,8 @@ pub(super) struct Joins {
     pub has_changed: bool,
     /// The inviters' addresses that the node should connect to.
     pub addresses: Vec<(String, Duration)>,
+    /// The feeds of newly cancelled joins, each with its invite's expiry.
+    pub cancelled_requests: Vec<(TangleId, u64)>,
 }
 
 impl Joins {
@@ -96,6 +98,7 @@ impl Joins {
             next_timeout: None,
             has_changed: true,
             addresses: Vec::new(),
+            cancelled_requests: Vec::new(),
         }
     }
 
@@ -212,8 +215,8 @@ impl Joins {
         feed_list: &mut FeedList,
     ) {
         self.next_timeout = None;
-        for feed in Vec::from_iter(self.granted_feeds.extract_if(.., |feed| connectivity.subscriptions.is_synced(feed)))
-        {
+        let is_decided = |feed: &TangleId| connectivity.subscriptions.is_synced(feed) && !feed_list.is_left(feed);
+        for feed in Vec::from_iter(self.granted_feeds.extract_if(.., is_decided)) {
             let result = Store::try_step(context, |context| self.find_role_after_refusal(context, feed));
             self.granted_feeds.extend(result.is_none().then_some(feed));
             if let Some(role) = result.and_then(|result| log_failure("read a role", result)).flatten() {
@@ -257,6 +260,9 @@ impl Joins {
     fn set_outcome(&mut self, context: &mut Context, feed: TangleId, outcome: Result<Role, JoinRefusal>) {
         if let Some(join) = self.joins.get_mut(&feed) {
             join.outcome = Some(outcome);
+            if outcome == Err(JoinRefusal::Cancelled) {
+                self.cancelled_requests.push((feed, join.ticket.offer.rendezvous.expires_ms));
+            }
             JOINS.put(context.get_store_mut(), feed.as_bytes(), join);
             self.attempts.remove(&feed);
             self.has_changed = true;

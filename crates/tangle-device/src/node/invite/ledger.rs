@@ -263,5 +263,8 @@ impl Ledger {
         if let Some(keys) = &record.keys {
             self.ids_by_mailbox.entry(keys.get_request_mailbox()).or_insert(id);
         }
+        if let Some(rendezvous) = self.records[&id].get_legacy_rendezvous() {
+            self.ids_by_mailbox.insert(rendezvous.get_request_mailbox(), id);
+        }
     }
 }

@@ -1,4 +1,5 @@
 //! Other people's identity logs, which the device syncs for a short time to learn their present keys.
+//! An unfollowed feed with requests to join is synced in the same way.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

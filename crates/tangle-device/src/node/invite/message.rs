@@ -22,6 +22,7 @@ const PAIRING_DOMAIN: &str = "tangle v2 pairing message";
 const REQUEST_DOMAIN: &str = "tangle v2 join request";
 const ANSWER_DOMAIN: &str = "tangle v2 join answer";
 const ADMIN_KEYS_DOMAIN: &str = "tangle v2 invite admin keys";
+const LEGACY_REQUEST_TAG: u8 = 3;
 
 /// Returns `None` if `recipient` is not a usable key. `secret` must be unknown to whoever may not read `value`.
 fn seal_value(domain: &str, recipient: &PublicKey, secret: &SecretKey, value: &impl Serialize) -> Option<Bytes> {
@@ -55,6 +56,13 @@ impl Rendezvous {
         let key = self.derive_key("tangle v2 pairing key");
         let (code, content): ([u8; 32], Bytes) = open_value(PAIRING_DOMAIN, &key, envelope)?;
         (self.compute_authentication_code(&content) == code).then(|| postcard::from_bytes(&content).ok())?
+    }
+
+    /// Returns the identity and the identity posts of a request to join from version 0.1, which no device has signed.
+    pub fn open_legacy_request(&self, message: &[u8]) -> Option<(IdentityId, Bytes)> {
+        let (content, code) = message.split_last_chunk::<32>()?;
+        let fields = content.strip_prefix(&[LEGACY_REQUEST_TAG])?;
+        (self.compute_authentication_code(content) == *code).then(|| postcard::from_bytes(fields).ok())?
     }
 
     fn compute_authentication_code(&self, content: &[u8]) -> blake3::Hash {

@@ -7,10 +7,12 @@
 //!
 //! Feed invites are posts of their feed: `ledger` reads them, `sharing` gives their
 //! keys to the admins, `answer` and `batch` handle requests, and `join` makes them.
+//! `departures` handles grants that arrive after the feed was left.
 
 mod answer;
 mod batch;
 mod body;
+mod departures;
 mod join;
 mod ledger;
 mod lookups;
@@ -38,6 +40,7 @@ use tangle_core::{Role, TangleId};
 use tangle_sync::{Io, MailboxId, Time};
 
 use self::answer::Answerer;
+use self::departures::Departures;
 use self::join::Joins;
 use self::ledger::Ledger;
 use self::lookups::Lookups;
@@ -94,6 +97,7 @@ pub(super) struct Invites {
     sharing: KeySharing,
     answerer: Answerer,
     joins: Joins,
+    pub departures: Departures,
     mailboxes: Mailboxes,
     pub lookups: Lookups,
 }
@@ -110,6 +114,7 @@ impl Invites {
             sharing,
             answerer: Answerer::default(),
             joins: Joins::load(context.get_store()),
+            departures: Departures::load(context.get_store()),
             mailboxes: Mailboxes::default(),
             lookups: Lookups::default(),
         }
@@ -166,6 +171,20 @@ impl Invites {
     /// Ends a pending join, because this device's user has left or unfollowed `feed`.
     pub fn cancel_join(&mut self, context: &mut Context, feed: TangleId) {
         self.joins.cancel_join(context, feed);
+        self.record_cancelled_requests(context);
+    }
+
+    /// Notes that the person has left `feed` while the device may have lacked a grant.
+    pub fn record_stale_departure(&mut self, context: &mut Context, feed: TangleId) {
+        self.departures.update_departure(context, feed, |departure| departure.may_lack_grant = true);
+    }
+
+    fn record_cancelled_requests(&mut self, context: &mut Context) {
+        for (feed, expires_ms) in self.joins.cancelled_requests.drain(..) {
+            self.departures.update_departure(context, feed, |departure| {
+                departure.request_expires_ms = departure.request_expires_ms.max(Some(expires_ms))
+            });
+        }
     }
 
     /// Repeats the requests and watches, which the lost home may have been the only one to get.
@@ -219,11 +238,22 @@ impl Invites {
         self.ledger.read_posts(context, now).into_iter().for_each(|feed| self.sharing.schedule_feed(feed, false));
         self.ledger.retry_envelopes(context);
         self.answerer.discard_requests(|id| {
-            self.ledger.get_record(id).is_none_or(|record| !feed_list.is_followed(&record.feed))
+            self.ledger.get_record(id).is_none_or(|InviteRecord { feed, .. }| {
+                feed_list.is_left(feed)
+                    || !feed_list.is_followed(feed) && connectivity.subscriptions.get_refusal(feed).is_some()
+            })
         });
+        // An unfollowed feed is synced only while it has requests.
+        for record in self.answerer.iterate_invites().filter_map(|id| self.ledger.get_record(id)) {
+            if !feed_list.is_followed(&record.feed) {
+                self.lookups.look_up_identity(now, record.feed);
+            }
+        }
         self.answerer.flush(context, now, connectivity, &mut self.ledger, &mut self.mailboxes, &mut self.lookups);
         self.sharing.flush(context, now, connectivity, &mut self.ledger);
         self.joins.flush(context, now, io, connectivity, feed_list);
+        self.record_cancelled_requests(context);
+        self.departures.flush(context, now, connectivity, feed_list);
         let gateway = connectivity.gateway.get_trusted_connection();
         let changes = [&mut self.device_invites.has_changed, &mut self.ledger.has_changed, &mut self.joins.has_changed];
         if changes.map(std::mem::take).contains(&true) || self.mailboxes.are_watches_due(now, gateway) {
@@ -248,7 +278,7 @@ impl Invites {
     ) -> impl Iterator<Item = &'a InviteRecord> {
         self.ledger.iterate_records().map(|(_, record)| record).filter(move |record| {
             record.keys.is_some()
-                && feed_list.is_followed(&record.feed)
+                && !feed_list.is_left(&record.feed)
                 && !context.clock.has_passed(now, record.terms.expires_ms)
         })
     }
@@ -257,10 +287,11 @@ impl Invites {
     fn list_mailboxes(&self, context: &Context, now: Time, feed_list: &FeedList) -> Vec<MailboxId> {
         let mut records: Vec<_> = self.iterate_answerable(context, now, feed_list).collect();
         records.sort_by_key(|record| (record.state, record.issuer_key != context.key));
-        let request_mailboxes =
-            records.into_iter().filter_map(|record| Some(record.keys.as_ref()?.get_request_mailbox()));
+        let request_mailboxes = records.iter().filter_map(|record| Some(record.keys.as_ref()?.get_request_mailbox()));
+        let legacy_mailboxes =
+            records.iter().filter_map(|record| Some(record.get_legacy_rendezvous()?.get_request_mailbox()));
         let own_mailboxes = self.device_invites.iterate_mailboxes(context, now).chain(self.joins.iterate_mailboxes());
-        own_mailboxes.chain(request_mailboxes).collect()
+        own_mailboxes.chain(request_mailboxes).chain(legacy_mailboxes).collect()
     }
 
     /// Leaves the reason why each invite is closed, for those who use it while no admin is online.

@@ -108,6 +108,12 @@ impl DeviceNode {
         self.invites.answerer.has_requests() || self.invites.mailboxes.has_queued_messages()
     }
 
+    /// Tells whether the device is fetching a feed that was left, in which the person may have a role to give up.
+    pub fn is_checking_departures(&self) -> bool {
+        let is_awaited = |feed| !self.subscriptions.is_synced(feed) && self.subscriptions.get_refusal(feed).is_none();
+        self.is_relay_expected() && self.invites.departures.iterate_feeds().any(is_awaited)
+    }
+
     /// Adopts the invite's network if the device has none, follows its feed and asks for the role. Returns the feed.
     pub fn start_join(&mut self, now: Time, ticket: &str) -> Result<TangleId> {
         let ticket = FeedTicket::decode(ticket)?;

@@ -10,7 +10,7 @@ use tangle_store::Store;
 use super::body::{Announcement, InviteBody, InviteId, KeyPrefix};
 use super::message::{AdminKeys, NoticeSecret};
 use super::policy::is_author_revoked;
-use super::ticket::{FeedTicket, truncate_bytes};
+use super::ticket::{FeedTicket, Rendezvous, truncate_bytes};
 use crate::node::Context;
 use crate::{FeedInvite, InviteState, JoinRefusal, Result};
 
@@ -44,6 +44,11 @@ pub(super) struct InviteRecord {
 }
 
 impl InviteRecord {
+    /// Returns the rendezvous of an invite that this device issued under version 0.1, whose mailbox may have requests.
+    pub fn get_legacy_rendezvous(&self) -> Option<&Rendezvous> {
+        self.terms.migrated_use_count.and(self.ticket.as_ref()).map(|ticket| &ticket.offer.rendezvous)
+    }
+
     pub fn new(feed: TangleId, (issuer, issuer_key): (IdentityId, PublicKey), terms: Announcement) -> Self {
         Self {
             feed,

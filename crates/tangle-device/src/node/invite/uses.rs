@@ -11,7 +11,7 @@ use crate::Result;
 /// The posts whose bodies are in memory at a time.
 const BATCH_SIZE: usize = 256;
 
-fn find_used_invite(post: &VerifiedPost) -> Option<InviteId> {
+pub(super) fn find_used_invite(post: &VerifiedPost) -> Option<InviteId> {
     let Kind::Grant { .. } = post.kind() else { return None };
     let InviteBody::Use(id) = InviteBody::decode(post.body().bytes_or_empty())? else { return None };
     Some(id)

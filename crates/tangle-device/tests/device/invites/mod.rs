@@ -3,6 +3,7 @@
 mod admins;
 mod cascades;
 mod clocks;
+mod departures;
 mod history;
 mod limits;
 mod migration;

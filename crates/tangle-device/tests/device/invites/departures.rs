@@ -1,0 +1,58 @@
+//! Grants and requests that arrive after a feed was left or unfollowed.
+
+use super::*;
+
+/// Returns the world, the offline owner, the feed, and a newcomer whose request waits at the relays.
+fn start_pending_join() -> (World, HostId, TangleId, HostId) {
+    let (mut world, owner, feed) = start_feed();
+    let ticket = issue_invite(&mut world, owner, feed, 1);
+    world.set_online(owner, false);
+    let (newcomer, state) = add_newcomer(&mut world, &ticket);
+    assert_eq!(state, JoinState::Pending);
+    (world, owner, feed, newcomer)
+}
+
+#[test]
+fn a_cancelled_request_that_is_granted_ends_as_the_join_reports() {
+    for is_leaving in [true, false] {
+        let (mut world, owner, feed, newcomer) = start_pending_join();
+        match is_leaving {
+            true => _ = world.call(newcomer, |node, now| node.leave_feed(now, feed)).unwrap(),
+            false => world.call(newcomer, |node, now| node.unfollow_feed(now, feed)).unwrap(),
+        }
+        world.network.run_for(TIMEOUT);
+        reconnect_device(&mut world, owner);
+        let expected =
+            if is_leaving { (create_refusal(JoinRefusal::Cancelled), None) } else { (JOINED, Some(Role::Writer)) };
+        assert_eq!((get_join_state(&mut world, newcomer), find_role(&mut world, owner, feed, newcomer)), expected);
+    }
+}
+
+#[test]
+fn leaving_gives_up_an_unseen_role_and_keeps_a_later_one() {
+    let (mut world, owner, feed) = start_feed();
+    let (ticket, person) = (issue_invite(&mut world, owner, feed, 1), world.add_person());
+    world.wait_until_settled(person);
+    world.set_online(person, false);
+    assert_eq!(use_invite(&mut world, person, &ticket), Ok(JoinState::Pending));
+    world.call(person, |node, now| node.leave_feed(now, feed)).unwrap();
+    for expected in [None, Some(Role::Writer)] {
+        let contacts = vec![world.get_node(person).get_identity().to_string().parse().unwrap()];
+        let change = tangle_device::AccessChange::Grant { feed, contacts, role: Role::Writer };
+        world.change_access(owner, change).unwrap();
+        world.network.run_for(TIMEOUT);
+        reconnect_device(&mut world, person);
+        assert_eq!(find_role(&mut world, owner, feed, person), expected);
+    }
+}
+
+#[test]
+fn following_again_keeps_the_role_of_a_cancelled_request() {
+    let (mut world, owner, feed, newcomer) = start_pending_join();
+    world.call(newcomer, |node, now| node.leave_feed(now, feed)).unwrap();
+    world.network.run_for(TIMEOUT);
+    world.call(newcomer, |node, now| node.follow_feed(now, feed)).unwrap();
+    reconnect_device(&mut world, owner);
+    assert_eq!(get_join_state(&mut world, newcomer), JOINED);
+    assert_eq!(find_role(&mut world, owner, feed, newcomer), Some(Role::Writer));
+}
