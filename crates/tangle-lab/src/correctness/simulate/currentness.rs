@@ -42,7 +42,11 @@ impl ReplicatedPosts {
 
 impl World {
     pub fn record_replicated_posts(&mut self, host: HostId, entries: &[Entry]) {
-        if !self.machines[host.0].is_relay() || self.round.has_placement_changed {
+        // The rule assumes that each roster change reaches a majority, which the operator's commands wait for.
+        if !self.machines[host.0].is_relay()
+            || self.round.has_forced_roster_change
+            || !self.has_majority_adopted_roster()
+        {
             return;
         }
         for entries in entries.chunk_by(|left, right| left.0 == right.0) {
@@ -57,6 +61,14 @@ impl World {
                 }
             }
         }
+    }
+
+    /// Tells whether more than half of the roster's relays run with its newest version.
+    pub fn has_majority_adopted_roster(&mut self) -> bool {
+        let roster = &self.roster.roster;
+        let mut hosts = self.list_hosts(|machine, network| machine.is_relay() && machine.is_running(network));
+        hosts.retain(|&host| self.network.get_node::<RelayNode>(host).get_roster().roster.version == roster.version);
+        roster.version == 1 || 2 * hosts.len() > roster.relays.len()
     }
 
     /// Tells whether the round has a fault against which the rule of currentness does not protect.

@@ -270,7 +270,6 @@ impl World {
         machine.configured_roster = Some(self.roster.clone());
         let host = machine.host;
         self.machines.push(machine);
-        self.round.has_placement_changed = true;
         self.record_action("add_relay", host, ());
         self.start_machine(host)
     }
@@ -289,7 +288,6 @@ impl World {
         {
             return Ok(());
         }
-        self.round.has_placement_changed = true;
         self.record_action("drain_relay", HostId(0), address);
         self.change_roster(|roster| {
             roster.relays.iter_mut().for_each(|relay| relay.is_draining |= relay.address == address)
@@ -332,6 +330,7 @@ impl World {
     }
 
     fn change_roster(&mut self, change: impl FnOnce(&mut Roster)) -> Result<()> {
+        self.round.has_forced_roster_change |= !self.has_majority_adopted_roster();
         let mut roster = self.roster.roster.clone();
         roster.version += 1;
         change(&mut roster);

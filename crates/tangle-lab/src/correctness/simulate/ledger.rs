@@ -48,6 +48,8 @@ pub struct Ledger {
     relay_holders: BTreeMap<(TangleId, PostId), BTreeMap<HostId, bool>>,
     /// The feeds that each person has ever asked to leave.
     pub left_feeds: BTreeSet<(IdentityId, TangleId)>,
+    /// By device, the posts that it has deleted with a left feed since its disk was last replaced.
+    deleted_posts: BTreeMap<HostId, History>,
     /// The logs that cannot be read until injected damage is repaired, so that their newest entries are unknown.
     unreadable_relay_logs: BTreeSet<(HostId, TangleId)>,
     pub saved_posts: BTreeSet<(TangleId, PostId)>,
@@ -125,6 +127,9 @@ impl Ledger {
                     "promise 4: shown post {id} of tangle {tangle} disappeared"
                 );
             }
+            if !is_relay && log.ids.is_empty() && self.left_feeds.iter().any(|(_, feed)| feed == tangle) {
+                self.deleted_posts.entry(host).or_default().extend(&previous.ids);
+            }
             for id in previous.ids.difference(&log.ids) {
                 self.check_removal(host, *tangle, *id, retention)?;
             }
@@ -169,7 +174,13 @@ impl Ledger {
         self.relay_holders.get(&(tangle, id)).map_or(0, BTreeMap::len)
     }
 
+    /// Tells whether the device on `host` has deleted the post with a feed that was left.
+    pub fn has_deleted_post(&self, host: HostId, id: &PostId) -> bool {
+        self.deleted_posts.get(&host).is_some_and(|ids| ids.contains(id))
+    }
+
     pub fn forget_host(&mut self, host: HostId) {
+        self.deleted_posts.remove(&host);
         self.logs.remove(&host);
         self.unreadable_relay_logs.retain(|(other, _)| *other != host);
     }

@@ -139,7 +139,10 @@ mod tests {
             report.add_result(seed, result, false)
         });
         assert_eq!(report.failed_seeds, [0; 0]);
-        for name in ["saved_posts", "dishonest_rejected_posts", "wipe", "rollback", "remove_relay", "weeks_offline"] {
+        let actions = ["wipe", "rollback", "remove_relay", "weeks_offline", "pair_device"];
+        let checks =
+            ["saved_posts", "dishonest_rejected_posts", "checked_renderings", "checked_epochs", "searched_erasures"];
+        for name in actions.into_iter().chain(checks) {
             assert!(report.counts.contains_key(name), "the sample has no `{name}`");
         }
     }

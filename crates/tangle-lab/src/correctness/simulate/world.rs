@@ -40,8 +40,8 @@ pub struct Round {
     pub dishonest_hosts: Vec<HostId>,
     /// Whether a relay's disk was rolled back or damaged, which the relay may be unable to detect.
     pub has_stale_relay_disk: bool,
-    /// Whether relays were added or drained, so that they may disagree about a tangle's homes.
-    pub has_placement_changed: bool,
+    /// Whether the roster was changed before its previous change had reached a majority, as by `--without-majority`.
+    pub has_forced_roster_change: bool,
     /// The posts that every home had when the round began.
     pub settled_posts: BTreeMap<TangleId, History>,
 }

@@ -88,7 +88,9 @@ fn a_volume_that_returns_after_a_run_on_its_empty_mount_point_counts_as_replaced
     scenario.fleet.wait_until_replicated(REPAIR_TIMEOUT)?;
     scenario.fleet.network.relays.iter_mut().try_for_each(|relay| relay.process.terminate())?;
     scenario.fleet.network.relays[..2].iter_mut().try_for_each(|relay| relay.start().map(drop))?;
-    assert_eq!(scenario.fleet.network.relays[0].read_metric("disk_complete")?, 1);
+    for relay in &scenario.fleet.network.relays[..2] {
+        assert_eq!(relay.read_metric("disk_complete")?, 1);
+    }
     Ok(())
 }
 

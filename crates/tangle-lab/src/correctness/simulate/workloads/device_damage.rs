@@ -6,7 +6,6 @@ use std::collections::BTreeMap;
 use anyhow::{Result, bail};
 use rand::Rng;
 use tangle_core::{PostId, TangleId, Verdict};
-use tangle_device::DeviceNode;
 use tangle_virtual::{HostId, Stop};
 
 use super::Workload;
@@ -52,12 +51,9 @@ fn check_losses(world: &mut World) -> Result<()> {
             continue;
         }
         let mut lost_posts = Vec::new();
-        let identity = world.network.get_node::<DeviceNode>(host).get_identity();
         for (tangle, earlier_ids) in logs {
-            if world.ledger.left_feeds.contains(&(identity, *tangle)) {
-                continue;
-            }
-            let missing: Vec<_> = earlier_ids.difference(world.ledger.get_ids(host, tangle)).collect();
+            let missing = earlier_ids.difference(world.ledger.get_ids(host, tangle));
+            let missing: Vec<_> = missing.filter(|id| !world.ledger.has_deleted_post(host, id)).collect();
             let is_held_back = |id: &PostId| missing.iter().any(|other| world.ledger.model.is_ancestor(other, id));
             lost_posts.extend(missing.iter().filter(|id| !is_held_back(id)).map(|id| (*tangle, **id)));
         }

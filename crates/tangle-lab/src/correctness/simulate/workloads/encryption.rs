@@ -108,7 +108,7 @@ fn check_commit(world: &mut World, host: HostId, entries: &[Entry]) -> Result<()
     Ok(())
 }
 
-/// Every member's device decrypts a post to the same bytes, unless none of them can.
+/// Every member's device decrypts a post to the same bytes, unless it is unsaved and none of them can.
 fn check_members_read(world: &mut World) -> Result<()> {
     let history: History = world.list_fleet_posts().into_values().flatten().collect();
     let posts = world.iterate_encrypted_posts().filter(|(post, _)| post.body().get_parts_root().is_none());
@@ -124,7 +124,8 @@ fn check_members_read(world: &mut World) -> Result<()> {
                 results.insert(world.machines[host.0].address.clone(), node.decrypt_body(post)?);
             }
         }
-        if results.values().any(|result| *result != Plaintext::AwaitingKey) {
+        let is_saved = world.ledger.saved_posts.contains(&(feed, post.id()));
+        if is_saved || results.values().any(|result| *result != Plaintext::AwaitingKey) {
             let expected = world.decrypt_body(post).map(|bytes| Plaintext::Available(bytes.into()));
             results.retain(|_, result| Some(&*result) != expected.as_ref());
             ensure!(results.is_empty(), "post {} of feed {feed} reads as {results:.60?}", post.id());

@@ -26,7 +26,7 @@ pub const WORKLOAD: Workload = Workload {
 struct Client {
     cursor: u64,
     received_posts: History,
-    /// The posts of left feeds that have had an update.
+    /// The posts that have had an update since the device deleted them.
     redownloaded_posts: History,
 }
 
@@ -36,7 +36,6 @@ pub struct State(BTreeMap<(HostId, u32), Client>);
 
 fn read_events(world: &mut World, host: HostId) -> Result<()> {
     let Machine { address, disk_generation, .. } = &world.machines[host.0];
-    let identity = world.network.get_node::<DeviceNode>(host).get_identity();
     let client = world.state.events.0.entry((host, *disk_generation)).or_default();
     // After an error, which an injected fault can cause, the client resumes later.
     while let Ok(batch) =
@@ -44,7 +43,7 @@ fn read_events(world: &mut World, host: HostId) -> Result<()> {
     {
         // A device that has restarted cannot know how far a client had read the feed that it deletes.
         let updates = batch.events.iter().filter(|event| event.kind == EventKind::Update).map(|event| &event.post);
-        let updates = updates.filter(|post| world.ledger.left_feeds.contains(&(identity, post.feed)));
+        let updates = updates.filter(|post| world.ledger.has_deleted_post(host, &post.id));
         client.redownloaded_posts.extend(updates.map(|post| post.id));
         for post in batch.events.iter().filter(|event| event.kind == EventKind::Post).map(|event| &event.post) {
             ensure!(client.received_posts.insert(post.id), "{address} repeats the event of post {}", post.id);
