@@ -136,8 +136,7 @@ impl ReceiptIssuer {
                         }
                     }
                     Poll::Ready(Ok(Some(coverage))) => groups[coverage as usize].1.push(post),
-                    // The author asks again. A failed load gives its error to one caller only, so two requests that
-                    // stayed parked would restart each other's loads without end.
+                    // The author asks again.
                     Poll::Ready(Err(error)) => tracing::debug!(%tangle, %error, "cannot find a receipt's coverage"),
                     _ => self.generations[0].add_request(client, (tangle, post), true),
                 }

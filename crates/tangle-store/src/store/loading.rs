@@ -12,6 +12,7 @@ use tangle_core::{Graph, PageFault, TangleId};
 use super::Store;
 use super::graph_cache::{LoadedGraph, RETRY_TURN_COUNT};
 use super::graph_opening::{GraphOpening, OpenedGraph, OpeningError, OpeningStep};
+use super::load_errors::LoadErrors;
 use super::page_source::RowPages;
 use crate::job::Task;
 use crate::reader::StoredHeld;
@@ -64,8 +65,7 @@ pub(super) struct Loads {
     openings: HashMap<TangleId, Arc<RowPages>>,
     page_loads: HashSet<TangleId>,
     prefetches: HashSet<TangleId>,
-    /// The errors of jobs. Each goes to the next call that would start a job for its tangle.
-    pub errors: Vec<(TangleId, io::Error)>,
+    pub errors: LoadErrors,
     /// The entries whose parts the owner computes on demand, each with whether it has been asked to.
     deferred_parts: HashMap<(TangleId, u32), bool>,
     /// The open graphs with a damaged page. They are rebuilt once all of their entries are in the log.
@@ -88,7 +88,7 @@ impl Loads {
     /// Must precede any change to the log or the rows of a tangle whose graph is not open.
     pub fn cancel_opening(&mut self, tangle: &TangleId) {
         self.openings.remove(tangle).inspect(|pages| pages.close());
-        self.errors.retain(|(other, _)| other != tangle);
+        self.errors.remove_error(tangle);
         self.bulk_end_indexes.remove(tangle);
     }
 }
@@ -195,12 +195,9 @@ impl Store {
     }
 
     fn check_last_load(&mut self, tangle: &TangleId) -> Result<()> {
-        let Some((_, error)) = self.loads.errors.extract_if(.., |(other, _)| other == tangle).next() else {
-            return Ok(());
-        };
+        let Some(error) = self.loads.errors.report_error(tangle) else { return Ok(()) };
         if let Some(step) = &mut self.steps.current {
-            let copy = error.raw_os_error().map(io::Error::from_raw_os_error);
-            step.load_errors.push((*tangle, copy.unwrap_or_else(|| io::Error::new(error.kind(), error.to_string()))));
+            step.failed_tangles.push(*tangle);
         }
         Err(error.into())
     }
@@ -319,7 +316,8 @@ impl Store {
                     Some(error) if error.kind() == io::ErrorKind::InvalidData => {
                         _ = self.loads.damaged_graphs.insert(tangle)
                     }
-                    error => self.loads.errors.extend(error.map(|error| (tangle, error))),
+                    Some(error) => self.loads.errors.insert_error(tangle, error),
+                    None => {}
                 }
                 tangle
             }
@@ -327,8 +325,9 @@ impl Store {
                 self.loads.prefetches.remove(&tangle);
                 self.loads.prefetch_turn_count = RETRY_TURN_COUNT;
                 // The repeated call finds any damage itself.
-                let error = result.err().filter(|error| error.kind() != io::ErrorKind::InvalidData);
-                self.loads.errors.extend(error.map(|error| (tangle, error)));
+                if let Some(error) = result.err().filter(|error| error.kind() != io::ErrorKind::InvalidData) {
+                    self.loads.errors.insert_error(tangle, error);
+                }
                 tangle
             }
         };
@@ -356,7 +355,7 @@ impl Store {
             Err(OpeningError::DamagedPages) => self.discard_pages(&tangle),
             Err(OpeningError::DamagedLog) if !was_compacted => _ = self.report_damage(&tangle),
             Err(OpeningError::DamagedLog | OpeningError::WouldBlock) => {}
-            Err(OpeningError::Io(error)) => self.loads.errors.push((tangle, error)),
+            Err(OpeningError::Io(error)) => self.loads.errors.insert_error(tangle, error),
         }
         false
     }

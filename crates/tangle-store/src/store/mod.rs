@@ -12,6 +12,7 @@ mod graph_opening;
 mod graphs;
 mod held;
 mod ingest;
+mod load_errors;
 pub(crate) mod loading;
 pub(crate) mod log_check;
 mod lost_posts;
@@ -171,9 +172,10 @@ impl Store {
         self.events.pop_front()
     }
 
-    /// Runs all jobs on the calling thread and returns the events. It retries a failed commit once.
+    /// Runs all jobs on the calling thread and returns the events. It retries a failed commit or load once.
     pub fn run_until_idle(&mut self) -> Result<Vec<StoreEvent>> {
         self.retry_writes();
+        self.loads.errors.remove_reported_errors();
         let mut events = Vec::new();
         loop {
             while let Some(job) = self.poll_job() {

@@ -14,9 +14,9 @@ pub(super) struct Step {
     pub awaited_tangle: Option<TangleId>,
     /// The tangles of all parked calls.
     pub parked_tangles: Vec<TangleId>,
-    /// The errors of jobs that its calls have got. A repetition gets them again, or a step that ignores one failed read and
-    /// is parked by another would alternate between the two for ever.
-    pub load_errors: Vec<(TangleId, std::io::Error)>,
+    /// The tangles whose load errors its calls have got. A repetition gets them again, or a step that ignores one failed
+    /// read and is parked by another would alternate between the two for ever.
+    pub failed_tangles: Vec<TangleId>,
     /// A step that has inserted posts cannot be repeated.
     pub has_inserted_posts: bool,
     /// After any insertion, also a repeatable one, the step must not fail for lack of capacity.
@@ -99,10 +99,10 @@ impl Store {
         let Self { steps, loads, .. } = owner.as_mut();
         let mut step = std::mem::replace(&mut steps.current, outer).expect("the step was started above");
         if step.awaited_tangle.is_some() {
-            loads.errors.append(&mut step.load_errors);
+            step.failed_tangles.drain(..).for_each(|tangle| loads.errors.cancel_expiry(&tangle));
         }
         if let Some(outer) = &mut steps.current {
-            outer.load_errors.append(&mut step.load_errors);
+            outer.failed_tangles.append(&mut step.failed_tangles);
             outer.has_inserted_posts |= step.has_inserted_posts;
             outer.is_admitted |= step.is_admitted;
         }

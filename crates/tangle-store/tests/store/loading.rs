@@ -307,3 +307,24 @@ fn a_step_that_ignores_failed_reads_ends() {
     });
     assert_eq!(failures, Some([true; 3]));
 }
+
+#[test]
+fn a_failed_load_fails_all_of_its_callers() {
+    let feed = Feed::new(1, 100, 10);
+    let disk = write_feed(&feed, 100);
+    let mut store = open_cold_store(&disk);
+    disk.set_failing_reads(0..1_000_000);
+    let read_post = |store: &mut Store| store.read_graph(&feed.id, |graph| graph.get_id(50));
+    assert!(store.try_read(read_post).is_pending() && store.try_read(read_post).is_pending());
+    run_jobs(&mut store);
+    for caller_index in 0..2 {
+        let result = store.try_read(read_post);
+        assert!(matches!(result, Poll::Ready(Err(StoreError::Io(_)))), "caller {caller_index} got {result:?}");
+    }
+
+    disk.clear_read_errors();
+    for _ in 0..2 {
+        store.expire_load_errors(store.get_load_error_timeout().expect("the error has not expired"));
+    }
+    assert_eq!(read_with_parking(&mut store, read_post).unwrap(), feed.posts[50].id());
+}

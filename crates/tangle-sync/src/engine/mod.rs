@@ -216,6 +216,7 @@ impl Engine {
     pub fn flush(&mut self, now: Time, io: &mut dyn Io) {
         self.scan_budget.set_time(now.monotonic);
         self.decoding.live_rates.set_time(now.monotonic);
+        self.store.expire_load_errors(now.monotonic);
         loop {
             self.handle_store_events(io);
             self.advance_refills(now, io);
@@ -254,6 +255,7 @@ impl Engine {
             .into_iter()
             .chain(self.refills.get_next_timeout())
             .chain(self.store.get_retention_timeout())
+            .chain(self.store.get_load_error_timeout())
             .min()
     }
 
