@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Result, bail, ensure};
 use tangle_core::encryption::KeyPost;
 use tangle_core::{IdentityId, Post, PostId, SecretKey};
-use tangle_device::{DeviceNode, Plaintext};
+use tangle_device::{AccessWarning, DeviceNode, Plaintext};
 use tangle_virtual::HostId;
 
 use super::Workload;
@@ -108,7 +108,8 @@ fn check_commit(world: &mut World, host: HostId, entries: &[Entry]) -> Result<()
     Ok(())
 }
 
-/// Every member's device decrypts a post to the same bytes, unless it is unsaved and none of them can.
+/// Every member's device decrypts a post to the same bytes, unless none of them can. The author's devices can decrypt a
+/// saved post, unless they ask for the recovery phrase.
 fn check_members_read(world: &mut World) -> Result<()> {
     let history: History = world.list_fleet_posts().into_values().flatten().collect();
     let posts = world.iterate_encrypted_posts().filter(|(post, _)| post.body().get_parts_root().is_none());
@@ -116,16 +117,18 @@ fn check_members_read(world: &mut World) -> Result<()> {
         posts.filter(|(post, _)| history.contains(&post.id())).map(|(post, epoch)| (epoch, post.clone())),
     );
     for post in samples.values() {
-        let (feed, mut results) = (post.tangle(), BTreeMap::new());
+        let (feed, mut results, mut has_author) = (post.tangle(), BTreeMap::new(), false);
         for host in world.list_hosts(Machine::is_awake_device) {
             let is_reader = world.can_read(host, feed, &history, &history);
             let node = world.network.get_node::<DeviceNode>(host);
             if is_reader && (node.is_feed_followed(&feed) || node.is_feed_list(&feed)) {
                 results.insert(world.machines[host.0].address.clone(), node.decrypt_body(post)?);
+                has_author |= post.header().identity == Some(node.get_identity())
+                    && !node.get_status().access_warnings.contains(&AccessWarning::IncompleteRecovery);
             }
         }
         let is_saved = world.ledger.saved_posts.contains(&(feed, post.id()));
-        if is_saved || results.values().any(|result| *result != Plaintext::AwaitingKey) {
+        if (is_saved && has_author) || results.values().any(|result| *result != Plaintext::AwaitingKey) {
             let expected = world.decrypt_body(post).map(|bytes| Plaintext::Available(bytes.into()));
             results.retain(|_, result| Some(&*result) != expected.as_ref());
             ensure!(results.is_empty(), "post {} of feed {feed} reads as {results:.60?}", post.id());
