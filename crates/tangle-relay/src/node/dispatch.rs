@@ -118,15 +118,8 @@ impl Roles {
                 context.io.close(connection);
                 self.connections.remove_connection(connection);
             }
-            RelayMessage::StatusRequest if is_operator => {
-                let status = self.get_status(
-                    (context.mesh, context.engine, context.io.get_shards()),
-                    &context.options.limits,
-                    *context.counters,
-                );
-                send_relay_message(context.io, connection, &RelayMessage::StatusDetails(status.details.clone()));
-                send_relay_message(context.io, connection, &RelayMessage::Status(Box::new(status)));
-            }
+            RelayMessage::StatusRequest if self.bootstrap_connections.contains(&connection) => {}
+            RelayMessage::StatusRequest if is_operator => self.send_status(context, connection),
             RelayMessage::ReserveRoster { version, reservation_id } if is_operator => {
                 if version == context.mesh.get_roster_version() + 1 {
                     let timeout = context.now.monotonic + ROSTER_RESERVATION_TIMEOUT;
@@ -135,10 +128,21 @@ impl Roles {
             }
             RelayMessage::Bootstrap if is_operator => {
                 self.replication.bootstrap_disk(context);
+                self.bootstrap_connections.insert(connection);
             }
             _ => return Err(Violation::Unexpected),
         }
         Ok(())
+    }
+
+    pub(super) fn send_status(&mut self, context: &mut Context, connection: ConnectionId) {
+        let status = self.get_status(
+            (context.mesh, context.engine, context.io.get_shards()),
+            &context.options.limits,
+            *context.counters,
+        );
+        send_relay_message(context.io, connection, &RelayMessage::StatusDetails(status.details.clone()));
+        send_relay_message(context.io, connection, &RelayMessage::Status(Box::new(status)));
     }
 
     fn handle_peer_frame(

@@ -7,6 +7,7 @@ mod read_monitor;
 mod revocation_wait;
 mod status;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::SeedableRng;
@@ -73,6 +74,8 @@ struct Roles {
     roster_reservation: Option<(u64, Duration)>,
     /// Gets each roster version before the relay uses that roster.
     roster_recorder: Option<Box<dyn Fn(u64) + Send>>,
+    /// The operator's connections that get the status once their bootstrap is durable.
+    bootstrap_connections: BTreeSet<ConnectionId>,
     /// The time of the last call; `None` before the first.
     call_time: Option<Duration>,
     tick_time: Duration,
@@ -132,6 +135,7 @@ impl RelayNode {
             absences,
             roster_reservation: None,
             roster_recorder: None,
+            bootstrap_connections: BTreeSet::new(),
             call_time: None,
             tick_time: Duration::ZERO,
             expiry_time: Duration::ZERO,
@@ -351,6 +355,11 @@ impl Roles {
         self.roster_reservation.take_if(|(_, timeout)| *timeout <= now);
         self.read_monitor.handle_tick(now, context.engine.get_store_mut(), context.mesh);
         self.update_disk_state(context);
+        if self.replication.is_completeness_durable() {
+            for connection in std::mem::take(&mut self.bootstrap_connections) {
+                self.send_status(context, connection);
+            }
+        }
         let absences = context.mesh.list_absences();
         if absences != self.absences {
             write_value(context.engine.get_store_mut(), ABSENT_RELAYS_KEY, &absences);

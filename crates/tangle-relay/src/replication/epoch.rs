@@ -333,6 +333,7 @@ impl Replication {
         }
         tracing::info!("the operator has declared the network new; the disk counts as complete");
         self.local.set_complete(store, mesh, Coverage::default());
+        self.local.growth_barrier = Some(store.request_barrier());
         self.local.claim.current = Coverage::default();
         self.epoch.voucher_delay_timeout = None;
         self.suspend_unstarted_relays(context.mesh);

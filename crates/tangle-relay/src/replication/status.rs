@@ -56,10 +56,15 @@ impl Replication {
         absent_relays.filter(is_irreplaceable).map(|relay| mesh.get_key(relay)).collect()
     }
 
+    /// Tells whether the last growth of the store's completeness is durable.
+    pub fn is_completeness_durable(&self) -> bool {
+        self.local.growth_barrier.is_none()
+    }
+
     /// Counts the tangles that lack copies. It visits all of them at once, so it uses only what is cached with each.
     pub fn count_copies(&mut self, (mesh, engine): (&Mesh, &Engine), now: Duration, status: &mut RelayStatus) {
         // The operator may restart the relay on this word.
-        status.is_store_complete = self.is_store_complete(mesh) && self.local.growth_barrier.is_none();
+        status.is_store_complete = self.is_store_complete(mesh) && self.is_completeness_durable();
         let expected_count = mesh.get_expected_copy_count();
         let is_compared = |(relay, peer): (RelayId, &super::PeerState)| {
             let is_offered = peer.has_inventory() && !self.scan.has_request(relay);

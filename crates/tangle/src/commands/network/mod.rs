@@ -151,8 +151,7 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     }
 }
 
-fn bootstrap_network(directory: &mut NetworkDirectory, context: &Context) -> anyhow::Result<()> {
-    let status = fetch_newest_roster(directory)?;
+fn check_majority(status: &NetworkStatus) -> anyhow::Result<()> {
     if 2 * status.reachable_count <= status.relays.len() {
         return Err(create_error(
             format!(
@@ -163,8 +162,15 @@ fn bootstrap_network(directory: &mut NetworkDirectory, context: &Context) -> any
             "start more relays, or create a network with fewer",
         ));
     }
+    Ok(())
+}
+
+fn bootstrap_network(directory: &mut NetworkDirectory, context: &Context) -> anyhow::Result<()> {
+    let status = fetch_newest_roster(directory)?;
+    check_majority(&status)?;
     let has_new_disk = |report: &RelayReport| report.status.as_ref().is_some_and(|found| !found.is_store_complete);
     let status = if status.relays.iter().any(has_new_disk) { directory.bootstrap_relays()? } else { status };
+    check_majority(&status)?;
     if let Some(report) = status.relays.iter().find(|report| has_new_disk(report)) {
         return Err(create_error(
             format!("the network is not new: {} knows of posts on an unreachable relay", report.relay.address),
