@@ -71,6 +71,8 @@ struct Subscription {
 struct SessionState {
     channel: Option<ChannelId>,
     progress: Progress,
+    /// Whether `progress` covers only what a device without access may read.
+    lacks_access: bool,
     failure_count: u32,
     /// Whether the channel has been deferred, so that a peer may have uploaded the own posts.
     was_deferred: bool,
@@ -236,6 +238,21 @@ impl Subscriptions {
         }
     }
 
+    /// Syncs `tangle` anew if its channel, which was synced without access, has brought posts: a grant has released them,
+    /// and the earlier `Synced` says nothing about the rest.
+    pub fn detect_new_access(&mut self, engine: &Engine, now: Time, tangle: TangleId, source: tangle_store::Source) {
+        let Some(session) = self.tangles.get_mut(&tangle).map(|state| &mut state.session) else { return };
+        if session.lacks_access
+            && session.progress != Progress::Syncing
+            && session.heads_request != HeadsRequest::AwaitingRevocation
+            && session.channel.is_some_and(|channel| engine.is_channel_source(channel, source))
+        {
+            session.progress = Progress::Syncing;
+            self.schedule_reopen(tangle, now.monotonic);
+            self.update_staleness(tangle);
+        }
+    }
+
     /// Forgets the channels of a connection that carried nothing since `disconnect_time`.
     pub fn handle_disconnect(&mut self, disconnect_time: Duration) {
         for (tangle, state) in &mut self.tangles {
@@ -308,6 +325,7 @@ impl Subscriptions {
         match event {
             EngineEvent::Synced { status, .. } => {
                 session.failure_count = 0;
+                session.lacks_access = status.access != tangle_sync::Access::Full;
                 session.progress = if status.is_current { Progress::Current } else { Progress::Synced };
             }
             EngineEvent::Delivered { .. } => session.refusal = None,

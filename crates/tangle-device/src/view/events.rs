@@ -38,6 +38,7 @@ impl DeviceNode {
         let count_text_bytes =
             |batch: &EventBatch| batch.events.iter().map(|event| event.post.text.len()).sum::<usize>();
         self.get_store_mut().renumber_lost_posts(after_sequence);
+        self.get_store_mut().repeat_discarded_arrivals(after_sequence);
         while remaining_count > 0
             && count_text_bytes(&batch) < MAX_EVENT_BATCH_TEXT_BYTES
             && let Some((mut arrival, is_body_arrival)) = self.find_next_arrival(batch.sequence)?
@@ -137,7 +138,7 @@ impl FeedReader<'_> {
             return Ok(Some((EventKind::Post, index)));
         }
         if let Some(is_revocation) = is_revocation {
-            return Ok(is_revocation.then_some((EventKind::Revocation, index)));
+            return Ok((is_revocation && !is_late).then_some((EventKind::Revocation, index)));
         }
         let post = self.read_posts(&[index])?.remove(0);
         let Some((_, target)) = Change::decode(index, post.body().bytes_or_empty()) else {

@@ -65,9 +65,13 @@ impl FeedReader<'_> {
             None => post.body().bytes().cloned(),
         };
         if content.is_none() && !self.waits_for_bodies {
-            self.context.has_uncommitted_read |= self.context.get_store_mut().watch_missing_entry(&self.feed, index);
+            self.watch_missing_entry(index);
         }
         content.map_or(Ok(Err(TextState::Missing)), |content| self.decrypt_content(post, content))
+    }
+
+    fn watch_missing_entry(&mut self, index: u32) {
+        self.context.has_uncommitted_read |= self.context.get_store_mut().watch_missing_entry(&self.feed, index);
     }
 
     /// A malformed ciphertext gives no bytes.
@@ -119,6 +123,7 @@ impl FeedReader<'_> {
         let content =
             if outcome.is_deleted() || is_removed { Err(TextState::Missing) } else { self.read_content(post, index)? };
         let manifest = content.as_ref().ok().and_then(|content| Some(AttachmentManifest::split_content(content)?.0));
+        let (lacks_original, is_own) = (content == Err(TextState::Missing), rendered.own_state.is_some());
         match content.map(|content| decode_text(&content)) {
             Ok(Some((text, reply_to))) => {
                 (rendered.state, rendered.text, rendered.reply_to) = (TextState::Original, text, reply_to)
@@ -139,6 +144,10 @@ impl FeedReader<'_> {
                 Err(state) => (state, String::new()),
             };
         }
+        // No caller waits for such a post, whose original has its `reply_to` and its attachments.
+        if lacks_original && self.waits_for_bodies && matches!(rendered.state, TextState::Edited | TextState::Hidden) {
+            self.watch_missing_entry(index);
+        }
         if let Some(manifest) = manifest.filter(|_| matches!(rendered.state, TextState::Original | TextState::Edited)) {
             rendered.attachments = manifest.attachments().to_vec();
         }
@@ -154,6 +163,10 @@ impl FeedReader<'_> {
             && self.context.get_store_mut().lacks_restored_parts(&self.feed, index)?
         {
             (state.receipt_count, state.is_saved) = (0, false);
+        }
+        // Only the device that signed a post gets the receipts for its files.
+        if !is_own && !rendered.attachments.is_empty() {
+            rendered.own_state.take_if(|state| state.is_saved);
         }
         Ok(())
     }

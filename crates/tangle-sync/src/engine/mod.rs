@@ -404,6 +404,11 @@ impl Engine {
         self.find_active_channel(channel).is_some_and(Channel::is_delivered)
     }
 
+    /// Tells whether the posts of a commit from `source` came on `channel`.
+    pub fn is_channel_source(&self, channel: ChannelId, source: tangle_store::Source) -> bool {
+        self.find_active_channel(channel).is_some_and(|channel| channel.key.to_source() == source)
+    }
+
     /// Returns about how many entries of a long download are still to come. It is 0 for a short one.
     pub fn get_backlog_count(&self, channel: ChannelId) -> u32 {
         self.find_active_channel(channel).map_or(0, Channel::get_backlog_count)

@@ -53,7 +53,11 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
         if args.budget.is_some() {
             session.catch_up().await?;
         }
-        let mut storage: Storage = session.client.call_with(Method::PATCH, "/v1/storage", &request).await?;
+        let mut storage: Storage = if args.budget.is_some() || args.retention.is_some() {
+            session.client.call_with(Method::PATCH, "/v1/storage", &request).await?
+        } else {
+            session.client.get("/v1/storage").await?
+        };
         let deadline = Instant::now() + EVICTION_TIMEOUT;
         while storage.is_evicting && Instant::now() < deadline {
             tokio::time::sleep(Duration::from_millis(100)).await;

@@ -17,6 +17,7 @@ impl DeviceNode {
         match event {
             StoreEvent::Committed { tangle, range, source, first_sequence } => {
                 self.subscriptions.record_activity(now, tangle, first_sequence, source == LOCAL_SOURCE);
+                self.subscriptions.detect_new_access(&self.context.engine, now, tangle, source);
                 self.outbox.request_receipt(tangle);
                 if self.feed_list.is_list(&tangle) {
                     self.refresh_feed_list(now, tangle);

@@ -6,13 +6,23 @@ use std::ops::{Bound, Range};
 use serde::{Deserialize, Serialize};
 use tangle_core::TangleId;
 
-use crate::index::schema::{LATE_ARRIVAL_PREFIX, WATCHED_RANGE_PREFIX};
+use crate::index::schema::{DISCARDED_ARRIVALS_KEY, LATE_ARRIVAL_PREFIX, WATCHED_RANGE_PREFIX};
 use crate::log::record::TangleNumber;
 use crate::serialization::encode_value;
 use crate::{Arrival, Store, StoreEvent};
 
-/// The runs of late arrivals that are kept. A reader that is further behind sees those entries only as they are now.
+/// The runs of late arrivals that are kept. Older ones are summarized in [`DiscardedRuns`].
 const MAX_LATE_RUNS: usize = 16_384;
+/// The runs that are discarded at a time, so that their summary is seldom written.
+const DISCARDED_BATCH_SIZE: usize = 1024;
+
+#[derive(Default, Serialize, Deserialize)]
+struct DiscardedRuns {
+    /// The highest sequence number of any discarded run.
+    last_sequence: u64,
+    /// The ranges that cover the discarded runs that have not been repeated.
+    ranges: BTreeMap<TangleNumber, Range<u32>>,
+}
 
 /// The value under the sequence number of its last entry.
 #[derive(Serialize, Deserialize)]
@@ -85,9 +95,44 @@ impl Store {
             self.put_value(&build_run_key(sequences.end - 1), encode_value(&run));
             all_sequences.extend(sequences);
         }
-        let oldest = self.list_values(LATE_ARRIVAL_PREFIX).into_iter().rev().skip(MAX_LATE_RUNS);
-        Vec::from_iter(oldest.map(|(key, _)| key.to_vec())).iter().for_each(|key| self.delete_value(key));
+        self.discard_oldest_runs();
         all_sequences
+    }
+
+    fn discard_oldest_runs(&mut self) {
+        let values = self.list_values(LATE_ARRIVAL_PREFIX);
+        if values.len() <= MAX_LATE_RUNS {
+            return;
+        }
+        let oldest = &values[..values.len() - MAX_LATE_RUNS + DISCARDED_BATCH_SIZE];
+        let mut discarded = self.read_discarded_runs();
+        for run in oldest.iter().filter_map(|(_, value)| postcard::from_bytes::<LateRun>(value).ok()) {
+            discarded.last_sequence = run.first_sequence + run.range.len() as u64 - 1;
+            let range = discarded.ranges.entry(run.tangle).or_insert(run.range.clone());
+            *range = range.start.min(run.range.start)..range.end.max(run.range.end);
+        }
+        Vec::from_iter(oldest.iter().map(|(key, _)| key.to_vec())).iter().for_each(|key| self.delete_value(key));
+        self.put_value(DISCARDED_ARRIVALS_KEY, encode_value(&discarded));
+    }
+
+    fn read_discarded_runs(&self) -> DiscardedRuns {
+        self.get_value(DISCARDED_ARRIVALS_KEY).and_then(|value| postcard::from_bytes(value).ok()).unwrap_or_default()
+    }
+
+    /// Makes the entries of the discarded runs late arrivals again, with those between them, if a reader at
+    /// `after_sequence` has missed any.
+    pub fn repeat_discarded_arrivals(&mut self, after_sequence: u64) {
+        let mut discarded = self.read_discarded_runs();
+        if after_sequence >= discarded.last_sequence || discarded.ranges.is_empty() {
+            return;
+        }
+        let ranges = std::mem::take(&mut discarded.ranges);
+        self.put_value(DISCARDED_ARRIVALS_KEY, encode_value(&discarded));
+        for (number, range) in ranges {
+            let Some(tangle) = self.find_tangle_id(number) else { continue };
+            let end = range.end.min(self.get_committed_log(&tangle).len());
+            self.record_late_arrivals(&tangle, &Vec::from_iter(range.start..end));
+        }
     }
 
     /// Returns the first durable run of late arrivals above `after_sequence`.
@@ -105,7 +150,11 @@ impl Store {
     }
 
     pub(in crate::store) fn is_late_sequence(&self, sequence: u64) -> bool {
-        self.iterate_late_runs(sequence.saturating_sub(1)).next().is_some_and(|run| run.first_sequence <= sequence)
+        sequence <= self.read_discarded_runs().last_sequence
+            || self
+                .iterate_late_runs(sequence.saturating_sub(1))
+                .next()
+                .is_some_and(|run| run.first_sequence <= sequence)
     }
 
     /// Records those of the entries that `event` supplies with bytes that a reader may have seen without them.
