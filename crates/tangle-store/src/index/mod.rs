@@ -6,6 +6,7 @@
 pub(crate) mod arrivals;
 pub(crate) mod catalog;
 pub(crate) mod change;
+mod complete_ranges;
 mod rebuild;
 pub(crate) mod recovery;
 mod replay;
@@ -247,6 +248,12 @@ impl Index {
     }
 
     fn put_row(&mut self, tangle: TangleNumber, table: Table, index: u32, cell: Cell) {
+        if table == Table::Missing
+            && cell.value.is_some()
+            && let Some(indexed) = self.tangles.get_mut(&tangle)
+        {
+            indexed.complete_ranges.get_mut().remove_index(!index);
+        }
         self.tree.put_cell(get_space(tangle), &table.build_key(index), cell);
     }
 

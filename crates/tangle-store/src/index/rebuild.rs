@@ -32,6 +32,7 @@ impl Index {
     pub fn adopt_rebuilt(&mut self, rebuilt: Self, result: io::Result<()>) -> io::Result<Vec<TangleNumber>> {
         self.tree.finish_successor(rebuilt.tree, result.is_ok());
         result?;
+        self.tangles.values_mut().for_each(|indexed| indexed.complete_ranges = Default::default());
         (self.frozen_header, self.flushed_end) = (None, rebuilt.header.end);
         for (file, rebuilt_usage) in rebuilt.header.files {
             let usage = self.header.files.entry(file).or_default();

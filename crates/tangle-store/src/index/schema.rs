@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tangle_core::{PostId, TangleId};
 
+use super::complete_ranges::CompleteRanges;
 use crate::log::frame::LogPosition;
 use crate::log::record::{ChangeProgress, Location, LogFile, Marker, Record, RecordKind, Slot, TangleNumber};
 use crate::serialization::encode_value;
@@ -91,6 +92,8 @@ pub(crate) struct IndexedTangle {
     pub has_detached_entries: bool,
     /// If known, an index from which on no body is missing. Scans start there, past the tombstones of fetched bodies.
     pub missing_end_index: std::cell::Cell<Option<u32>>,
+    #[serde(skip)]
+    pub complete_ranges: std::cell::RefCell<CompleteRanges>,
     /// Some entries below `count` are lost.
     pub has_gap: bool,
     /// No `merge` post, and so no change, is at this index or above it.
@@ -204,11 +207,22 @@ impl Table {
         tangle: TangleNumber,
         first_index: u32,
     ) -> impl Iterator<Item = io::Result<(u32, T)>> + use<'a, T> {
-        let key = self.build_key(first_index);
-        tree.scan_rows(get_space(tangle), &key, key.len() - size_of::<u32>()).map(|row| {
-            let (key, value) = row?;
-            Ok((key.last_chunk().copied().map_or(0, u32::from_be_bytes), decode_row(&value)?))
-        })
+        self.scan_range(tree, tangle, first_index..=u32::MAX)
+    }
+
+    /// Yields the rows in `indexes`, and visits no tombstone beyond them.
+    pub fn scan_range<'a, T: DeserializeOwned>(
+        self,
+        tree: &PinnedTree<'a>,
+        tangle: TangleNumber,
+        indexes: RangeInclusive<u32>,
+    ) -> impl Iterator<Item = io::Result<(u32, T)>> + use<'a, T> {
+        tree.scan_range(get_space(tangle), &self.build_key(*indexes.start()), &self.build_key(*indexes.end())).map(
+            |row| {
+                let (key, value) = row?;
+                Ok((key.last_chunk().copied().map_or(0, u32::from_be_bytes), decode_row(&value)?))
+            },
+        )
     }
 }
 

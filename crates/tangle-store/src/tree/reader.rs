@@ -86,7 +86,17 @@ impl<'a> PinnedTree<'a> {
         start_key: &[u8],
         prefix_length: usize,
     ) -> impl Iterator<Item = io::Result<(RowKey, Bytes)>> + use<'a> {
-        let (pinned, prefix) = (self.clone(), build_key(space, &start_key[..prefix_length]));
+        self.scan_range(space, start_key, &start_key[..prefix_length])
+    }
+
+    /// Like [`Self::scan_rows`], up to the last key that starts with `last_prefix` or sorts before it.
+    pub fn scan_range(
+        &self,
+        space: Space,
+        start_key: &[u8],
+        last_prefix: &[u8],
+    ) -> impl Iterator<Item = io::Result<(RowKey, Bytes)>> + use<'a> {
+        let (pinned, prefix) = (self.clone(), build_key(space, last_prefix));
         let mut cursor = Some(MergingCursor::new(&self.version, &build_key(space, start_key)));
         std::iter::from_fn(move || {
             let row = pinned.read_next_row(cursor.as_mut()?, &prefix).transpose();
@@ -96,7 +106,8 @@ impl<'a> PinnedTree<'a> {
     }
 
     fn read_next_row(&self, cursor: &mut MergingCursor, prefix: &[u8]) -> io::Result<Option<(RowKey, Bytes)>> {
-        while let Some((full_key, cell)) = cursor.read_next(self.runs, None)?.filter(|row| row.0.starts_with(prefix)) {
+        let is_in_range = |key: &[u8]| key < prefix || key.starts_with(prefix);
+        while let Some((full_key, cell)) = cursor.read_next(self.runs, None)?.filter(|row| is_in_range(&row.0)) {
             if let Some(value) = cell.value {
                 let (space, key) = split_key(&full_key);
                 return Ok(Some((RowKey::from_slice(key), self.runs.load_value(value, space)?)));

@@ -1,12 +1,13 @@
 //! Posts without bodies, parts, and erasure.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tangle_core::{COMMON_PART, ClearBody, ExtraParts, Post, PostParts};
-use tangle_store::{Source, Store, StoreError, StoreEvent, check_store};
+use tangle_store::{Source, Store, StoreError, StoreEvent, StoreOptions, check_store};
 
 use crate::support::*;
 
@@ -73,6 +74,61 @@ fn a_new_header_is_listed_after_all_earlier_bodies_have_arrived() {
         store.run_until_idle().unwrap();
         assert!(list_missing_indexes(&mut store, &feed).is_empty());
     }
+}
+
+/// Tombstones in memory cost no reads, so this compares durations. The minimum of many does not depend on the load.
+#[test]
+fn a_new_header_does_not_repeat_the_scan_of_the_tombstones_of_fetched_bodies() {
+    const FETCHED_COUNT: usize = 8000;
+    let (disk, feed) = (create_disk(), create_feed(FETCHED_COUNT + 50));
+    let options = StoreOptions { max_memtable_bytes: 1 << 30, ..StoreOptions::default() };
+    let (mut store, end_index) = (Store::open(disk, options).unwrap(), SETUP_COUNT + FETCHED_COUNT);
+    ingest_posts(&mut store, feed.id, feed.get_posts(..end_index));
+    // A fulfilled demand leaves a tombstone, as that of an attachment does.
+    let indexes = Vec::from_iter(SETUP_COUNT as u32..end_index as u32);
+    store.evict_all_content(&feed.id, &indexes).unwrap();
+    store.run_until_idle().unwrap();
+    assert_eq!(store.request_bodies(&feed.id, &indexes).unwrap(), indexes);
+    store.run_until_idle().unwrap();
+    // The oldest body stays missing.
+    let bodies = (SETUP_COUNT + 1..end_index).map(|index| (index as u32, create_text("body", index)));
+    store.put_bodies(&feed.id, bodies.collect()).unwrap();
+    store.run_until_idle().unwrap();
+    let mut durations = Vec::new();
+    for index in end_index..feed.posts.len() {
+        ingest_posts(&mut store, feed.id, vec![feed.get_posts(index..=index)[0].without_body()]);
+        let start_time = Instant::now();
+        assert_eq!(store.find_newest_missing_body(&feed.id, index as u32).unwrap(), Some(SETUP_COUNT as u32));
+        durations.push(start_time.elapsed());
+        assert_eq!(list_missing_indexes(&mut store, &feed), [index as u32, SETUP_COUNT as u32]);
+        store.put_bodies(&feed.id, vec![(index as u32, create_text("body", index))]).unwrap();
+        store.run_until_idle().unwrap();
+    }
+    let shortest_duration = *durations.iter().min().unwrap();
+    println!("the first scan took {:?}, and the shortest {shortest_duration:?}", durations[0]);
+    assert!(20 * shortest_duration < durations[0]);
+}
+
+#[test]
+fn a_failed_read_during_a_pending_demand_hides_no_newer_missing_body() {
+    let (disk, feed) = (create_disk(), create_feed(3000));
+    let (evicted_index, missing_index) = (SETUP_COUNT as u32, feed.posts.len() as u32 - 1);
+    let mut store = open_store(&disk);
+    ingest_posts(&mut store, feed.id, feed.get_posts(..=SETUP_COUNT));
+    ingest_posts(&mut store, feed.id, feed.get_posts(SETUP_COUNT + 1..).iter().map(Post::without_body).collect());
+    store.evict_all_content(&feed.id, &[evicted_index]).unwrap();
+    store.run_until_idle().unwrap();
+    store.close().unwrap();
+    let mut store =
+        Store::open(disk.clone(), StoreOptions { index_cache_bytes: 0, ..StoreOptions::default() }).unwrap();
+    assert_eq!(store.request_bodies(&feed.id, &[evicted_index]).unwrap(), [evicted_index]);
+    // This replaces the cached block of the newest rows.
+    store.find_newest_missing_body(&feed.id, evicted_index + 2).unwrap();
+    disk.set_failing_reads(0..u64::MAX);
+    let result = store.find_newest_missing_body(&feed.id, u32::MAX);
+    disk.clear_read_errors();
+    assert_eq!(store.find_newest_missing_body(&feed.id, u32::MAX).unwrap(), Some(missing_index));
+    assert!(result.is_err(), "{result:?}");
 }
 
 #[test]

@@ -60,8 +60,11 @@ impl TangleReader {
     /// Yields the entries below `end_index` that lack bytes and are not banned, newest first.
     pub(super) fn scan_missing_indexes(&self, end_index: u32) -> impl Iterator<Item = io::Result<u32>> {
         let end_index = end_index.min(self.indexed.missing_end_index.get().unwrap_or(u32::MAX));
-        let last_index = end_index.checked_sub(1).filter(|_| self.indexed.has_detached_entries);
-        let rows = last_index.map(|index| Table::Missing.scan_rows(&self.tree.pin_version(), self.number, !index));
+        let tree = (self.indexed.has_detached_entries && end_index > 0).then(|| self.tree.pin_version());
+        let ranges = self.indexed.complete_ranges.borrow().clone().into_unknown_ranges(end_index);
+        let rows = tree.map(|tree| {
+            ranges.flat_map(move |range| Table::Missing.scan_range(&tree, self.number, !(range.end - 1)..=!range.start))
+        });
         let get_live_index =
             |(key, epoch): (u32, u32)| Some(!key).filter(|index| *index < self.indexed.truncations.get_limit(epoch));
         let mut durable =
@@ -72,7 +75,10 @@ impl TangleReader {
             .flat_map(move |blobs| blobs.range((Table::Demands, 0)..(Table::Demands, end_index)).rev());
         let mut pending = demands.filter(|(_, (blob, _))| blob.is_some()).map(|((_, index), _)| *index).peekable();
         std::iter::from_fn(move || {
-            let durable_index = durable.peek().and_then(|index| index.as_ref().ok().copied());
+            // An unread row may be newer than every pending demand.
+            let Ok(durable_index) = durable.peek().map(|index| index.as_ref().copied()).transpose() else {
+                return durable.next();
+            };
             match pending.next_if(|index| Some(*index) >= durable_index) {
                 Some(index) if Some(index) != durable_index => Some(Ok(index)),
                 _ => durable.next(),
@@ -108,6 +114,7 @@ impl Store {
         while missing.is_empty() && self.load_newest_missing_body(tangle, u32::MAX)?.is_some() {
             let scan = move |reader: &TangleReader| reader.scan_missing_indexes(end_index).take(max_count).collect();
             let indexes: Vec<u32> = self.read_content(tangle, scan)?;
+            self.remember_complete_ranges(tangle, end_index, &indexes, indexes.len() < max_count);
             let Some(&oldest_index) = indexes.last() else { break };
             let mut complete_indexes = Vec::new();
             for state in self.read_states(tangle, indexes, usize::MAX)?.into_iter().rev() {
@@ -167,10 +174,24 @@ impl Store {
 
     fn remember_newest_missing_body(&self, tangle: &TangleId, end_index: u32, index: Option<u32>) -> Option<u32> {
         let indexed = self.get_indexed(tangle)?;
+        self.remember_complete_ranges(tangle, end_index, index.as_slice(), index.is_none());
         if end_index >= indexed.missing_end_index.get().unwrap_or(indexed.count) {
             indexed.missing_end_index.set(Some(index.map_or(0, |index| index + 1)));
         }
         index
+    }
+
+    /// Takes the `missing_indexes` that a scan from `end_index` has just yielded, and whether it reached the log's start.
+    fn remember_complete_ranges(&self, tangle: &TangleId, end_index: u32, missing_indexes: &[u32], is_exhausted: bool) {
+        let Some(indexed) = self.get_indexed(tangle) else { return };
+        let (mut ranges, mut end_index) = (indexed.complete_ranges.borrow_mut(), end_index.min(indexed.count));
+        for &index in missing_indexes {
+            ranges.insert_range(index + 1..end_index);
+            end_index = index;
+        }
+        if is_exhausted {
+            ranges.insert_range(0..end_index);
+        }
     }
 
     /// Counts the entries that lack bytes and are not banned. It may wait for the disk, so a running node cannot call it.
