@@ -1,4 +1,3 @@
-# Expected failure: a shown post had the state awaiting_key
 """A post whose text a device has shown turns into `awaiting_key` when an edit arrives before its key.
 
 Steps, with 3 relays, a members-only feed, and no fault:
@@ -56,3 +55,6 @@ with Network(3) as network:
         bool(post["text"]),
         f"a shown post had the state {post['state']} and no text, expected the original or the edited text",
     )
+    expected = "awaiting_key" if post["text"] == "original text" else None
+    require(post.get("pending_edit") == expected, f"pending_edit is {post.get('pending_edit')}, expected {expected}")
+    require("pending_edit" not in newcomer.read_timeline(feed)[0], "the edit is shown, and still pending")

@@ -1,4 +1,3 @@
-# Expected failure: 10 s after delete --undo: state missing
 """`delete --undo` cannot restore a saved post, or its file, if an unsaved edit preceded the deletion.
 
 Steps: three relays, no fault. An author saves a post with a file, goes offline, edits it, deletes it and

@@ -20,7 +20,7 @@ export const getTimeUs = () => Math.round((performance.timeOrigin + performance.
 /** @type {(id: string) => string} */
 const abbreviateId = (id) => id.slice(0, 12);
 /** @type {(post: any) => boolean} */
-const isTextPending = (post) => ["missing", "awaiting_key"].includes(post.state);
+const isTextPending = (post) => ["missing", "awaiting_key"].includes(post.pending_edit ?? post.state);
 
 /** @type {(historyPath: string, type: string, fields?: object, startUs?: number) => void} */
 export function appendRecord(historyPath, type, fields, startUs = getTimeUs()) {

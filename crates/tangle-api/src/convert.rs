@@ -61,6 +61,7 @@ impl From<view::RenderedPost> for Post {
             concurrent_with_revocation: post.is_concurrent_with_revocation,
             author_name: post.author_name,
             state: post.state.into(),
+            pending_edit: post.pending_edit.map(Into::into),
             attachments: convert_all(post.attachments),
             reply_to: post.reply_to.map(|id| id.to_string()),
             receipt_count: post.own_state.map(|state| state.receipt_count),

@@ -12,12 +12,15 @@ pub struct Post {
     pub key: String,
     /// The claimed time, in Unix milliseconds.
     pub timestamp: u64,
-    /// The newest text. Empty unless `state` is `original` or `edited`.
+    /// The newest readable text. Empty unless `state` is `original` or `edited`.
     pub text: String,
     pub concurrent_with_revocation: bool,
     /// The author's display name, with a suffix such as `#k3f9` if another person in the feed has a similar one.
     pub author_name: String,
     pub state: PostState,
+    /// Present if `text` is outdated, because the newest edit is `missing` or `awaiting_key`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pending_edit: Option<PostState>,
     pub reply_to: Option<String>,
     /// Present if the post has files, and `state` is `original` or `edited`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]

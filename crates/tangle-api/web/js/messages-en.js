@@ -153,6 +153,7 @@ export const english = {
     `This browser cannot remove the location from ${name}. Send it as an original, or leave it out.`,
   restorePost: "Restore",
   edited: "edited",
+  pendingEdit: "a newer edit cannot be read yet",
   absentTexts: {
     deleted: "Deleted by its author",
     hidden: "Hidden by an admin",

@@ -131,6 +131,7 @@ export const chinese = {
   unreadablePhoto: (name) => `此浏览器无法去除 ${name} 的位置信息。请发送原图，或不附加该文件。`,
   restorePost: "恢复",
   edited: "已编辑",
+  pendingEdit: "较新的编辑暂时无法读取",
   absentTexts: {
     deleted: "作者已删除",
     hidden: "管理员已隐藏",

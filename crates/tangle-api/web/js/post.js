@@ -35,6 +35,7 @@ export function renderPost(post, repliedPost, rights, actions) {
     html("bdi", { class: "author" }, post.author_name),
     html("time", { class: "muted" }, formatTime(post.timestamp)),
     post.state === "edited" && html("span", { class: "muted" }, messages.edited),
+    post.pending_edit && html("span", { class: "badge warning" }, messages.pendingEdit),
     renderDeliveryState(post),
     post.concurrent_with_revocation &&
       html("span", { class: "badge warning", title: messages.lateDescription }, messages.late),

@@ -52,6 +52,7 @@ export interface Post {
   timestamp: number;
   text: string;
   state: "original" | "edited" | "deleted" | "hidden" | "removed" | "unsupported" | "missing" | "awaiting_key";
+  pending_edit?: Post["state"];
   reply_to: string | null;
   attachments?: { name: string; media_type: string; byte_count: number }[];
   concurrent_with_revocation: boolean;

@@ -21,8 +21,9 @@ impl Device {
     /// again may give more.
     pub async fn fetch_evicted_texts(&self, posts: &[RenderedPost]) -> Result<bool> {
         // The original text has the `reply_to` of an edited or hidden post.
-        let may_be_evicted =
-            |post: &&RenderedPost| matches!(post.state, TextState::Missing | TextState::Edited | TextState::Hidden);
+        let may_be_evicted = |post: &&RenderedPost| {
+            matches!(post.state, TextState::Missing | TextState::AwaitingKey | TextState::Edited | TextState::Hidden)
+        };
         let candidates = posts.iter().filter(may_be_evicted);
         let candidates = Vec::from_iter(candidates.map(|post| (post.id, (post.state, post.reply_to))));
         let Some(feed) = posts.first().filter(|_| !candidates.is_empty()).map(|post| post.feed) else {

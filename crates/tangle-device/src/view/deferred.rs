@@ -83,7 +83,7 @@ impl DeviceNode {
     /// Removes the postponed ones from the `events` of one arrival, or puts them at their late arrival.
     pub(super) fn apply_deferrals(&mut self, feed: TangleId, events: &mut Vec<PostEvent>) -> Result<()> {
         let Some(last_sequence) = events.last().map(|event| event.sequence) else { return Ok(()) };
-        let awaits_key = |event: &PostEvent| event.post.state == TextState::AwaitingKey;
+        let awaits_key = |event: &PostEvent| event.post.get_newest_state() == TextState::AwaitingKey;
         let may_defer = events.iter().any(awaits_key) && !self.is_revoked() && self.context.find_role(feed)?.is_some();
         let DeferredEvents { pending, released, initial_sequence, read_sequences } = &mut self.deferred_events;
         let (context, read_sequence) = (&mut self.context, read_sequences.entry(feed).or_insert(*initial_sequence));
@@ -151,7 +151,7 @@ impl DeviceNode {
         indexes.sort_unstable();
         let posts = self.read_feed(feed, |reader| reader.render_posts(&indexes))?;
         let (indexes, posts): (Vec<_>, Vec<_>) = (indexes.into_iter().zip(posts))
-            .filter(|(_, post)| is_timed_out || post.state != TextState::AwaitingKey)
+            .filter(|(_, post)| is_timed_out || post.get_newest_state() != TextState::AwaitingKey)
             .unzip();
         let (store, DeferredEvents { pending, released, .. }) =
             (self.context.get_store_mut(), &mut self.deferred_events);

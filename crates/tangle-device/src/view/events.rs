@@ -55,7 +55,8 @@ impl DeviceNode {
                     reader.append_events(&arrival, is_body_arrival, &mut events)
                 })?;
                 let is_awaited = |event: &&PostEvent| {
-                    expects_bodies && matches!(event.post.state, TextState::Missing | TextState::AwaitingKey)
+                    expects_bodies
+                        && matches!(event.post.get_newest_state(), TextState::Missing | TextState::AwaitingKey)
                 };
                 let awaited_sequence = events.iter().find(is_awaited).map(|event| event.sequence);
                 if let Some(sequence) = awaited_sequence {

@@ -21,6 +21,8 @@ pub(super) const MAX_EVENT_DEFERRAL: std::time::Duration = std::time::Duration::
 pub(super) const MAX_DEFERRED_EVENTS: usize = 256;
 /// The posts that one read loads, which bounds the memory for their bodies.
 pub(super) const READ_CHUNK_POST_COUNT: usize = 128;
+/// The edits that are tried in place of an unreadable winner, before the original text is.
+pub(super) const MAX_EARLIER_EDIT_COUNT: usize = 32;
 pub(super) const MAX_CACHED_OUTCOME_COUNT: usize = 4096;
 /// The ancestors, the descendants and the concurrent posts, each, in a post's neighborhood.
 pub(super) const NEIGHBOR_COUNT: usize = 6;

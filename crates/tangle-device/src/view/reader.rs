@@ -1,8 +1,11 @@
 //! Reads and renders the committed posts of one tangle.
 
 use bytes::Bytes;
-use tangle_core::{AttachmentManifest, COMMON_PART, ChangeBody, ClearBody, Graph, Post, PostId, TangleId};
+use tangle_core::{
+    AttachmentManifest, COMMON_PART, ChangeBody, ClearBody, Graph, Post, PostId, TangleId, select_winner,
+};
 
+use super::limits::MAX_EARLIER_EDIT_COUNT;
 use super::{ChangeHistory, OutcomeCache, RenderedPost, TextState};
 use crate::body::{Body, ChangeKind, ChangedValue};
 use crate::error::ViewError;
@@ -108,6 +111,7 @@ impl FeedReader<'_> {
             author_name: self.get_name(&post.identity())?,
             text: String::new(),
             state: if post.body().is_detached() { TextState::Missing } else { TextState::Unsupported },
+            pending_edit: None,
             reply_to: None,
             attachments: Vec::new(),
             is_concurrent_with_revocation: false,
@@ -138,11 +142,16 @@ impl FeedReader<'_> {
         } else if outcome.get_kind(ChangedValue::Visibility) == ChangeKind::Hide {
             (rendered.state, rendered.text) = (TextState::Hidden, String::new());
         } else if let Some(edit) = outcome.get_winner(ChangedValue::Text) {
-            let edit_post = self.read_posts(&[edit.index])?.remove(0);
-            (rendered.state, rendered.text) = match self.read_content(&edit_post, edit.index)? {
-                Ok(content) => (TextState::Edited, decode_edit(&edit_post, &content)),
-                Err(state) => (state, String::new()),
-            };
+            match self.read_edit(edit.index)? {
+                Ok(text) => (rendered.state, rendered.text) = (TextState::Edited, text),
+                Err(state) => match self.read_earlier_edit(index, edit.index)? {
+                    Some(text) => {
+                        (rendered.state, rendered.text, rendered.pending_edit) = (TextState::Edited, text, Some(state))
+                    }
+                    None if rendered.state == TextState::Original => rendered.pending_edit = Some(state),
+                    None => rendered.state = state,
+                },
+            }
         }
         // No caller waits for such a post, whose original has its `reply_to` and its attachments.
         if lacks_original && self.waits_for_bodies && matches!(rendered.state, TextState::Edited | TextState::Hidden) {
@@ -169,6 +178,28 @@ impl FeedReader<'_> {
             rendered.own_state.take_if(|state| state.is_saved);
         }
         Ok(())
+    }
+
+    fn read_edit(&mut self, index: u32) -> Result<Result<String, TextState>> {
+        let post = self.read_posts(&[index])?.remove(0);
+        Ok(self.read_content(&post, index)?.map(|content| decode_edit(&post, &content)))
+    }
+
+    /// Returns the text of the edit of the message at `target_index` that wins without the unreadable ones, of which
+    /// `winner_index` is the first.
+    fn read_earlier_edit(&mut self, target_index: u32, mut winner_index: u32) -> Result<Option<String>> {
+        let mut changes = self.list_changes(target_index)?;
+        for _ in 0..MAX_EARLIER_EDIT_COUNT {
+            changes.retain(|change| change.index != winner_index);
+            let Some(edit) = self.read_graph(|graph| select_winner(graph, &changes, ChangedValue::Text))? else {
+                break;
+            };
+            if let Ok(text) = self.read_edit(edit.index)? {
+                return Ok(Some(text));
+            }
+            winner_index = edit.index;
+        }
+        Ok(None)
     }
 
     pub fn get_change_history(&mut self, target: PostId) -> Result<ChangeHistory> {

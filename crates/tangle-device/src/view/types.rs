@@ -18,12 +18,21 @@ pub struct RenderedPost {
     /// Empty unless `state` is `Original` or `Edited`.
     pub text: String,
     pub state: TextState,
+    /// `Missing` or `AwaitingKey` if the winning edit is in that state. `text` and `state` are then an earlier version's.
+    pub pending_edit: Option<TextState>,
     pub reply_to: Option<PostId>,
     /// Empty unless `state` is `Original` or `Edited`.
     pub attachments: Vec<Attachment>,
     pub is_concurrent_with_revocation: bool,
     /// Present if a key on this device signed the post or a change that is in effect: the least saved of those.
     pub own_state: Option<OwnPostState>,
+}
+
+impl RenderedPost {
+    /// Returns the state of the newest text, which is not the one in `text` while an edit is pending.
+    pub fn get_newest_state(&self) -> TextState {
+        self.pending_edit.unwrap_or(self.state)
+    }
 }
 
 /// What [`RenderedPost::text`] holds.

@@ -56,7 +56,7 @@ impl FeedReader<'_> {
     /// Tells whether the message at `index` has had a ban, and its text or a part of its files has not come back.
     fn is_content_missing(&mut self, index: u32) -> Result<bool> {
         Ok(self.get_outcome(index)?.winners[1..].iter().any(Option::is_some)
-            && (self.render_posts(&[index])?[0].state == super::TextState::Missing
+            && (self.render_posts(&[index])?[0].get_newest_state() == super::TextState::Missing
                 || !self.context.get_store_mut().has_all_parts(&self.feed, index)?))
     }
 

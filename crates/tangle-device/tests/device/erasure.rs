@@ -73,7 +73,11 @@ impl Fixture {
         for &host in hosts {
             let post = self.world.call(host, |node, _| node.get_post(self.feed, self.post)).unwrap().stored.unwrap().0;
             let expected_text = if expected == TextState::Edited { EDITED_TEXT } else { "" };
-            assert_eq!((post.state, post.text.as_str()), (expected, expected_text), "{host:?}");
+            assert_eq!(
+                (post.state, post.text.as_str(), post.pending_edit),
+                (expected, expected_text, None),
+                "{host:?}"
+            );
         }
     }
 }

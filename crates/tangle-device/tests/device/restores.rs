@@ -9,7 +9,7 @@ use tangle_store::Disk;
 use tangle_virtual::{HostId, Stop};
 
 use crate::attachments::{assert_downloads, publish_file, start_feed};
-use crate::erasure::Fixture;
+use crate::erasure::{EDITED_TEXT, Fixture};
 use crate::support::*;
 
 const LATE_TEXT: &str = "a late edit";
@@ -82,10 +82,12 @@ fn the_device_that_signed_an_edit_uploads_it_after_anothers_restore() {
     let mut fixture @ Fixture { admin, phone, feed, post, .. } = start_with_late_edit();
     fixture.change_post(admin, PostChange::SetHidden { is_hidden: false });
     fixture.world.wait_until_settled(admin);
-    fixture.assert_state(&[admin], TextState::Missing);
+    let rendered = get_post(&mut fixture.world, admin, (feed, post));
+    assert_eq!((rendered.text.as_str(), rendered.pending_edit), (EDITED_TEXT, Some(TextState::Missing)));
     fixture.world.set_online(phone, true);
     fixture.world.network.run_for(TIMEOUT);
-    assert_eq!(get_post(&mut fixture.world, admin, (feed, post)).text, LATE_TEXT);
+    let rendered = get_post(&mut fixture.world, admin, (feed, post));
+    assert_eq!((rendered.text.as_str(), rendered.pending_edit), (LATE_TEXT, None));
 }
 
 #[test]

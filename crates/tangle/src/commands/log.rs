@@ -105,7 +105,7 @@ async fn write_history(
     let (mut separator, mut awaits_key) = ("", false);
     loop {
         for post in &page.posts {
-            awaits_key |= post.state == PostState::AwaitingKey;
+            awaits_key |= post.pending_edit.unwrap_or(post.state) == PostState::AwaitingKey;
             if is_array {
                 text.push_str(std::mem::replace(&mut separator, ","));
             }
@@ -183,6 +183,7 @@ fn format_post(post: &Post, palette: Palette) -> String {
     let labels = [
         post.reply_to.as_deref().map(|id| palette.paint_dim(format!("reply to {}", shorten_id(id)))),
         (post.state == PostState::Edited).then(|| palette.paint_dim("edited")),
+        post.pending_edit.map(|_| palette.paint_warning("a newer edit cannot be read yet")),
         post.concurrent_with_revocation.then(|| palette.paint_warning("concurrent with its key's revocation")),
         format_own_state(post, palette),
     ];

@@ -198,6 +198,9 @@ fn format_change(context: &Context, verb: &str, post: &Post) -> String {
         PostState::Missing => {
             line + "\nIts text is missing. It returns once this device reaches a relay or an own device that still retains it."
         }
+        _ if post.pending_edit.is_some() => {
+            line + "\nIt shows an earlier text, because its newest edit cannot be read."
+        }
         _ => line,
     }
 }

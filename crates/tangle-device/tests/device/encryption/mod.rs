@@ -15,7 +15,12 @@ use crate::support::{TIMEOUT, World};
 /// A post that has no text is listed as its state.
 fn list_texts(node: &mut DeviceNode, feed: TangleId) -> Vec<String> {
     let posts = node.list_posts(feed, PageCursor::After(None), 100).map_or(Vec::new(), |page| page.posts);
-    posts.into_iter().map(|post| if post.text.is_empty() { format!("{:?}", post.state) } else { post.text }).collect()
+    let describe = |post: tangle_device::view::RenderedPost| match post.pending_edit {
+        Some(state) => format!("{}, then {state:?}", post.text),
+        None if post.text.is_empty() => format!("{:?}", post.state),
+        None => post.text,
+    };
+    posts.into_iter().map(describe).collect()
 }
 
 impl World {
@@ -139,7 +144,7 @@ fn removed_member_and_revoked_device_cannot_decrypt_later_posts_or_edits() {
         let posts = world.read_feed(owner, feed);
         world.call(host, |node, _| node.start_import(feed, posts)).unwrap();
         world.network.run_for(Duration::from_secs(15));
-        assert_eq!(list_texts(world.get_node(host), feed), ["AwaitingKey", "for all", last_text]);
+        assert_eq!(list_texts(world.get_node(host), feed), ["draft, then AwaitingKey", "for all", last_text]);
     }
 }
 

@@ -19,7 +19,10 @@ pub fn get_unix_time_us() -> u64 {
 
 /// Tells whether the post's body or its key has not arrived.
 pub(super) fn is_text_pending(post: &tangle_harness::Post) -> bool {
-    post.extra.get("state").is_some_and(|state| state == "missing" || state == "awaiting_key")
+    post.extra
+        .get("pending_edit")
+        .or(post.extra.get("state"))
+        .is_some_and(|state| state == "missing" || state == "awaiting_key")
 }
 
 /// Unbuffered, so that a record survives the death of this process.

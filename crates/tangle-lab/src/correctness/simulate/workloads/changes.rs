@@ -153,6 +153,17 @@ fn check_rendering(world: &mut World, host: HostId, feed: TangleId, rendered: &R
     };
     *world.outcome.counts.entry("checked_renderings").or_default() += 1;
 
+    let outcome = compute_outcome(model, target, &changes);
+    if rendered.pending_edit.is_some() {
+        let is_earlier_text = match rendered.state {
+            TextState::Original => rendered.text == text,
+            TextState::Edited => rendered.text == text || state.requested_texts.contains(&rendered.text),
+            _ => false,
+        };
+        let is_edited = outcome.winning_edit.is_some() && !outcome.is_deleted && outcome.visibility == ChangeType::Show;
+        ensure!(is_edited && is_earlier_text, "post {} has a pending edit, and no earlier text to show", rendered.id);
+        return Ok(());
+    }
     let actual = (rendered.state, rendered.text.clone());
     let change_ids = changes.iter().map(|change| change.post.id()).collect();
     let earlier = state.renderings.entry((rendered.id, change_ids)).or_insert_with(|| actual.clone());
@@ -164,7 +175,6 @@ fn check_rendering(world: &mut World, host: HostId, feed: TangleId, rendered: &R
         actual.0
     );
 
-    let outcome = compute_outcome(model, target, &changes);
     let expected = match outcome.winning_edit {
         _ if outcome.is_deleted => (TextState::Deleted, String::new()),
         _ if outcome.visibility == ChangeType::Remove => (TextState::Removed, String::new()),
