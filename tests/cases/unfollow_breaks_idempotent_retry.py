@@ -1,4 +1,3 @@
-# Expected failure: the retry of a saved post got HTTP 404
 """A repeated `Idempotency-Key` is refused after an unfollow, although its post is saved.
 
 Steps: a client posts with a key. The person's other device unfollows the feed. The client repeats its request.

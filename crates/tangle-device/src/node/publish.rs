@@ -19,15 +19,16 @@ use crate::{PublishRequest, Result};
 impl DeviceNode {
     /// Signs one post for each body of `request`, and returns their IDs.
     pub fn publish(&mut self, now: Time, feed: TangleId, request: PublishRequest) -> Result<Vec<PostId>> {
-        self.check_followed(&feed)?;
-        let is_public = self.get_store_mut().read_uncommitted_graph(&feed, Graph::is_public)?;
-        check_bodies(&request, MAX_BODY_BYTES - if is_public { 0 } else { ENCRYPTION_OVERHEAD_BYTES })?;
         let idempotent_request = IdempotentRequest::new(&feed, &request);
         if let Some(request) = &idempotent_request
+            && (self.is_feed_followed(&feed) || self.get_store().contains_tangle(&feed))
             && let Some(ids) = request.find_result(self.get_store())?
         {
             return Ok(ids);
         }
+        self.check_followed(&feed)?;
+        let is_public = self.get_store_mut().read_uncommitted_graph(&feed, Graph::is_public)?;
+        check_bodies(&request, MAX_BODY_BYTES - if is_public { 0 } else { ENCRYPTION_OVERHEAD_BYTES })?;
         let app_key = request.app_key.map(|key| self.apps.get_secret_key(&key)).transpose()?;
         let (PublishRequest { mut bodies, is_merge, attachments, .. }, signer) = (request, app_key.as_ref());
         self.check_key_status()?;
