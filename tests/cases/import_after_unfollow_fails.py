@@ -1,5 +1,3 @@
-# Expected failure: has posts that await verification or commit
-# Racy: the failure depends on timing
 """An import just after an unfollow fails with a 500 that reports a storage failure, although the disk is healthy.
 
 Steps: Bob downloads a post's file, unfollows its feed, and at once imports an export of that feed. This repeats 30 times.

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use atomic_write_file::AtomicWriteFile;
 use tangle_core::{Graph, Post, PostId, SliceId, TangleId};
-use tangle_store::{Audience, SliceAnswer};
+use tangle_store::{Audience, SliceAnswer, StoreError};
 
 use super::driver::run_blocking;
 use super::{Device, check_writes};
@@ -23,7 +23,7 @@ use crate::{DeviceNode, Error, ExportReport, ImportId, ImportReport, Result};
 const PIPELINE_DEPTH: usize = 16;
 /// The posts in one submission of [`Device::import_posts`].
 const IMPORT_BATCH_POSTS: usize = 1024;
-/// How long an import waits for erased bytes to leave the disk, before it stores those that a restore brings back.
+/// How long an import waits for erased bytes to leave the disk, before it stores them again.
 const ERASURE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// How long an import waits for the store to request the texts that an unfollow has evicted.
@@ -121,20 +121,27 @@ impl Device {
         .await
     }
 
-    /// Tells whether entries of `tangle` lack bytes, once those can be stored. An import commits chunk by chunk, so a
-    /// deletion erases a text before its restore arrives.
+    /// Tells whether entries of `tangle` lack bytes. An import commits chunk by chunk, so a deletion erases a text before
+    /// its restore arrives.
     async fn has_missing_bytes(&self, tangle: TangleId) -> Result<bool> {
-        let list_missing =
-            move |node: &mut DeviceNode, _| Ok(node.get_store_mut().list_missing_bodies(&tangle, u32::MAX, 1)?);
-        if self.call(list_missing).await?.is_empty() {
-            return Ok(false);
-        }
-        let check_erasures = |node: &mut DeviceNode| check_writes(node).map(|()| (!node.is_erasing()).then_some(()));
-        self.wait_until(ERASURE_TIMEOUT, check_erasures).await.map(|_| true)
+        self.call(move |node, _| Ok(!node.get_store_mut().list_missing_bodies(&tangle, u32::MAX, 1)?.is_empty())).await
     }
 
+    /// Stores what the committed entries lack of `posts`, once the earlier copies of those bytes have left the disk.
     async fn import_missing_bytes(&self, tangle: TangleId, posts: Vec<Post>) -> Result<()> {
-        self.call_with_capacity(move |node, _| Ok(node.supply_imported_bytes(tangle, &posts)?)).await
+        let supply = move |node: &mut DeviceNode, _| match node.supply_imported_bytes(tangle, &posts) {
+            Err(StoreError::TangleInUse { .. }) => Ok(false),
+            result => Ok(result.map(|()| true)?),
+        };
+        let check_erasures = |node: &mut DeviceNode| check_writes(node).map(|()| (!node.is_erasing()).then_some(()));
+        let mut is_timed_out = false;
+        while !self.call_with_capacity(supply.clone()).await? {
+            if is_timed_out {
+                return Err(DiskError::Busy.into());
+            }
+            is_timed_out = self.wait_until(ERASURE_TIMEOUT, check_erasures).await?.is_none();
+        }
+        Ok(())
     }
 
     /// Ingests and follows the feeds in the export file `path`. A truncated or damaged file changes nothing.
@@ -297,7 +304,13 @@ impl ImportPipeline {
         if self.pending.len() >= PIPELINE_DEPTH {
             self.complete_oldest(device).await?;
         }
-        self.pending.push_back(device.call_with_capacity(move |node, _| node.start_import(tangle, posts)).await?);
+        let start_import = move |node: &mut DeviceNode, now| {
+            // An import supplies only what counts as missing, which an evicted text does once it is requested.
+            let ids = Vec::from_iter(posts.iter().filter(|post| !post.body().is_detached()).map(Post::id));
+            node.request_evicted_texts(now, tangle, &ids)?;
+            node.start_import(tangle, posts)
+        };
+        self.pending.push_back(device.call_with_capacity(start_import).await?);
         Ok(())
     }
 

@@ -109,9 +109,13 @@ impl DeviceNode {
         Ok(())
     }
 
-    /// Starts to ingest `posts` of `tangle` through the usual checks.
+    /// Starts to ingest `posts` of `tangle` through the usual checks. If an earlier copy of one's bytes is being erased,
+    /// the bytes of known posts are left to a later [`supply_imported_bytes`](Self::supply_imported_bytes).
     pub fn start_import(&mut self, tangle: TangleId, posts: Vec<Post>) -> Result<ImportId> {
-        self.supply_imported_bytes(tangle, &posts)?;
+        match self.supply_imported_bytes(tangle, &posts) {
+            Err(tangle_store::StoreError::TangleInUse { .. }) => {}
+            result => result?,
+        }
         let submission = self.get_store_mut().submit(tangle, posts, IMPORT_SOURCE)?;
         self.commits.imports.insert(submission, None);
         Ok(ImportId(submission))
