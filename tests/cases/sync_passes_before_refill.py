@@ -1,5 +1,3 @@
-# Expected failure: the sync exited 0, but \d+ of \d+ texts are missing
-# Racy: the failure depends on timing
 """After an unfollowed feed is followed again, `tangle sync` reports it current before its evicted texts are back.
 
 Steps: a member with a daemon and no storage budget has a feed of 20,000 posts, and unfollows it, which evicts the

@@ -65,6 +65,8 @@ pub(super) struct Eviction {
     pub budget_bytes: Option<u64>,
     /// The feeds that are being emptied after an unfollow, or filled again after a follow.
     changed_feeds: BTreeSet<TangleId>,
+    /// The feed that the last step has removed from `changed_feeds`.
+    finished_feed: Option<TangleId>,
     /// While no step is possible: when that was found, and the context's change count then.
     idle_since: Option<(Duration, u64)>,
     check_time: Option<Duration>,
@@ -118,10 +120,13 @@ impl Eviction {
         self.idle_since = None;
     }
 
-    /// Tells whether `feed` is being emptied after an unfollow, or filled again after a follow.
-    #[cfg(unix)]
-    pub fn is_changing(&self, feed: &TangleId) -> bool {
-        self.changed_feeds.contains(feed)
+    /// Returns the feeds that are being emptied after an unfollow, or filled again after a follow.
+    pub fn get_changed_feeds(&self) -> &BTreeSet<TangleId> {
+        &self.changed_feeds
+    }
+
+    pub fn take_finished_feed(&mut self) -> Option<TangleId> {
+        self.finished_feed.take()
     }
 
     pub fn has_work(&self) -> bool {
@@ -163,7 +168,7 @@ impl Eviction {
         for &feed in &self.changed_feeds {
             let Poll::Ready(has_advanced) = advance_changed_feed(context, feed, relays)? else { continue };
             if !has_advanced {
-                self.changed_feeds.remove(&feed);
+                self.finished_feed = self.changed_feeds.take(&feed);
             }
             return Ok(true);
         }

@@ -10,9 +10,10 @@ impl DeviceNode {
     /// The node has no sockets, so it leaves `bytes_sent` and `bytes_received` at 0.
     pub fn get_status(&self) -> Status {
         let own_tangles = self.feed_list.lists.iter().chain([&self.context.identity.id]);
+        let refilling_count = self.iterate_refilling_feeds().filter(|feed| self.subscriptions.is_current(feed)).count();
         let stale_feed_count = match self.get_store().get_write_error() {
             Some(_) => usize::MAX,
-            None => (self.subscriptions.get_stale_count())
+            None => (self.subscriptions.get_stale_count() + refilling_count)
                 .saturating_sub(own_tangles.filter(|tangle| !self.is_tangle_current(tangle)).count()),
         };
         let mut access_warnings = self.access.list_warnings(&self.context, &self.feed_list);

@@ -47,9 +47,12 @@ impl DeviceNode {
     }
 
     /// Tells whether some texts that an unfollow evicted from the followed `feed` do not count as missing yet.
-    #[cfg(unix)]
     pub(crate) fn is_refilling_feed(&self, feed: &TangleId) -> bool {
-        self.is_feed_followed(feed) && self.eviction.is_changing(feed)
+        self.eviction.get_changed_feeds().contains(feed) && self.is_feed_followed(feed)
+    }
+
+    pub(super) fn iterate_refilling_feeds(&self) -> impl Iterator<Item = &TangleId> {
+        self.eviction.get_changed_feeds().iter().filter(|feed| self.is_feed_followed(feed))
     }
 
     /// Tells whether a relay or a direct peer may yet send the requested texts of `feed`.
@@ -71,5 +74,9 @@ impl DeviceNode {
             true => FeedState::Syncing,
         };
         eviction.flush(context, now, &mut Relays { audit, relay_count, get_state });
+        if let Some(feed) = eviction.take_finished_feed().filter(|feed| feed_list.is_followed(feed)) {
+            // A channel's `Synced` awaits only the texts that were requested before it.
+            subscriptions.reopen_channel(feed);
+        }
     }
 }

@@ -275,6 +275,18 @@ impl Subscriptions {
         }
     }
 
+    /// Replaces the open channel of `tangle`, unless that is due anyway. The tangle is not synced until the new one is.
+    pub fn reopen_channel(&mut self, tangle: TangleId) {
+        let session = self.tangles.get_mut(&tangle).map(|state| &mut state.session);
+        let Some(session) = session.filter(|session| session.channel.is_some()) else { return };
+        session.progress = Progress::Syncing;
+        if session.reopen_time.is_none() {
+            self.obsolete_channels.extend(session.channel.take());
+            self.unopened.insert(tangle);
+        }
+        self.update_staleness(tangle);
+    }
+
     /// Closes the obsolete channels, and opens the due ones to `gateway`.
     pub fn flush(
         &mut self,
@@ -474,14 +486,18 @@ impl DeviceNode {
     /// connection with homes that have caught up.
     ///
     /// The commit that names a new feed precedes the feed list's `Synced`, so this is never true in between.
-    /// A device that cannot store posts is not current.
+    /// A device that cannot store posts is not current, nor one that has yet to fetch what an unfollow evicted.
     pub fn is_current(&self) -> bool {
-        self.subscriptions.are_all_current() && self.get_store().get_write_error().is_none()
+        self.subscriptions.are_all_current()
+            && self.iterate_refilling_feeds().next().is_none()
+            && self.get_store().get_write_error().is_none()
     }
 
     /// Like [`is_current`](Self::is_current), for one tangle.
     pub fn is_tangle_current(&self, tangle: &TangleId) -> bool {
-        self.subscriptions.is_current(tangle) && self.get_store().get_write_error().is_none()
+        self.subscriptions.is_current(tangle)
+            && !self.is_refilling_feed(tangle)
+            && self.get_store().get_write_error().is_none()
     }
 
     /// Tells whether the device has all posts of `tangle` that the reachable relays can give. Unlike

@@ -192,3 +192,23 @@ fn a_text_that_was_requested_offline_still_counts_as_evicted() {
         assert_eq!(world.call(reader, |node, now| node.request_evicted_texts(now, feed, &ids[..2])), Ok(expected));
     }
 }
+
+#[test]
+fn a_feed_that_is_followed_again_is_current_only_with_its_texts() {
+    let (mut world, feed, [author, reader]) = start_feed();
+    for _ in 0..20 {
+        let bodies = vec![encode_message("short".into(), None).unwrap(); 1000];
+        world
+            .call(author, |node, now| node.publish(now, feed, PublishRequest { bodies, ..Default::default() }))
+            .unwrap();
+        world.wait_until_settled(author);
+    }
+    world.network.run_for(TIMEOUT);
+    world.call(reader, |node, now| node.unfollow_feed(now, feed)).unwrap();
+    world.network.run_for(TIMEOUT);
+    assert_eq!(list_missing_ids(&mut world, reader, feed).len(), 20_000);
+
+    world.call(reader, |node, now| node.follow_feed(now, feed)).unwrap();
+    world.wait_until(reader, |node| node.is_tangle_current(&feed) || node.is_current());
+    assert_eq!(list_missing_ids(&mut world, reader, feed).len(), 0);
+}
