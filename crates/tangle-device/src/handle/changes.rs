@@ -81,7 +81,7 @@ impl Device {
 
     async fn wait_for_restored_texts(&self, feeds: BTreeSet<TangleId>) -> Result<()> {
         let check_transfers = move |node: &mut DeviceNode| {
-            check_writes(node).map(|()| (!feeds.iter().any(|feed| node.is_transferring_bodies(feed))).then_some(()))
+            check_writes(node).map(|()| (!feeds.iter().any(|feed| node.is_restoring_texts(feed))).then_some(()))
         };
         self.wait_until(RESTORE_TIMEOUT, check_transfers).await.map(drop)
     }

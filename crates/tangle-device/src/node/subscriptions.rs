@@ -123,6 +123,12 @@ impl Subscriptions {
         self.get_progress(tangle) >= Progress::Synced
     }
 
+    /// Tells whether `tangle` has a channel that is not synced yet, or awaits one that no refusal delays.
+    pub fn is_syncing(&self, tangle: &TangleId) -> bool {
+        let session = self.tangles.get(tangle).map(|state| &state.session);
+        session.is_some_and(|session| session.progress == Progress::Syncing && session.refusal.is_none())
+    }
+
     pub fn get_refusal(&self, tangle: &TangleId) -> Option<&Refusal> {
         self.tangles.get(tangle)?.session.refusal.as_ref()
     }
