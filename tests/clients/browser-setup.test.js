@@ -133,3 +133,19 @@ test("an erasure deletes a draft and its file", async (context) => {
   await page.locator(".setup").waitFor();
   assert.deepEqual([await countFiles(), await page.evaluate("Object.keys(localStorage)")], [0, []]);
 });
+
+test("an erasure leaves no text, name or dialog in any tab", async (context) => {
+  const { link, createPhone } = await createGarden(context);
+  const phone = createPhone();
+  const page = await phone.openPage(link);
+  await joinAsNewcomer(page);
+  const secondTab = await phone.openPage(APP_URL);
+  await clickButton(secondTab, "Devices");
+  await page.evaluate("import('/js/backend.js').then(({ backend }) => backend.eraseDevice())");
+  for (const tab of [page, secondTab]) {
+    await tab.bringToFront();
+    await tab.locator(".setup").waitFor();
+    assert.doesNotMatch((await tab.locator("body").textContent()) ?? "", /Tomatoes|Garden|Zhao Min/);
+    await tab.locator("dialog").waitFor({ state: "detached" });
+  }
+});

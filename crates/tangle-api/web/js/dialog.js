@@ -42,11 +42,13 @@ export function openDialog(title, ...children) {
 }
 
 /**
- * Returns an element that shows the current result of `load` for as long as it is in the document.
- * @type {<T>(load: () => Promise<T>, render: (data: T) => Child[]) => HTMLElement}
+ * Returns an element that shows the current result of `load` for as long as it is in the document. It shows
+ * `initialData` until the first result.
+ * @type {<T>(load: () => Promise<T>, render: (data: T) => Child[], initialData?: T) => HTMLElement}
  */
-export function renderLiveSection(load, render) {
+export function renderLiveSection(load, render, initialData) {
   const section = html("div", { class: "stack" });
+  if (initialData) renderIfChanged(section, initialData, () => render(initialData));
   const refresh = async () => {
     if (!section.isConnected) return void refreshers.delete(refresh);
     const data = await load();

@@ -13,7 +13,7 @@ import { explainPairingLink } from "./recovery.js";
 import { refreshers, requestRefresh, setRefreshOutcomeHandler } from "./refresh.js";
 import { changeBanners, refreshChangeBanners } from "./revocations.js";
 import { renderSetup } from "./setup.js";
-import { getDistinctName, openJoinForm, renderSidebar, showConnection, sidebar } from "./sidebar.js";
+import { clearSidebar, getDistinctName, openJoinForm, renderSidebar, showConnection, sidebar } from "./sidebar.js";
 import { findLinkedTicket, removeLinkedTicket } from "./ticket.js";
 import { isRecoveryUnconfirmed, renderAccessWarning, renderRecoveryBanner } from "./warnings.js";
 
@@ -31,6 +31,28 @@ const setup = html("div", { class: "setup-page", hidden: true });
 let isPersistent;
 /** The last pairing link that needs no explanation, because it got one or the setup page offered it. */
 let handledPairingLink = "";
+/** @type {string | undefined} */
+let shownIdentity;
+
+/** @param {FeedPane | undefined} nextPane */
+function replacePane(nextPane) {
+  pane?.close();
+  pane = nextPane;
+  setChildren(main, pane?.elements ?? [emptyNotice]);
+  document.body.classList.toggle("has-feed", Boolean(pane));
+}
+
+/** @param {string | undefined} identity Removes all that the page shows of an earlier identity, such as an erased one. */
+function setShownIdentity(identity) {
+  if (shownIdentity && shownIdentity !== identity) {
+    for (const dialog of document.querySelectorAll("dialog")) dialog.close();
+    for (const container of [statusBanners, changeBanners]) renderIfChanged(container, null, () => []);
+    replacePane(undefined);
+    clearSidebar();
+    document.title = "tangle";
+  }
+  shownIdentity = identity;
+}
 
 async function refreshPage() {
   // The fragment is read before the list, so that a feed that was just created is in it.
@@ -41,6 +63,7 @@ async function refreshPage() {
     callApi("GET", "/feeds"),
     callApi("GET", "/joins"),
   ]);
+  setShownIdentity(status.identity);
   if (isPersistent === undefined) {
     isPersistent = false;
     void backend.requestPersistence().then((isGranted) => (isPersistent = isGranted));
@@ -57,12 +80,7 @@ async function refreshPage() {
     feeds.map(({ id }) => id),
   );
   const feed = feeds.find(({ id }) => id === selectedId);
-  if (pane?.feedId !== feed?.id) {
-    pane?.close();
-    pane = feed && new FeedPane(feed.id, status.identity);
-    setChildren(main, pane?.elements ?? [emptyNotice]);
-    document.body.classList.toggle("has-feed", Boolean(feed));
-  }
+  if (pane?.feedId !== feed?.id) replacePane(feed && new FeedPane(feed.id, status.identity));
   const warnings = listWarnings(status, feed);
   // A refusal removes its feed from the list, so it is shown whichever feed is selected.
   const shownJoins = joins.filter(
@@ -72,7 +90,7 @@ async function refreshPage() {
   const accessWarnings = status.access_warnings.filter(({ code }) => !offersRecovery || code !== "incomplete_recovery");
   renderIfChanged(
     statusBanners,
-    [warnings, shownJoins, accessWarnings, offersRecovery && [status.unsaved_count]],
+    [warnings, shownJoins, accessWarnings, offersRecovery && [status.key, status.unsaved_count]],
     () => [
       ...warnings.map((warning) => html("p", { class: "banner" }, warning)),
       ...shownJoins.map(renderJoinBanner),
@@ -104,12 +122,12 @@ function listWarnings(status, feed) {
 function showRefreshOutcome(error) {
   const isLoggedOut = error instanceof ApiError && error.status === 401;
   const needsSetup = error instanceof ApiError && error.causeCode === "not_initialized";
+  if (needsSetup) setShownIdentity(undefined);
   if (needsSetup) renderIfChanged(setup, location.hash, () => [renderSetup()]);
   if (needsSetup) handledPairingLink = findLinkedTicket("link");
   else if (!error) renderIfChanged(setup, null, () => []);
   if (error) showConnection(messages.connections.unknown);
   setup.hidden = !needsSetup;
-  statusBanners.hidden = changeBanners.hidden = needsSetup;
   errorBanner.hidden = !error || needsSetup;
   errorBanner.textContent = isLoggedOut ? messages.loginNeeded : error ? describeError(error) : "";
   sidebar.hidden = main.hidden = isLoggedOut || needsSetup;

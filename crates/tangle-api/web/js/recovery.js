@@ -4,7 +4,7 @@
 import { ApiError, callApi } from "./api.js";
 import { backend } from "./backend.js";
 import { getDeviceName } from "./devices.js";
-import { confirmAction, openDialog, openForm, renderLiveSection } from "./dialog.js";
+import { openDialog, openForm, renderForm, renderLiveSection } from "./dialog.js";
 import { html, renderField } from "./dom.js";
 import { messages } from "./i18n.js";
 import { findLinkedTicket, removeLinkedTicket, renderTicketInput } from "./ticket.js";
@@ -50,13 +50,57 @@ function openRecoveryReport(revokedKeys) {
 }
 
 /** @param {Status} status */
-export function confirmErasure(status) {
-  confirmAction(messages.eraseDevice, messages.eraseWarning(status.unsaved_count), async () => backend.eraseDevice?.());
+function getErasureState(status) {
+  const canErase = status.is_revoked || isRecoveryUnconfirmed(status);
+  return { canErase, unsavedCount: status.unsaved_count, name: status.name };
 }
 
-/** @param {Status} status Answers a pairing link in a browser that has a device. The link stays for the setup page. */
+/**
+ * Offers to erase the device of `status` while it cannot be used, and closes once the browser has another key or none.
+ * @param {string} title
+ * @param {Status} status
+ * @param {(name: string) => string} [describeUsableDevice] Without it, the dialog closes if the device can be used.
+ */
+function openErasureDialog(title, status, describeUsableDevice) {
+  const loadState = async () => {
+    /** @type {Status | undefined} */
+    const latest = await callApi("GET", "/status").catch((error) => {
+      if (!(error instanceof ApiError && error.causeCode === "not_initialized")) throw error;
+    });
+    const state = latest?.key === status.key ? getErasureState(latest) : undefined;
+    if (!state || (!state.canErase && !describeUsableDevice)) dialog.close();
+    return state;
+  };
+  /** @param {number} shownCount After a rise of the count, the dialog shows the new one and asks again. */
+  const eraseDevice = async (shownCount) => {
+    const state = await loadState();
+    if (!state?.canErase || state.unsavedCount > shownCount) return;
+    await backend.eraseDevice?.();
+    dialog.close();
+  };
+  /** @param {ReturnType<typeof getErasureState> | undefined} state */
+  const renderState = (state) => {
+    if (!state?.canErase) return [state && html("p", {}, describeUsableDevice?.(state.name))];
+    const warning = html("p", {}, messages.eraseWarning(state.unsavedCount));
+    return [renderForm(messages.eraseDevice, () => eraseDevice(state.unsavedCount), warning)];
+  };
+  /** @type {HTMLDialogElement} */
+  const dialog = openDialog(title, renderLiveSection(loadState, renderState, getErasureState(status)));
+  return dialog;
+}
+
+/** @param {Status} status */
+export function confirmErasure(status) {
+  openErasureDialog(messages.eraseDevice, status);
+}
+
+/** @param {Status} status Answers a pairing link in a browser that has a device, whose revocation may arrive later. */
 export function explainPairingLink(status) {
-  if (status.is_revoked || isRecoveryUnconfirmed(status)) return confirmErasure(status);
-  removeLinkedTicket();
-  openDialog(messages.pairThisDevice, html("p", {}, messages.alreadyPaired(status.name)));
+  const link = findLinkedTicket("link");
+  const dialog = openErasureDialog(messages.pairThisDevice, status, messages.alreadyPaired);
+  // The link stays for the setup page unless the device is usable.
+  dialog.addEventListener("close", async () => {
+    const latest = await callApi("GET", "/status").catch(() => null);
+    if (latest && !getErasureState(latest).canErase && findLinkedTicket("link") === link) removeLinkedTicket();
+  });
 }

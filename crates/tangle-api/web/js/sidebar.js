@@ -51,7 +51,7 @@ export function renderSidebar(status, feeds, selectedId) {
   const toggleOnline = () => callApi("PUT", "/network", { is_online: !status.is_online });
   renderIfChanged(
     footer,
-    [status.identity, status.name, status.level, status.is_online, status.is_revoked, status.network],
+    [status.key, status.name, status.level, status.is_online, status.is_revoked, status.network],
     () => [
       html(
         "div",
@@ -73,6 +73,10 @@ export function renderSidebar(status, feeds, selectedId) {
       ),
     ],
   );
+}
+
+export function clearSidebar() {
+  for (const container of [feedList, footer]) renderIfChanged(container, null, () => []);
 }
 
 /** @param {string} text */

@@ -7,6 +7,7 @@ export type ProblemCode =
 
 export interface Status {
   identity: string;
+  key: string;
   name: string;
   level: KeyLevel | null;
   network: string | null;
