@@ -11,8 +11,8 @@ import {
   getDraft,
   listPendingPosts,
   removePendingPost,
-  setRefusal,
   updateDraft,
+  updatePendingPost,
 } from "./drafts.js";
 import { deleteFiles, storeFile } from "./file-store.js";
 import { messages } from "./i18n.js";
@@ -166,19 +166,26 @@ export class Composer {
       this.#setMode({ replyTo, repliedName, editedId });
     };
     const sendAgain = () => {
-      setRefusal(post, undefined);
+      updatePendingPost(post, { refusal: undefined });
       sendPendingPosts(this.#identity);
     };
     const error = refusal ?? transientErrors.get(post.key);
+    // The device cannot take back a post that it has signed, even one that it has only in memory.
+    const isUncertain = !refusal || post.mayBePublished;
     const row = html(
       "div",
       { class: "row muted pending", "data-key": post.key },
       html("bdi", { class: "grow truncate" }, [text, ...files.map(({ name }) => name)].filter(Boolean).join(" · ")),
       refusal ? renderButton(messages.sendAgain, sendAgain, "quiet") : messages.sending,
       refusal && renderButton(messages.edit, returnToInput, "quiet"),
-      error && renderButton(messages.discard, () => discardPendingPost(post), "quiet"),
+      error &&
+        renderButton(isUncertain ? messages.stopSending : messages.discard, () => discardPendingPost(post), "quiet"),
     );
-    return [row, error && html("p", { class: "error", role: "alert" }, error)];
+    return [
+      row,
+      error && html("p", { class: "error", role: "alert" }, error),
+      error && isUncertain && html("p", { class: "muted" }, messages.mayBePublished),
+    ];
   }
 
   /** @type {(postId: string, text: string) => HTMLElement} */

@@ -22,6 +22,7 @@ import { LOCK_PREFIX } from "./locks.js";
  * @property {string} identity The author. Another person's daemon may later have this origin.
  * @property {number} order
  * @property {string} [refusal] Why it was refused. It is sent again only on request.
+ * @property {boolean} [mayBePublished] Whether a request has ended without a verdict, or has not ended.
  */
 /** @typedef {Mode & Pick<Draft, "text" | "files" | "keepsOriginals"> & QueueFields} PendingPost */
 
@@ -73,13 +74,18 @@ export function listPendingPosts() {
 /** @param {Omit<PendingPost, "key" | "order"> & {key?: string}} post */
 export function addPendingPost({ key = generateId(), ...post }) {
   const order = (listPendingPosts().at(-1)?.order ?? 0) + 1;
-  localStorage.setItem(PENDING_PREFIX + key, JSON.stringify({ ...post, key, order }));
+  localStorage.setItem(PENDING_PREFIX + key, JSON.stringify({ mayBePublished: false, ...post, key, order }));
 }
 
-/** @type {(post: PendingPost, refusal: string | undefined) => void} */
-export function setRefusal(post, refusal) {
-  const key = PENDING_PREFIX + post.key;
-  if (readRecord(key)) localStorage.setItem(key, JSON.stringify({ ...post, refusal }));
+/** @type {(post: PendingPost) => PendingPost | null} Returns the present record, which another tab may have changed. */
+export function reloadPendingPost({ key }) {
+  return readRecord(PENDING_PREFIX + key);
+}
+
+/** @type {(post: PendingPost, fields: Pick<PendingPost, "refusal" | "mayBePublished">) => void} */
+export function updatePendingPost(post, fields) {
+  const record = reloadPendingPost(post);
+  if (record) localStorage.setItem(PENDING_PREFIX + post.key, JSON.stringify({ ...record, ...fields }));
   announceChange();
 }
 

@@ -2,8 +2,10 @@
 
 import { runExclusively } from "./locks.js";
 
-/** @typedef {{id: string, name: string}} StoredFile */
+/** @typedef {{id: string, name: string, size?: number}} StoredFile */
 
+/** The device's limit for the files of one post together. */
+export const MAX_ATTACHMENT_BYTES = 100 << 20;
 const STORE_NAME = "files";
 /** A newer file may belong to a draft that another tab has just written. */
 const MIN_ORPHAN_AGE_MS = 60_000;
@@ -40,15 +42,16 @@ export function generateId() {
   return [Date.now(), ...crypto.getRandomValues(new Uint32Array(4))].join("-");
 }
 
-/** @type {(file: File) => StoredFile} */
+/** @type {(file: File) => StoredFile} A file over the limit is not stored. This tab can send it if it is a photo that shrinks. */
 export function storeFile(file) {
   const id = generateId();
   attachedFiles.set(id, file);
   // A `File` would be stored as a reference to its path, whose content can change.
   const storeContent = async (/** @type {ArrayBuffer} */ content) =>
     attachedFiles.has(id) && runTransaction("readwrite", (store) => store.put({ content, type: file.type }, id));
-  void runExclusively(`file.${id}`, () => file.arrayBuffer().then(storeContent, console.warn));
-  return { id, name: file.name };
+  if (file.size <= MAX_ATTACHMENT_BYTES)
+    void runExclusively(`file.${id}`, () => file.arrayBuffer().then(storeContent, console.warn));
+  return { id, name: file.name, size: file.size };
 }
 
 /** @type {(file: StoredFile) => Promise<File | undefined>} Returns undefined if its tab closed before it was stored. */

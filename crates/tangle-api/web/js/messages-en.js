@@ -113,6 +113,10 @@ export const english = {
   sending: "Sending…",
   sendAgain: "Send again",
   discard: "Discard",
+  stopSending: "Stop retrying",
+  mayBePublished:
+    "The device may already have this post, and then publishes it even if you stop. Look for it in the feed before you write it again.",
+  filesTooLarge: "The files of one post can have at most 100 MiB together.",
   draftNotStored: "This browser's storage cannot hold this text. Shorten it, or discard other drafts.",
   unsentEdit: (/** @type {string} */ text) => `Unsent edit: ${text}`,
   missingFile: (/** @type {string} */ name) => `${name} is no longer available. Press Edit, and attach it again.`,

@@ -1,6 +1,7 @@
 // Sends the queued posts of all tabs, in order within each feed.
 
 /** @import { PendingPost } from "./drafts.js" */
+/** @import { StoredFile } from "./file-store.js" */
 import { ApiError, callApi } from "./api.js";
 import { describeError } from "./dialog.js";
 import {
@@ -11,11 +12,12 @@ import {
   listDraftFeedIds,
   listPendingPosts,
   migrateDraft,
+  reloadPendingPost,
   removePendingPost,
-  setRefusal,
   updateDraft,
+  updatePendingPost,
 } from "./drafts.js";
-import { deleteFiles, deleteOrphanedFiles, loadFile } from "./file-store.js";
+import { MAX_ATTACHMENT_BYTES, deleteFiles, deleteOrphanedFiles, loadFile } from "./file-store.js";
 import { messages } from "./i18n.js";
 import { runExclusively } from "./locks.js";
 import { UnreadablePhotoError, removeMetadata } from "./metadata.js";
@@ -23,7 +25,7 @@ import { UnreadablePhotoError, removeMetadata } from "./metadata.js";
 /** The 4xx statuses after which the same request can succeed. */
 const TRANSIENT_STATUSES = [401, 408, 429];
 
-class MissingFileError extends Error {}
+class UnusableFileError extends Error {}
 
 /** @type {Set<string>} */
 const sendingFeedIds = new Set();
@@ -42,21 +44,32 @@ export function sendPendingPosts(identity) {
   for (const { feedId } of listSendablePosts()) {
     if (sendingFeedIds.has(feedId)) continue;
     sendingFeedIds.add(feedId);
-    const sendInOrder = async () => {
+    /** @param {AbortSignal} signal */
+    const sendInOrder = async (signal) => {
       for (let post; (post = listSendablePosts().find((post) => post.feedId === feedId));)
-        if (!(await trySendPost(post))) break;
+        if (!(await trySendPost(post, signal))) break;
     };
     void runExclusively(`outbox.${feedId}`, sendInOrder).finally(() => sendingFeedIds.delete(feedId));
   }
 }
 
-/** @param {PendingPost} post Returns whether it was published or refused, so that the next one may follow. */
-async function trySendPost(post) {
+/**
+ * Returns whether `post` has left the queue or was refused, so that the next one may follow.
+ * @type {(post: PendingPost, signal: AbortSignal) => Promise<boolean>} `signal` aborts when the tab loses the feed's lock.
+ */
+async function trySendPost(post, signal) {
   try {
-    await sendPost(post);
+    const form = post.files.length ? await createUploadForm(post) : undefined;
+    // Another tab may have refused or discarded the post while this one read the files.
+    signal.throwIfAborted();
+    const record = reloadPendingPost(post);
+    if (!record || record.refusal) return true;
+    updatePendingPost(post, { mayBePublished: true });
+    await sendPost(post, form);
   } catch (error) {
-    if (error instanceof UnreadablePhotoError || error instanceof MissingFileError) {
-      setRefusal(post, error.message);
+    signal.throwIfAborted();
+    if (error instanceof UnreadablePhotoError || error instanceof UnusableFileError) {
+      updatePendingPost(post, { refusal: error.message });
       return true;
     }
     if (!(error instanceof ApiError)) return false;
@@ -67,7 +80,7 @@ async function trySendPost(post) {
     }
     // A reused key means that an earlier attempt was published, with a photo that was encoded differently.
     if (error.causeCode !== "idempotency_key_reused") {
-      setRefusal(post, describeError(error));
+      updatePendingPost(post, { refusal: describeError(error), mayBePublished: false });
       return true;
     }
   }
@@ -76,28 +89,45 @@ async function trySendPost(post) {
   return true;
 }
 
-/** @param {PendingPost} post */
-async function sendPost({ feedId, key, text, editedId, replyTo, files, keepsOriginals }) {
+/** @type {(post: PendingPost, form: FormData | undefined) => Promise<unknown>} */
+function sendPost({ feedId, key, text, editedId, replyTo }, form) {
   const [path, headers] = [`/feeds/${feedId}/posts`, { "Idempotency-Key": key }];
   if (editedId) return callApi("PATCH", `/posts/${editedId}`, { text }, headers);
-  if (!files.length) return callApi("POST", path, { text, reply_to: replyTo }, headers);
+  if (form) return callApi("POST", `${path}/upload`, form, headers);
+  return callApi("POST", path, { text, reply_to: replyTo }, headers);
+}
+
+/** @param {PendingPost} post */
+async function createUploadForm({ text, replyTo, files, keepsOriginals }) {
   const form = new FormData();
   // A string field would get its line breaks rewritten.
   form.append("text", new Blob([text]));
   if (replyTo) form.append("reply_to", replyTo);
+  let byteCount = 0;
   for (const storedFile of files) {
-    const original = await loadFile(storedFile);
-    // A file that is not stored is read from its path, which may be gone.
-    const isReadable = await original
-      ?.slice(0, 1)
-      .arrayBuffer()
-      .then(Boolean, () => false);
-    if (!original || !isReadable) throw new MissingFileError(messages.missingFile(storedFile.name));
-    const file = keepsOriginals ? original : await removeMetadata(original);
+    const file = await prepareFile(storedFile, keepsOriginals);
+    // A browser's device gets the form as one buffer, whose allocation can fail before the device checks its size.
+    byteCount += file.size;
+    if (byteCount > MAX_ATTACHMENT_BYTES) throw new UnusableFileError(messages.filesTooLarge);
     // A form would percent-encode these characters.
     form.append("file", file, file.name.replace(/["\r\n]/g, "_"));
   }
-  return callApi("POST", `${path}/upload`, form, headers);
+  return form;
+}
+
+/** @type {(storedFile: StoredFile, keepsOriginal: boolean) => Promise<File>} */
+async function prepareFile(storedFile, keepsOriginal) {
+  try {
+    const original = await loadFile(storedFile);
+    // A file that is not stored is read from its path, which may be gone.
+    await original?.slice(0, 1).arrayBuffer();
+    if (original) return keepsOriginal ? original : await removeMetadata(original);
+  } catch (error) {
+    if (error instanceof UnreadablePhotoError) throw error;
+    console.warn(error);
+  }
+  const isTooLarge = (storedFile.size ?? 0) > MAX_ATTACHMENT_BYTES;
+  throw new UnusableFileError(isTooLarge ? messages.filesTooLarge : messages.missingFile(storedFile.name));
 }
 
 /** @type {(identity: string, feedIds: string[]) => Promise<void>} Sends what is queued, and drops the edits of erased posts. */
