@@ -11,8 +11,25 @@ const RESTART_DELAY_MS = 1000;
 export async function openDevice({ name = "tangle", relayUrls = {} } = {}) {
   if (!isSecureContext) throw new Error("a tangle device needs a page on HTTPS or on localhost");
   const tab = crypto.randomUUID();
-  await new Promise((resolve) => navigator.locks.request(tab, () => new Promise(() => resolve(undefined))));
+  await Promise.all([holdLock(tab, "exclusive"), registerTab(name)]);
   return new WorkerClient(tab, { name, relayUrls });
+}
+
+/** @type {(name: string, mode: LockMode) => Promise<void>} The tab holds the lock until it closes, also while it is frozen. */
+function holdLock(name, mode) {
+  return new Promise((resolve) => navigator.locks.request(name, { mode }, () => new Promise(() => resolve())));
+}
+
+/** @param {string} name */
+const getOfflineKey = (name) => `tangle/${name}/offline`;
+
+/** @param {string} name Ends the offline setting of that device if all of its tabs have closed. A reload closes none. */
+async function registerTab(name) {
+  const key = `tangle/${name}/tabs`;
+  const hasOtherTab = (await navigator.locks.query()).held?.some((lock) => lock.name === key);
+  if (!hasOtherTab && !sessionStorage.getItem(key)) localStorage.removeItem(getOfflineKey(name));
+  sessionStorage.setItem(key, "true");
+  await holdLock(key, "shared");
 }
 
 class WorkerClient {
@@ -84,7 +101,7 @@ class WorkerClient {
   #startWorker() {
     this.#stopWorker();
     const worker = (this.#ownWorker = new Worker(new URL("./worker.js", import.meta.url), { type: "module" }));
-    worker.postMessage({ options: this.#options, isOnline: !sessionStorage.getItem(this.#getOfflineKey()) });
+    worker.postMessage({ options: this.#options, isOnline: !localStorage.getItem(getOfflineKey(this.#options.name)) });
     // The store survives any interruption, so a worker that has trapped or failed to start is replaced.
     worker.onerror = (event) => {
       event.preventDefault();
@@ -104,14 +121,17 @@ class WorkerClient {
     this.#ownWorker = undefined;
   }
 
-  #getOfflineKey() {
-    return `tangle/${this.#options.name}/offline`;
-  }
-
-  /** @param {boolean} isOnline It applies if this tab takes the device over, also after a reload. */
+  /** @param {boolean} isOnline It applies to the tab that takes the device over, also a new or reloaded one. */
   #recordNetwork(isOnline) {
-    sessionStorage.setItem(this.#getOfflineKey(), isOnline ? "" : "true");
     this.#ownWorker?.postMessage({ isOnline });
+    const key = getOfflineKey(this.#options.name);
+    try {
+      if (isOnline) localStorage.removeItem(key);
+      else localStorage.setItem(key, "true");
+    } catch (error) {
+      // A full local storage must not stop the device.
+      console.warn(error);
+    }
   }
 
   /** @param {TabMessage & {id: number}} message */

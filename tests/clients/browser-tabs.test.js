@@ -5,7 +5,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import puppeteer from "puppeteer-core";
-import { callPageApi, createGarden, joinAsNewcomer } from "./browser-support.js";
+import { APP_URL, callPageApi, createGarden, joinAsNewcomer } from "./browser-support.js";
 import { clickButton, findPost, listTexts, publishPost } from "./page-support.js";
 import { Harness, findChromium, waitUntil } from "./support.js";
 
@@ -29,6 +29,21 @@ test("the device stays offline after a takeover and a reload", async (context) =
   assert.equal((await callPageApi(secondTab, "GET", "/status")).is_online, false);
   await secondTab.reload();
   assert.equal((await callPageApi(secondTab, "GET", "/status")).is_online, false);
+});
+
+test("the device is online again after its last tab has closed", async (context) => {
+  const { link, createPhone } = await createGarden(context);
+  const phone = createPhone();
+  const firstTab = await phone.openPage(link);
+  await joinAsNewcomer(firstTab);
+  await callPageApi(firstTab, "PUT", "/network", { is_online: false });
+  const secondTab = await phone.openPage(`${APP_URL}icon.svg`);
+  await firstTab.close();
+  await waitUntil("the locks are released", () =>
+    secondTab.evaluate("navigator.locks.query().then(({ held }) => !held.length)"),
+  );
+  await secondTab.goto(APP_URL);
+  assert.equal((await callPageApi(secondTab, "GET", "/status")).is_online, true);
 });
 
 test("posts that are being sent during a takeover appear once, without an error", async (context) => {
