@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use tangle_core::{NetworkTicket, SecretKey};
+use tangle_core::{NetworkTicket, Rejection, SecretKey};
 use tangle_net::{Transport, get_time};
 
 use super::directory::{
@@ -12,7 +12,7 @@ use super::directory::{
 };
 use super::driver::{Driver, run_blocking};
 use super::{Device, PendingIdentity, SharedState};
-use crate::error::{DiskError, log_failure};
+use crate::error::{DiskError, PeerError, log_failure};
 use crate::{DeviceNode, DeviceOptions, EnrollmentNode, Error, RecoveryPhrase, RecoveryRequest, Result};
 
 impl Device {
@@ -44,11 +44,28 @@ impl Device {
     /// Becomes a device of the identity that issued `ticket` with [`Device::invite_device`], and fetches the person's
     /// feeds for a few seconds.
     pub async fn link(data_directory: &Path, ticket: &str, options: DeviceOptions) -> Result<Self> {
+        let directory = data_directory.to_owned();
+        // An interrupted pairing may have used up the invite for the key that it left.
+        if let Some(secret_key) = run_blocking(move || read_key(&directory)).await? {
+            // The identity refuses that key for good if it has revoked it, or has it at another level.
+            let rejection = Rejection::KeyAlreadyAdded { key: secret_key.public_key() }.to_string();
+            match Self::link_with_key(data_directory, ticket, secret_key, options.clone()).await {
+                Err(Error::Peer(PeerError::PairingRefused { detail })) if detail.contains(&rejection) => {}
+                result => return result,
+            }
+        }
+        Self::link_with_key(data_directory, ticket, SecretKey::from_bytes(rand::random()), options).await
+    }
+
+    async fn link_with_key(
+        data_directory: &Path,
+        ticket: &str,
+        secret_key: SecretKey,
+        options: DeviceOptions,
+    ) -> Result<Self> {
         let (directory, ticket) = (data_directory.to_owned(), ticket.to_owned());
         let start_pairing = move || {
             let store = open_uninitialized_store(&directory)?;
-            // An interrupted pairing may have used up the invite for the key that it left.
-            let secret_key = read_key(&directory)?.unwrap_or_else(|| SecretKey::from_bytes(rand::random()));
             let node = EnrollmentNode::start_pairing(get_time(), store, secret_key.clone(), &ticket, rand::random())?;
             write_key(&directory, &secret_key)?;
             Ok((node, secret_key))
