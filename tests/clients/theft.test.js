@@ -68,6 +68,20 @@ test("changes that arrive after an online revocation can be undone", async (cont
   await page.getByRole("button", { name: "Undo them" }).waitFor();
 });
 
+test("keeping a revoked device's deletion confirms it", async (context) => {
+  const { phone, laptop, postPath, page, revokeLaptop } = await openPhone(context);
+  await laptop.callApi("DELETE", postPath);
+  await findPost(page, "Deleted by its author").waitFor();
+  await revokeLaptop();
+  await page.getByText("The relays now have the revocation.").waitFor();
+  await closeDialogs(page);
+  await clickButton(page, "Keep");
+  await page.getByRole("dialog").getByRole("button", { name: "Keep" }).click();
+  await page.getByText("Undo them").waitFor({ state: "detached" });
+  assert.deepEqual((await phone.callApi("GET", "/revoked-changes")).changes, []);
+  assert.equal((await phone.callApi("GET", postPath)).state, "deleted");
+});
+
 test("every member's details warn of what a device wrote or edited before its revocation", async (context) => {
   const { openPage, phone, laptop, writer, path, postPath, page, revokeLaptop } = await openPhone(context);
   await laptop.callApi("PATCH", postPath, { text: "Forged" });

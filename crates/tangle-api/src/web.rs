@@ -23,6 +23,7 @@ const FILES: &[(&str, &str)] = include_files![
     "js/api.js",
     "js/attachments.js",
     "js/backend.js",
+    "js/change-search.js",
     "js/composer.js",
     "js/devices.js",
     "js/dialog.js",

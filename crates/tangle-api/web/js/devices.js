@@ -68,7 +68,7 @@ export function abbreviateKey(key) {
   return key.slice(0, KEY_PREFIX_LENGTH);
 }
 
-/** @param {DeviceKey} device */
+/** @param {Pick<DeviceKey, "key" | "name">} device */
 export function getDeviceName(device) {
   return device.name ? `${device.name} (${abbreviateKey(device.key)})` : messages.deviceName(abbreviateKey(device.key));
 }

@@ -3,6 +3,7 @@
 /** @import { Feed, Join, Status } from "./types.js" */
 import { ApiError, callApi, redeemLoginCode, watchChanges } from "./api.js";
 import { backend } from "./backend.js";
+import { clearSearches } from "./change-search.js";
 import { describeError } from "./dialog.js";
 import { html, renderIfChanged, setChildren, suppressRepeatedClicks } from "./dom.js";
 import { FeedPane } from "./feed.js";
@@ -49,6 +50,7 @@ function setShownIdentity(identity) {
     for (const container of [statusBanners, changeBanners]) renderIfChanged(container, null, () => []);
     replacePane(undefined);
     clearSidebar();
+    clearSearches();
     document.title = "tangle";
   }
   shownIdentity = identity;

@@ -259,6 +259,10 @@ export const english = {
   showReport: "What it did",
   /** @type {(device: string, count: number) => string} */
   recentChanges: (device, count) => `Recent edits, deletions and hidings on the revoked ${device}: ${count}.`,
+  /** @type {(name: string, count: number) => string} */
+  recentChangesByPerson: (name, count) =>
+    `Recent changes to posts by ${name}, whose device or admin role was then revoked: ${count}.`,
+  keepWarning: "The deleted and removed posts among them are erased for good after 7 days, unless set otherwise.",
   undoChanges: "Undo them",
   undoWarning: "Undoing also shows the posts again that you deleted there yourself.",
   revocationSigned: "Revocation signed",

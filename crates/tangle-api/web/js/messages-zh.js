@@ -220,6 +220,8 @@ export const chinese = {
   promotionHint: "如果对方原本就是成员，请改在「成员」中降低其角色。",
   showReport: "它做过什么",
   recentChanges: (device, count) => `已撤销的 ${device} 最近进行了 ${count} 次编辑、删除或隐藏。`,
+  recentChangesByPerson: (name, count) => `${name} 最近对帖子做了 ${count} 次更改，之后其设备或管理员角色被撤销。`,
+  keepWarning: "其中被删除或移除的帖子将在 7 天后永久清除，除非另有设置。",
   undoChanges: "全部还原",
   undoWarning: "你自己在该设备上删除的帖子也会重新显示。",
   revocationSigned: "已签署撤销记录",

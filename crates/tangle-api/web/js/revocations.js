@@ -1,68 +1,82 @@
-// What the person's revoked devices have added and changed. More of it can arrive at any time.
+// What revoked devices, apps and admins have added and changed. More of it can arrive at any time.
 
 /** @import { DeviceKey, Feed, KeyRevocation, Member, RevokedChange, Status } from "./types.js" */
 import { callApi } from "./api.js";
+import { expireSearches, pollRevokedChanges } from "./change-search.js";
 import { getDeviceName } from "./devices.js";
 import { confirmAction, openDialog, renderLiveSection, runAction } from "./dialog.js";
 import { html, renderButton, renderIfChanged } from "./dom.js";
 import { messages } from "./i18n.js";
-import { requestRefresh } from "./refresh.js";
 import { hasWarning, isolateText, renderAccessWarning } from "./warnings.js";
 
-/** @typedef {{device: DeviceKey, ids: string[]}} DeviceChanges */
+/** @typedef {{text: string, ids: string[], isOwn: boolean, hasErasures: boolean}} KeyChanges */
 
 const KEPT_CHANGES_KEY = "tangle.keptChanges";
-/** The search reads every feed, so a busy device runs it at most this often. */
-const SEARCH_INTERVAL_MS = 5000;
 
 export const changeBanners = html("div");
-/** @type {{state: string, time: number, groups: DeviceChanges[]}} */
-let lastSearch = { state: "", time: -Infinity, groups: [] };
+/** @type {KeyChanges[]} */
+let changeGroups = [];
 
-/** @type {(status: Status, feeds: Feed[]) => Promise<void>} Offers to undo the changes of revoked devices. */
+/** @type {() => string[]} */
+const listKeptIds = () => JSON.parse(localStorage.getItem(KEPT_CHANGES_KEY) ?? "[]");
+
+/** @type {(status: Status, feeds: Feed[]) => Promise<void>} Offers to undo the changes of revoked keys and admins. */
 export async function refreshChangeBanners(status, feeds) {
-  /** @type {DeviceKey[]} */
-  const devices = status.is_revoked ? [] : (await callApi("GET", "/devices")).devices;
-  const revokedDevices = devices.filter((device) => device.is_revoked);
-  const state = JSON.stringify([revokedDevices, feeds.map(({ digest }) => digest)]);
-  if (revokedDevices.length === 0) lastSearch.groups = [];
-  else if (state !== lastSearch.state && performance.now() - lastSearch.time >= SEARCH_INTERVAL_MS) {
-    /** @type {RevokedChange[]} */
-    const changes = (await callApi("GET", `/revoked-changes?person=${status.identity}`)).changes;
-    /** @param {DeviceKey} device */
-    const listIds = (device) => changes.filter(({ key }) => key === device.key).map(({ id }) => id);
-    const groups = revokedDevices.map((device) => ({ device, ids: listIds(device) }));
-    lastSearch = { state, time: performance.now(), groups: groups.filter(({ ids }) => ids.length > 0) };
-  }
-  const keptIds = new Set(JSON.parse(localStorage.getItem(KEPT_CHANGES_KEY) ?? "[]"));
-  const groups = lastSearch.groups.filter(({ ids }) => ids.some((id) => !keptIds.has(id)));
+  /** @type {[{devices: DeviceKey[]}, {apps: Pick<DeviceKey, "key" | "name" | "is_revoked">[]}]} */
+  const [{ devices }, { apps }] = status.is_revoked
+    ? [{ devices: [] }, { apps: [] }]
+    : await Promise.all([callApi("GET", "/devices"), callApi("GET", "/apps")]);
+  const revokedKeys = [...devices, ...apps].filter(({ is_revoked }) => is_revoked);
+  const changes = pollRevokedChanges(
+    status,
+    feeds,
+    revokedKeys.map(({ key }) => key),
+  );
+  /** @type {(change: RevokedChange) => KeyChanges} */
+  const createGroup = ({ key, identity, author_name }) => {
+    const [keyChanges, device] = [
+      changes.filter((change) => change.key === key),
+      revokedKeys.find((device) => device.key === key),
+    ];
+    return {
+      text: device
+        ? messages.recentChanges(isolateText(getDeviceName(device)), keyChanges.length)
+        : messages.recentChangesByPerson(isolateText(author_name), keyChanges.length),
+      ids: keyChanges.map(({ id }) => id),
+      isOwn: identity === status.identity,
+      hasErasures: keyChanges.some(({ kind }) => kind === "delete" || kind === "remove"),
+    };
+  };
+  changeGroups = [...new Map(changes.map((change) => [change.key, change])).values()].map(createGroup);
+  const keptIds = new Set(listKeptIds());
+  const groups = changeGroups.filter(({ ids }) => ids.some((id) => !keptIds.has(id)));
   renderIfChanged(changeBanners, groups, () =>
-    groups.map((group) => {
-      const keepChanges = () => {
-        const earlierIds = JSON.parse(localStorage.getItem(KEPT_CHANGES_KEY) ?? "[]");
-        localStorage.setItem(KEPT_CHANGES_KEY, JSON.stringify([...new Set([...earlierIds, ...group.ids])]));
-        void requestRefresh();
-      };
-      return html("div", { class: "banner row" }, ...renderChanges(group), renderButton(messages.keep, keepChanges));
-    }),
+    groups.map((group) => html("div", { class: "banner row" }, ...renderChanges(group), renderKeepButton(group))),
   );
 }
 
-function expireSearch() {
-  Object.assign(lastSearch, { state: "", time: -Infinity });
+/** @param {KeyChanges} changes The erased texts of a revoked signer are retained until someone confirms the erasures. */
+function renderKeepButton({ text, ids, hasErasures }) {
+  const keepChanges = async () => {
+    if (hasErasures) await callApi("POST", "/confirmations", { ids }).finally(expireSearches);
+    localStorage.setItem(KEPT_CHANGES_KEY, JSON.stringify([...new Set([...listKeptIds(), ...ids])]));
+  };
+  return renderButton(messages.keep, () =>
+    hasErasures ? confirmAction(messages.keep, `${text} ${messages.keepWarning}`, keepChanges) : runAction(keepChanges),
+  );
 }
 
-/** @param {DeviceChanges} changes */
-function renderChanges({ device, ids }) {
-  const text = messages.recentChanges(isolateText(getDeviceName(device)), ids.length);
-  const undoChanges = () => callApi("POST", "/reversals", { ids }).finally(expireSearch);
-  const confirmUndo = () => confirmAction(messages.undoChanges, `${text} ${messages.undoWarning}`, undoChanges);
+/** @param {KeyChanges} changes */
+function renderChanges({ text, ids, isOwn }) {
+  const undoChanges = () => callApi("POST", "/reversals", { ids }).finally(expireSearches);
+  const warning = isOwn ? `${text} ${messages.undoWarning}` : text;
+  const confirmUndo = () => confirmAction(messages.undoChanges, warning, undoChanges);
   return [html("span", { class: "grow" }, text), renderButton(messages.undoChanges, confirmUndo)];
 }
 
 /** @type {(device: DeviceKey, report: KeyRevocation) => void} */
 export function openRevocationReport(device, report) {
-  expireSearch();
+  expireSearches();
   /** @type {Set<string>} The keys and members that were revoked in this dialog. */
   const revokedIds = new Set();
   let isFinal = report.is_confirmed;
@@ -78,7 +92,8 @@ export function openRevocationReport(device, report) {
     const warnings = status.access_warnings.filter(({ code }) => ["suspect_members", "lapsed_members"].includes(code));
     const isComplete = isFinal && !pending && !hasWarning(status, "suspect_members", "lapsed_members");
     latest = { status, feeds };
-    return { report, pending, warnings, isComplete, groups: lastSearch.groups, revokedIds: [...revokedIds] };
+    const groups = changeGroups.filter(({ isOwn }) => isOwn);
+    return { report, pending, warnings, isComplete, groups, revokedIds: [...revokedIds] };
   };
   /** @type {{status: Status, feeds: Feed[]}} They change often, and the section need not be redrawn for that. */
   let latest;
@@ -105,7 +120,7 @@ function renderAdditions(report, revokedIds) {
     const revokeAddition = async () => {
       await revoke();
       revokedIds.add(id);
-      expireSearch();
+      expireSearches();
     };
     return html(
       "div",

@@ -118,6 +118,9 @@ export interface KeyRevocation {
 export interface RevokedChange {
   id: string;
   key: string;
+  kind: "edit" | "restore" | "delete" | "show" | "hide" | "remove";
+  identity: string;
+  author_name: string;
 }
 
 export interface PostSummary {
