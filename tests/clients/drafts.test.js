@@ -128,6 +128,30 @@ test("a refused post blocks no other and can be discarded, and a deleted text le
   assert.deepEqual(await page.evaluate("Object.keys(localStorage)"), ["tangle.token"]);
 });
 
+test("a queued post is still offered after its feed is unfollowed", async (context) => {
+  const { device, path, page, input } = await openGarden(context, 1);
+  await page.route("**/posts", (route) => route.abort());
+  await input.pressSequentially("Queued\n");
+  await page.locator(".pending").waitFor();
+  await device.callApi("DELETE", `${path}/subscription`);
+  await page.getByRole("link", { name: "Garden" }).waitFor({ state: "detached" });
+  await page.unroute("**/posts");
+  await page.locator(".banner", { hasText: "Queued" }).getByRole("button", { name: "Discard" }).click();
+  await page.getByText("Queued").waitFor({ state: "detached" });
+});
+
+test("a typed rewrite outlasts an admin's removal of its post", async (context) => {
+  const { device, ids, page, input } = await openGarden(context, 2);
+  await clickPostAction(page, "Post 0.", "Edit");
+  await input.fill("Rewritten");
+  await clickPostAction(page, "Post 1.", "Edit");
+  for (const id of ids) await device.callApi("POST", `/posts/${id}/removals`);
+  await page.getByText("Editing your post").waitFor({ state: "detached" });
+  await page.reload();
+  await page.getByText("Unsent edit: Rewritten").waitFor();
+  assert.doesNotMatch(await page.evaluate("JSON.stringify(localStorage)"), /Post 1/);
+});
+
 test("the queued posts of release 7edd28b are sent", async (context) => {
   const { path, page, input } = await openGarden(context, 1);
   const draft = { text: "Draft", editedText: "", mode: {}, pendingPosts: [{ text: "Queued", key: "1-2-3-4" }] };

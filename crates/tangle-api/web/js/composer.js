@@ -17,6 +17,22 @@ import {
 import { deleteFiles, storeFile } from "./file-store.js";
 import { messages } from "./i18n.js";
 import { discardPendingPost, sendPendingPosts, transientErrors } from "./outbox.js";
+import { renderCopyButton } from "./ticket.js";
+
+/** @param {PendingPost} post */
+const summarizePost = ({ text, files }) => [text, ...files.map(({ name }) => name)].filter(Boolean).join(" · ");
+
+/** @param {PendingPost} post Its feed is not followed, so no composer shows it. */
+export function renderUnsentPostBanner(post) {
+  return html(
+    "div",
+    { class: "banner row wrap", "data-key": post.key },
+    html("span", { class: "grow" }, messages.feedNotFollowed),
+    html("bdi", { class: "grow truncate" }, summarizePost(post)),
+    renderCopyButton(post.text),
+    renderButton(messages.discard, () => discardPendingPost(post)),
+  );
+}
 
 export class Composer {
   #feedId;
@@ -175,7 +191,7 @@ export class Composer {
     const row = html(
       "div",
       { class: "row muted pending", "data-key": post.key },
-      html("bdi", { class: "grow truncate" }, [text, ...files.map(({ name }) => name)].filter(Boolean).join(" · ")),
+      html("bdi", { class: "grow truncate" }, summarizePost(post)),
       refusal ? renderButton(messages.sendAgain, sendAgain, "quiet") : messages.sending,
       refusal && renderButton(messages.edit, returnToInput, "quiet"),
       error &&

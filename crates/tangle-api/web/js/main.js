@@ -4,8 +4,10 @@
 import { ApiError, callApi, redeemLoginCode, watchChanges } from "./api.js";
 import { backend } from "./backend.js";
 import { clearSearches } from "./change-search.js";
+import { renderUnsentPostBanner } from "./composer.js";
 import { describeError } from "./dialog.js";
 import { html, renderIfChanged, setChildren, suppressRepeatedClicks } from "./dom.js";
+import { draftEvents, listPendingPosts } from "./drafts.js";
 import { FeedPane } from "./feed.js";
 import { formatTime, language, messages } from "./i18n.js";
 import { renderJoinBanner } from "./invites.js";
@@ -23,6 +25,7 @@ const POLL_INTERVAL_MS = 5000;
 
 const errorBanner = html("p", { class: "banner", hidden: true });
 const statusBanners = html("div");
+const unsentPostBanners = html("div");
 const emptyNotice = html("p", { class: "notice" }, messages.selectFeed);
 const main = html("main", {}, emptyNotice);
 /** @type {FeedPane | undefined} */
@@ -34,6 +37,8 @@ let isPersistent;
 let handledPairingLink = "";
 /** @type {string | undefined} */
 let shownIdentity;
+/** @type {string[]} */
+let followedFeedIds = [];
 
 /** @param {FeedPane | undefined} nextPane */
 function replacePane(nextPane) {
@@ -47,7 +52,8 @@ function replacePane(nextPane) {
 function setShownIdentity(identity) {
   if (shownIdentity && shownIdentity !== identity) {
     for (const dialog of document.querySelectorAll("dialog")) dialog.close();
-    for (const container of [statusBanners, changeBanners]) renderIfChanged(container, null, () => []);
+    for (const container of [statusBanners, unsentPostBanners, changeBanners])
+      renderIfChanged(container, null, () => []);
     replacePane(undefined);
     clearSidebar();
     clearSearches();
@@ -77,10 +83,9 @@ async function refreshPage() {
   const pairingLink = findLinkedTicket("link");
   if (backend.isBrowserDevice && pairingLink && pairingLink !== handledPairingLink) explainPairingLink(status);
   handledPairingLink = findLinkedTicket("link");
-  await refreshOutbox(
-    status.identity,
-    feeds.map(({ id }) => id),
-  );
+  followedFeedIds = feeds.map(({ id }) => id);
+  await refreshOutbox(status.identity, followedFeedIds);
+  showUnsentPosts();
   const feed = feeds.find(({ id }) => id === selectedId);
   if (pane?.feedId !== feed?.id) replacePane(feed && new FeedPane(feed.id, status.identity));
   const warnings = listWarnings(status, feed);
@@ -105,6 +110,13 @@ async function refreshPage() {
   const unreadCount = feeds.reduce((sum, { unread_count }) => sum + unread_count, 0);
   document.title = unreadCount > 0 ? `(${unreadCount}) tangle` : "tangle";
   await refreshChangeBanners(status, feeds);
+}
+
+function showUnsentPosts() {
+  const posts = listPendingPosts().filter(
+    ({ identity, feedId, refusal }) => identity === shownIdentity && refusal && !followedFeedIds.includes(feedId),
+  );
+  renderIfChanged(unsentPostBanners, posts, () => posts.map(renderUnsentPostBanner));
 }
 
 /** @type {(status: Status, feed: Feed | undefined) => string[]} */
@@ -142,7 +154,7 @@ async function handleNavigation() {
 
 document.documentElement.lang = language;
 document.body.append(
-  html("div", { class: "banners", role: "status" }, errorBanner, statusBanners, changeBanners),
+  html("div", { class: "banners", role: "status" }, errorBanner, statusBanners, unsentPostBanners, changeBanners),
   sidebar,
   main,
   setup,
@@ -150,6 +162,7 @@ document.body.append(
 suppressRepeatedClicks();
 refreshers.add(refreshPage);
 setRefreshOutcomeHandler(showRefreshOutcome);
+draftEvents.addEventListener("change", showUnsentPosts);
 addEventListener("hashchange", handleNavigation);
 document.addEventListener("visibilitychange", requestRefresh);
 await handleNavigation();

@@ -116,6 +116,7 @@ export const english = {
   stopSending: "Stop retrying",
   mayBePublished:
     "The device may already have this post, and then publishes it even if you stop. Look for it in the feed before you write it again.",
+  feedNotFollowed: "This post was not sent, and you no longer follow its feed:",
   filesTooLarge: "The files of one post can have at most 100 MiB together.",
   draftNotStored: "This browser's storage cannot hold this text. Shorten it, or discard other drafts.",
   unsentEdit: (/** @type {string} */ text) => `Unsent edit: ${text}`,

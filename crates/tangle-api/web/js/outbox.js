@@ -130,20 +130,24 @@ async function prepareFile(storedFile, keepsOriginal) {
   throw new UnusableFileError(isTooLarge ? messages.filesTooLarge : messages.missingFile(storedFile.name));
 }
 
-/** @type {(identity: string, feedIds: string[]) => Promise<void>} Sends what is queued, and drops the edits of erased posts. */
+/** @type {(identity: string, feedIds: string[]) => Promise<void>} Sends what is queued, and drops the edits of deleted posts. */
 export async function refreshOutbox(identity, feedIds) {
   const draftFeedIds = listDraftFeedIds().filter((feedId) => feedIds.includes(feedId));
   for (const feedId of draftFeedIds) migrateDraft(feedId, identity);
   sendPendingPosts(identity);
-  /** @param {string} postId */
-  const isErased = async (postId) =>
-    ["deleted", "removed"].includes((await callApi("GET", `/posts/${postId}`).catch(() => null))?.state);
+  /** @type {(postId: string) => Promise<string | undefined>} */
+  const fetchState = async (postId) => (await callApi("GET", `/posts/${postId}`).catch(() => null))?.state;
   for (const feedId of draftFeedIds) {
     const { mode, changedEdits } = getDraft(feedId);
-    for (const postId of new Set([mode.editedId, ...Object.keys(changedEdits)]))
-      if (postId && (await isErased(postId))) updateDraft(feedId, (draft) => discardEdit(draft, postId));
+    for (const postId of new Set([mode.editedId ?? [], Object.keys(changedEdits)].flat())) {
+      const state = await fetchState(postId);
+      // An admin's removal does not take what the author has typed.
+      if (state === "deleted" || (state === "removed" && !(postId in getDraft(feedId).changedEdits)))
+        updateDraft(feedId, (draft) => discardEdit(draft, postId));
+    }
   }
-  for (const post of listPendingPosts()) if (post.editedId && (await isErased(post.editedId))) discardPendingPost(post);
+  for (const post of listPendingPosts())
+    if (post.editedId && (await fetchState(post.editedId)) === "deleted") discardPendingPost(post);
 }
 
 void deleteOrphanedFiles(() =>
