@@ -119,6 +119,15 @@ test("a link has the whole address and none of the sentence", async (context) =>
   assert.deepEqual(await Promise.all(links.map((link) => link.getAttribute("href"))), addresses);
 });
 
+test("a link keeps its zero-width joiners and non-joiners", async (context) => {
+  const { device, path, page } = await openGarden(context, 1);
+  const addresses = ["https://a.test/wiki/می\u200cشود", "https://a.test/wiki/ශ්\u200dරී"];
+  await device.callApi("POST", `${path}/posts`, { text: `Links: ${addresses.join("\u202e")}` });
+  await findPost(page, "Links").waitFor();
+  const links = await page.locator("article a").all();
+  assert.deepEqual(await Promise.all(links.map((link) => link.getAttribute("href"))), addresses);
+});
+
 test("an open photo closes when its post is deleted", async (context) => {
   const { device, path, page } = await openGarden(context, 1);
   await attachFile(page, "photo.jpg", await page.screenshot({ type: "jpeg" }));

@@ -2,8 +2,11 @@
 
 import { html } from "./dom.js";
 
-/** An address ends at a space, an invisible character, a quotation mark or Chinese punctuation. */
-const ADDRESS = /(https?:\/\/[^\s\p{C}<>"，。、；：！？「」『』《》【】“”‘…]+)/u;
+/**
+ * An address ends at a space, an invisible character, a quotation mark or Chinese punctuation. The two joiners are part
+ * of the spelling in Persian, Indic scripts and emoji.
+ */
+const ADDRESS = /(https?:\/\/(?:[^\s\p{C}<>"，。、；：！？「」『』《》【】“”‘…]|\p{Join_Control})+)/u;
 const [OPENING_BRACKETS, CLOSING_BRACKETS] = ["([{（", ")]}）"];
 const TRAILING_PUNCTUATION = ".,:;!?'’*([{（";
 
