@@ -32,6 +32,10 @@ with Network(3) as network, Browser(network.directory / "profile") as browser:
     if is_discarded:
         browser.click_button("Discard")
         wait_until(lambda: "discarded text" not in browser.get_page_text(), "setup: the page drops the post")
+    else:
+        require("publishes it even if you stop" in browser.get_page_text(), "the page omits that it may be published")
+        browser.click_button("Stop retrying")
+        wait_until(lambda: not browser.find_element(".pending"), "the post leaves the queue")
     browser.call_method("Storage.overrideQuotaForOrigin", origin=origin)
     browser.send_text("later post")
 
