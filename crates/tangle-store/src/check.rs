@@ -10,7 +10,7 @@ use crate::disk::{Disk, FileName, TreeName};
 use crate::format::{is_format_file_damaged, read_format_version};
 use crate::index::catalog::Catalog;
 use crate::index::recovery::Recovery;
-use crate::limits::{FORMAT_VERSION, MAX_BATCH_POSTS};
+use crate::limits::MAX_BATCH_POSTS;
 use crate::reader::TangleReader;
 use crate::salvage::{RecordState, Salvaged};
 use crate::tree::DamagedRows;
@@ -42,7 +42,7 @@ pub fn check_store(disk: Arc<dyn Disk>) -> Result<CheckReport> {
 }
 
 pub(crate) fn check_records(disk: &Arc<dyn Disk>, depth: CheckDepth) -> Result<CheckReport> {
-    if read_format_version(&**disk)? < FORMAT_VERSION {
+    if read_format_version(&**disk)? == 1 {
         crate::format::prepare_store(disk)?;
     }
     let mut files = disk.list_files()?;

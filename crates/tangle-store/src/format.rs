@@ -40,7 +40,7 @@ pub(crate) fn read_format_version(disk: &dyn Disk) -> Result<u32> {
         (Some(found), _) if found > FORMAT_VERSION => {
             Err(StoreError::UnsupportedVersion { found, supported: FORMAT_VERSION })
         }
-        (Some(FORMAT_VERSION), true) => Ok(FORMAT_VERSION),
+        (Some(version @ (2 | FORMAT_VERSION)), true) => Ok(version),
         _ if has_version_1_data(disk, &files)? => Ok(1),
         (Some(version), false) => Ok(version),
         (Some(_), true) => Ok(FORMAT_VERSION),
@@ -51,9 +51,9 @@ pub(crate) fn read_format_version(disk: &dyn Disk) -> Result<u32> {
     }
 }
 
-/// Tells whether the `format` file of a store of the present version differs from what was written.
+/// Tells whether the `format` file of a store of version 2 or later differs from what was written.
 pub(crate) fn is_format_file_damaged(disk: &dyn Disk) -> io::Result<bool> {
-    Ok(disk.read_to_end(FileName::Format, 0)? != encode_format_file(FORMAT_VERSION))
+    Ok(![2, FORMAT_VERSION].map(encode_format_file).contains(&disk.read_to_end(FileName::Format, 0)?))
 }
 
 /// Creates a store on an empty disk, and migrates an older one. Returns whether the disk was empty.
@@ -69,16 +69,21 @@ pub(crate) fn prepare_store(disk: &Arc<dyn Disk>) -> Result<bool> {
             std::iter::empty(),
         )?;
         write_format_file(&**disk, FORMAT_VERSION)?;
-    } else if read_format_version(&**disk)? < FORMAT_VERSION {
-        migrate_store(disk)?;
-    } else {
-        if is_format_file_damaged(&**disk)? {
-            // The store also opens with the damaged file, so a full disk is no reason to fail.
-            let result = write_format_file(&**disk, FORMAT_VERSION);
-            tracing::error!(file = %FileName::Format, ?result, "a file is damaged; writing it again");
-        }
-        // An interrupted process may have left the name of any file unsynced, this one's too.
-        disk.sync_directory()?;
+        return Ok(true);
     }
-    Ok(is_empty)
+    match read_format_version(&**disk)? {
+        1 => migrate_store(disk)?,
+        // Version 3 only adds records, which a program of version 2 would discard.
+        2 => write_format_file(&**disk, FORMAT_VERSION)?,
+        _ => {
+            if is_format_file_damaged(&**disk)? {
+                // The store also opens with the damaged file, so a full disk is no reason to fail.
+                let result = write_format_file(&**disk, FORMAT_VERSION);
+                tracing::error!(file = %FileName::Format, ?result, "a file is damaged; writing it again");
+            }
+            // An interrupted process may have left the name of any file unsynced, this one's too.
+            disk.sync_directory()?;
+        }
+    }
+    Ok(false)
 }

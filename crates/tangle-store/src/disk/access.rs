@@ -1,13 +1,13 @@
 //! Handles for reading a disk from any thread, and for writing a new file in steps.
 
 use std::cell::Cell;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
 
-use super::{Disk, FileName};
+use super::{Disk, FileName, is_data_loss};
 use crate::limits::MAX_MAINTENANCE_STEP_BYTES;
 
 const MAX_PREFETCHED_BYTES: usize = 16 << 20;
@@ -22,6 +22,8 @@ thread_local! {
 struct PrefetchedReads {
     reads: VecDeque<(FileName, u64, Bytes)>,
     byte_count: usize,
+    /// The files and offsets of the reads whose data is gone, which a read without waiting cannot find out.
+    losses: BTreeMap<(FileName, u64), io::ErrorKind>,
 }
 
 impl PrefetchedReads {
@@ -76,12 +78,18 @@ impl DiskReader {
         if !self.may_block {
             return match self.disk.read_cached_at(name, offset, &mut buffer) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
-                    self.lock_prefetched().find_bytes(name, offset, length).ok_or(error)
+                    let prefetched = self.lock_prefetched();
+                    let error = prefetched.losses.get(&(name, offset)).map_or(error, |kind| (*kind).into());
+                    prefetched.find_bytes(name, offset, length).ok_or(error)
                 }
                 result => result.map(|()| buffer.into()),
             };
         }
-        self.disk.read_at(name, offset, &mut buffer)?;
+        self.disk.read_at(name, offset, &mut buffer).inspect_err(|error| {
+            if IS_PREFETCHING.get() && is_data_loss(error) {
+                self.lock_prefetched().losses.insert((name, offset), error.kind());
+            }
+        })?;
         let bytes = Bytes::from(buffer);
         if IS_PREFETCHING.get() {
             self.lock_prefetched().push_read(name, offset, bytes.clone());

@@ -123,11 +123,11 @@ impl State {
         if self.failing_reads.contains(&(self.read_count - 1)) || self.unreadable_ranges.iter().any(overlaps) {
             return Err(io::Error::from_raw_os_error(EIO));
         }
+        let data = &self.get_inode(name)?.data;
+        buffer.copy_from_slice(data.get(offset as usize..end as usize).ok_or(io::ErrorKind::UnexpectedEof)?);
         if let Some(cached_pages) = &mut self.cached_pages {
             cached_pages.extend(iterate_pages(name, offset..end));
         }
-        let data = &self.get_inode(name)?.data;
-        buffer.copy_from_slice(data.get(offset as usize..end as usize).ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())
     }
 

@@ -15,6 +15,7 @@ use crate::entry::{ContentEntry, ContentFields, Entry, Hint, UNKNOWN_HINT, get_h
 use crate::format::{read_format_version, write_format_file};
 use crate::index::catalog::write_catalog;
 use crate::index::schema::{Header, IndexedTangle, Loss, VALUE_PREFIX, build_tangle_key};
+use crate::limits::FORMAT_VERSION;
 use crate::log::frame::LogPosition;
 use crate::log::record::TangleNumber;
 use crate::log::sequences::UNTRACKED;
@@ -33,15 +34,17 @@ pub(crate) fn migrate_store(disk: &Arc<dyn Disk>) -> Result<()> {
             (last_segment, needed_bytes) = (segment, needed_bytes + disk.get_length(name)?);
         }
     }
-    tracing::info!(needed_bytes, "migrating the store to format 2");
+    tracing::info!(needed_bytes, "migrating the store to format {FORMAT_VERSION}");
     let result =
         remove_new_files(&**disk).and_then(|()| copy_contents(disk, Contents::read_disk(&**disk, last_segment)?));
-    result.and_then(|()| write_format_file(&**disk, 2)).map_err(|cause| match read_format_version(&**disk) {
-        Ok(1) => {
-            let _ = remove_new_files(&**disk);
-            StoreError::MigrationFailed { needed_bytes, cause }
+    result.and_then(|()| write_format_file(&**disk, FORMAT_VERSION)).map_err(|cause| {
+        match read_format_version(&**disk) {
+            Ok(1) => {
+                let _ = remove_new_files(&**disk);
+                StoreError::MigrationFailed { needed_bytes, cause }
+            }
+            _ => cause.into(),
         }
-        _ => cause.into(),
     })
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::task::Poll;
 
-use tangle_core::{Graph, PageFilter, Post, TangleId};
+use tangle_core::{COMMON_PART, ClearBody, ExtraParts, Graph, PageFilter, Post, PostParts, TangleId};
 use tangle_store::{Disk, FileName, Lane, MemoryDisk, Store, StoreError, StoreEvent, StoreOptions};
 
 use crate::support::*;
@@ -327,4 +327,24 @@ fn a_failed_load_fails_all_of_its_callers() {
         store.expire_load_errors(store.get_load_error_timeout().expect("the error has not expired"));
     }
     assert_eq!(read_with_parking(&mut store, read_post).unwrap(), feed.posts[50].id());
+}
+
+#[test]
+fn a_parked_read_of_lost_bytes_ends() {
+    let (disk, mut feed) = (create_disk(), Feed::new(1, 0, 0));
+    let parts = PostParts::build(vec![7; 20_000].into(), ExtraParts::None).unwrap();
+    let body = ClearBody { body_type: 7, target: None, parts: Some(parts.root), data: &[] }.encode();
+    feed.posts.push(feed.sign_content(vec![feed.posts[SETUP_COUNT - 1].id()], body.into()));
+    let (mut store, index) = (open_store(&disk), SETUP_COUNT as u32);
+    ingest_posts(&mut store, feed.id, feed.get_posts(..));
+    assert!(store.put_parts(&feed.id, index, &parts.slices, SOURCE).unwrap());
+    store.close().unwrap();
+    let mut store = open_cold_store(&disk);
+    // The entry precedes the cut, and most of its part follows.
+    disk.set_length(FileName::Segment(1), 8192).unwrap();
+    let has_ended = (0..100).any(|_| {
+        store.run_queued_loads();
+        store.try_read(|store| store.read_part(&feed.id, index, COMMON_PART)).is_ready()
+    });
+    assert!(has_ended, "the read is still parked after 100 loads");
 }

@@ -97,18 +97,24 @@ fn damaged_format_file_costs_nothing_in_either_format() {
     open_store(&migrated).close().unwrap();
     for intact_disk in [unmigrated, migrated] {
         let intact = intact_disk.read_to_end(FileName::Format, 0).unwrap();
-        let mut variants = vec![b"tangle-store 2\n".to_vec(), b"tangle-store 1\n".to_vec(), vec![0; 15], Vec::new()];
+        let mut variants = vec![
+            b"tangle-store 3\n".to_vec(),
+            b"tangle-store 2\n".to_vec(),
+            b"tangle-store 1\n".to_vec(),
+            vec![0; 15],
+            Vec::new(),
+        ];
         for (offset, bit) in (0..intact.len()).flat_map(|offset| (0..8).map(move |bit| (offset, bit))) {
             let mut damaged = intact.clone();
             damaged[offset] ^= 1 << bit;
             // A later version's digit cannot be told from that version's file.
-            variants.extend((!(b'3'..=b'9').contains(&damaged[13])).then_some(damaged));
+            variants.extend((!(b'4'..=b'9').contains(&damaged[13])).then_some(damaged));
         }
         for contents in variants {
             let disk = Arc::new(intact_disk.copy_contents());
             disk.replace_file(FileName::Format, &contents).unwrap();
             check_contents(&disk);
-            assert_eq!(disk.read_to_end(FileName::Format, 0).unwrap(), b"tangle-store 2\n");
+            assert_eq!(disk.read_to_end(FileName::Format, 0).unwrap(), b"tangle-store 3\n");
         }
     }
 }
