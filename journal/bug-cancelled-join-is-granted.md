@@ -15,3 +15,9 @@ role that an invite granted. After unfollowing, which keeps roles, the join repo
 feed is deleted only after the departure or the expiry.
 
 **Rejected.** A cancellation message could save the use, but not replace this: it can come after the grant.
+
+**Review.** A model that had not written the fix found that a departure removed the role of a person whose other device had
+followed and unfollowed the feed since. It now acts only while a current feed list says that the feed is left.
+
+**Open.** The request still takes a use (`tests/cases/cancelled_join_uses_up_invite.py`). Only admins can remove a message from
+the mailbox, and a cancellation message needs a new request type. It was not written.

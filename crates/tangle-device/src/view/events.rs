@@ -38,7 +38,7 @@ impl DeviceNode {
         let count_text_bytes =
             |batch: &EventBatch| batch.events.iter().map(|event| event.post.text.len()).sum::<usize>();
         self.get_store_mut().renumber_lost_posts(after_sequence);
-        self.get_store_mut().repeat_discarded_arrivals(after_sequence);
+        self.context.has_uncommitted_read |= self.get_store_mut().repeat_discarded_arrivals(after_sequence);
         while remaining_count > 0
             && count_text_bytes(&batch) < MAX_EVENT_BATCH_TEXT_BYTES
             && let Some((mut arrival, is_body_arrival)) = self.find_next_arrival(batch.sequence)?

@@ -109,7 +109,7 @@ impl Departure {
             return Ok(Self::default());
         }
         // Another device of the person may have joined again.
-        if !feed_list.lists.iter().all(|list| subscriptions.is_synced(list)) || !subscriptions.is_synced(&feed) {
+        if !feed_list.lists.iter().all(|list| subscriptions.is_current(list)) || !subscriptions.is_synced(&feed) {
             return Ok(self);
         }
         let identity = context.identity.id;
@@ -120,7 +120,8 @@ impl Departure {
         })?;
         // A later grant by name is an admin's decision, which the person has not declined.
         if role.is_some_and(|role| role != Role::Owner)
-            && (self.may_lack_grant || is_invited && feed_list.is_left(&feed))
+            && feed_list.is_left(&feed)
+            && (self.may_lack_grant || is_invited)
         {
             context.sign_posts(now, feed, None, |composer, graph| composer.compose_removals(graph, &[identity]))?;
             // Admins refuse every request that does not name this departure.

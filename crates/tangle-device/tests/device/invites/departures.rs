@@ -56,3 +56,21 @@ fn following_again_keeps_the_role_of_a_cancelled_request() {
     assert_eq!(get_join_state(&mut world, newcomer), JOINED);
     assert_eq!(find_role(&mut world, owner, feed, newcomer), Some(Role::Writer));
 }
+
+#[test]
+fn an_earlier_departure_keeps_the_role_in_a_feed_that_another_device_has_followed_since() {
+    let (mut world, owner, feed) = start_feed();
+    let laptop = world.add_person();
+    let phone = world.link_device(laptop);
+    world.wait_until_settled(phone);
+    world.set_online(laptop, false);
+    world.call(laptop, |node, now| node.follow_feed(now, feed)).unwrap();
+    world.call(laptop, |node, now| node.leave_feed(now, feed)).unwrap();
+    world.sync_directly(laptop, phone).unwrap();
+    world.add_member(owner, feed, phone, Role::Writer);
+    world.wait_until_settled(phone);
+    world.call(phone, |node, now| node.unfollow_feed(now, feed)).unwrap();
+    world.wait_until_settled(phone);
+    reconnect_device(&mut world, laptop);
+    assert_eq!(find_role(&mut world, owner, feed, laptop), Some(Role::Writer));
+}

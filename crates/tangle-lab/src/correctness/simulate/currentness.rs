@@ -63,12 +63,15 @@ impl World {
         }
     }
 
-    /// Tells whether more than half of the roster's relays run with its newest version.
+    /// Tells whether more than half of the roster's relays have run with its newest version.
     pub fn has_majority_adopted_roster(&mut self) -> bool {
         let roster = &self.roster.roster;
         let mut hosts = self.list_hosts(|machine, network| machine.is_relay() && machine.is_running(network));
         hosts.retain(|&host| self.network.get_node::<RelayNode>(host).get_roster().roster.version == roster.version);
-        roster.version == 1 || 2 * hosts.len() > roster.relays.len()
+        if 2 * hosts.len() > roster.relays.len() {
+            self.adopted_roster_version = roster.version;
+        }
+        self.adopted_roster_version == roster.version
     }
 
     /// Tells whether the round has a fault against which the rule of currentness does not protect.

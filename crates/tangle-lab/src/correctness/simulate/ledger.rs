@@ -66,16 +66,16 @@ impl Ledger {
     }
 
     /// Reads what became durable on `host`, or everything if `is_full`, and checks promises 1, 3 and 4 on it.
-    /// Returns the entries that it read.
+    /// `identity` is `None` for a relay. Returns the entries that it read.
     pub fn observe_store(
         &mut self,
         host: HostId,
         store: &mut Store,
-        is_relay: bool,
+        identity: Option<IdentityId>,
         retention: Retention,
         is_full: bool,
     ) -> Result<Vec<Entry>> {
-        let mut entries = Vec::new();
+        let (mut entries, is_relay) = (Vec::new(), identity.is_none());
         self.unreadable_relay_logs.retain(|(other, _)| *other != host);
         let mut logs = self.logs.remove(&host).unwrap_or_default();
         for tangle in store.list_tangles() {
@@ -127,7 +127,7 @@ impl Ledger {
                     "promise 4: shown post {id} of tangle {tangle} disappeared"
                 );
             }
-            if !is_relay && log.ids.is_empty() && self.left_feeds.iter().any(|(_, feed)| feed == tangle) {
+            if log.ids.is_empty() && identity.is_some_and(|identity| self.left_feeds.contains(&(identity, *tangle))) {
                 self.deleted_posts.entry(host).or_default().extend(&previous.ids);
             }
             for id in previous.ids.difference(&log.ids) {

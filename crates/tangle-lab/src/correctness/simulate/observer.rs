@@ -61,7 +61,8 @@ impl World {
         if machine.is_relay() {
             self.ledger.observe_bodies(host, store);
         }
-        self.ledger.observe_store(host, store, machine.is_relay(), retention, is_full)
+        let identity = machine.person.map(|person| self.people[person].identity);
+        self.ledger.observe_store(host, store, identity, retention, is_full)
     }
 
     /// Lists the key of the running device on `host`, and those of its apps.

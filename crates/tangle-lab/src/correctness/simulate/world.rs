@@ -56,6 +56,8 @@ pub struct World {
     pub feeds: Vec<(TangleId, bool)>,
     pub operator_key: SecretKey,
     pub roster: SignedRoster,
+    /// The newest roster version that a majority of its relays has had.
+    pub adopted_roster_version: u64,
     pub ticket: NetworkTicket,
     pub ledger: Ledger,
     pub round: Round,
@@ -103,6 +105,7 @@ impl World {
         let mut world = Self {
             ticket: NetworkTicket { operator_key: operator_key.public_key(), addresses },
             roster: SignedRoster::sign(Roster { version: 1, relays }, &operator_key)?,
+            adopted_roster_version: 1,
             operator_key,
             workloads,
             rng,

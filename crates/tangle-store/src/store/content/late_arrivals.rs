@@ -120,11 +120,11 @@ impl Store {
     }
 
     /// Makes the entries of the discarded runs late arrivals again, with those between them, if a reader at
-    /// `after_sequence` has missed any.
-    pub fn repeat_discarded_arrivals(&mut self, after_sequence: u64) {
+    /// `after_sequence` has missed any. Returns whether that reader must wait for the next commit.
+    pub fn repeat_discarded_arrivals(&mut self, after_sequence: u64) -> bool {
         let mut discarded = self.read_discarded_runs();
         if after_sequence >= discarded.last_sequence || discarded.ranges.is_empty() {
-            return;
+            return after_sequence < discarded.last_sequence && self.is_value_uncommitted(DISCARDED_ARRIVALS_KEY);
         }
         let ranges = std::mem::take(&mut discarded.ranges);
         self.put_value(DISCARDED_ARRIVALS_KEY, encode_value(&discarded));
@@ -133,6 +133,7 @@ impl Store {
             let end = range.end.min(self.get_committed_log(&tangle).len());
             self.record_late_arrivals(&tangle, &Vec::from_iter(range.start..end));
         }
+        true
     }
 
     /// Returns the first durable run of late arrivals above `after_sequence`.
