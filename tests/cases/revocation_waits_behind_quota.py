@@ -1,5 +1,4 @@
 # Requires: root nft
-# Expected failure: the removed member has the role writer
 """After a direct sync with a stolen device, a feed's revocations exceed the relays' daily quota and are refused.
 
 Steps, with 3 relays, default limits and a members-only feed. The devices reach one relay. Requires root.

@@ -3,6 +3,7 @@
 
 mod ancestors;
 mod membership;
+mod short_copies;
 mod signer;
 
 use std::borrow::Cow;

@@ -128,6 +128,13 @@ impl Graph {
         self.iterate_key_grants(identity, key).filter_map(|grant| self.iterate_own_chain(grant, 0).next()).max()
     }
 
+    /// Iterates over the posts of the graph's own tangle that `identity` signed.
+    pub(crate) fn iterate_posts_by(&self, identity: &IdentityId) -> impl Iterator<Item = u32> {
+        let controls = self.list_identity_controls(identity).into_iter();
+        let key_grants = controls.filter_map(|control| self.authority.get_key_grant(control));
+        key_grants.flat_map(|grant| self.iterate_own_chain(grant, 0))
+    }
+
     /// Returns the number of `content` posts among the entries `range` that `identity` did not write. It visits only
     /// the posts of that identity from the start of `range` on.
     pub fn count_content_by_others(&self, identity: &IdentityId, range: Range<u32>) -> u32 {

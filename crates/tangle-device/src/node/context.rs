@@ -40,6 +40,8 @@ pub(crate) struct Context {
     pub clock: Clock,
     pub rng: ChaCha20Rng,
     pub(super) identity_change: Option<IdentityChange>,
+    /// The revocations that the device's key has signed since the last propagation of changes.
+    pub(super) signed_revocations: Vec<(TangleId, PostId)>,
     pub(super) reached_barrier: Option<BarrierId>,
     pub(super) change_count: u64,
     /// Whether a read has shown a state whose later event depends on a value that is not durable yet.
@@ -64,6 +66,7 @@ impl Context {
             other_local_keys: BTreeSet::new(),
             rng: ChaCha20Rng::from_seed(rng_seed),
             identity_change: None,
+            signed_revocations: Vec::new(),
             reached_barrier: None,
             change_count: 0,
             has_uncommitted_read: false,
@@ -161,11 +164,16 @@ impl Context {
     }
 
     pub fn insert_composition(&mut self, Composition { tangle, posts, ids }: Composition) -> Result<Vec<PostId>> {
+        let revocations = posts
+            .iter()
+            .filter(|post| post.kind().is_revocation() && post.tangle() == tangle && post.header().key == self.key);
+        let revocations = Vec::from_iter(revocations.map(|post| (tangle, post.id())));
         if tangle == self.identity.id {
             self.insert_identity_posts(posts, LOCAL_SOURCE)?;
         } else {
             self.get_store_mut().insert_verified(tangle, posts, LOCAL_SOURCE)?;
         }
+        self.signed_revocations.extend(revocations);
         self.record_change();
         Ok(ids)
     }

@@ -77,6 +77,11 @@ impl Store {
         output
     }
 
+    /// Lets the present step insert posts although the write queue is full. They must complete an insertion that had room.
+    pub fn admit_step(&mut self) {
+        self.steps.current.iter_mut().for_each(|step| step.is_admitted = true);
+    }
+
     /// Like [`Store::try_step`](Self::try_step), but a parked step fails with [`StoreError::Loading`](crate::StoreError::Loading).
     pub fn run_step<T>(&mut self, step: impl FnOnce(&mut Self) -> T) -> crate::Result<T> {
         let mut awaited_tangle = None;

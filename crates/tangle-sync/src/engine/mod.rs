@@ -414,6 +414,11 @@ impl Engine {
         self.find_active_channel(channel).map_or(0, Channel::get_backlog_count)
     }
 
+    /// Returns a predicate for the log indexes of the entries that the peer had when `channel` was reconciled.
+    pub fn get_shared_filter(&self, channel: ChannelId) -> Option<impl Fn(u32) -> bool + use<>> {
+        self.find_active_channel(channel)?.get_shared_filter()
+    }
+
     /// Tells whether a channel has begun to receive a stream of posts of `tangle`, and not all of it is committed.
     pub fn is_receiving_posts(&self, tangle: &TangleId) -> bool {
         self.list_channels(tangle)

@@ -9,10 +9,10 @@ use tangle_core::{IdentityId, PublicKey, TangleId};
 use tangle_sync::Time;
 
 use super::{AccessChange, AccessChangeId, AccessReport, Membership, keys, members};
-use crate::Result;
-use crate::error::log_failure;
+use crate::error::{DiskError, log_failure};
 use crate::limits::{CATCH_UP_TIMEOUT, CONFIRMATION_TIMEOUT};
 use crate::node::DeviceNode;
+use crate::{Error, Result};
 
 /// How long a grant waits for an identity log that the homes lack, in case its device is just connecting.
 const UNKNOWN_IDENTITY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -79,7 +79,7 @@ impl Changes {
         }
     }
 
-    /// Keeps an operation that waits only for a load. The end of that causes the next flush.
+    /// Keeps an operation that waits only for a load or a commit. The end of that causes the next flush.
     fn park_operation<T>(&mut self, id: AccessChangeId, phase: Phase) -> Option<T> {
         self.operations.insert(id, Operation { phase, deadline: Duration::ZERO });
         None
@@ -177,9 +177,9 @@ impl DeviceNode {
         }
         match operation.phase {
             Phase::CatchingUp { change, lookups, .. } => {
-                let Some(result) =
-                    tangle_store::Store::try_step(self, |node| node.apply_access_change(now, change.clone()))
-                else {
+                let result = tangle_store::Store::try_step(self, |node| node.apply_access_change(now, change.clone()));
+                // A stolen key's posts can fill the write queue, which must not fail a revocation.
+                let Some(result) = result.filter(|result| !matches!(result, Err(Error::Disk(DiskError::Busy)))) else {
                     return self
                         .access
                         .changes
@@ -225,7 +225,7 @@ impl DeviceNode {
                 self.update_delivery_state(&mut report, &tangle);
                 report.is_confirmed &= unsynced.iter().all(|feed| self.subscriptions.is_synced(feed));
                 report.is_confirmed &=
-                    !report.removed_members.iter().any(|member| self.access.deliveries.is_pending(&member.feed));
+                    !report.removed_members.iter().any(|member| self.access.deliveries.is_unconfirmed(&member.feed));
                 Some(Ok(Some(report)))
             }
         }

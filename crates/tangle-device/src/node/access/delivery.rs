@@ -2,7 +2,7 @@
 //!
 //! Two receipts save a post, but a third home would still serve the revoked key or member. So the gateway names the
 //! homes that it reaches, and each must sign a receipt. If the tangle's uploads are refused or deferred, a second channel carries
-//! only the revocation's causal past, which passes the quotas.
+//! only the revocation's causal past, which passes the quotas. Copies with a short past go first.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -24,6 +24,8 @@ use crate::node::values::Table;
 use crate::node::{Context, take_due_timer};
 
 const RECORDS: Table<Record> = Table::new("revocation/1/");
+/// The unconfirmed copies of a tangle's revocations, oldest first.
+const SHORT_POSTS: Table<Vec<ShortPost>> = Table::new("short-revocations/1/");
 /// The interval between requests doubles this many times.
 const MAX_BACKOFF_EXPONENT: u32 = 2;
 
@@ -39,19 +41,30 @@ struct Record {
     has_notice: bool,
 }
 
+/// A copy of a revocation with a short causal past.
+#[derive(Serialize, Deserialize)]
+pub(super) struct ShortPost {
+    pub id: PostId,
+    /// The members that it removes or demotes.
+    pub members: Vec<IdentityId>,
+    /// Whether its past may have posts of those members that the homes lack.
+    pub is_replaceable: bool,
+}
+
 struct Delivery {
     record: Record,
-    /// The relays that have signed a receipt for `record.last_post`.
+    /// The post that is being delivered: the tangle's first short post, or else `record.last_post`.
+    post: PostId,
+    is_short: bool,
+    /// Whether the homes have confirmed copies of all removals in `record`.
+    are_copies_confirmed: bool,
+    /// The relays that have signed a receipt for `post`.
     confirming_relays: BTreeSet<PublicKey>,
     /// Empty until the gateway has answered.
     reachable_homes: Vec<PublicKey>,
 }
 
 impl Delivery {
-    fn new(record: Record) -> Self {
-        Self { record, confirming_relays: BTreeSet::new(), reachable_homes: Vec::new() }
-    }
-
     fn is_at_reachable_homes(&self) -> bool {
         !self.reachable_homes.is_empty()
             && self.reachable_homes.iter().all(|home| self.confirming_relays.contains(home))
@@ -77,7 +90,9 @@ pub(in crate::node) struct Deliveries {
 impl Deliveries {
     pub fn load(store: &Store) -> Self {
         let mut deliveries = Self::default();
-        RECORDS.list(store).into_iter().for_each(|(tangle, record)| deliveries.insert_record(tangle.into(), record));
+        for (tangle, record) in RECORDS.list(store) {
+            deliveries.insert_record(store, tangle.into(), record);
+        }
         deliveries
     }
 
@@ -86,13 +101,20 @@ impl Deliveries {
         self.tangles.contains_key(tangle)
     }
 
+    /// Like [`is_pending`](Self::is_pending), but false once the homes have copies of the feed's removals.
+    pub fn is_unconfirmed(&self, tangle: &TangleId) -> bool {
+        self.tangles.get(tangle).is_some_and(|delivery| !delivery.are_copies_confirmed)
+    }
+
     pub fn get_last_post(&self, tangle: &TangleId) -> Option<PostId> {
         self.tangles.get(tangle).map(|delivery| delivery.record.last_post)
     }
 
     /// Tells whether a home that the gateway reaches has yet to confirm a revocation of `tangle`.
     pub fn is_in_progress(&self, tangle: &TangleId) -> bool {
-        self.tangles.get(tangle).is_some_and(|delivery| !delivery.is_at_reachable_homes())
+        self.tangles
+            .get(tangle)
+            .is_some_and(|delivery| !delivery.are_copies_confirmed && !delivery.is_at_reachable_homes())
     }
 
     pub fn is_any_in_progress(&self) -> bool {
@@ -142,6 +164,9 @@ impl Deliveries {
             if !(continues_recovery || post.kind().is_revocation() && context.is_local_key(&post.header().key)) {
                 continue;
             }
+            if list_short_posts(context.get_store(), &tangle).iter().any(|short_post| short_post.id == post.id()) {
+                continue;
+            }
             let empty = || Record {
                 last_post: post.id(),
                 forked_posts: Vec::new(),
@@ -173,8 +198,23 @@ impl Deliveries {
                 kind => record.has_notice |= *kind == Kind::KeyNotice,
             }
             RECORDS.put(context.get_store_mut(), tangle.as_bytes(), &record);
-            self.insert_record(tangle, record);
+            self.insert_record(context.get_store(), tangle, record);
         }
+    }
+
+    /// Delivers `short_post` before the pending revocations of `tangle`.
+    pub(super) fn add_short_post(&mut self, context: &mut Context, tangle: TangleId, short_post: ShortPost) {
+        self.update_short_posts(context, tangle, |_, short_posts| short_posts.push(short_post));
+    }
+
+    /// Returns the short post that `channel` uploads, if it is replaceable.
+    pub(super) fn find_replaceable_post(&self, store: &Store, tangle: &TangleId, channel: ChannelId) -> Option<PostId> {
+        self.uploads.get(tangle).filter(|upload| **upload == channel)?;
+        list_short_posts(store, tangle).first().filter(|short_post| short_post.is_replaceable).map(|post| post.id)
+    }
+
+    pub(super) fn remove_short_post(&mut self, context: &mut Context, tangle: TangleId, id: PostId) {
+        self.update_short_posts(context, tangle, |_, short_posts| short_posts.retain(|short_post| short_post.id != id));
     }
 
     /// Asks again for everything, after a change of the connection or of the roster.
@@ -236,6 +276,10 @@ impl Deliveries {
             };
             let awaits_notices = || notices.iterate_pending_feeds().len() > 0 || self.has_unconfirmed_notice();
             let Some(delivery) = self.tangles.get(&tangle).filter(|delivery| is_confirmed(delivery)) else { continue };
+            if delivery.is_short {
+                self.confirm_short_post(context, tangle);
+                continue;
+            }
             if delivery.record.forked_posts.is_empty() && tangle == identity && awaits_notices() {
                 continue;
             }
@@ -244,7 +288,7 @@ impl Deliveries {
             {
                 record.last_post = post;
                 RECORDS.put(context.get_store_mut(), tangle.as_bytes(), &record);
-                self.insert_record(tangle, record);
+                self.insert_record(context.get_store(), tangle, record);
             } else {
                 RECORDS.delete(context.get_store_mut(), tangle.as_bytes());
                 context.record_change();
@@ -277,8 +321,7 @@ impl Deliveries {
             now.monotonic + RECEIPT_RETRY_INTERVAL * (1 << (self.retry_count / 4).min(MAX_BACKOFF_EXPONENT)),
         );
         let tangles = std::mem::take(&mut self.due_requests).into_iter();
-        let requests: Vec<_> =
-            tangles.filter_map(|tangle| Some((tangle, self.tangles.get(&tangle)?.record.last_post))).collect();
+        let requests: Vec<_> = tangles.filter_map(|tangle| Some((tangle, self.tangles.get(&tangle)?.post))).collect();
         for requests in requests.chunks(MAX_RECEIPT_REQUEST_IDS) {
             let tangles: Vec<_> = requests.iter().map(|(tangle, _)| *tangle).collect();
             self.due_uploads.extend(&tangles);
@@ -287,10 +330,11 @@ impl Deliveries {
         }
         for tangle in std::mem::take(&mut self.due_uploads) {
             let Some(delivery) = self.tangles.get(&tangle) else { continue };
-            if !is_blocked(&tangle) || self.uploads.contains_key(&tangle) || delivery.is_at_reachable_homes() {
+            let needs_upload = delivery.is_short || is_blocked(&tangle);
+            if !needs_upload || self.uploads.contains_key(&tangle) || delivery.is_at_reachable_homes() {
                 continue;
             }
-            match context.get_store_mut().read_graph(&tangle, |graph| graph.get_index(&delivery.record.last_post)) {
+            match context.get_store_mut().read_graph(&tangle, |graph| graph.get_index(&delivery.post)) {
                 Ok(Some(index)) => {
                     let channel = context.engine.open_revocation_upload(io, connection, salt, tangle, index);
                     self.uploads.insert(tangle, channel);
@@ -302,17 +346,59 @@ impl Deliveries {
         }
     }
 
-    fn insert_record(&mut self, tangle: TangleId, record: Record) {
-        self.tangles_by_post.insert(record.last_post, tangle);
-        self.tangles.insert(tangle, Delivery::new(record));
+    /// Goes on to the next post of `tangle`, whose first short post the homes have confirmed.
+    fn confirm_short_post(&mut self, context: &mut Context, tangle: TangleId) {
+        self.update_short_posts(context, tangle, |record, posts| {
+            record.members.remove_subjects(&posts.remove(0).members)
+        });
+        if let Some(delivery) = self.tangles.get_mut(&tangle).filter(|_| tangle != context.identity.id) {
+            delivery.are_copies_confirmed = !delivery.is_short && delivery.record.members.count == 0;
+        }
+    }
+
+    fn update_short_posts(
+        &mut self,
+        context: &mut Context,
+        tangle: TangleId,
+        update: impl FnOnce(&mut Record, &mut Vec<ShortPost>),
+    ) {
+        let Some(mut record) = self.remove_record(&tangle) else { return };
+        let (mut short_posts, store) = (list_short_posts(context.get_store(), &tangle), context.get_store_mut());
+        update(&mut record, &mut short_posts);
+        match short_posts.is_empty() {
+            true => SHORT_POSTS.delete(store, tangle.as_bytes()),
+            false => SHORT_POSTS.put(store, tangle.as_bytes(), &short_posts),
+        }
+        RECORDS.put(store, tangle.as_bytes(), &record);
+        self.insert_record(store, tangle, record);
+        context.record_change();
+    }
+
+    fn insert_record(&mut self, store: &Store, tangle: TangleId, record: Record) {
+        let short_post = list_short_posts(store, &tangle).first().map(|short_post| short_post.id);
+        let post = short_post.unwrap_or(record.last_post);
+        self.tangles_by_post.insert(post, tangle);
         self.due_requests.insert(tangle);
         self.retry_count = 0;
+        let delivery = Delivery {
+            record,
+            post,
+            is_short: short_post.is_some(),
+            are_copies_confirmed: false,
+            confirming_relays: BTreeSet::new(),
+            reachable_homes: Vec::new(),
+        };
+        self.tangles.insert(tangle, delivery);
     }
 
     fn remove_record(&mut self, tangle: &TangleId) -> Option<Record> {
-        let record = self.tangles.remove(tangle)?.record;
-        self.tangles_by_post.remove(&record.last_post);
+        let Delivery { record, post, .. } = self.tangles.remove(tangle)?;
+        self.tangles_by_post.remove(&post);
         self.obsolete_channels.extend(self.uploads.remove(tangle));
         Some(record)
     }
+}
+
+fn list_short_posts(store: &Store, tangle: &TangleId) -> Vec<ShortPost> {
+    SHORT_POSTS.get(store, tangle.as_bytes()).unwrap_or_default()
 }

@@ -29,7 +29,7 @@ pub(crate) use self::members::check_identity_count;
 pub use self::types::*;
 use super::feed_list::FeedList;
 use super::{Context, DeviceNode};
-use crate::error::{AccessError, log_failure};
+use crate::error::AccessError;
 use crate::{Contact, KeyInfo, Member, Result};
 
 pub(super) struct Access {
@@ -287,15 +287,13 @@ impl DeviceNode {
                 members::restore_members(context, now, (feed_list, feed), members)
             }
             AccessChange::RevokeKeys { keys, is_cascading } => {
-                let report = keys::revoke_keys(context, now, feed_list, &keys, is_cascading)?;
-                log_failure("repeat a revocation", short_revocation::sign_short_revocation(context, report.id));
-                Ok(Some(report))
+                keys::revoke_keys(context, now, feed_list, &keys, is_cascading).map(Some)
             }
         }
     }
 
     fn update_delivery_state(&self, report: &mut AccessReport, tangle: &TangleId) {
-        report.is_confirmed = !self.access.deliveries.is_pending(tangle);
+        report.is_confirmed = !self.access.deliveries.is_unconfirmed(tangle);
         if *tangle == self.get_identity() {
             let feeds = self.access.notices.iterate_pending_feeds().filter(|feed| !self.feed_list.is_list(feed));
             report.pending_notice_feeds = feeds.copied().collect();

@@ -1,35 +1,98 @@
-//! A second `revoke_key` with the shortest valid past.
+//! The copies of this device's revocations that have a short causal past.
 //!
-//! A thief who syncs directly with the owner's device can put more into the past of the first one than any relay admits
-//! in a day. The second one has none of that, so the homes take it at once.
+//! A thief who syncs directly with the owner's device can put more into the past of a revocation than any relay admits
+//! in a day. The copy has none of that, so the homes take it at once.
 
-use std::collections::BTreeSet;
+use tangle_core::{Graph, Kind, PostId, TangleId};
+use tangle_sync::{EngineEvent, RefusalCode, Time};
 
-use tangle_core::limits::MAX_PARENTS;
-use tangle_core::{Composition, Header, KeyLevel, Kind, PostId, sign_post};
-
+use super::delivery::ShortPost;
 use crate::Result;
-use crate::limits::MAX_PEER_IDENTITY_BYTES;
-use crate::node::Context;
+use crate::node::values::Table;
+use crate::node::{Context, DeviceNode, LOCAL_SOURCE};
 
-/// Repeats this device's `revocation` on the grants of its signer and subjects alone, if the identity log is long.
-///
-/// It leaves out `manage` keys, because the devices that those added would lapse.
-pub(super) fn sign_short_revocation(context: &mut Context, revocation: PostId) -> Result<()> {
-    let (identity, log) = (context.identity.id, &context.identity.log);
-    if context.get_store().get_stored_bytes(&identity) < MAX_PEER_IDENTITY_BYTES {
-        return Ok(());
+/// The stored size of a tangle from which its revocations get a copy. It is a quarter of the relays' daily quota for
+/// identity posts in revocation uploads.
+const MIN_TANGLE_BYTES: u64 = 8 << 20;
+/// The copies of `revoke_key` posts, by ID.
+const KEY_REVOCATION_COPIES: Table<()> = Table::new("short-key-revocation/1/");
+
+impl DeviceNode {
+    /// Copies the revocations that this device has just signed, if the relays may lack much of their pasts.
+    ///
+    /// An own revocation that is downloaded again gets no copy, which would cancel the grants that followed it.
+    pub(in crate::node) fn sign_short_revocations(&mut self, now: Time) {
+        for (tangle, id) in std::mem::take(&mut self.context.signed_revocations) {
+            let is_delivered = self.subscriptions.is_delivered(&self.context.engine, &tangle);
+            if is_long(&self.context, &self.context.identity.id) || is_long(&self.context, &tangle) && !is_delivered {
+                self.run_step(now, tangle, "repeat a revocation", move |node, _| {
+                    node.sign_short_copy(tangle, id, None)
+                });
+            }
+        }
     }
-    let post = log.get_index(&revocation).and_then(|index| log.get_control_post(index));
-    let Some(post) = post.filter(|post| post.header().key == context.key) else { return Ok(()) };
-    let Kind::RevokeKey { keys } = post.kind() else { return Ok(()) };
-    let subjects = log.list_keys(&identity).into_iter().rev().filter(|info| keys.contains(&info.key));
-    let devices = subjects.filter(|info| info.level == KeyLevel::Standard).take(MAX_PARENTS - 1);
-    let (keys, mut parents): (Vec<_>, BTreeSet<_>) = devices.map(|info| (info.key, info.grant)).unzip();
-    parents.extend(post.header().key_proof);
-    let header =
-        Header { parents: parents.into_iter().collect(), kind: Kind::RevokeKey { keys }, ..post.header().clone() };
-    // It is malformed only without subjects.
-    let Ok(post) = sign_post(header, post.body().bytes_or_empty().clone(), &context.secret_key) else { return Ok(()) };
-    context.insert_composition(Composition { tangle: identity, ids: vec![post.id()], posts: vec![post] }).map(drop)
+
+    /// If a daily quota refuses the copy of a removal, replaces it with one whose past the home has. The subjects may have
+    /// put a stolen key's posts into the past of their own.
+    pub(in crate::node) fn replace_refused_copy(&mut self, now: Time, event: &EngineEvent) {
+        let EngineEvent::Refused { channel, tangle, ref refusal } = *event else { return };
+        if refusal.code == RefusalCode::DailyQuota
+            && let Some(id) = self.access.deliveries.find_replaceable_post(self.context.get_store(), &tangle, channel)
+            && let Some(is_shared) = self.context.engine.get_shared_filter(channel)
+        {
+            self.run_step(now, tangle, "repeat a revocation", move |node, _| {
+                node.sign_short_copy(tangle, id, Some(&is_shared))?;
+                node.access.deliveries.remove_short_post(&mut node.context, tangle, id);
+                Ok(())
+            });
+        }
+    }
+
+    /// Copies the revocation `id`. A replacement has `is_shared`, which selects the entries that the home has.
+    fn sign_short_copy(&mut self, tangle: TangleId, id: PostId, is_shared: Option<&dyn Fn(u32) -> bool>) -> Result<()> {
+        let context = &mut self.context;
+        let (identity, has_long_log) = (context.identity.id, is_long(context, &context.identity.id));
+        if !self.access.deliveries.is_pending(&tangle) || tangle != identity && context.identity.is_revoked() {
+            return Ok(());
+        }
+        let mut key_revocations = Vec::from_iter(context.identity.revocations.keys());
+        key_revocations.retain(|id| !has_long_log || KEY_REVOCATION_COPIES.get(context.get_store(), &id.0).is_some());
+        let compose_copy = |graph: &Graph| {
+            let index = graph.get_index(&id)?;
+            let links = Vec::from_iter(key_revocations.iter().filter_map(|id| graph.get_index(id)));
+            match graph.get_control_post(index)?.kind() {
+                // A notice on a short past would make the grants lapse that the revoked key had issued.
+                Kind::KeyNotice if links.is_empty() => None,
+                Kind::KeyNotice => Some(graph.compose_short_link(index, &links, &context.secret_key)),
+                Kind::Revoke { identities, .. } if identities[..] == [identity] => None,
+                _ => Some(graph.compose_short_revocation(index, is_shared.unwrap_or(&|_| true), &context.secret_key)),
+            }
+        };
+        let composition = context.engine.get_store_mut().read_uncommitted_graph(&tangle, compose_copy)?.transpose()?;
+        let posts = composition.map(|composition| composition.posts).unwrap_or_default();
+        let Some(last_post) = posts.last() else { return Ok(()) };
+        let members = match last_post.kind() {
+            Kind::Revoke { identities, .. } => identities.clone(),
+            _ => Vec::new(),
+        };
+        let short_post =
+            ShortPost { id: last_post.id(), is_replaceable: is_shared.is_none() && !members.is_empty(), members };
+        if short_post.id == id {
+            return Ok(());
+        }
+        // The original may have filled the write queue with the identity posts that it links.
+        context.get_store_mut().admit_step();
+        if tangle == identity {
+            context.insert_identity_posts(posts, LOCAL_SOURCE)?;
+            KEY_REVOCATION_COPIES.put(context.get_store_mut(), &short_post.id.0, &());
+        } else {
+            context.get_store_mut().insert_verified(tangle, posts, LOCAL_SOURCE)?;
+        }
+        self.access.deliveries.add_short_post(context, tangle, short_post);
+        Ok(())
+    }
+}
+
+fn is_long(context: &Context, tangle: &TangleId) -> bool {
+    context.get_store().get_stored_bytes(tangle) >= MIN_TANGLE_BYTES
 }

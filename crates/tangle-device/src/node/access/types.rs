@@ -100,6 +100,11 @@ impl<T: Copy + PartialEq> Subjects<T> {
         Self { count: subjects.len(), listed: subjects.take(crate::limits::MAX_LISTED_SUBJECTS).copied().collect() }
     }
 
+    /// Removes those of `subjects` that are listed.
+    pub(super) fn remove_subjects(&mut self, subjects: &[T]) {
+        self.count -= self.listed.extract_if(.., |subject| subjects.contains(subject)).count();
+    }
+
     pub(super) fn add_subjects(&mut self, subjects: &[T]) {
         for subject in subjects {
             if !self.listed.contains(subject) {

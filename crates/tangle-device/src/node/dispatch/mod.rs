@@ -142,6 +142,7 @@ impl DeviceNode {
                 });
                 self.process_appended_entries(now, tangle, range);
             }
+            self.sign_short_revocations(now);
         }
         while let Some(tangle) = self.feed_list.poll_changed_tangle() {
             // Without relays, this device may have the only other copy. A feed that was left is deleted instead.

@@ -157,6 +157,11 @@ impl Channel {
         self.receiver.backlog_count
     }
 
+    pub fn get_shared_filter(&self) -> Option<impl Fn(u32) -> bool + use<>> {
+        let shared = Some(self.shared.clone()).filter(|shared| !shared.is_empty())?;
+        Some(move |index| shared.contains(index))
+    }
+
     pub fn is_receiving_posts(&self) -> bool {
         self.receiver.is_in_stream && !self.is_refusing_uploads() || !self.receiver.submitted.is_empty()
     }

@@ -1,0 +1,125 @@
+//! Repeats a revocation on the shortest causal past that gives it the same effect.
+//!
+//! A revocation has all that its device holds in its past, which a stolen key can make arbitrarily large. A copy cancels no
+//! grant and labels no post that the original does not, unless its caller excludes posts.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+
+use super::signer::Signer;
+use super::{ComposeError, Composition};
+use crate::{Graph, Header, IdentityId, KeyLevel, Kind, PostId, PublicKey, Role, SecretKey};
+
+impl Graph {
+    /// Composes a copy of the `revoke` or `revoke_key` entry `index`, which `secret_key` signed. The last of the result's
+    /// `ids` has the others in its past. The result is empty if no valid copy exists.
+    ///
+    /// The copy of a `revoke` ignores the subjects' posts and grants that fail `is_included`. Those posts get the label, and
+    /// the grants among them lapse.
+    pub fn compose_short_revocation(
+        &self,
+        index: u32,
+        is_included: &dyn Fn(u32) -> bool,
+        secret_key: &SecretKey,
+    ) -> Result<Composition, ComposeError> {
+        let header = self.get_control_post(index).expect("the entry is a revocation").header();
+        let mut signer = self.create_copy_signer(header, secret_key);
+        match &header.kind {
+            Kind::RevokeKey { keys } => self.copy_key_revocation(&mut signer, keys)?,
+            Kind::Revoke { identities, kept_role } => {
+                self.copy_removal(&mut signer, identities, *kept_role, &|other| other < index && is_included(other))?
+            }
+            _ => {}
+        }
+        Ok(signer.composition)
+    }
+
+    /// Composes an empty `merge` with the proofs of the `key_notice` entry `index`, which `secret_key` signed. Its past has
+    /// only those proofs and the linked entries `key_revocations`.
+    pub fn compose_short_link(
+        &self,
+        index: u32,
+        key_revocations: &[u32],
+        secret_key: &SecretKey,
+    ) -> Result<Composition, ComposeError> {
+        let header = self.get_control_post(index).expect("the entry is a key notice").header();
+        let mut signer = self.create_copy_signer(header, secret_key);
+        let links = self.list_minimal_ids(key_revocations.iter().copied().chain(self.get_index(&signer.key_proof)));
+        signer.sign_with_merges(Kind::Merge, Bytes::new(), &[], Vec::from_iter(header.role_proof), links)?;
+        Ok(signer.composition)
+    }
+
+    /// The keys that the subjects added lapse by R3 outside the copy's past. So that past has the devices that stay, and
+    /// the copy names only the subjects within it.
+    fn copy_key_revocation(&self, signer: &mut Signer, keys: &[PublicKey]) -> Result<(), ComposeError> {
+        let key_set = BTreeSet::from_iter(keys);
+        let mut subjects = self.list_keys(&self.tangle());
+        subjects.retain(|info| key_set.contains(&info.key));
+        let added_keys = self.list_keys_added_by(keys, &signer.secret_key.public_key());
+        let first_subjects = subjects.iter().filter(|info| !key_set.contains(&info.added_by));
+        let remaining_devices = added_keys.iter().filter(|info| info.level > KeyLevel::App);
+        let grants = first_subjects.chain(remaining_devices).map(|info| info.grant).chain([signer.key_proof]);
+        let parents = self.list_maximal(&Vec::from_iter(grants.filter_map(|grant| self.get_index(&grant))));
+        subjects
+            .retain(|info| self.get_index(&info.grant).is_some_and(|grant| self.is_in_past_of_any(grant, &parents)));
+        let kind = Kind::RevokeKey { keys: subjects.iter().map(|info| info.key).collect() };
+        signer.sign_with_merges(kind, Bytes::new(), &[], self.list_minimal_ids(parents), Vec::new())?;
+        Ok(())
+    }
+
+    /// The copy's past has the subjects' posts, for R3 and the label. A demotion also repeats its grant.
+    fn copy_removal(
+        &self,
+        signer: &mut Signer,
+        identities: &[IdentityId],
+        kept_role: Option<Role>,
+        is_included: &dyn Fn(u32) -> bool,
+    ) -> Result<(), ComposeError> {
+        let mut parents = Vec::from_iter(signer.role_proof.and_then(|proof| self.get_index(&proof)));
+        let is_revocation = |other: &u32| self.get_control_post(*other).is_some_and(|post| post.kind().is_revocation());
+        // The copy would cancel a later grant.
+        let mut identities =
+            Vec::from_iter(identities.iter().copied().filter(|other| self.get_role(other) == kept_role));
+        identities.retain(|identity| {
+            let mut changes = self.list_role_changes(identity).into_iter().filter(|&other| is_included(other));
+            let Some(first_grant) = changes.next() else { return false };
+            parents.push(first_grant);
+            parents.extend(changes.filter(|other| kept_role.is_some() && is_revocation(other)));
+            parents.extend(self.iterate_posts_by(identity).filter(|&other| is_included(other)));
+            true
+        });
+        let parents = self.list_maximal(&parents);
+        let authority = &self.authority;
+        let history = authority.sets.compute_union(parents.iter().map(|&parent| self.get_history(parent)));
+        let Some(role_grant) = self.iterate_role_grants(&signer.identity).next() else { return Ok(()) };
+        let revoker = authority.get_grant(role_grant).subject;
+        let is_revocable = |identity| authority.check_revocable(&self.tangle(), identity, revoker, history).is_ok();
+        if identities.is_empty() || !identities.iter().all(is_revocable) {
+            return Ok(());
+        }
+        let (mut parents, mut links) = (self.list_minimal_ids(parents), vec![signer.key_proof]);
+        if let Some(role) = kept_role {
+            let grant = Kind::Grant { identities: identities.clone(), role };
+            parents = vec![signer.sign_with_merges(grant, Bytes::new(), &[], parents, std::mem::take(&mut links))?];
+        }
+        signer.sign_with_merges(Kind::Revoke { identities, kept_role }, Bytes::new(), &[], parents, links)?;
+        Ok(())
+    }
+
+    /// Returns the fewest IDs that have all entries `indexes` in their pasts or among them.
+    fn list_minimal_ids(&self, indexes: impl IntoIterator<Item = u32>) -> Vec<PostId> {
+        self.list_maximal(&Vec::from_iter(indexes)).into_iter().map(|index| self.get_id(index)).collect()
+    }
+
+    fn create_copy_signer<'a>(&self, header: &Header, secret_key: &'a SecretKey) -> Signer<'a> {
+        Signer {
+            secret_key,
+            identity: header.identity.unwrap_or(self.tangle()),
+            timestamp: header.timestamp,
+            key_proof: header.key_proof.expect("only an identity_root has no key_proof"),
+            role_proof: header.role_proof,
+            composition: Composition { tangle: self.tangle(), posts: Vec::new(), ids: Vec::new() },
+        }
+    }
+}
