@@ -1,13 +1,26 @@
 # stolen_key_revokes_unconfirmed_recovery
 
-**Found by** a model that reviewed or tested the documented limits. It is still open.
+**Found by** a model that reviewed or tested the documented limits.
 
-**Symptom.** A recovery that reached no relay publishes its key later, and a stolen `manage` key revokes that.
+**Symptom.** A recovery that reached no relay published its key later, and a stolen `manage` key revoked that.
 
-**Cause.** The recovery key could not name the stolen key, so the new `add_key` has no revocation in its past. The stolen key can
-revoke it on old parents at any time, and what it added lapses by R3. Only the phrase can add a key that is out of reach.
+**Cause.** The device uploaded its `add_key` in its first flight, a round trip before it could revoke the earlier keys.
 
-**Not tried.** The device could upload nothing until it has the identity log and has signed the revocations. That would stop a
-thief who runs the unchanged program.
+**Fix.** Its channels to the gateway only receive, until it has the identity log and has committed the revocations. A stolen
+device gets the new key together with its own revocation, and signs no more.
 
-**Test.** `tests/cases/stolen_key_revokes_unconfirmed_recovery.py`, an expected failure.
+**Cost.** The first upload comes a round trip and a commit later. While no home is current or has an earlier `manage` key, nothing is uploaded.
+
+**Tests.** `tests/cases/stolen_key_revokes_unconfirmed_recovery.py`, and
+`a_stolen_device_gets_the_key_of_a_deferred_recovery_only_with_its_own_revocation`.
+
+## Still open: stolen_key_backdates_revocation_of_recovery
+
+A thief who changes the program, or who gets the key in a direct sync, can still revoke it on old parents. The Rust test of that
+name is an expected failure. Repeating the recovery ends it, also on the revoked device.
+
+**Why no fix exists without the phrase.** A `revoke_key` is valid unless its past cancels its signer, and that past need hold only the
+two `add_key` posts. So the new key is safe only if its `add_key` has the stolen key's revocation in its past, which needs the stolen
+key's `add_key` there too. An offline recovery has neither, and cannot sign for parents that it does not know. A second key that the
+first adds later lapses by R3. Publishing nothing until the phrase is typed again would protect the key, but leave the thief in
+control until then.

@@ -1,6 +1,4 @@
 # Requires: root
-# Expected failure: the stolen key revoked the recovered key
-# Racy: the failure depends on timing
 """A recovery that reached no relay publishes its key when they return, and a stolen `manage` key revokes that.
 
 Steps: a thief has the only `manage` device, and revokes each new key that it lists. The owner recovers with --network

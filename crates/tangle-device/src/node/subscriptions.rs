@@ -89,6 +89,8 @@ pub(super) struct Subscriptions {
     /// The tangles whose channel the next flush opens.
     unopened: BTreeSet<TangleId>,
     are_feeds_deferred: bool,
+    /// Whether the channels upload nothing.
+    is_receive_only: bool,
     reopen_times: BTreeSet<(Duration, TangleId)>,
     obsolete_channels: Vec<ChannelId>,
     /// When the previous connection stopped carrying posts.
@@ -185,6 +187,12 @@ impl Subscriptions {
             }
             self.unopened.extend((session.channel.is_none() && session.reopen_time.is_none()).then_some(tangle));
             self.update_staleness(tangle);
+        }
+    }
+
+    pub fn set_receive_only(&mut self, now: Time, is_receive_only: bool) {
+        if std::mem::replace(&mut self.is_receive_only, is_receive_only) != is_receive_only {
+            self.reopen_channels(now);
         }
     }
 
@@ -450,13 +458,16 @@ impl Subscriptions {
                 is_blinded: false,
                 first_unconfirmed_index: outbox
                     .find_first_unconfirmed_index(&tangle, committed_count)
-                    .filter(|_| !state.session.was_deferred),
+                    .filter(|_| !state.session.was_deferred && !self.is_receive_only),
                 batch_size: if state.session.was_deferred { batch_size.max(DEFERRED_BATCH_SIZE) } else { batch_size },
                 has_hint,
                 always_sends_synced: false,
                 readiness: Readiness::Current,
             };
             let channel = *state.session.channel.insert(context.engine.open_channel(io, connection, options));
+            if self.is_receive_only {
+                context.engine.set_receive_only(io, channel);
+            }
             if let Some(ids) = final_heads {
                 context.engine.name_final_heads(io, channel, ids);
             }

@@ -415,6 +415,49 @@ fn a_removal_passes_a_flood_in_the_past_of_its_subjects_post() {
     assert_eq!(world.read_at_relays(feed, |graph| graph.list_members().len()), [2; 3]);
 }
 
+/// Returns a stolen `manage` device, and one that was recovered without a network and is about to connect.
+fn start_deferred_recovery(world: &mut World) -> (HostId, HostId) {
+    let (stolen, phrase) = world.add_person_with(Some(world.ticket.clone()));
+    world.wait_until_settled(stolen);
+    let (recovered, ticket) = (world.recover_identity(&phrase, None, &[]), world.ticket.clone());
+    world.restart_device(recovered, true);
+    world.call(recovered, |node, _| node.set_network(ticket)).unwrap();
+    (stolen, recovered)
+}
+
+#[test]
+fn a_stolen_device_gets_the_key_of_a_deferred_recovery_only_with_its_own_revocation() {
+    let mut world = World::start();
+    let (stolen, recovered) = start_deferred_recovery(&mut world);
+    world.network.set_disk_delay(recovered, Duration::from_millis(400));
+    world.wait_until(stolen, |node| node.list_keys().len() > 1);
+    assert!(world.get_status(stolen).is_revoked);
+    world.wait_until_settled(recovered);
+}
+
+/// An expected failure: journal/bug-stolen-key-revokes-unconfirmed-recovery.md.
+#[test]
+#[should_panic(expected = "the recovered key is revoked")]
+fn stolen_key_backdates_revocation_of_recovery() {
+    // root <- add(stolen) <------- revoke(stolen)
+    //     \<- add(recovered) <---/
+    // The thief's revoke(recovered) has both `add_key` posts as parents, and not revoke(stolen).
+    let mut world = World::start();
+    let (stolen, recovered) = start_deferred_recovery(&mut world);
+    world.wait_until_settled(recovered);
+    let (identity, key) = (world.get_node(recovered).get_identity(), world.get_node(recovered).get_key());
+    let (secret_key, mut identity_log) = (&world.get_secret_key(stolen), Graph::new(identity));
+    let mut posts = world.read_at_relays(identity, |log| log.list_identity_posts(&identity)).remove(0);
+    posts.retain(|post| !post.kind().is_revocation());
+    identity_log.insert(posts);
+    sign_directly(&mut world, stolen, secret_key, identity, |composer, _| {
+        let mut composer = Composer { identity_log: &identity_log, rng: composer.rng, ..*composer };
+        composer.compose_identity_post(Kind::RevokeKey { keys: vec![key] }, Bytes::new()).unwrap()
+    });
+    world.network.run_for(TIMEOUT);
+    assert!(!world.get_status(recovered).is_revoked, "the recovered key is revoked");
+}
+
 #[test]
 fn a_readers_detached_bodies_count_against_its_daily_quota() {
     let mut world = World::start();

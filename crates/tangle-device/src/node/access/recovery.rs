@@ -4,11 +4,13 @@
 //! earlier keys as it learns of them. An earlier `manage` key can answer that in kind, so such a recovery stays
 //! incomplete until the phrase is used again. Of two recoveries that did not see each other, the later one prevails, by
 //! the timestamps that the recovery key signed.
+//!
+//! An earlier key can revoke the new one only once it has its `add_key`. So the relays get that together with the revocations.
 
 use std::collections::BTreeSet;
 
 use tangle_core::{KeyInfo, KeyLevel, PublicKey, SecretKey, derive_identity_id};
-use tangle_store::Store;
+use tangle_store::{BarrierId, Store};
 use tangle_sync::Time;
 
 use super::keys::sign_key_revocations;
@@ -28,6 +30,8 @@ pub(in crate::node) struct Recovery {
     deferred_kept_keys: Option<Vec<PublicKey>>,
     /// Whether the recovery key left an earlier `manage` key for this device to revoke.
     has_missed_manage_key: bool,
+    /// The commit of the revocations that this device signed on the homes' identity log in this run.
+    revocation_barrier: Option<BarrierId>,
     /// The keys that the recovery key revoked in this run.
     pub revoked_keys: BTreeSet<PublicKey>,
 }
@@ -37,12 +41,21 @@ impl Recovery {
         Self {
             deferred_kept_keys: KEPT_KEYS.get(store).flatten(),
             has_missed_manage_key: HAS_MISSED_MANAGE_KEY.get(store).unwrap_or(false),
+            revocation_barrier: None,
             revoked_keys: BTreeSet::new(),
         }
     }
 
     pub fn is_incomplete(&self) -> bool {
         self.deferred_kept_keys.is_some() || self.has_missed_manage_key
+    }
+
+    /// Tells whether the device must upload nothing, because the homes may have earlier keys that it has not revoked.
+    pub fn withholds_uploads(&self, context: &Context) -> bool {
+        match self.revocation_barrier {
+            Some(barrier) => !context.is_barrier_reached(barrier),
+            None => self.deferred_kept_keys.is_some(),
+        }
     }
 
     /// Revokes every live key but `kept_keys`. `is_log_current` tells whether the identity log is that of its homes.
@@ -123,12 +136,19 @@ impl Recovery {
         sign_key_revocations(context, now, None, revoked_keys).map(drop)
     }
 
-    /// Stops revoking keys that arrive, now that the identity log is current.
-    pub fn handle_current_log(&mut self, context: &mut Context, now: Time) -> Result<()> {
-        if self.deferred_kept_keys.is_some() {
-            self.handle_identity_change(context, now)?;
+    /// Takes the end of a download of the identity log. If that `is_current`, it stops revoking keys that arrive.
+    pub fn handle_synced_log(&mut self, context: &mut Context, now: Time, is_current: bool) -> Result<()> {
+        if self.deferred_kept_keys.is_none() {
+            return Ok(());
+        }
+        self.handle_identity_change(context, now)?;
+        if is_current {
             self.deferred_kept_keys = None;
             self.store_state(context);
+        }
+        // A home that has not caught up may lack the whole log.
+        if is_current || self.has_missed_manage_key {
+            self.revocation_barrier.get_or_insert_with(|| context.request_barrier());
         }
         Ok(())
     }

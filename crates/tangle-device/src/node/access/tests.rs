@@ -51,6 +51,6 @@ fn a_recovery_revokes_all_but_the_kept_keys_and_is_incomplete_until_the_log_is_c
     let revoked_keys = keys::list_keys(context).into_iter().filter(|info| info.is_revoked).map(|info| info.key);
     assert_eq!(Vec::from_iter(revoked_keys), [lost_key]);
     assert!(recovery::Recovery::load(context.get_store()).is_incomplete());
-    recovery.handle_current_log(context, now).unwrap();
+    recovery.handle_synced_log(context, now, true).unwrap();
     assert!(!recovery::Recovery::load(context.get_store()).is_incomplete());
 }

@@ -44,6 +44,7 @@ impl DeviceNode {
                 }
             }
         }
+        self.subscriptions.set_receive_only(now, self.access.recovery.withholds_uploads(&self.context));
         self.subscriptions.flush(&mut self.context, now, io, connection.zip(self.gateway.get_salt()), &mut self.outbox);
         self.outbox.flush(&mut self.context, now, io, receipt_connection);
         let is_blocked = |tangle: &TangleId| self.subscriptions.is_blocked(tangle);
@@ -171,9 +172,9 @@ impl DeviceNode {
             EngineEvent::Synced { tangle, status, .. } => {
                 self.access.notices.handle_synced(&self.context, tangle);
                 self.advance_cascades(now);
-                if status.is_current && tangle == self.context.identity.id {
-                    self.run_step(now, tangle, "complete the recovery", |node, now| {
-                        node.access.recovery.handle_current_log(&mut node.context, now)
+                if tangle == self.context.identity.id {
+                    self.run_step(now, tangle, "complete the recovery", move |node, now| {
+                        node.access.recovery.handle_synced_log(&mut node.context, now, status.is_current)
                     });
                 }
             }
