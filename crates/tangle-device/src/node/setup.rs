@@ -184,7 +184,7 @@ impl DeviceNode {
         }
         for (tangle, range) in unprocessed_ranges {
             node.process_appended_entries(Time::default(), tangle, range.clone());
-            node.process_received_entries(Time::default(), tangle, range);
+            node.process_received_entries(Time::default(), tangle, range, node.gateway.network.is_some());
         }
         node.propagate_changes(Time::default());
         node.access.notices.schedule_all_feeds(&node.context, Time::default(), &node.feed_list, true);

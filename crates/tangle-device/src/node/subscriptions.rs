@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tangle_core::TangleId;
-use tangle_store::Store;
+use tangle_store::{Source, Store};
 use tangle_sync::limits::DEVICE_KEEPALIVE;
 use tangle_sync::{
     ChannelId, CloseReason, ConnectionId, ControlMessage, Engine, EngineEvent, Io, OpenOptions, Reader, Readiness,
@@ -63,6 +63,8 @@ struct Subscription {
     race_time: Option<Duration>,
     /// Whether the local network moves the tangle's backlog for now.
     is_deferred: bool,
+    /// The source of the latest channel's commits, which can outlast the connection.
+    source: Option<Source>,
     session: SessionState,
 }
 
@@ -129,6 +131,11 @@ impl Subscriptions {
     pub fn is_syncing(&self, tangle: &TangleId) -> bool {
         let session = self.tangles.get(tangle).map(|state| &state.session);
         session.is_some_and(|session| session.progress == Progress::Syncing && session.refusal.is_none())
+    }
+
+    /// Tells whether a commit from `source` belongs to a download from the gateway that has not ended.
+    pub fn is_partial_download(&self, tangle: &TangleId, source: Source) -> bool {
+        self.tangles.get(tangle).is_some_and(|state| state.source == Some(source)) && !self.is_synced(tangle)
     }
 
     pub fn get_refusal(&self, tangle: &TangleId) -> Option<&Refusal> {
@@ -211,6 +218,7 @@ impl Subscriptions {
                     activity: 0,
                     race_time: None,
                     is_deferred: false,
+                    source: None,
                     session: SessionState::default(),
                 };
                 self.tangles.insert(tangle, state);
@@ -465,6 +473,7 @@ impl Subscriptions {
                 readiness: Readiness::Current,
             };
             let channel = *state.session.channel.insert(context.engine.open_channel(io, connection, options));
+            state.source = context.engine.get_source(channel);
             if self.is_receive_only {
                 context.engine.set_receive_only(io, channel);
             }

@@ -419,12 +419,16 @@ impl Engine {
         self.find_active_channel(channel)?.get_shared_filter()
     }
 
-    /// Tells whether a channel has begun to receive a stream of posts of `tangle`, and not all of it is committed.
-    pub fn is_receiving_posts(&self, tangle: &TangleId) -> bool {
-        self.list_channels(tangle)
-            .into_iter()
-            .filter_map(|id| self.find_active_channel(id))
-            .any(Channel::is_receiving_posts)
+    /// Lists the peers that have begun to send a stream of posts of `tangle`, of which not all is committed.
+    pub fn list_sending_peers(&self, tangle: &TangleId) -> Vec<Reader> {
+        let channels = self.list_channels(tangle).into_iter();
+        let sending = channels.filter(|id| self.find_active_channel(*id).is_some_and(Channel::is_receiving_posts));
+        sending.filter_map(|id| Some(self.channels.get_reader(self.channels.find_key(id)?))).collect()
+    }
+
+    /// Returns the source of the commits that `channel` causes.
+    pub fn get_source(&self, channel: ChannelId) -> Option<tangle_store::Source> {
+        self.channels.find_key(channel).map(|key| key.to_source())
     }
 
     /// Tells whether this end's [`Admission`] has ended the channel's uploads. The peer's `Synced` is then discarded.

@@ -7,9 +7,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use tangle_core::{IdentityId, Issuers, Kind, PostId, PublicKey, Role, TangleId};
-use tangle_store::Store;
-use tangle_sync::Time;
+use tangle_core::{Graph, IdentityId, Issuers, Kind, PostId, PublicKey, Role, TangleId};
+use tangle_store::{Store, StoreError};
+use tangle_sync::{Reader, Time};
 
 use super::members::{list_added_members, select_removable};
 use crate::Result;
@@ -22,8 +22,10 @@ const KEY_CASCADES: Table<PublicKey> = Table::new("key-cascade/1/");
 const ADMIN_CASCADES: Table<Vec<(PostId, Vec<IdentityId>)>> = Table::new("admin-cascade/1/");
 /// By feed: the index of the first received entry that the cascades have yet to examine.
 const UNEXAMINED_INDEXES: Table<u32> = Table::new("cascade-index/1/");
+/// The feeds whose unexamined grants came in a download from the gateway that has not ended.
+const PARTIAL_DOWNLOADS: Table<()> = Table::new("cascade-download/1/");
 
-/// A peer may be the thief's, and a home may never catch up, so a cascade waits only this long for either.
+/// A peer may be the thief's accomplice, and a home may never catch up, so a cascade waits only this long for either.
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The feeds with unexamined grants, each with the end of its wait for a peer or a home that has not caught up. That is
@@ -61,7 +63,13 @@ pub(super) fn record_admin_cascade(context: &mut Context, feed: TangleId, revoca
 
 impl DeviceNode {
     /// Has the cascades examine the received entries `range` of `feed`, if those include a grant.
-    pub(in crate::node) fn continue_cascades(&mut self, now: Time, feed: TangleId, range: Range<u32>) -> Result<()> {
+    pub(in crate::node) fn continue_cascades(
+        &mut self,
+        now: Time,
+        feed: TangleId,
+        range: Range<u32>,
+        is_partial_download: bool,
+    ) -> Result<()> {
         let (identity, store) = (self.context.identity.id, self.context.get_store_mut());
         if KEY_CASCADES.list(store).is_empty() && ADMIN_CASCADES.get(store, &feed.0).is_none() {
             return Ok(());
@@ -74,6 +82,9 @@ impl DeviceNode {
         if is_due {
             let first_index = UNEXAMINED_INDEXES.get(store, &feed.0).unwrap_or(u32::MAX).min(range.start);
             UNEXAMINED_INDEXES.put(store, &feed.0, &first_index);
+            if is_partial_download {
+                PARTIAL_DOWNLOADS.put(store, &feed.0, &());
+            }
             self.access.pending_cascades.0.entry(feed).or_default();
             self.advance_cascades(now);
         }
@@ -96,17 +107,41 @@ impl DeviceNode {
     }
 
     fn is_download_awaited(&mut self, now: Time, feed: &TangleId) -> bool {
-        let (subscriptions, engine) = (&self.subscriptions, &self.context.engine);
-        let is_gateway_sending = !subscriptions.is_synced(feed)
-            && engine.list_channels(feed).iter().any(|channel| self.gateway.is_session(channel.connection));
-        let may_lack_posts =
-            engine.is_receiving_posts(feed) || self.is_relay_expected() && !subscriptions.is_current(feed);
-        let Some(deadline) = self.access.pending_cascades.0.get_mut(feed) else { return false };
-        if is_gateway_sending {
-            *deadline = None;
-            return true;
+        let is_partial = PARTIAL_DOWNLOADS.get(self.get_store(), &feed.0).is_some();
+        let is_synced = self.subscriptions.is_synced(feed);
+        if is_partial && is_synced {
+            PARTIAL_DOWNLOADS.delete(self.get_store_mut(), &feed.0);
         }
-        may_lack_posts && now.monotonic < *deadline.get_or_insert(now.monotonic + DOWNLOAD_TIMEOUT)
+        let engine = &self.context.engine;
+        let has_gateway = engine.list_channels(feed).iter().any(|channel| self.gateway.is_session(channel.connection));
+        let peers = engine.list_sending_peers(feed);
+        let may_lack_posts = !peers.is_empty() || self.is_relay_expected() && !self.subscriptions.is_current(feed);
+        let Some(&(mut deadline)) = self.access.pending_cascades.0.get(feed) else { return false };
+        if !is_synced && (is_partial || has_gateway) {
+            deadline = None;
+        } else if !may_lack_posts {
+            return false;
+        } else if deadline.is_none_or(|time| time <= now.monotonic && self.has_earlier_member(feed, &peers)) {
+            deadline = Some(now.monotonic + DOWNLOAD_TIMEOUT);
+        }
+        self.access.pending_cascades.0.insert(*feed, deadline);
+        deadline.is_none_or(|time| now.monotonic < time)
+    }
+
+    /// Tells whether one of `peers` may be a live key of a member whose role precedes the unexamined entries.
+    fn has_earlier_member(&mut self, feed: &TangleId, peers: &[Reader]) -> bool {
+        let first_index = UNEXAMINED_INDEXES.get(self.get_store(), &feed.0).unwrap_or(0);
+        let is_earlier_member = |graph: &Graph, peer: &Reader| {
+            let (Reader::Key(peer) | Reader::UnconfirmedKey(peer)) = peer else { return false };
+            graph.get_role(&peer.identity).is_some()
+                && graph.list_role_changes(&peer.identity).last().is_some_and(|&index| index < first_index)
+        };
+        let read = |graph: &Graph| peers.iter().any(|peer| is_earlier_member(graph, peer));
+        !peers.is_empty()
+            && self
+                .get_store_mut()
+                .read_uncommitted_graph(feed, read)
+                .unwrap_or_else(|error| matches!(error, StoreError::Loading { .. }))
     }
 
     /// Removes the members that the entries of `feed` from `first_index` on have brought under a cascade.

@@ -245,12 +245,12 @@ impl DeviceNode {
                     || bare_ids.any(|contact| self.get_store().get_committed_log(&contact.identity).is_empty())
             }
             Phase::Confirming { tangle, .. } if tangle != identity => self.access.deliveries.is_in_progress(tangle),
-            Phase::Confirming { unsynced, .. } => {
+            Phase::Confirming { unsynced, is_cascading, .. } => {
                 while unsynced.pop_if(|feed| subscriptions.is_synced(feed)).is_some() {}
                 // A notice waits without end for a home that cannot catch up.
                 let is_blocked = |tangle| subscriptions.is_synced(tangle) && !subscriptions.is_current(tangle);
                 !unsynced.is_empty()
-                    || !self.access.pending_cascades.is_empty()
+                    || *is_cascading && !self.access.pending_cascades.is_empty()
                     || self.access.deliveries.is_any_in_progress()
                     || !(is_blocked(identity) || self.access.notices.iterate_pending_feeds().all(is_blocked))
             }

@@ -28,7 +28,8 @@ impl DeviceNode {
                     self.run_step(now, tangle, "record late changes", move |node, now| {
                         node.record_late_changes(now, tangle, start..end)
                     });
-                    self.process_received_entries(now, tangle, range);
+                    let is_partial_download = self.subscriptions.is_partial_download(&tangle, source);
+                    self.process_received_entries(now, tangle, range, is_partial_download);
                 }
             }
             StoreEvent::Damaged { tangle } => {
@@ -92,10 +93,17 @@ impl DeviceNode {
         }
     }
 
-    /// Reacts to the committed entries `range` from other devices.
-    pub(in crate::node) fn process_received_entries(&mut self, now: Time, tangle: TangleId, range: Range<u32>) {
+    /// Reacts to the committed entries `range` from other devices. `is_partial_download` tells whether the gateway may
+    /// have sent them as a part of a longer backlog.
+    pub(in crate::node) fn process_received_entries(
+        &mut self,
+        now: Time,
+        tangle: TangleId,
+        range: Range<u32>,
+        is_partial_download: bool,
+    ) {
         self.run_step(now, tangle, "process a commit", move |node, now| {
-            node.handle_received_posts(now, tangle, range.clone())
+            node.handle_received_posts(now, tangle, range.clone(), is_partial_download)
         });
     }
 
@@ -105,7 +113,13 @@ impl DeviceNode {
     }
 
     /// Acts on the committed entries `range`, which other devices signed.
-    fn handle_received_posts(&mut self, now: Time, tangle: TangleId, range: Range<u32>) -> Result<()> {
+    fn handle_received_posts(
+        &mut self,
+        now: Time,
+        tangle: TangleId,
+        range: Range<u32>,
+        is_partial_download: bool,
+    ) -> Result<()> {
         let identity = &self.context.identity;
         if tangle == identity.id {
             return self.context.refresh_identity();
@@ -139,6 +153,6 @@ impl DeviceNode {
             self.access.notices.handle_control_posts(&mut self.context, now, tangle)?;
         }
         self.invites.handle_control_posts(&mut self.context, tangle)?;
-        self.continue_cascades(now, tangle, range)
+        self.continue_cascades(now, tangle, range, is_partial_download)
     }
 }

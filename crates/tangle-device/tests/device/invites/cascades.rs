@@ -1,12 +1,49 @@
 //! Cascades against grants that arrive after them.
 
-use tangle_device::AccessChange;
+use tangle_device::{AccessChange, PublishRequest};
 
 use super::*;
 
 fn find_member_role(world: &mut World, host: HostId, feed: TangleId, member: HostId) -> Option<Role> {
     let identity = world.get_node(member).get_identity();
     world.find_role(host, feed, identity)
+}
+
+/// ```text
+/// laptop: grant(member) ── backlog ─┬─ owner: revoke(member) ── owner: grant(member)
+///                                   └─ the phone must not sign revoke(member) here
+/// ```
+#[test]
+fn a_cascade_waits_for_a_members_long_direct_sync() {
+    let mut world = World::start();
+    let [owner, phone, member] = [(); 3].map(|()| world.add_person());
+    let (laptop, feed) = (world.link_device(phone), world.create_feed(owner));
+    world.add_member(owner, feed, phone, Role::Admin);
+    world.network.run_for(TIMEOUT);
+    world.set_online(phone, false);
+    let keys = vec![world.get_node(laptop).get_key()];
+    world.change_access(phone, AccessChange::RevokeKeys { keys, is_cascading: true }).unwrap();
+    world.add_member(laptop, feed, member, Role::Writer);
+    world.network.run_for(TIMEOUT);
+    [owner, laptop, member].into_iter().for_each(|host| world.set_online(host, false));
+    for _ in 0..200 {
+        let request = PublishRequest { bodies: vec![vec![b'x'; 100_000].into()], ..Default::default() };
+        world.call(owner, |node, now| node.publish(now, feed, request)).unwrap();
+        world.network.run_for(Duration::from_millis(100));
+    }
+    let identities = vec![world.get_node(member).get_identity()];
+    world.call(owner, |node, now| node.revoke_members(now, feed, identities)).unwrap();
+    world.add_member(owner, feed, member, Role::Writer);
+
+    world.network.set_bandwidth(phone, 1_000_000);
+    let ticket = world.get_status(owner).peer_ticket.unwrap();
+    world.call(phone, |node, _| node.start_sync(&ticket)).unwrap();
+    world.network.run_for(Duration::from_secs(10));
+    let post_count = world.get_node(phone).get_feed(feed).unwrap().post_count;
+    assert!((1..200).contains(&post_count), "{post_count}");
+    world.network.run_for(12 * TIMEOUT);
+    assert_eq!(world.get_node(phone).get_feed(feed).unwrap().post_count, 200);
+    assert_eq!(find_member_role(&mut world, phone, feed, member), Some(Role::Writer));
 }
 
 /// ```text
