@@ -8,6 +8,7 @@
 
 **Fix.** A deleted feed is skipped if a key that is still live has left it, as for `--cascade` and `undo`.
 
-**Cost.** A person who was granted a role there after leaving posts the notice only on following the feed again.
+**Cost.** A person who was granted a role there after leaving posted no notice, until the fix was
+[narrowed to app keys](bug-left-feed-gets-no-key-notice.md).
 
 **Test.** `tests/cases/key_revocation_downloads_left_feed.py`.

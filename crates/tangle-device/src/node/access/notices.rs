@@ -33,8 +33,6 @@ pub(in crate::node) struct Notices {
     parked: BTreeSet<(Duration, TangleId)>,
     /// The feeds that have become or ceased to be pending.
     changed: BTreeSet<TangleId>,
-    /// The deleted feeds that become pending unless a live key has left them, with the times for `pending`.
-    left: BTreeMap<TangleId, Duration>,
 }
 
 impl Notices {
@@ -87,19 +85,13 @@ impl Notices {
         }
     }
 
-    /// Keeps the newly pending feeds from being downloaded again if a live key has left them, and they are deleted.
-    pub fn skip_left_feeds(&mut self, context: &mut Context, feed_list: &FeedList) {
-        let is_deleted = |feed: &&TangleId| feed_list.is_left(feed) && !context.get_store().contains_tangle(feed);
-        self.left.extend(self.changed.iter().filter(is_deleted).filter_map(|feed| self.pending.remove_entry(feed)));
-        if !self.left.is_empty()
-            && let Some(result) =
-                tangle_store::Store::try_step(context, |context| feed_list.list_unfollowed_feeds(context))
-        {
-            let listed_feeds = log_failure("read the feed list", result);
-            for (feed, time) in std::mem::take(&mut self.left) {
-                if !feed_list.is_left(&feed) || listed_feeds.as_ref().is_none_or(|feeds| feeds.contains(&feed)) {
-                    self.schedule_if_unchecked(context, feed, time);
-                }
+    /// Keeps the newly pending feeds that are left and deleted from being downloaded again, unless a revoked key could act
+    /// there. Only the download shows whether the person has been granted a role since.
+    pub fn skip_left_feeds(&mut self, context: &Context, feed_list: &FeedList) {
+        for feed in &self.changed {
+            let is_deleted = feed_list.is_left(feed) && !context.get_store().contains_tangle(feed);
+            if is_deleted && self.pending.contains_key(feed) && !has_unchecked_revocation(context, feed) {
+                self.pending.remove(feed);
             }
         }
     }
@@ -159,6 +151,23 @@ fn get_rank_delay(context: &Context) -> Duration {
     let devices =
         keys.filter(|info| info.revoked_by.is_none() && matches!(info.level, KeyLevel::Standard | KeyLevel::Manage));
     RANK_DELAY * devices.take_while(|info| info.key != context.key).take(MAX_RANK).count() as u32
+}
+
+/// Tells whether a device key, or an app key for `feed`, was revoked after the last check of `feed`. Other devices have
+/// checked the revocations that they signed before this one was added.
+fn has_unchecked_revocation(context: &Context, feed: &TangleId) -> bool {
+    let (log, checked_count) = (&context.identity.log, CHECKED_COUNTS.get(context.get_store(), feed.as_bytes()));
+    let keys = log.list_keys(&context.identity.id);
+    let own_index = keys.iter().find(|info| info.key == context.key).and_then(|info| log.get_index(&info.grant));
+    let revocations = log.iterate_control_posts(0..log.len()).filter(|post| post.kind().is_revocation());
+    let recent = revocations
+        .skip(checked_count.unwrap_or(0))
+        .filter(|post| log.get_index(&post.id()) > own_index || context.is_local_key(&post.header().key));
+    let subjects = BTreeSet::from_iter(recent.flat_map(|post| match post.kind() {
+        Kind::RevokeKey { keys } => keys.as_slice(),
+        _ => &[],
+    }));
+    keys.iter().any(|info| subjects.contains(&info.key) && (info.level > KeyLevel::App || info.scope.contains(feed)))
 }
 
 fn is_notice_due(context: &mut Context, feed: TangleId) -> Result<bool> {

@@ -6,6 +6,7 @@ use tangle_sync::{ChannelMessage, ControlMessage, EngineEvent, Frame, FrameError
 use crate::Result;
 use crate::node::DeviceNode;
 use crate::node::audit::Finding;
+use crate::node::feed_list::record_deleted_feed;
 use crate::node::gateway::GatewayEvent;
 use crate::node::invite::Route;
 
@@ -60,7 +61,9 @@ impl DeviceNode {
     /// A feed that is still in use, or has posts in retention, stays until the next audit.
     fn delete_feed(&mut self, feed: TangleId) -> Result<()> {
         if self.context.engine.list_channels(&feed).is_empty() && !self.get_store_mut().has_retained_bytes(&feed)? {
+            let has_role = self.context.find_role(feed)?.is_some();
             self.drop_feed(feed)?;
+            record_deleted_feed(self.get_store_mut(), &feed, has_role);
             self.outbox.handle_deletion(&mut self.context, feed);
             self.invites.handle_damage(&mut self.context, feed);
             self.delete_read_marker(&feed);

@@ -153,7 +153,7 @@ impl DeviceNode {
             self.access.notices.schedule_if_unchecked(&self.context, tangle, now.monotonic);
             self.update_subscription(tangle);
         }
-        self.access.notices.skip_left_feeds(&mut self.context, &self.feed_list);
+        self.access.notices.skip_left_feeds(&self.context, &self.feed_list);
         while let Some(tangle) =
             self.access.poll_changed_tangle().or_else(|| self.invites.departures.poll_changed_feed())
         {

@@ -14,6 +14,8 @@ use crate::node::{Context, Plaintext};
 const SNAPSHOTS: Table<ListEntries> = Table::new("feed-list/2/");
 /// Its layout lacks the indexes of the leaves and of the ignored own follows. The list's posts give all of it again.
 const VERSION_1_SNAPSHOTS: Table<()> = Table::new("feed-list/1/");
+/// The left feeds in which the person had a role again when this device deleted them.
+const FEEDS_WITH_ROLE: Table<()> = Table::new("left-feed-role/1/");
 /// A start reads at most this many posts of a list, and one more for each eight of its feeds.
 const MAX_SNAPSHOT_LAG: u32 = 256;
 /// The posts whose bodies are in memory at a time.
@@ -78,8 +80,12 @@ pub(super) struct ListEntries {
     locked_posts: BTreeMap<PostId, Post>,
 }
 
+pub(in crate::node) fn record_deleted_feed(store: &mut Store, feed: &TangleId, has_role: bool) {
+    if has_role { FEEDS_WITH_ROLE.put(store, &feed.0, &()) } else { FEEDS_WITH_ROLE.delete(store, &feed.0) }
+}
+
 impl super::FeedList {
-    /// Lists the unfollowed feeds, without those that a key has left which is still live.
+    /// Lists the unfollowed feeds, without those that a live key has left and in which the person has no known role.
     pub fn list_unfollowed_feeds(&self, context: &mut Context) -> Result<Vec<TangleId>> {
         let mut feeds = Vec::new();
         for feed in &self.unfollowed {
@@ -91,6 +97,8 @@ impl super::FeedList {
                         .iter()
                         .all(|&index| index >= graph.len() || log.get_principal(&graph.get_author(index).1).is_err())
                 })?;
+                is_listed |=
+                    FEEDS_WITH_ROLE.get(context.get_store(), &feed.0).is_some() || context.find_role(*feed)?.is_some();
             }
             feeds.extend(is_listed.then_some(*feed));
         }

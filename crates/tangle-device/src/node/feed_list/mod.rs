@@ -13,6 +13,7 @@ use tangle_core::{Graph, KeyLevel, Kind, PrincipalError, PublicKey, TangleId};
 use tangle_store::{Store, StoreError};
 use tangle_sync::Time;
 
+pub(super) use self::entries::record_deleted_feed;
 use self::entries::{Action, Entry, ListEntries};
 pub(super) use self::root::create_feed_list;
 use super::values::Table;

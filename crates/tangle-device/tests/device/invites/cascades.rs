@@ -71,6 +71,35 @@ fn an_offline_cascade_removes_later_grants_after_a_restart_and_spares_a_new_gran
 }
 
 #[test]
+fn a_cascade_and_its_notice_reach_a_left_feed_with_a_new_role() {
+    let mut world = World::start();
+    let [owner, phone, accomplice] = [(); 3].map(|()| world.add_person());
+    let (laptop, feed) = (world.link_device(phone), world.create_feed(owner));
+    world.add_member(owner, feed, phone, Role::Writer);
+    world.network.run_for(TIMEOUT);
+    world.change_access(phone, AccessChange::Leave { feed }).unwrap();
+    world.network.run_for(TIMEOUT);
+    assert!(!world.get_node(phone).get_store().contains_tangle(&feed));
+    // The laptop uploads nothing, so the phone's feed list still says that the feed is left.
+    world.set_online(laptop, false);
+    world.add_member(owner, feed, laptop, Role::Admin);
+    world.sync_directly(laptop, owner).unwrap();
+    let contacts = vec![world.get_status(accomplice).contact.parse().unwrap()];
+    world.call(laptop, |node, now| node.grant_role(now, feed, contacts, Role::Writer)).unwrap();
+    world.sync_directly(laptop, owner).unwrap();
+    world.network.run_for(TIMEOUT);
+
+    let (identity, key) = (world.get_node(laptop).get_identity(), world.get_node(laptop).get_key());
+    world.change_access(phone, AccessChange::RevokeKeys { keys: vec![key], is_cascading: true }).unwrap();
+    world.network.run_for(TIMEOUT);
+    let store = world.get_node(owner).get_store_mut();
+    assert!(store.read_graph(&feed, |graph| graph.find_write_revocation(&identity, &key).is_some()).unwrap());
+    assert_eq!(find_member_role(&mut world, owner, feed, accomplice), None);
+    assert!(!world.get_node(phone).get_store().contains_tangle(&feed));
+    assert_eq!(world.call(phone, |node, now| node.look_up_unfollowed_feeds(now, None)).unwrap(), [feed]);
+}
+
+#[test]
 fn a_cascade_reports_and_removes_the_additions_to_an_unfollowed_feed_after_a_plain_revocation_too() {
     let (mut world, phone, feed) = start_feed();
     let laptop = add_synced_device(&mut world, phone);
