@@ -29,3 +29,4 @@ mod restores;
 mod revocations;
 mod shared_uplink;
 mod slow_links;
+mod stolen_keys;

@@ -4,6 +4,8 @@
 //! homes that it reaches, and each must sign a receipt. If the tangle's uploads are refused or deferred, a second channel carries
 //! only the revocation's causal past, which passes the quotas. Copies with a short past go first.
 
+mod short_posts;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -15,6 +17,8 @@ use tangle_sync::{
     ChannelId, CloseReason, ConnectionId, ControlMessage, EngineEvent, Io, Salt, Time, send_control_message,
 };
 
+pub(super) use self::short_posts::ShortPost;
+use self::short_posts::list_short_posts;
 use super::notices::Notices;
 use super::{AccessWarning, Subjects};
 use crate::limits::RECEIPT_RETRY_INTERVAL;
@@ -24,8 +28,6 @@ use crate::node::values::Table;
 use crate::node::{Context, take_due_timer};
 
 const RECORDS: Table<Record> = Table::new("revocation/1/");
-/// The unconfirmed copies of a tangle's revocations, oldest first.
-const SHORT_POSTS: Table<Vec<ShortPost>> = Table::new("short-revocations/1/");
 /// The interval between requests doubles this many times.
 const MAX_BACKOFF_EXPONENT: u32 = 2;
 
@@ -39,16 +41,6 @@ struct Record {
     keys: Subjects<PublicKey>,
     members: Subjects<IdentityId>,
     has_notice: bool,
-}
-
-/// A copy of a revocation with a short causal past.
-#[derive(Serialize, Deserialize)]
-pub(super) struct ShortPost {
-    pub id: PostId,
-    /// The members that it removes or demotes.
-    pub members: Vec<IdentityId>,
-    /// Whether its past may have posts of those members that the homes lack.
-    pub is_replaceable: bool,
 }
 
 struct Delivery {
@@ -202,21 +194,6 @@ impl Deliveries {
         }
     }
 
-    /// Delivers `short_post` before the pending revocations of `tangle`.
-    pub(super) fn add_short_post(&mut self, context: &mut Context, tangle: TangleId, short_post: ShortPost) {
-        self.update_short_posts(context, tangle, |_, short_posts| short_posts.push(short_post));
-    }
-
-    /// Returns the short post that `channel` uploads, if it is replaceable.
-    pub(super) fn find_replaceable_post(&self, store: &Store, tangle: &TangleId, channel: ChannelId) -> Option<PostId> {
-        self.uploads.get(tangle).filter(|upload| **upload == channel)?;
-        list_short_posts(store, tangle).first().filter(|short_post| short_post.is_replaceable).map(|post| post.id)
-    }
-
-    pub(super) fn remove_short_post(&mut self, context: &mut Context, tangle: TangleId, id: PostId) {
-        self.update_short_posts(context, tangle, |_, short_posts| short_posts.retain(|short_post| short_post.id != id));
-    }
-
     /// Asks again for everything, after a change of the connection or of the roster.
     pub fn restart(&mut self) {
         self.tangles.values_mut().for_each(|delivery| delivery.reachable_homes.clear());
@@ -346,34 +323,6 @@ impl Deliveries {
         }
     }
 
-    /// Goes on to the next post of `tangle`, whose first short post the homes have confirmed.
-    fn confirm_short_post(&mut self, context: &mut Context, tangle: TangleId) {
-        self.update_short_posts(context, tangle, |record, posts| {
-            record.members.remove_subjects(&posts.remove(0).members)
-        });
-        if let Some(delivery) = self.tangles.get_mut(&tangle).filter(|_| tangle != context.identity.id) {
-            delivery.are_copies_confirmed = !delivery.is_short && delivery.record.members.count == 0;
-        }
-    }
-
-    fn update_short_posts(
-        &mut self,
-        context: &mut Context,
-        tangle: TangleId,
-        update: impl FnOnce(&mut Record, &mut Vec<ShortPost>),
-    ) {
-        let Some(mut record) = self.remove_record(&tangle) else { return };
-        let (mut short_posts, store) = (list_short_posts(context.get_store(), &tangle), context.get_store_mut());
-        update(&mut record, &mut short_posts);
-        match short_posts.is_empty() {
-            true => SHORT_POSTS.delete(store, tangle.as_bytes()),
-            false => SHORT_POSTS.put(store, tangle.as_bytes(), &short_posts),
-        }
-        RECORDS.put(store, tangle.as_bytes(), &record);
-        self.insert_record(store, tangle, record);
-        context.record_change();
-    }
-
     fn insert_record(&mut self, store: &Store, tangle: TangleId, record: Record) {
         let short_post = list_short_posts(store, &tangle).first().map(|short_post| short_post.id);
         let post = short_post.unwrap_or(record.last_post);
@@ -397,8 +346,4 @@ impl Deliveries {
         self.obsolete_channels.extend(self.uploads.remove(tangle));
         Some(record)
     }
-}
-
-fn list_short_posts(store: &Store, tangle: &TangleId) -> Vec<ShortPost> {
-    SHORT_POSTS.get(store, tangle.as_bytes()).unwrap_or_default()
 }

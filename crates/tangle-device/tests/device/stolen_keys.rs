@@ -1,0 +1,128 @@
+//! What a stolen key does to delay a revocation, or to revoke a recovered key.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tangle_core::{Composer, Composition, Graph, KeyLevel, Kind, Role, TangleId};
+use tangle_device::{AccessChange, AccessWarning};
+use tangle_relay::limits::{IDENTITY_POST_BYTES_PER_DAY, REVOCATION_IDENTITY_POST_BYTES_PER_DAY};
+use tangle_virtual::HostId;
+
+use crate::revocations::sign_directly;
+use crate::support::{TIMEOUT, World};
+
+/// Runs a direct sync that takes longer than `TIMEOUT`.
+fn transfer_flood(world: &mut World, host: HostId, peer: HostId) {
+    let ticket = world.get_status(peer).peer_ticket.unwrap();
+    let id = world.call(host, |node, _| node.start_sync(&ticket)).unwrap();
+    world.network.run_for(6 * TIMEOUT);
+    world.get_node(host).take_sync_result(id).unwrap().unwrap();
+}
+
+/// Returns the owner's phone, which has more posts of the stolen `manage` device than the relays take in a day, that device,
+/// an admin who has posted and added a writer, that writer, and their feed. Both of the owner's devices are offline.
+fn flood_owner(world: &mut World) -> ([HostId; 4], TangleId) {
+    let (phone, admin, feed) = world.create_shared_feed(Role::Admin);
+    let (stolen, writer) = (world.link_device_with(phone, KeyLevel::Manage), world.add_person());
+    world.add_member(admin, feed, writer, Role::Writer);
+    world.publish(admin, feed, 1).unwrap();
+    world.network.run_for(TIMEOUT);
+    [phone, stolen].into_iter().for_each(|host| world.set_online(host, false));
+    let (identity, secret_key) = (world.get_node(stolen).get_identity(), world.get_secret_key(stolen));
+    // The identity log and the feed each have their own quotas.
+    for _ in 0..(IDENTITY_POST_BYTES_PER_DAY + REVOCATION_IDENTITY_POST_BYTES_PER_DAY) / (40 * 55_000) {
+        sign_directly(world, stolen, &secret_key, identity, |composer, _| {
+            let mut compose_post =
+                |byte| composer.compose_identity_post(Kind::IdentityMerge, vec![byte; 130_000].into()).unwrap().posts;
+            let posts = (200..240).flat_map(&mut compose_post).collect();
+            Composition { tangle: identity, posts, ids: Vec::new() }
+        });
+        world.network.run_for(Duration::from_secs(1));
+    }
+    world.publish(stolen, feed, 1).unwrap();
+    transfer_flood(world, stolen, phone);
+    ([phone, stolen, admin, writer], feed)
+}
+
+#[test]
+fn revocations_in_a_feed_pass_a_flood_and_cancel_nothing_else() {
+    let mut world = World::start();
+    let ([phone, stolen, admin, writer], feed) = flood_owner(&mut world);
+    let [owner, admin_identity, writer_identity] =
+        [phone, admin, writer].map(|host| world.get_node(host).get_identity());
+    let stolen_key = world.get_node(stolen).get_key();
+    world.revoke_device(phone, stolen);
+    let contacts = vec![world.get_status(writer).contact.parse().unwrap()];
+    world.change_access(phone, AccessChange::Grant { feed, contacts, role: Role::Reader }).unwrap();
+    world.network.run_for(TIMEOUT);
+    world.restart_device(phone, true);
+    world.network.run_for(TIMEOUT);
+    let is_revoked = |graph: &Graph| graph.find_write_revocation(&owner, &stolen_key).is_some();
+    assert_eq!([owner, feed].map(|tangle| world.read_at_relays(tangle, is_revoked)), [[true; 3]; 2]);
+
+    assert!(world.remove_member(phone, feed, admin));
+    let read_state = |graph: &Graph| {
+        let has_label = (0..graph.len()).any(|index| graph.is_concurrent_with_revocation(index));
+        (graph.get_role(&admin_identity), graph.get_role(&writer_identity), has_label, graph.get_content_count())
+    };
+    assert_eq!(world.read_at_relays(feed, read_state), [(None, Some(Role::Reader), false, 1); 3]);
+    let warnings = world.get_status(phone).access_warnings;
+    assert!(matches!(warnings[..], [AccessWarning::PendingKeyRevocation { .. }]), "{warnings:?}");
+}
+
+#[test]
+fn a_removal_passes_a_flood_in_the_past_of_its_subjects_post() {
+    let mut world = World::start();
+    let ([phone, stolen, admin, _], feed) = flood_owner(&mut world);
+    world.set_online(admin, false);
+    transfer_flood(&mut world, stolen, admin);
+    world.publish(admin, feed, 1).unwrap();
+    world.sync_directly(admin, phone).unwrap();
+    world.remove_member(phone, feed, admin);
+    world.set_online(phone, true);
+    world.network.run_for(TIMEOUT);
+    assert_eq!(world.read_at_relays(feed, |graph| graph.list_members().len()), [2; 3]);
+}
+
+/// Returns a stolen `manage` device, and one that was recovered without a network and is about to connect.
+fn start_deferred_recovery(world: &mut World) -> (HostId, HostId) {
+    let (stolen, phrase) = world.add_person_with(Some(world.ticket.clone()));
+    world.wait_until_settled(stolen);
+    let (recovered, ticket) = (world.recover_identity(&phrase, None, &[]), world.ticket.clone());
+    world.restart_device(recovered, true);
+    world.call(recovered, |node, _| node.set_network(ticket)).unwrap();
+    (stolen, recovered)
+}
+
+#[test]
+fn a_stolen_device_gets_the_key_of_a_deferred_recovery_only_with_its_own_revocation() {
+    let mut world = World::start();
+    let (stolen, recovered) = start_deferred_recovery(&mut world);
+    world.network.set_disk_delay(recovered, Duration::from_millis(400));
+    world.wait_until(stolen, |node| node.list_keys().len() > 1);
+    assert!(world.get_status(stolen).is_revoked);
+    world.wait_until_settled(recovered);
+}
+
+/// An expected failure: journal/bug-stolen-key-revokes-unconfirmed-recovery.md.
+#[test]
+#[should_panic(expected = "the recovered key is revoked")]
+fn stolen_key_backdates_revocation_of_recovery() {
+    // root <- add(stolen) <------- revoke(stolen)
+    //     \<- add(recovered) <---/
+    // The thief's revoke(recovered) has both `add_key` posts as parents, and not revoke(stolen).
+    let mut world = World::start();
+    let (stolen, recovered) = start_deferred_recovery(&mut world);
+    world.wait_until_settled(recovered);
+    let (identity, key) = (world.get_node(recovered).get_identity(), world.get_node(recovered).get_key());
+    let (secret_key, mut identity_log) = (&world.get_secret_key(stolen), Graph::new(identity));
+    let mut posts = world.read_at_relays(identity, |log| log.list_identity_posts(&identity)).remove(0);
+    posts.retain(|post| !post.kind().is_revocation());
+    identity_log.insert(posts);
+    sign_directly(&mut world, stolen, secret_key, identity, |composer, _| {
+        let mut composer = Composer { identity_log: &identity_log, rng: composer.rng, ..*composer };
+        composer.compose_identity_post(Kind::RevokeKey { keys: vec![key] }, Bytes::new()).unwrap()
+    });
+    world.network.run_for(TIMEOUT);
+    assert!(!world.get_status(recovered).is_revoked, "the recovered key is revoked");
+}
