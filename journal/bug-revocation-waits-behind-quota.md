@@ -18,7 +18,7 @@ original's commit, and delivers it first.
 | `key_notice` | The proofs, and the short `revoke_key` posts | It is a `merge`, because a notice would make grants lapse |
 
 A subject can put the flood into the past of its own post. If a daily quota refuses the copy, the device therefore signs another
-on those of the subject's posts that the home had in that channel's reconciliation. A full write queue makes a change wait.
+on those of the subject's posts that the home had in that channel's reconciliation. Any other refused copy yields to the later ones. A full write queue makes a change wait.
 
 **Failed attempts.** An earlier one signed the copy only after a refusal. That comes after 32 MiB of uploads, and a later key notice
 replaced the copy in the delivery. Copying in the reaction to appended posts was dropped unbuilt: an own revocation that is downloaded

@@ -26,7 +26,7 @@ impl Graph {
         let header = self.get_control_post(index).expect("the entry is a revocation").header();
         let mut signer = self.create_copy_signer(header, secret_key);
         match &header.kind {
-            Kind::RevokeKey { keys } => self.copy_key_revocation(&mut signer, keys)?,
+            Kind::RevokeKey { .. } => self.copy_key_revocation(&mut signer, &self.list_batch_keys(header))?,
             Kind::Revoke { identities, kept_role } => {
                 self.copy_removal(&mut signer, identities, *kept_role, &|other| other < index && is_included(other))?
             }
@@ -50,12 +50,26 @@ impl Graph {
         Ok(signer.composition)
     }
 
+    /// Lists the subjects of the `revoke_key` with `header`, and of those that the limit on subjects has split from it.
+    fn list_batch_keys(&self, header: &Header) -> Vec<PublicKey> {
+        let headers = self.iterate_control_posts(0..self.len()).map(|post| post.header());
+        let batch = headers.filter(|other| (other.key, other.timestamp) == (header.key, header.timestamp));
+        let keys = batch.flat_map(|other| match &other.kind {
+            Kind::RevokeKey { keys } => keys.as_slice(),
+            _ => &[],
+        });
+        keys.copied().collect()
+    }
+
     /// The keys that the subjects added lapse by R3 outside the copy's past. So that past has the devices that stay, and
     /// the copy names only the subjects within it.
     fn copy_key_revocation(&self, signer: &mut Signer, keys: &[PublicKey]) -> Result<(), ComposeError> {
         let key_set = BTreeSet::from_iter(keys);
         let mut subjects = self.list_keys(&self.tangle());
-        subjects.retain(|info| key_set.contains(&info.key));
+        // An app key lapses with its issuer, also within the past.
+        subjects.retain(|info| {
+            key_set.contains(&info.key) && (info.level > KeyLevel::App || !key_set.contains(&info.added_by))
+        });
         let added_keys = self.list_keys_added_by(keys, &signer.secret_key.public_key());
         let first_subjects = subjects.iter().filter(|info| !key_set.contains(&info.added_by));
         let remaining_devices = added_keys.iter().filter(|info| info.level > KeyLevel::App);

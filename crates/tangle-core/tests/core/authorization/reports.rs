@@ -43,6 +43,30 @@ fn a_report_omits_an_earlier_admin_whom_a_key_granted_again_and_its_additions() 
 }
 
 #[test]
+fn the_short_copy_of_a_key_revocation_keeps_the_remaining_devices_and_omits_later_additions() {
+    // add(stolen) <- add(kept) <- add(accomplice) <- add(app) <- revoke(app) <- revoke(stolen, accomplice)
+    //                     ^------ the copy of both
+    let (mut peer, owner) = Peer::new(1);
+    let stolen = peer.add_key(&owner.phone, KeyLevel::Manage, Vec::new());
+    let kept = peer.add_key(&stolen, KeyLevel::Standard, Vec::new());
+    let accomplice = peer.add_key(&stolen, KeyLevel::Standard, Vec::new());
+    let app = peer.add_key(&accomplice, KeyLevel::App, Vec::new());
+    let mut ids = Vec::new();
+    let (timestamp, relay_log) = (peer.timestamp, &mut peer.logs[&owner.identity].clone());
+    for keys in [vec![app.key()], vec![stolen.key(), accomplice.key()]] {
+        peer.timestamp = timestamp;
+        ids.push(peer.post_in_identity_log(&owner.phone, Kind::RevokeKey { keys }).unwrap());
+    }
+    let log = &peer.logs[&owner.identity];
+    let index = log.get_index(&ids[0]).unwrap();
+    let posts = log.compose_short_revocation(index, &|_| true, &owner.phone.secret_key).unwrap().posts;
+    assert_eq!(posts[0].header().parents, [kept.key_proof]);
+    relay_log.insert(posts);
+    let are_live = [stolen, kept, accomplice, app].map(|device| relay_log.get_principal(&device.key()).is_ok());
+    assert_eq!(are_live, [false, true, false, false]);
+}
+
+#[test]
 fn lapsed_grants_are_listed_until_an_admin_restores_or_revokes_them() {
     // grants <- the owner removes the admin
     //    ^----- the admin, offline, grants a newcomer and removes a writer

@@ -32,20 +32,27 @@ impl DeviceNode {
         }
     }
 
-    /// If a daily quota refuses the copy of a removal, replaces it with one whose past the home has. The subjects may have
-    /// put a stolen key's posts into the past of their own.
-    pub(in crate::node) fn replace_refused_copy(&mut self, now: Time, event: &EngineEvent) {
-        let EngineEvent::Refused { channel, tangle, ref refusal } = *event else { return };
-        if refusal.code == RefusalCode::DailyQuota
-            && let Some(id) = self.access.deliveries.find_replaceable_post(self.context.get_store(), &tangle, channel)
-            && let Some(is_shared) = self.context.engine.get_shared_filter(channel)
-        {
-            self.run_step(now, tangle, "repeat a revocation", move |node, _| {
+    /// Passes an event of a channel to the gateway on to the deliveries.
+    ///
+    /// If a daily quota refuses the copy of a removal, one whose past the home has replaces it. The subjects may have put
+    /// a stolen key's posts into the past of their own. Any other refused copy yields to the later ones.
+    pub(in crate::node) fn handle_delivery_event(&mut self, now: Time, event: &EngineEvent) {
+        let refused = match *event {
+            EngineEvent::Refused { channel, tangle, ref refusal } if refusal.code == RefusalCode::DailyQuota => {
+                let post = self.access.deliveries.find_skippable_post(self.context.get_store(), &tangle, channel);
+                post.zip(self.context.engine.get_shared_filter(channel)).map(|(post, filter)| (tangle, post, filter))
+            }
+            _ => None,
+        };
+        self.access.deliveries.handle_channel_event(event);
+        let Some((tangle, ShortPost { id, is_replaceable, .. }, is_shared)) = refused else { return };
+        self.run_step(now, tangle, "repeat a revocation", move |node, _| {
+            if is_replaceable {
                 node.sign_short_copy(tangle, id, Some(&is_shared))?;
-                node.access.deliveries.remove_short_post(&mut node.context, tangle, id);
-                Ok(())
-            });
-        }
+            }
+            node.access.deliveries.skip_short_post(&mut node.context, tangle, id);
+            Ok(())
+        });
     }
 
     /// Copies the revocation `id`. A replacement has `is_shared`, which selects the entries that the home has.
@@ -77,9 +84,6 @@ impl DeviceNode {
         };
         let short_post =
             ShortPost { id: last_post.id(), is_replaceable: is_shared.is_none() && !members.is_empty(), members };
-        if short_post.id == id {
-            return Ok(());
-        }
         // The original may have filled the write queue with the identity posts that it links.
         context.get_store_mut().admit_step();
         if tangle == identity {

@@ -167,8 +167,7 @@ impl DeviceNode {
             }
             _ => event,
         };
-        self.replace_refused_copy(now, event);
-        self.access.deliveries.handle_channel_event(event);
+        self.handle_delivery_event(now, event);
         let Some(tangle) = self.subscriptions.handle_event(self.context.get_store(), now, event) else { return };
         self.peers.handle_gateway_channel_change(tangle);
         match *event {

@@ -25,17 +25,28 @@ pub(in crate::node) struct ShortPost {
 impl Deliveries {
     /// Delivers `short_post` before the pending revocations of `tangle`.
     pub fn add_short_post(&mut self, context: &mut Context, tangle: TangleId, short_post: ShortPost) {
-        self.update_short_posts(context, tangle, |_, short_posts| short_posts.push(short_post));
+        self.update_short_posts(context, tangle, |_, short_posts| {
+            short_posts.retain(|other| other.id != short_post.id);
+            short_posts.push(short_post);
+        });
     }
 
-    /// Returns the short post that `channel` uploads, if it is replaceable.
-    pub fn find_replaceable_post(&self, store: &Store, tangle: &TangleId, channel: ChannelId) -> Option<PostId> {
+    /// Returns the short post that `channel` uploads, if it is replaceable or holds up another.
+    pub fn find_skippable_post(&self, store: &Store, tangle: &TangleId, channel: ChannelId) -> Option<ShortPost> {
         self.uploads.get(tangle).filter(|upload| **upload == channel)?;
-        list_short_posts(store, tangle).first().filter(|short_post| short_post.is_replaceable).map(|post| post.id)
+        let short_posts = list_short_posts(store, tangle);
+        let has_others = short_posts.len() > 1;
+        short_posts.into_iter().next().filter(|short_post| short_post.is_replaceable || has_others)
     }
 
-    pub fn remove_short_post(&mut self, context: &mut Context, tangle: TangleId, id: PostId) {
-        self.update_short_posts(context, tangle, |_, short_posts| short_posts.retain(|short_post| short_post.id != id));
+    /// Removes the short post `id` if it is replaceable. Otherwise the other ones go first.
+    pub fn skip_short_post(&mut self, context: &mut Context, tangle: TangleId, id: PostId) {
+        self.update_short_posts(context, tangle, |_, short_posts| {
+            short_posts.retain(|short_post| short_post.id != id || !short_post.is_replaceable);
+            short_posts.sort_by_key(|short_post| short_post.id == id);
+        });
+        // The next request waits for the retry timer, so that refusals do not follow each other at once.
+        self.due_requests.remove(&tangle);
     }
 
     /// Goes on to the next post of `tangle`, whose first short post the homes have confirmed.
