@@ -12,3 +12,5 @@ home. Devices of earlier releases reopen those too.
 **Cost.** One more opening of each refused channel for each change of the limits.
 
 **Test.** `tests/cases/quota_reload_stalls_upload.py`.
+The simulator's workload `quotas` and `uploads_past_a_rate_or_storage_limit_are_refused_and_kept` hid the bug by a restart, and now
+raise the limit in place.

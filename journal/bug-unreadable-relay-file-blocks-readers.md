@@ -14,6 +14,10 @@ it reaches fewer than two other serving relays, since the fault may affect one f
 openings after them are not progress, and a refusal for an unavailable store no longer exempts the feed from the stall
 timeout.
 
+**A bug of the fix.** A model that reviewed it saw that a home with a damaged part asked only available relays, so a withdrawn
+one could keep the only intact copy. Connected homes are now asked too, after the others and without holding them up.
+`a_damaged_part_is_fetched_from_a_home_that_has_withdrawn_over_another_read_error` in `tangle-relay` shows it.
+
 **Cost.** Each blocking read takes a mutex twice. One unreadable sector takes a whole relay out of service.
 
 **Test.** `tests/cases/unreadable_relay_file_blocks_readers.py`, and

@@ -239,6 +239,13 @@ impl Replication {
     ) {
         let Some(relay) = self.remove_channel(tangle, channel) else { return };
         let state = self.tangles.get_or_add_state(tangle);
+        // Retries would keep postponing the channels to the other relays. Its next offer asks again.
+        if state.find_replica(relay).is_some_and(|replica| replica.is_fallback_source(context.mesh))
+            && matches!(reason, CloseReason::Refused(_) | CloseReason::TimedOut)
+        {
+            self.remove_content_fetch((relay, tangle), |_| true);
+        }
+        let state = self.tangles.get_or_add_state(tangle);
         if !matches!(reason, CloseReason::Finished | CloseReason::Resync) {
             tracing::debug!(%tangle, %reason, "a replica channel failed");
             self.peers[relay.to_index()].lag_time = Some(context.now.monotonic);

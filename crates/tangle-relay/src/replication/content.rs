@@ -16,6 +16,7 @@ use super::message::OfferKind;
 use super::tangles::{LocalCopy, Replica};
 use crate::context::Context;
 use crate::limits::{JOINT_SILENCE_WINDOW, MAX_COUNTED_COPY_LAG};
+use crate::mesh::Mesh;
 use crate::placement::RelayId;
 
 /// Exists while another relay may have content of a tangle that this one lacks.
@@ -38,6 +39,13 @@ impl Replica {
     /// Tells whether posts or content must be fetched from this relay, and no channel has begun to bring the content.
     pub fn needs_transfer(&self) -> bool {
         self.offer.is_some() || (self.content.is_some() && !self.is_synced)
+    }
+
+    /// Tells whether this relay has a disk fault, and is asked for content that it has not offered. It may never answer.
+    pub fn is_fallback_source(&self, mesh: &Mesh) -> bool {
+        self.offer.is_none()
+            && self.content.as_ref().is_some_and(|content| !content.is_offered)
+            && !mesh.is_available(self.relay)
     }
 
     /// Tells whether this relay may have something that the local copy should have by `now`. A substitute's first copy
@@ -125,7 +133,9 @@ impl Replication {
         };
         let mut relays = context.mesh.list_active(&tangle.0, &mut state.homes);
         relays.extend(state.targets.relays.iter().copied());
-        relays.retain(|relay| *relay != RelayId::LOCAL && context.mesh.is_available(*relay));
+        // A home with a disk fault may still have the only intact copy.
+        relays.extend(context.mesh.get_homes(&tangle.0, &mut state.homes).iter().copied());
+        relays.retain(|relay| *relay != RelayId::LOCAL && context.mesh.get_connection(*relay).is_some());
         relays.into_iter().for_each(|relay| self.add_content_fetch(context.now.monotonic, (relay, tangle), None));
         self.schedule.mark_due(tangle);
     }

@@ -51,10 +51,12 @@ impl Replication {
             }
         };
         // One source at a time: after the first has been fetched, the other offers usually match.
-        let is_idle = !state.is_fetching();
+        let is_idle = !state.is_fetching(context.mesh);
         let homes = context.mesh.get_homes(&tangle.0, &mut state.homes);
         let sources = state.peers.iter().filter(|peer| peer.needs_transfer() && peer.channel.is_none() && is_idle);
-        let source = sources.map(|peer| peer.relay).min_by_key(|relay| !homes.contains(relay));
+        let source = sources
+            .min_by_key(|peer| (peer.is_fallback_source(context.mesh), !homes.contains(&peer.relay)))
+            .map(|peer| peer.relay);
         match (need, source) {
             (Need::Serving, Some(relay)) => _ = self.open_channel(context, tangle, relay, None),
             (Need::Serving, None) if state.peers.iter().all(|peer| peer.offer.is_none()) => {

@@ -144,8 +144,11 @@ impl TangleState {
     }
 
     /// Tells whether a channel is still in its first transfer to this relay.
-    pub fn is_fetching(&self) -> bool {
-        self.peers.iter().any(|peer| peer.channel.is_some() && !peer.is_synced && peer.direction != Direction::Outbound)
+    pub fn is_fetching(&self, mesh: &Mesh) -> bool {
+        self.peers
+            .iter()
+            .filter(|peer| !peer.is_fallback_source(mesh))
+            .any(|peer| peer.channel.is_some() && !peer.is_synced && peer.direction != Direction::Outbound)
     }
 
     /// Turns `Syncing` into `Stale` once a device has waited for too long.

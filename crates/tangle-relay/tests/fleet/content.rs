@@ -148,3 +148,28 @@ fn a_damaged_part_is_fetched_again_after_the_replica_channels_have_closed() {
     fleet.network.run_for(Duration::from_secs(1));
     assert!(fleet.has_file(0, &feed, post_count) && count_intact_parts(&mut fleet) > damaged_count);
 }
+
+#[test]
+fn a_damaged_part_is_fetched_from_a_home_that_has_withdrawn_over_another_read_error() {
+    let mut fleet = Fleet::start(3);
+    let (feed, post_count) = save_file(&mut fleet, |_, _| {});
+    fleet.network.run_for(Duration::from_secs(100));
+    let count_intact_parts = |fleet: &mut Fleet, index: usize| {
+        fleet.network.call_node(fleet.hosts[index], |node: &mut RelayNode, _, _| {
+            node.get_store_mut().read_parts(&feed, post_count - 1, 1..u32::MAX).map(|parts| parts.len()).ok()
+        })
+    };
+    let (part_count, quarter_offset) = (count_intact_parts(&mut fleet, 0), FILE_BYTES as u64 / 4);
+    fleet.disks[1].set_unreadable_range(FileName::Segment(1), quarter_offset..quarter_offset + 1);
+    assert_eq!(count_intact_parts(&mut fleet, 1), None);
+    fleet.network.run_for(Duration::from_secs(5));
+    assert!(!fleet.get_node(1).get_status().is_writable);
+    for index in [0, 2] {
+        for offset in (2 * quarter_offset..3 * quarter_offset).step_by(1000) {
+            fleet.disks[index].corrupt_byte(FileName::Segment(1), offset).unwrap();
+        }
+        assert!(count_intact_parts(&mut fleet, index) < part_count);
+    }
+    fleet.network.run_for(Duration::from_secs(5));
+    assert_eq!([0, 2].map(|index| count_intact_parts(&mut fleet, index)), [part_count; 2]);
+}

@@ -97,8 +97,6 @@ fn uploads_past_a_rate_or_storage_limit_are_refused_and_kept() -> Result<()> {
         scenario.wait_for_reason(&scenario.owner, expected)?;
         assert!(scenario.owner.api.get_status()?.unsaved_count > 0);
         scenario.reconfigure_relays("[limits]")?;
-        // A restart makes the device try again before the retry time.
-        scenario.owner.start()?;
         scenario.wait_until_saved()?;
         assert_eq!(scenario.wait_until_converged()?.len(), 300 * (index + 1));
     }

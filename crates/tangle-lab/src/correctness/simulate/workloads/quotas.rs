@@ -3,7 +3,7 @@
 
 use anyhow::{Context, Result, ensure};
 use rand::Rng;
-use tangle_relay::RelayOptions;
+use tangle_relay::{RelayNode, RelayOptions};
 
 use super::Workload;
 use crate::correctness::simulate::convergence::CONVERGENCE_TIMEOUT;
@@ -37,7 +37,12 @@ fn raise_quota(world: &mut World) -> Result<()> {
     }
     world.run_until(CONVERGENCE_TIMEOUT, check_revocations)?.context("with a full quota")?;
     world.relay_options = RelayOptions::default();
-    world.restart_relays()
+    for host in world.list_hosts(Machine::is_awake_relay) {
+        world
+            .network
+            .call_node(host, |node: &mut RelayNode, now, io| node.set_options(now, io, RelayOptions::default()));
+    }
+    Ok(())
 }
 
 /// Checks that the homes have each revocation that a running device signed with a right that it still has.
