@@ -1,4 +1,3 @@
-# Expected failure: which lacks its file
 """A post is reported "on another device" although its file is only on the author's device.
 
 Steps: without relays, Wu posts a file and syncs directly with Zhao. Wu's device is lost, and Zhao downloads the

@@ -163,3 +163,25 @@ fn a_direct_sync_carries_a_requested_file_in_either_direction() {
         assert_downloads(&mut world, reader, id);
     }
 }
+
+#[test]
+fn a_post_has_a_peer_copy_only_once_the_peer_has_its_file() {
+    let (mut world, feed, [author, reader]) = start_feed();
+    [author, reader].into_iter().for_each(|host| world.set_online(host, false));
+    let id = publish_file(&mut world, author, feed);
+    let posts = [id.post, world.publish(author, feed, 1).unwrap()[0]];
+    for has_file in [false, true] {
+        world.sync_directly(author, reader).unwrap();
+        world.network.run_for(TIMEOUT);
+        for _ in 0..2 {
+            let node = world.get_node(author);
+            assert_eq!(
+                posts.map(|post| node.get_own_post_state(&feed, &post).unwrap().has_peer_copy),
+                [has_file, true]
+            );
+            assert_eq!(node.get_status().peer_copy_count, 1 + u64::from(has_file));
+            world.restart_device(author, false);
+        }
+        assert_eq!(world.call(reader, |node, now| node.read_attachment(now, id, 0)).unwrap().is_some(), has_file);
+    }
+}

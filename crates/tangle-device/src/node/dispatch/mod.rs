@@ -220,9 +220,9 @@ impl DeviceNode {
                     role.map_or(Ok(()), |_| node.follow_feed(now, feed))
                 }),
                 PeerEvent::PostCopied { .. } | PeerEvent::CarriedReceipt { .. } if !self.has_room_for_steps() => {}
-                PeerEvent::PostCopied { tangle, post } => {
+                PeerEvent::PostCopied { tangle, post, has_files } => {
                     self.run_step(now, tangle, "record a peer's copy", move |node, _| {
-                        node.outbox.handle_peer_copy(&mut node.context, tangle, post)
+                        node.outbox.handle_peer_copy(&mut node.context, (tangle, post), has_files)
                     })
                 }
                 PeerEvent::CarriedReceipt { tangle, receipt } => {
@@ -286,6 +286,9 @@ impl DeviceNode {
                     if let StoreEvent::Committed { tangle, source, .. } = &event {
                         let is_local = *source == super::LOCAL_SOURCE;
                         self.call_peers(now, io, |peers, scope| peers.handle_commit(scope, tangle, is_local));
+                    }
+                    if let StoreEvent::PartsCommitted { tangle, index, concerns_readers: true, .. } = &event {
+                        self.call_peers(now, io, |peers, scope| peers.report_parts_commit(scope, *tangle, *index));
                     }
                     if let StoreEvent::Loaded { tangle } = &event
                         && !self.peers.parking.tangles.is_empty()

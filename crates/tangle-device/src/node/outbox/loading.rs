@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use tangle_core::TangleId;
 
-use super::peers::PEER_COPIES;
 use super::posts::list_own_posts;
 use super::record::Bounds;
 use super::{Outbox, UnreadTangle, list_kept_receipts, record};
@@ -97,10 +96,7 @@ impl Outbox {
             }
         }
         self.add_restores(context, tangle)?;
-        if let Some(post) = PEER_COPIES.get(context.get_store(), &tangle.0) {
-            self.add_peer_copies(context, tangle, post)?;
-        }
-        Ok(())
+        self.load_peer_copies(context, tangle)
     }
 
     /// `entry_count` includes uncommitted entries, such as those that a repair has inserted again.

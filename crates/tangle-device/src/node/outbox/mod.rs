@@ -132,7 +132,7 @@ impl Outbox {
             None => 2,
         };
         let has_peer_copy =
-            self.locations.get(post).is_some_and(|(tangle, index)| self.tangles[tangle].peer_copies.contains(index));
+            self.locations.get(post).is_some_and(|(tangle, index)| self.tangles[tangle].has_peer_copy(*index));
         OwnPostState { receipt_count, is_saved: receipt_count == 2, has_peer_copy }
     }
 
@@ -197,6 +197,7 @@ impl Outbox {
     pub fn handle_deletion(&mut self, context: &mut Context, tangle: TangleId) {
         BOUNDS.delete(context.get_store_mut(), &tangle.0);
         peers::PEER_COPIES.delete(context.get_store_mut(), &tangle.0);
+        peers::UNCOPIED_FILES.delete(context.get_store_mut(), &tangle.0);
         self.bounds.remove(&tangle);
     }
 

@@ -1,19 +1,25 @@
 //! What direct peers report about unsaved posts: their own copies, and the receipts that they carry.
 
 use tangle_core::{Coverage, PostId, Receipt, TangleId};
+use tangle_store::Store;
 
 use super::Outbox;
+use super::posts::TangleOutbox;
 use crate::Result;
 use crate::node::Context;
 use crate::node::values::Table;
 
 /// The latest own post that a peer has reported as committed.
 pub(super) const PEER_COPIES: Table<PostId> = Table::new("peer-copies/1/");
+/// The posts in the causal past of that one whose files no peer has reported as committed. Earlier releases omit the record.
+pub(super) const UNCOPIED_FILES: Table<Vec<PostId>> = Table::new("uncopied-files/1/");
+/// The size of one read in the search for posts with files.
+const SCAN_BYTES: usize = 1 << 20;
 
 impl Outbox {
     /// Counts the unsaved posts that a peer has.
     pub fn get_peer_copy_count(&self) -> u64 {
-        self.tangles.values().map(|outbox| outbox.peer_copies.len() as u64).sum()
+        self.tangles.values().map(|outbox| outbox.count_peer_copies() as u64).sum()
     }
 
     /// Returns the newest unsaved post among the first `committed_count` entries of `tangle`.
@@ -21,24 +27,45 @@ impl Outbox {
         Some(self.tangles.get(tangle)?.posts.range(..committed_count).next_back()?.1.id)
     }
 
-    /// Records that a peer has committed `post`, and so its causal past.
-    pub fn handle_peer_copy(&mut self, context: &mut Context, tangle: TangleId, post: PostId) -> Result<()> {
-        if self.add_peer_copies(context, tangle, post)? {
-            PEER_COPIES.put(context.get_store_mut(), &tangle.0, &post);
+    /// Records that a peer has committed `post`, and so its causal past. That includes the files of `post` if `has_files`,
+    /// and no other files.
+    pub fn handle_peer_copy(
+        &mut self,
+        context: &mut Context,
+        (tangle, post): (TangleId, PostId),
+        has_files: bool,
+    ) -> Result<()> {
+        let Some(outbox) = self.tangles.get_mut(&tangle) else { return Ok(()) };
+        let store = context.get_store_mut();
+        let Some(index) = store.read_graph(&tangle, |graph| graph.get_index(&post))? else { return Ok(()) };
+        outbox.scan_for_files(store, &tangle, index + 1)?;
+        let has_new_copies = outbox.add_peer_copies(store, &tangle, index)?;
+        if has_new_copies {
+            PEER_COPIES.put(store, &tangle.0, &post);
+        }
+        if (has_files && outbox.uncopied_files.remove(&index)) || has_new_copies {
+            let posts = outbox.uncopied_files.iter().map(|index| outbox.posts[index].id);
+            UNCOPIED_FILES.put(store, &tangle.0, &posts.collect());
             context.record_change();
         }
         Ok(())
     }
 
-    /// Returns whether an unsaved post got its first copy.
-    pub(super) fn add_peer_copies(&mut self, context: &mut Context, tangle: TangleId, post: PostId) -> Result<bool> {
-        let Some(outbox) = self.tangles.get_mut(&tangle) else { return Ok(false) };
-        let indexes = context.get_store_mut().read_uncommitted_graph(&tangle, |graph| {
-            let is_unreported = |index: u32, _: &_| !outbox.peer_copies.contains(&index);
-            graph.get_index(&post).map_or(Vec::new(), |index| outbox.list_covered_indexes(graph, index, is_unreported))
-        })?;
-        outbox.peer_copies.extend(&indexes);
-        Ok(!indexes.is_empty())
+    /// Applies the stored reports of peers to the unsaved posts of `tangle`, which have just been read.
+    pub(super) fn load_peer_copies(&mut self, context: &mut Context, tangle: TangleId) -> Result<()> {
+        let store = context.get_store_mut();
+        let Some((outbox, post)) = self.tangles.get_mut(&tangle).zip(PEER_COPIES.get(store, &tangle.0)) else {
+            return Ok(());
+        };
+        let Some(index) = store.read_uncommitted_graph(&tangle, |graph| graph.get_index(&post))? else { return Ok(()) };
+        match UNCOPIED_FILES.get(store, &tangle.0) {
+            Some(posts) => {
+                let locations = posts.iter().filter_map(|post| self.locations.get(post));
+                outbox.uncopied_files = locations.map(|(_, index)| *index).collect();
+            }
+            None => outbox.scan_for_files(store, &tangle, index + 1)?,
+        }
+        outbox.add_peer_copies(store, &tangle, index).map(drop)
     }
 
     /// Applies a verified receipt of a relay of the roster, which covers the causal pasts of anyone's posts in `tangle`.
@@ -56,5 +83,43 @@ impl Outbox {
             context.record_change();
         }
         Ok(())
+    }
+}
+
+impl TangleOutbox {
+    /// Tells whether a peer has reported the post at `index` with all of its files.
+    pub fn has_peer_copy(&self, index: u32) -> bool {
+        self.peer_copies.contains(&index) && !self.uncopied_files.contains(&index)
+    }
+
+    fn count_peer_copies(&self) -> usize {
+        self.peer_copies.len() - self.uncopied_files.intersection(&self.peer_copies).count()
+    }
+
+    /// Adds the unreported posts below `end_index` that have files to `uncopied_files`. A parked call keeps its progress.
+    fn scan_for_files(&mut self, store: &mut Store, tangle: &TangleId, end_index: u32) -> Result<()> {
+        while self.file_scan_index < end_index {
+            let indexes = self.posts.range(self.file_scan_index..end_index).map(|(index, _)| *index);
+            let indexes = indexes.filter(|index| !self.peer_copies.contains(index));
+            let payloads = store.read_payloads(tangle, indexes.clone(), SCAN_BYTES)?;
+            if payloads.is_empty() {
+                break;
+            }
+            for (index, (_, body)) in indexes.zip(payloads) {
+                let has_files = body.get_parts_root().is_some_and(|root| !root.get_on_demand_indexes().is_empty());
+                self.uncopied_files.extend(has_files.then_some(index));
+                self.file_scan_index = index + 1;
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds the entry `index` and its causal past to `peer_copies`. Returns whether that has grown.
+    fn add_peer_copies(&mut self, store: &mut Store, tangle: &TangleId, index: u32) -> Result<bool> {
+        let indexes = store.read_uncommitted_graph(tangle, |graph| {
+            self.list_covered_indexes(graph, index, |index, _| !self.peer_copies.contains(&index))
+        })?;
+        self.peer_copies.extend(&indexes);
+        Ok(!indexes.is_empty())
     }
 }

@@ -40,6 +40,10 @@ pub(super) struct TangleOutbox {
     pub posts: BTreeMap<u32, UnsavedPost>,
     /// The indexes of those `posts` that a direct peer has reported as committed.
     pub peer_copies: BTreeSet<u32>,
+    /// The indexes of those `posts` that have files which no peer has reported as committed. It is complete for
+    /// `peer_copies`, and below `file_scan_index`.
+    pub uncopied_files: BTreeSet<u32>,
+    pub file_scan_index: u32,
     /// The indexes of those `posts` that the store lists as unsaved restores. Another device may have signed them.
     pub restores: BTreeSet<u32>,
     /// The own posts that are outside the log, because damage has taken an ancestor, with their timestamps if known.
@@ -173,6 +177,7 @@ impl TangleOutbox {
     pub fn add_receipt(&mut self, index: u32, relay: PublicKey) -> Option<PostId> {
         self.posts.get_mut(&index)?.relay.replace(relay)?;
         self.peer_copies.remove(&index);
+        self.uncopied_files.remove(&index);
         if index < self.naming_pass.next_index {
             self.naming_pass.awaited_count = self.naming_pass.awaited_count.saturating_sub(1);
             self.naming_pass.saved_count += 1;

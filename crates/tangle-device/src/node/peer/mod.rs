@@ -27,7 +27,7 @@ mod tree;
 mod turns;
 mod uplink;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -81,6 +81,11 @@ enum PeerMessage {
     /// In a direct sync, asks once for the receiver's feeds in which the sender's identity has a role.
     FeedRequest,
     Feeds(Vec<TangleId>),
+    /// Like `Report`, for the reports about files. Earlier releases skip it, and would take such a `Report` as malformed.
+    FileReport {
+        channel_number: u64,
+        report: reports::Report,
+    },
     /// A message of a later release, which the receiver skips.
     #[serde(other)]
     Unknown,
@@ -111,10 +116,11 @@ pub(super) enum PeerEvent {
     },
     /// A peer has brought a feed in which the person has a role, and which the feed list does not know.
     FeedFound(TangleId),
-    /// A reader of `tangle` says that it has committed `post`.
+    /// A reader of `tangle` says that it has committed `post`, and if `has_files` all files of that post too.
     PostCopied {
         tangle: TangleId,
         post: PostId,
+        has_files: bool,
     },
     /// A verified receipt of a relay of the roster, for committed posts of `tangle` and their causal pasts.
     CarriedReceipt {
@@ -130,6 +136,8 @@ pub(super) struct Peers {
     overlay: overlay::Overlay,
     uplink: uplink::UplinkSharing,
     courier: courier::Courier,
+    /// The log entries with new parts that await a commit or a read before their report.
+    unreported_parts: BTreeSet<(TangleId, u32)>,
     pub parking: parking::Parking,
     remembered: remembered::RememberedPeers,
     syncs: direct::DirectSyncs,
@@ -191,6 +199,7 @@ impl Peers {
             uplink: Default::default(),
             parking: Default::default(),
             courier: courier::Courier::load(context.get_store()),
+            unreported_parts: BTreeSet::new(),
             remembered: Default::default(),
             syncs: Default::default(),
             token: std::array::from_fn(|index| hash[index]),
@@ -309,6 +318,7 @@ impl Peers {
 
     pub fn flush(&mut self, scope: &mut Scope) {
         self.update_dormancy(scope);
+        self.report_committed_files(scope);
         for connection in self.connections.keys().copied().collect::<Vec<_>>() {
             let Some(peer) = self.connections.get_mut(&connection) else { continue };
             if super::take_due_timer(&mut peer.handshake_deadline, scope.now) {
@@ -395,7 +405,13 @@ impl Peers {
                     let channel = ChannelId { connection, is_opener: peer.is_outbound, number };
                     self.handle_advertisements(scope, channel, advertisements);
                 }
-                (Ok(PeerMessage::Report { channel_number: number, report }), _) => {
+                (
+                    Ok(
+                        PeerMessage::Report { channel_number: number, report }
+                        | PeerMessage::FileReport { channel_number: number, report },
+                    ),
+                    _,
+                ) => {
                     let channel = ChannelId { connection, is_opener: peer.is_outbound, number };
                     self.handle_report(scope, channel, report);
                 }

@@ -7,9 +7,10 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 use tangle_core::{Coverage, PostId, Receipt, TangleId};
+use tangle_store::StoreError;
 use tangle_sync::{ChannelId, ConnectionId};
 
-use super::authentication::check_access;
+use super::authentication::{check_access, check_read};
 use super::courier::{keep_carried_receipt, list_carried_receipts};
 use super::{PeerEvent, PeerMessage, Peers, Scope, send_peer_message};
 use crate::limits::{MAX_CARRIED_RECEIPT_IDS, MAX_CARRIED_RECEIPTS};
@@ -25,13 +26,24 @@ pub(super) enum Report {
     Committed(PostId),
     /// A relay's receipt that names only posts of the tangle.
     Receipt(Receipt),
+    /// The sender has just committed the last part of the post's files.
+    FilesCommitted(PostId),
 }
 
 impl Report {
     fn get_post_ids(&self) -> &[PostId] {
         match self {
-            Self::Unsaved { post, .. } | Self::Committed(post) => std::slice::from_ref(post),
+            Self::Unsaved { post, .. } | Self::Committed(post) | Self::FilesCommitted(post) => {
+                std::slice::from_ref(post)
+            }
             Self::Receipt(receipt) => &receipt.post_ids,
+        }
+    }
+
+    fn into_message(self, channel_number: u64) -> PeerMessage {
+        match self {
+            Self::FilesCommitted(_) => PeerMessage::FileReport { channel_number, report: self },
+            _ => PeerMessage::Report { channel_number, report: self },
         }
     }
 }
@@ -51,11 +63,7 @@ impl Peers {
             return;
         };
         if is_reader {
-            send_peer_message(
-                scope.io,
-                channel.connection,
-                &PeerMessage::Report { channel_number: channel.number, report },
-            );
+            send_peer_message(scope.io, channel.connection, &report.into_message(channel.number));
         }
     }
 
@@ -97,6 +105,31 @@ impl Peers {
         }
     }
 
+    /// Takes a commit of parts that may have completed the files of the entry `index`.
+    pub fn report_parts_commit(&mut self, scope: &mut Scope, tangle: TangleId, index: u32) {
+        if !self.connections.is_empty() {
+            self.unreported_parts.insert((tangle, index));
+            self.report_committed_files(scope);
+        }
+    }
+
+    /// Reports those of `unreported_parts` that have all of their files. The store's answer includes uncommitted parts.
+    pub(super) fn report_committed_files(&mut self, scope: &mut Scope) {
+        for (tangle, index) in std::mem::take(&mut self.unreported_parts) {
+            let store = scope.context.get_store_mut();
+            let result = store.has_all_parts(&tangle, index).and_then(|is_complete| {
+                store.read_graph(&tangle, |graph| (is_complete && index < graph.len()).then(|| graph.get_id(index)))
+            });
+            if matches!(result, Err(StoreError::Loading { .. })) || store.has_pending_content(&tangle) {
+                self.unreported_parts.insert((tangle, index));
+            } else if let Some(post) = check_read("look up a post's parts", result).flatten() {
+                for channel in scope.context.engine.list_channels(&tangle) {
+                    self.send_report(scope, channel, &tangle, Report::FilesCommitted(post));
+                }
+            }
+        }
+    }
+
     fn apply_pending_reports(&mut self, scope: &mut Scope, connection: ConnectionId, tangle: TangleId) {
         let peer = self.connections.get_mut(&connection);
         let Some(mut reports) = peer.and_then(|peer| peer.pending_reports.remove(&tangle)) else { return };
@@ -121,7 +154,10 @@ impl Peers {
                     self.courier.add_tangle(scope.context.get_store_mut(), tangle);
                 }
             }
-            Report::Committed(post) => self.events.push_back(PeerEvent::PostCopied { tangle, post }),
+            Report::Committed(post) => self.events.push_back(PeerEvent::PostCopied { tangle, post, has_files: false }),
+            Report::FilesCommitted(post) => {
+                self.events.push_back(PeerEvent::PostCopied { tangle, post, has_files: true })
+            }
             Report::Receipt(ref receipt) => _ = self.forward_receipt(scope, tangle, receipt, Some(channel)),
         }
     }
@@ -174,5 +210,5 @@ fn find_newest_index(scope: &mut Scope, tangle: &TangleId, posts: &[PostId]) -> 
     let result = scope.context.get_store_mut().read_graph(tangle, |graph| {
         posts.iter().map(|post| graph.get_index(post)).collect::<Option<Vec<_>>>()?.into_iter().max()
     });
-    super::authentication::check_read("look up a peer's report", result).flatten()
+    check_read("look up a peer's report", result).flatten()
 }
