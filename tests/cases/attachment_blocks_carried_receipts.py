@@ -1,4 +1,3 @@
-# Expected failure: the carried text post is saved
 # Requires: root nft
 """One attachment in a feed keeps a courier from making any later post saved.
 

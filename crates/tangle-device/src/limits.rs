@@ -44,6 +44,10 @@ pub const REMEMBERED_PEER_LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600
 /// The most receipts that a device carries for one tangle, and the most heads that each names.
 pub const MAX_CARRIED_RECEIPTS: usize = 4;
 pub const MAX_CARRIED_RECEIPT_IDS: usize = 256;
+/// The newest entries of a tangle for which a device carries receipts by name, if the relays lack an earlier file or body.
+pub const MAX_NAMED_CARRIED_POSTS: usize = 1024;
+/// The most such receipts for one tangle.
+pub const MAX_NAMED_CARRIED_RECEIPTS: usize = 64;
 /// The most addresses from discovery that a device keeps.
 pub const MAX_DISCOVERED_ADDRESSES: usize = 1024;
 /// The most members of one tangle's tree whose advertisements a device keeps.

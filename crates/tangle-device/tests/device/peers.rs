@@ -11,6 +11,7 @@ use tangle_sync::{
 };
 use tangle_virtual::{HostId, Stop};
 
+use crate::attachments::publish_file;
 use crate::support::{TIMEOUT, World, get_address, open_store};
 
 fn announce_to_each_other(world: &mut World, hosts: &[HostId]) {
@@ -354,4 +355,27 @@ fn a_neighbor_with_an_uplink_makes_posts_saved_only_while_two_relays_run() {
     world.network.run_for(Duration::from_secs(300));
     let frame_count = world.network.take_traffic().frame_count;
     assert!(frame_count < 50, "{frame_count} frames were sent while idle; the neighbor still requests receipts");
+}
+
+#[test]
+fn a_courier_without_a_file_brings_back_the_receipts_of_the_other_posts() {
+    for is_file_last in [false, true] {
+        let mut world = World::start();
+        let ([author, courier], feed) = start_offline_members(&mut world);
+        world.publish(author, feed, 100).unwrap();
+        let mut files = vec![publish_file(&mut world, author, feed).post];
+        for post_count in [300, 1, 70] {
+            world.publish(author, feed, post_count).unwrap();
+            files.extend(is_file_last.then(|| publish_file(&mut world, author, feed).post));
+            world.sync_directly(courier, author).unwrap();
+            world.network.run_for(TIMEOUT);
+            world.restart_device(courier, true);
+            world.network.run_for(TIMEOUT);
+            world.restart_device(courier, false);
+            world.sync_directly(courier, author).unwrap();
+            world.network.run_for(TIMEOUT);
+            assert_eq!(world.get_status(author).unsaved_count, files.len() as u64);
+            assert!(files.iter().all(|post| !world.get_node(author).get_own_post_state(&feed, post).unwrap().is_saved));
+        }
+    }
 }

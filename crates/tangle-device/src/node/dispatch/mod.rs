@@ -225,9 +225,9 @@ impl DeviceNode {
                         node.outbox.handle_peer_copy(&mut node.context, (tangle, post), has_files)
                     })
                 }
-                PeerEvent::CarriedReceipt { tangle, receipt } => {
+                PeerEvent::CarriedReceipt { tangle, receipt, coverage } => {
                     self.run_step(now, tangle, "apply a carried receipt", move |node, _| {
-                        node.outbox.handle_carried_receipt(&mut node.context, tangle, &receipt)
+                        node.outbox.handle_carried_receipt(&mut node.context, tangle, &receipt, coverage)
                     })
                 }
                 PeerEvent::MailboxMessage { connection, mailbox, message } => {

@@ -68,14 +68,22 @@ impl Outbox {
         outbox.add_peer_copies(store, &tangle, index).map(drop)
     }
 
-    /// Applies a verified receipt of a relay of the roster, which covers the causal pasts of anyone's posts in `tangle`.
-    pub fn handle_carried_receipt(&mut self, context: &mut Context, tangle: TangleId, receipt: &Receipt) -> Result<()> {
+    /// Applies a verified receipt of a relay of the roster, which names anyone's posts in `tangle`.
+    pub fn handle_carried_receipt(
+        &mut self,
+        context: &mut Context,
+        tangle: TangleId,
+        receipt: &Receipt,
+        coverage: Coverage,
+    ) -> Result<()> {
         let mut has_progressed = false;
         for id in &receipt.post_ids {
-            if self.tangles.contains_key(&tangle)
+            if coverage != Coverage::CausalPast {
+                has_progressed |= self.apply_receipt(context, tangle, id, receipt, coverage)?;
+            } else if self.tangles.contains_key(&tangle)
                 && let Some(index) = context.get_store_mut().read_graph(&tangle, |graph| graph.get_index(id))?
             {
-                has_progressed |= self.apply_receipt_at(context, (tangle, index), id, receipt, Coverage::CausalPast)?;
+                has_progressed |= self.apply_receipt_at(context, (tangle, index), id, receipt, coverage)?;
             }
         }
         if has_progressed {

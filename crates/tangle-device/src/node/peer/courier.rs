@@ -1,32 +1,34 @@
 //! Receipts for other people's posts, which a device gets from the relays and carries back to its peers.
 //!
-//! A receipt for a tangle's heads covers every post in it, so a courier needs no list of whose posts it carries.
+//! A receipt for a tangle's heads covers every post in it, so a courier needs no list of whose posts it carries. If the
+//! relays lack a file or a body, their receipts cover only the posts that they name, and the courier names the newest ones.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use tangle_core::{Graph, PostId, PublicKey, Receipt, TangleId};
+use tangle_core::{Coverage, Graph, PostId, PublicKey, Receipt, TangleId};
 use tangle_store::Store;
 use tangle_sync::{ConnectionId, ControlMessage, send_control_message};
 
 use super::Scope;
-use crate::limits::{MAX_CARRIED_RECEIPT_IDS, MAX_CARRIED_RECEIPTS};
+use super::carried_receipts::{CarriedReceipts, REQUIRED_RECEIPT_COUNT};
+use crate::limits::{MAX_CARRIED_RECEIPT_IDS, MAX_NAMED_CARRIED_POSTS};
 use crate::node::values::Table;
 
 /// The tangles with posts from peers that cannot get receipts themselves.
 const CARRIED_TANGLES: Table<bool> = Table::new("carried-tangles/1/");
-/// Verified receipts, each with the highest log index that it names, in descending order of that.
-const CARRIED_RECEIPTS: Table<Vec<(u32, Receipt)>> = Table::new("carried-receipts/1/");
 /// Exceeds the round trip of the slowest mobile links.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 /// A tangle that this many requests have not settled waits for the next post or gateway connection.
 const MAX_REQUEST_COUNT: u32 = 8;
-/// The receipts that make a post saved.
-const REQUIRED_RECEIPT_COUNT: usize = 2;
+/// A request by name includes the log's last block of this size, so its receipts replace the earlier ones for that block.
+const BLOCK_ENTRY_COUNT: u32 = 64;
 
 pub(super) struct Courier {
     /// The entries of [`CARRIED_TANGLES`], in the order of their turns, each with its count of requests.
     queue: VecDeque<(TangleId, u32)>,
+    /// The tangles whose heads have had no receipt for their causal past.
+    named_tangles: BTreeSet<TangleId>,
     gateway: Option<ConnectionId>,
     /// A relay signs simultaneous requests together, and a receipt may reveal the IDs of only one tangle.
     request: Option<Request>,
@@ -35,8 +37,13 @@ pub(super) struct Courier {
 struct Request {
     tangle: TangleId,
     entry_count: u32,
-    heads: Vec<PostId>,
-    relays: BTreeSet<PublicKey>,
+    posts: BTreeSet<PostId>,
+    /// Whether `posts` are from [`list_named_posts`]. Otherwise they are heads.
+    is_by_name: bool,
+    /// Whether the gateway had all posts at the time of the request.
+    is_delivered: bool,
+    /// By relay, those of `posts` that it has confirmed.
+    answers: BTreeMap<PublicKey, BTreeSet<PostId>>,
     deadline: Duration,
 }
 
@@ -45,6 +52,7 @@ impl Courier {
         let tangles = CARRIED_TANGLES.list(store).into_iter();
         Self {
             queue: tangles.map(|(tangle, _)| (TangleId::from_bytes(tangle), 0)).collect(),
+            named_tangles: BTreeSet::new(),
             gateway: None,
             request: None,
         }
@@ -66,7 +74,10 @@ impl Courier {
     }
 
     pub fn flush(&mut self, scope: &mut Scope) {
-        self.request.take_if(|request| request.deadline <= scope.now.monotonic);
+        if let Some(request) = self.request.take_if(|request| request.deadline <= scope.now.monotonic) {
+            // A head whose file the relays lack gets no receipt.
+            self.named_tangles.extend((request.is_delivered && request.answers.is_empty()).then_some(request.tangle));
+        }
         let Some(gateway) = scope.gateway.get_trusted_connection().filter(|_| self.request.is_none()) else { return };
         if self.gateway != Some(gateway) {
             *self = Self { gateway: Some(gateway), ..Self::load(scope.context.get_store()) };
@@ -75,7 +86,16 @@ impl Courier {
             return;
         };
         let Some((tangle, request_count)) = self.queue.remove(index) else { return };
-        let result = scope.context.get_store_mut().read_graph(&tangle, |graph| (graph.len(), list_newest_heads(graph)));
+        let (store, is_by_name) = (scope.context.get_store_mut(), self.named_tangles.contains(&tangle));
+        let carried = is_by_name.then(|| CarriedReceipts::load(store, &tangle));
+        let result = store.read_graph(&tangle, |graph| {
+            let named_posts = carried.as_ref().map(|carried| list_named_posts(graph, carried));
+            (graph.len(), named_posts.unwrap_or_else(|| list_newest_heads(graph)))
+        });
+        if is_by_name && result.as_ref().is_ok_and(|(_, posts)| posts.is_empty()) {
+            self.remove_tangle(store, tangle);
+            return self.flush(scope);
+        }
         if matches!(result, Err(tangle_store::StoreError::Loading { .. })) {
             return self.queue.insert(index, (tangle, request_count));
         }
@@ -85,31 +105,51 @@ impl Courier {
         let request_count =
             request_count + u32::from(!is_uploading || scope.subscriptions.get_refusal(&tangle).is_some());
         self.queue.extend((request_count < MAX_REQUEST_COUNT).then_some((tangle, request_count)));
-        let (entry_count, heads) = super::authentication::check_read("read a feed's heads", result).unwrap_or_default();
-        let posts = heads.iter().map(|&head| (tangle, head)).collect();
-        send_control_message(scope.io, gateway, &ControlMessage::ReceiptRequest(posts));
-        let deadline = scope.now.monotonic + REQUEST_TIMEOUT;
-        self.request = Some(Request { tangle, entry_count, heads, relays: BTreeSet::new(), deadline });
+        let (entry_count, posts) = super::authentication::check_read("read a feed's heads", result).unwrap_or_default();
+        let message = ControlMessage::ReceiptRequest(posts.iter().map(|&post| (tangle, post)).collect());
+        send_control_message(scope.io, gateway, &message);
+        self.request = Some(Request {
+            tangle,
+            entry_count,
+            posts: posts.into_iter().collect(),
+            is_by_name,
+            is_delivered: !is_uploading,
+            answers: BTreeMap::new(),
+            deadline: scope.now.monotonic + REQUEST_TIMEOUT,
+        });
     }
 
-    /// Returns the tangle of the present request, if `receipt` names exactly its posts.
+    /// Returns the tangle of the present request, if `receipt` names all of its heads, or only some of its named posts.
     pub fn find_requested_tangle(&self, receipt: &Receipt) -> Option<TangleId> {
-        let request = self.request.as_ref().filter(|request| request.heads.len() == receipt.post_ids.len())?;
-        request.heads.iter().all(|head| receipt.post_ids.contains(head)).then_some(request.tangle)
+        let request = self.request.as_ref()?;
+        let is_subset = receipt.post_ids.iter().all(|post| request.posts.contains(post));
+        (is_subset && (request.is_by_name || receipt.post_ids.len() == request.posts.len())).then_some(request.tangle)
     }
 
-    /// Counts a verified receipt of `relay` for the present request.
-    pub fn record_answer(&mut self, store: &mut Store, relay: PublicKey) {
+    /// Counts a verified `receipt` for the present request.
+    pub fn record_answer(&mut self, store: &mut Store, receipt: &Receipt, coverage: Coverage) {
         let Some(request) = &mut self.request else { return };
-        request.relays.insert(relay);
-        // A tangle that has grown meanwhile is requested again after the deadline.
-        if request.relays.len() >= REQUIRED_RECEIPT_COUNT
-            && store.get_committed_log(&request.tangle).len() == request.entry_count
-        {
-            CARRIED_TANGLES.delete(store, &request.tangle.0);
-            self.queue.retain(|(tangle, _)| *tangle != request.tangle);
+        let tangle = request.tangle;
+        if !request.is_by_name && coverage != Coverage::CausalPast {
+            self.named_tangles.insert(tangle);
             self.request = None;
+            return;
         }
+        request.answers.entry(receipt.relay_key).or_default().extend(&receipt.post_ids);
+        let complete_answers = request.answers.values().filter(|posts| posts.len() == request.posts.len());
+        // A tangle that has grown meanwhile is requested again after the deadline.
+        if complete_answers.count() >= REQUIRED_RECEIPT_COUNT
+            && store.get_committed_log(&tangle).len() == request.entry_count
+        {
+            self.remove_tangle(store, tangle);
+        }
+    }
+
+    fn remove_tangle(&mut self, store: &mut Store, tangle: TangleId) {
+        CARRIED_TANGLES.delete(store, &tangle.0);
+        self.queue.retain(|(other, _)| *other != tangle);
+        self.named_tangles.remove(&tangle);
+        self.request = None;
     }
 }
 
@@ -119,19 +159,12 @@ fn list_newest_heads(graph: &Graph) -> Vec<PostId> {
     heads.into_iter().rev().take(MAX_CARRIED_RECEIPT_IDS).map(|index| graph.get_id(index)).collect()
 }
 
-pub(super) fn list_carried_receipts(store: &Store, tangle: &TangleId) -> impl Iterator<Item = Receipt> + use<> {
-    CARRIED_RECEIPTS.get(store, &tangle.0).into_iter().flatten().map(|(_, receipt)| receipt)
-}
-
-/// Stores `receipt`, whose newest post has the log index `index`, if it is new and among the newest. Returns whether it did.
-pub(super) fn keep_carried_receipt(store: &mut Store, tangle: &TangleId, index: u32, receipt: &Receipt) -> bool {
-    let mut receipts = CARRIED_RECEIPTS.get(store, &tangle.0).unwrap_or_default();
-    let position = receipts.partition_point(|(other_index, _)| *other_index >= index);
-    let is_kept = position < MAX_CARRIED_RECEIPTS && receipts.iter().all(|(_, other)| other != receipt);
-    if is_kept {
-        receipts.insert(position, (index, receipt.clone()));
-        receipts.truncate(MAX_CARRIED_RECEIPTS);
-        CARRIED_RECEIPTS.put(store, &tangle.0, &receipts);
+/// Lists the newest posts that lack carried receipts, and with any of them the posts of the last block.
+fn list_named_posts(graph: &Graph, carried: &CarriedReceipts) -> Vec<PostId> {
+    let first_index = graph.len().saturating_sub(MAX_NAMED_CARRIED_POSTS as u32);
+    let mut indexes = BTreeSet::from_iter(carried.list_unconfirmed_indexes(graph, first_index..graph.len()));
+    if !indexes.is_empty() {
+        indexes.extend((graph.len() - 1) / BLOCK_ENTRY_COUNT * BLOCK_ENTRY_COUNT..graph.len());
     }
-    is_kept
+    indexes.into_iter().map(|index| graph.get_id(index)).collect()
 }

@@ -8,6 +8,7 @@
 mod addresses;
 mod admission;
 mod authentication;
+mod carried_receipts;
 mod channels;
 mod courier;
 mod direct;
@@ -31,7 +32,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tangle_core::{IdPrefix, PostId, PublicKey, Receipt, TangleId};
+use tangle_core::{Coverage, IdPrefix, PostId, PublicKey, Receipt, TangleId};
 use tangle_sync::{
     ChannelId, ChannelMessage, ConnectionId, ConnectionInfo, ControlMessage, Frame, FrameError, Io, MailboxId, Refusal,
     RefusalCode, Salt, Time, Violation, send_control_message,
@@ -122,10 +123,11 @@ pub(super) enum PeerEvent {
         post: PostId,
         has_files: bool,
     },
-    /// A verified receipt of a relay of the roster, for committed posts of `tangle` and their causal pasts.
+    /// A verified receipt of a relay of the roster, for committed posts of `tangle`.
     CarriedReceipt {
         tangle: TangleId,
         receipt: Receipt,
+        coverage: Coverage,
     },
 }
 

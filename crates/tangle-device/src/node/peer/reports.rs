@@ -11,9 +11,13 @@ use tangle_store::StoreError;
 use tangle_sync::{ChannelId, ConnectionId};
 
 use super::authentication::{check_access, check_read};
-use super::courier::{keep_carried_receipt, list_carried_receipts};
+use super::carried_receipts::{CarriedReceipts, MAX_NAMED_IDS};
 use super::{PeerEvent, PeerMessage, Peers, Scope, send_peer_message};
-use crate::limits::{MAX_CARRIED_RECEIPT_IDS, MAX_CARRIED_RECEIPTS};
+use crate::limits::{MAX_CARRIED_RECEIPTS, MAX_NAMED_CARRIED_POSTS, MAX_NAMED_CARRIED_RECEIPTS};
+
+/// The bounds of [`PendingReports`], which hold all that a peer sends on a new channel.
+const MAX_PENDING_REPORTS: usize = MAX_CARRIED_RECEIPTS + MAX_NAMED_CARRIED_RECEIPTS + 1;
+const MAX_PENDING_IDS: usize = MAX_CARRIED_RECEIPTS * MAX_NAMED_CARRIED_POSTS + MAX_NAMED_IDS + 1;
 
 /// A peer's reports on one tangle that wait for the commit of the posts that they name. The oldest makes room.
 pub(super) type PendingReports = VecDeque<(ChannelId, Report)>;
@@ -51,7 +55,7 @@ impl Report {
 impl Peers {
     /// Sends what the peer of a new channel should know.
     pub(super) fn send_first_reports(&mut self, scope: &mut Scope, channel: ChannelId, tangle: &TangleId) {
-        let receipts = list_carried_receipts(scope.context.get_store(), tangle).map(Report::Receipt);
+        let receipts = CarriedReceipts::load(scope.context.get_store(), tangle).into_receipts().map(Report::Receipt);
         for report in receipts.chain(create_unsaved_report(scope, tangle)) {
             self.send_report(scope, channel, tangle, report);
         }
@@ -73,7 +77,7 @@ impl Peers {
     }
 
     pub(super) fn handle_report(&mut self, scope: &mut Scope, channel: ChannelId, report: Report) {
-        if report.get_post_ids().len() <= MAX_CARRIED_RECEIPT_IDS
+        if report.get_post_ids().len() <= MAX_NAMED_CARRIED_POSTS
             && let Some(tangle) = scope.context.engine.get_tangle(channel)
             && let Some(peer) = self.connections.get_mut(&channel.connection)
         {
@@ -81,10 +85,12 @@ impl Peers {
             if matches!(report, Report::Unsaved { .. }) {
                 reports.retain(|(_, other)| !matches!(other, Report::Unsaved { .. }));
             }
-            if reports.len() > MAX_CARRIED_RECEIPTS {
+            reports.push_back((channel, report));
+            while reports.len() > MAX_PENDING_REPORTS
+                || reports.iter().map(|(_, report)| report.get_post_ids().len()).sum::<usize>() > MAX_PENDING_IDS
+            {
                 reports.pop_front();
             }
-            reports.push_back((channel, report));
             self.apply_pending_reports(scope, channel.connection, tangle);
         }
     }
@@ -165,33 +171,33 @@ impl Peers {
     /// Takes any receipt from the gateway.
     pub fn handle_gateway_receipt(&mut self, scope: &mut Scope, receipt: &Receipt) {
         if let Some(tangle) = self.courier.find_requested_tangle(receipt)
-            && self.forward_receipt(scope, tangle, receipt, None)
+            && let Some(coverage) = self.forward_receipt(scope, tangle, receipt, None)
         {
-            self.courier.record_answer(scope.context.get_store_mut(), receipt.relay_key);
+            self.courier.record_answer(scope.context.get_store_mut(), receipt, coverage);
         }
     }
 
-    /// Passes a valid `receipt` to the outbox and, if it is new, to the peers other than `source`. Returns whether it is valid.
+    /// Passes a valid `receipt` to the outbox and, if it is new, to the peers other than `source`. Returns its
+    /// coverage if it is valid.
     fn forward_receipt(
         &mut self,
         scope: &mut Scope,
         tangle: TangleId,
         receipt: &Receipt,
         source: Option<ChannelId>,
-    ) -> bool {
-        if !scope.gateway.is_in_roster(&receipt.relay_key) || receipt.verify_coverage() != Some(Coverage::CausalPast) {
-            return false;
-        }
-        let Some(index) = find_newest_index(scope, &tangle, &receipt.post_ids) else { return false };
-        self.events.push_back(PeerEvent::CarriedReceipt { tangle, receipt: receipt.clone() });
-        if keep_carried_receipt(scope.context.get_store_mut(), &tangle, index, receipt) {
+    ) -> Option<Coverage> {
+        let coverage = scope.gateway.is_in_roster(&receipt.relay_key).then(|| receipt.verify_coverage())?;
+        let coverage = coverage.filter(|coverage| *coverage != Coverage::Headers)?;
+        let index = find_newest_index(scope, &tangle, &receipt.post_ids)?;
+        self.events.push_back(PeerEvent::CarriedReceipt { tangle, receipt: receipt.clone(), coverage });
+        if CarriedReceipts::keep_receipt(scope.context.get_store_mut(), &tangle, (index, receipt), coverage) {
             for channel in
                 scope.context.engine.list_channels(&tangle).into_iter().filter(|other| Some(*other) != source)
             {
                 self.send_report(scope, channel, &tangle, Report::Receipt(receipt.clone()));
             }
         }
-        true
+        Some(coverage)
     }
 }
 
