@@ -1,5 +1,4 @@
 # Requires: root
-# Expected failure: connects to a relay with only an AAAA record
 """Relays with the default listen_address must be reachable through an AAAA-only host name. Runs in private namespaces."""
 
 import json
@@ -58,3 +57,11 @@ with HostnameNetwork("fd00:7::1") as network:
     wait_until(
         lambda: device.get_status()["is_connected"], "the device connects to a relay with only an AAAA record", 15
     )
+
+Path("/proc/sys/net/ipv6/bindv6only").write_text("1")
+subprocess.run(["ip", "address", "add", "10.7.0.1/32", "dev", "lo"], check=True)
+subprocess.run(["umount", "--lazy", "/etc/hosts"], check=True)
+
+with HostnameNetwork("10.7.0.1") as network:
+    device = network.create_person("Owner")
+    wait_until(lambda: device.get_status()["is_connected"], "the device connects to a relay with only an A record", 15)

@@ -1,7 +1,7 @@
 //! The listening socket and the limits on inbound connections.
 
 use std::io::{self, ErrorKind};
-use std::net::{IpAddr, Ipv6Addr, SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::sync::{Arc, Mutex, PoisonError};
 
 use foldhash::HashMap;
@@ -34,24 +34,39 @@ pub(crate) fn bind_sockets(address: &str, accepts_quic: bool) -> io::Result<(Tcp
     }
 }
 
+/// A socket for `[::]` takes IPv4 too, whatever `net.ipv6.bindv6only` is.
+fn create_socket(address: SocketAddr, socket_type: Type) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), socket_type, None)?;
+    if address.ip() == Ipv6Addr::UNSPECIFIED {
+        socket.set_only_v6(false)?;
+    }
+    Ok(socket)
+}
+
 fn bind_udp_socket(address: SocketAddr) -> io::Result<Socket> {
-    let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+    let socket = create_socket(address, Type::DGRAM)?;
     socket.set_reuse_port(true)?;
     socket.bind(&address.into())?;
     Ok(socket)
 }
 
-/// Listens on the first usable address that `address` resolves to.
+/// Listens on the first usable address that `address` resolves to. On a host without IPv6, `[::]` means `0.0.0.0`.
 fn bind_listener(address: &str) -> io::Result<TcpListener> {
     let mut result = Err(io::Error::new(ErrorKind::NotFound, "the name has no address"));
     for socket_address in address.trim().to_socket_addrs()? {
         result = result.or_else(|_| bind_socket(socket_address));
+        if socket_address.ip() == Ipv6Addr::UNSPECIFIED {
+            result = result.or_else(|error| match error.kind() {
+                ErrorKind::AddrInUse => Err(error),
+                _ => bind_socket((Ipv4Addr::UNSPECIFIED, socket_address.port()).into()),
+            });
+        }
     }
     result
 }
 
 fn bind_socket(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    let socket = create_socket(address, Type::STREAM)?;
     socket.set_reuse_address(true)?;
     socket.set_nonblocking(true)?;
     socket.bind(&address.into())?;

@@ -130,9 +130,9 @@ impl RelayConfig {
             let (host, port) = relay.address.rsplit_once(':')?;
             Some(match host.trim_matches(['[', ']']).parse::<IpAddr>() {
                 Ok(address) if address.is_loopback() => relay.address.clone(),
-                Ok(IpAddr::V6(_)) => format!("[::]:{port}"),
+                Ok(IpAddr::V4(_)) => format!("0.0.0.0:{port}"),
                 Err(_) if host == "localhost" => relay.address.clone(),
-                _ => format!("0.0.0.0:{port}"),
+                _ => format!("[::]:{port}"),
             })
         };
         self.listen_address.clone().or_else(get_default).unwrap_or_default()
@@ -226,7 +226,12 @@ mod tests {
 
     #[test]
     fn listens_on_all_interfaces_unless_the_address_is_loopback() {
-        let cases = [("relay.example:1", "0.0.0.0:1"), ("127.0.0.1:1", "127.0.0.1:1"), ("[2001:db8::1]:1", "[::]:1")];
+        let cases = [
+            ("relay.example:1", "[::]:1"),
+            ("192.0.2.1:1", "0.0.0.0:1"),
+            ("127.0.0.1:1", "127.0.0.1:1"),
+            ("[2001:db8::1]:1", "[::]:1"),
+        ];
         for (address, expected) in cases {
             assert_eq!(create_config(address).get_listen_address(), expected);
         }
