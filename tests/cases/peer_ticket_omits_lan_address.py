@@ -1,5 +1,4 @@
 # Requires: root nft
-# Expected failure: peer_unreachable
 """A peer ticket omits the LAN address of a machine with four container networks that are older than its adapter.
 
 Steps: the always-on device has four bridges with addresses, as Docker creates them. Its network adapter is then

@@ -48,6 +48,8 @@ pub const MAX_CARRIED_RECEIPT_IDS: usize = 256;
 pub const MAX_NAMED_CARRIED_POSTS: usize = 1024;
 /// The most such receipts for one tangle.
 pub const MAX_NAMED_CARRIED_RECEIPTS: usize = 64;
+/// The most addresses of a device that a ticket carries, and that a direct sync tries.
+pub const MAX_TICKET_PEER_ADDRESSES: usize = 16;
 /// The most addresses from discovery that a device keeps.
 pub const MAX_DISCOVERED_ADDRESSES: usize = 1024;
 /// The most members of one tangle's tree whose advertisements a device keeps.

@@ -12,6 +12,7 @@ use tangle_sync::Node;
 use tokio::task::JoinHandle;
 pub use tokio::time::sleep;
 
+use crate::limits::MAX_TICKET_PEER_ADDRESSES;
 use crate::{Error, Result};
 
 pub(crate) fn is_directory(path: &Path) -> bool {
@@ -24,8 +25,8 @@ pub(crate) fn open_disk(directory: &Path) -> Result<Arc<dyn Disk>, StoreError> {
 
 /// Returns the addresses at which others reach a listener: its own, or for a wildcard those of the interfaces.
 pub(crate) fn list_reachable_addresses(listener: SocketAddr) -> Vec<String> {
-    /// Each address lengthens a ticket.
-    const MAX_ADDRESS_COUNT: usize = 4;
+    /// Each address lengthens a ticket, so only likely addresses of a local network go beyond this count.
+    const USUAL_ADDRESS_COUNT: usize = 4;
     if !listener.ip().is_unspecified() {
         return vec![listener.to_string()];
     }
@@ -34,9 +35,22 @@ pub(crate) fn list_reachable_addresses(listener: SocketAddr) -> Vec<String> {
     if interfaces.iter().any(|interface| !interface.is_loopback()) {
         interfaces.retain(|interface| !interface.is_loopback());
     }
-    interfaces.sort_by_key(|interface| (!interface.is_oper_up(), interface.ip().is_ipv6()));
+    let get_rank = |interface: &if_addrs::Interface| {
+        (!interface.is_oper_up(), is_container_interface(&interface.name), interface.ip().is_ipv6())
+    };
+    interfaces.sort_by_key(get_rank);
+    let likely_count = interfaces.partition_point(|interface| get_rank(interface) == (false, false, false));
     let addresses = interfaces.iter().map(|interface| SocketAddr::new(interface.ip(), listener.port()).to_string());
-    addresses.take(MAX_ADDRESS_COUNT).collect()
+    addresses.take(likely_count.clamp(USUAL_ADDRESS_COUNT, MAX_TICKET_PEER_ADDRESSES)).collect()
+}
+
+/// Tells whether `name` is a default one for the host's side of a network of containers or virtual machines.
+fn is_container_interface(name: &str) -> bool {
+    const PREFIXES: [&str; 11] =
+        ["docker", "podman", "veth", "cni", "flannel", "virbr", "lxcbr", "lxdbr", "incusbr", "vmnet", "vboxnet"];
+    // Docker appends 12 digits of a network's ID. A name such as `br-lan` is a bridge of real adapters.
+    let is_network_id = |suffix: &str| suffix.len() == 12 && suffix.bytes().all(|byte| byte.is_ascii_hexdigit());
+    PREFIXES.iter().any(|prefix| name.starts_with(prefix)) || name.strip_prefix("br-").is_some_and(is_network_id)
 }
 
 /// Runs `operation`, which blocks, off the asynchronous runtime.

@@ -11,12 +11,11 @@ use super::authentication::Authentication;
 use super::feed_search::FeedSearch;
 use super::{Mode, Peer, Peers, Scope, Token};
 use crate::error::PeerError;
+use crate::limits::MAX_TICKET_PEER_ADDRESSES;
 use crate::node::DeviceNode;
 use crate::{Result, SyncReport};
 
 const PEER_TICKET_PREFIX: &str = "peer";
-/// The addresses of a ticket that are tried.
-const MAX_TICKET_ADDRESSES: usize = 16;
 /// The results that are kept for callers that have not taken them.
 const MAX_KEPT_RESULTS: usize = 1024;
 /// How often channels that ended with `Resync` are opened again in one sync.
@@ -56,7 +55,7 @@ impl DirectSyncs {
     /// Tries all addresses of each requested sync at once.
     pub fn dial(&mut self, io: &mut dyn Io) {
         for (id, ticket) in std::mem::take(&mut self.requested) {
-            for address in ticket.addresses.into_iter().take(MAX_TICKET_ADDRESSES) {
+            for address in ticket.addresses.into_iter().take(MAX_TICKET_PEER_ADDRESSES) {
                 self.attempts.insert(io.connect(&address, Some(ticket.key)), (id, ticket.token, address));
             }
         }
