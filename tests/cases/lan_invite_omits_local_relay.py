@@ -1,6 +1,4 @@
 # Requires: root nft
-# Expected failure: no role within 25 s
-# Racy: the failure depends on the random placement of feeds or devices
 """An invite must work through the only reachable relay, to which its issuer is connected, under client isolation."""
 
 import sys

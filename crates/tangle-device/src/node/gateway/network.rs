@@ -38,6 +38,14 @@ impl Gateway {
         Some(ticket)
     }
 
+    /// Returns the network's ticket with the present gateway's address, which may be the only reachable one.
+    pub fn create_invite_network_ticket(&self) -> Option<NetworkTicket> {
+        let mut ticket = self.get_network_ticket()?;
+        let address = self.get_connected_address().map(str::to_owned);
+        ticket.addresses.extend(address.filter(|address| !ticket.addresses.contains(address)));
+        Some(ticket)
+    }
+
     pub fn set_network(&mut self, context: &mut Context, network: NetworkTicket) -> Result<()> {
         self.check_same_network(&network)?;
         if network.addresses.is_empty() {

@@ -158,7 +158,7 @@ impl DeviceNode {
         if open_count >= MAX_OPEN_INVITES {
             return Err(InviteError::TooManyInvites { limit: MAX_OPEN_INVITES }.into());
         }
-        let (network, addresses) = (self.gateway.get_network_ticket(), self.peers.listen_addresses.clone());
+        let (network, addresses) = (self.gateway.create_invite_network_ticket(), self.peers.listen_addresses.clone());
         if network.is_none() && addresses.is_empty() {
             return Err(InviteError::UnreachableInviter.into());
         }
