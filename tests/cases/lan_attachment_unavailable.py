@@ -1,6 +1,4 @@
 # Requires: root nft
-# Expected failure: downloads from member \d+: HTTP 503
-# Racy: the failure depends on timing
 """Without relays, a member cannot download a file although its author runs on the same LAN.
 
 Steps: 8 members of one feed run default daemons on one bridge, and the uplink is cut. One member posts a 300 kB

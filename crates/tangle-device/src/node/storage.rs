@@ -74,6 +74,19 @@ impl DeviceNode {
         self.eviction.record_fetch(self.context.get_store_mut(), now, post, indexes);
     }
 
+    /// Fetches the on-demand `parts` of the entry `index` from a relay, or from a neighbor that has them.
+    pub(crate) fn request_file_parts(
+        &mut self,
+        now: Time,
+        feed: TangleId,
+        index: u32,
+        parts: std::ops::Range<u32>,
+    ) -> Result<()> {
+        self.get_store_mut().request_parts(&feed, index, parts.clone())?;
+        self.peers.search_for_file(now, &feed, index, parts);
+        Ok(())
+    }
+
     pub(super) fn flush_eviction(&mut self, now: Time) {
         let Self { eviction, context, feed_list, subscriptions, audit, gateway, .. } = self;
         let relay_count = gateway.roster.as_ref().map_or(usize::MAX, |signed| signed.roster.relays.len());

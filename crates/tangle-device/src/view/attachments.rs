@@ -50,7 +50,7 @@ impl DeviceNode {
             range.start..range.end.min(range.start + READ_BYTES.div_ceil(manifest.part_bytes())),
         )?;
         if parts.is_empty() {
-            store.request_parts(&id.feed, index, range)?;
+            self.request_file_parts(now, id.feed, index, range)?;
             return Ok(None);
         }
         Ok(Some(manifest.decrypt_parts(id.index, offset, &parts).ok_or(AttachmentError::Malformed { id: id.post })?))

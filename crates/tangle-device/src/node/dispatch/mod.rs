@@ -219,7 +219,8 @@ impl DeviceNode {
                     let role = node.context.find_role(feed)?.filter(|_| !node.is_feed_followed(&feed));
                     role.map_or(Ok(()), |_| node.follow_feed(now, feed))
                 }),
-                PeerEvent::PostCopied { .. } | PeerEvent::CarriedReceipt { .. } if !self.has_room_for_steps() => {}
+                PeerEvent::PostCopied { .. } | PeerEvent::CarriedReceipt { .. } | PeerEvent::FileNeeded { .. }
+                    if !self.has_room_for_steps() => {}
                 PeerEvent::PostCopied { tangle, post, has_files } => {
                     self.run_step(now, tangle, "record a peer's copy", move |node, _| {
                         node.outbox.handle_peer_copy(&mut node.context, (tangle, post), has_files)
@@ -228,6 +229,14 @@ impl DeviceNode {
                 PeerEvent::CarriedReceipt { tangle, receipt, coverage } => {
                     self.run_step(now, tangle, "apply a carried receipt", move |node, _| {
                         node.outbox.handle_carried_receipt(&mut node.context, tangle, &receipt, coverage)
+                    })
+                }
+                PeerEvent::FileNeeded { tangle, post, parts } => {
+                    self.run_step(now, tangle, "fetch a file for a peer", move |node, now| {
+                        let index = node.get_store_mut().read_graph(&tangle, |graph| graph.get_index(&post))?;
+                        let Some(index) = index else { return Ok(()) };
+                        node.record_fetch(now, (tangle, post), vec![index]);
+                        node.request_file_parts(now, tangle, index, parts.clone())
                     })
                 }
                 PeerEvent::MailboxMessage { connection, mailbox, message } => {
@@ -287,8 +296,11 @@ impl DeviceNode {
                         let is_local = *source == super::LOCAL_SOURCE;
                         self.call_peers(now, io, |peers, scope| peers.handle_commit(scope, tangle, is_local));
                     }
-                    if let StoreEvent::PartsCommitted { tangle, index, concerns_readers: true, .. } = &event {
-                        self.call_peers(now, io, |peers, scope| peers.report_parts_commit(scope, *tangle, *index));
+                    if let StoreEvent::PartsCommitted { tangle, index, concerns_readers, .. } = &event {
+                        self.peers.record_file_progress(now, tangle);
+                        if *concerns_readers {
+                            self.call_peers(now, io, |peers, scope| peers.report_parts_commit(scope, *tangle, *index));
+                        }
                     }
                     if let StoreEvent::Loaded { tangle } = &event
                         && !self.peers.parking.tangles.is_empty()

@@ -14,6 +14,7 @@ mod courier;
 mod direct;
 mod dormancy;
 mod feed_search;
+mod file_search;
 mod flooding;
 mod live;
 mod neighbors;
@@ -122,6 +123,12 @@ pub(super) enum PeerEvent {
         tangle: TangleId,
         post: PostId,
         has_files: bool,
+    },
+    /// A reader of `tangle` can get `parts` of `post` only through this device.
+    FileNeeded {
+        tangle: TangleId,
+        post: PostId,
+        parts: std::ops::Range<u32>,
     },
     /// A verified receipt of a relay of the roster, for committed posts of `tangle`.
     CarriedReceipt {

@@ -164,6 +164,7 @@ impl Peers {
     }
 
     fn update_selections(&mut self, scope: &mut Scope) {
+        self.advance_file_searches(scope);
         let (now, pins) = (scope.now.monotonic, self.addresses.list_pins(scope.now));
         let live_peers = self.connections.values_mut().filter_map(|peer| match &mut peer.mode {
             Mode::Live(live) if peer.authentication.is_some() => {
@@ -192,6 +193,8 @@ impl Peers {
                     self.overlay.schedule_update(end_time);
                 }
             }
+            selected
+                .extend(self.overlay.trees[&tangle].file_search.sources.iter().map(|key| (*key, Purpose::Temporary)));
             for (key, purpose) in selected {
                 let highest = selections.entry(key).or_default().entry(tangle).or_insert(purpose);
                 *highest = purpose.max(*highest);

@@ -4,6 +4,7 @@
 //! each verifies them.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tangle_core::{Coverage, PostId, Receipt, TangleId};
@@ -32,21 +33,26 @@ pub(super) enum Report {
     Receipt(Receipt),
     /// The sender has just committed the last part of the post's files.
     FilesCommitted(PostId),
+    /// Asks the receiver to fetch `parts` of the post, whose author the sender reaches only through it.
+    FileNeeded { post: PostId, parts: Range<u32> },
 }
 
 impl Report {
     fn get_post_ids(&self) -> &[PostId] {
         match self {
-            Self::Unsaved { post, .. } | Self::Committed(post) | Self::FilesCommitted(post) => {
-                std::slice::from_ref(post)
-            }
+            Self::Unsaved { post, .. }
+            | Self::Committed(post)
+            | Self::FilesCommitted(post)
+            | Self::FileNeeded { post, .. } => std::slice::from_ref(post),
             Self::Receipt(receipt) => &receipt.post_ids,
         }
     }
 
     fn into_message(self, channel_number: u64) -> PeerMessage {
         match self {
-            Self::FilesCommitted(_) => PeerMessage::FileReport { channel_number, report: self },
+            Self::FilesCommitted(_) | Self::FileNeeded { .. } => {
+                PeerMessage::FileReport { channel_number, report: self }
+            }
             _ => PeerMessage::Report { channel_number, report: self },
         }
     }
@@ -61,7 +67,7 @@ impl Peers {
         }
     }
 
-    fn send_report(&mut self, scope: &mut Scope, channel: ChannelId, tangle: &TangleId, report: Report) {
+    pub(super) fn send_report(&mut self, scope: &mut Scope, channel: ChannelId, tangle: &TangleId, report: Report) {
         let Some(is_reader) = self.check_peer_access(scope, channel.connection, tangle) else {
             self.parking.unsent_reports.insert((*tangle, channel.connection));
             return;
@@ -163,6 +169,9 @@ impl Peers {
             Report::Committed(post) => self.events.push_back(PeerEvent::PostCopied { tangle, post, has_files: false }),
             Report::FilesCommitted(post) => {
                 self.events.push_back(PeerEvent::PostCopied { tangle, post, has_files: true })
+            }
+            Report::FileNeeded { post, ref parts } => {
+                self.events.push_back(PeerEvent::FileNeeded { tangle, post, parts: parts.clone() })
             }
             Report::Receipt(ref receipt) => _ = self.forward_receipt(scope, tangle, receipt, Some(channel)),
         }

@@ -141,6 +141,14 @@ impl Topology {
         labels
     }
 
+    /// Lists the members that the tree connects to `member` without this device. It is empty for an unknown `member`.
+    pub fn list_branch_members(&self, member: MemberId) -> BTreeSet<MemberId> {
+        match self.entries.contains_key(&member) {
+            true => self.list_component(member, |other| other != self.own_id),
+            false => BTreeSet::new(),
+        }
+    }
+
     /// An edge counts only if both ends advertise it, so a member that fails need not withdraw its own.
     fn list_component(&self, first: MemberId, is_included: impl Fn(MemberId) -> bool) -> BTreeSet<MemberId> {
         let (mut members, mut stack) = (BTreeSet::from([first]), vec![first]);

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tangle_core::PublicKey;
 
+use super::file_search::FileSearch;
 use super::topology::Topology;
 use super::uplink::TreeUplink;
 
@@ -18,6 +19,7 @@ pub(super) struct Tree {
     pub separation_times: BTreeMap<PublicKey, Duration>,
     pub ingest: IngestMeter,
     pub uplink: TreeUplink,
+    pub file_search: FileSearch,
 }
 
 impl Tree {
@@ -26,6 +28,7 @@ impl Tree {
             topology: Topology::new(own_key.into()),
             separation_times: BTreeMap::new(),
             uplink: TreeUplink::default(),
+            file_search: FileSearch::default(),
             ingest: IngestMeter { stored_bytes, ..Default::default() },
         }
     }
