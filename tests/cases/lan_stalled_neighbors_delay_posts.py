@@ -1,6 +1,4 @@
 # Requires: root nft strace
-# Expected failure: delivery took .* expected at most 10 s
-# Racy: the failure depends on timing
 """On a LAN without an uplink, a member whose three overlay peers cannot write gets no posts. Requires root and strace.
 
 Steps, with 10 members of one feed on one bridge:

@@ -110,7 +110,16 @@ fn peers_tell_a_silent_stranger_nothing_and_then_forget_it() {
     let mut peers = Peers::load(context, vec!["device:1".into()]);
     let (feed_list, subscriptions) = (&FeedList::load(context.get_store()), &Subscriptions::default());
     let (gateway, outbox) = (&Gateway::load(context, false), &Outbox::load(context));
-    let scope = &mut Scope { context, feed_list, subscriptions, gateway, outbox, now: Time::default(), io };
+    let scope = &mut Scope {
+        context,
+        feed_list,
+        subscriptions,
+        gateway,
+        outbox,
+        has_write_failure: false,
+        now: Time::default(),
+        io,
+    };
     let peer_key = SecretKey::from_bytes([2; 32]).public_key();
     let info = ConnectionInfo {
         peer_key,

@@ -434,3 +434,29 @@ fn a_file_crosses_a_chain_of_devices_that_each_reach_two_others() {
     assert_timely_download(&mut lan, hosts[4], id);
     assert!([hosts[0], hosts[5]].iter().all(|&host| count_stored_bytes(&mut lan.world, host, feed) < 100_000));
 }
+
+#[test]
+fn posts_bypass_any_number_of_members_whose_disks_fail_or_hang() {
+    for is_hung in [false, true] {
+        let mut lan = Lan::start(20);
+        let hosts = lan.list_hosts_by_key();
+        let feed = lan.create_feed(&hosts);
+        lan.announce_one_by_one(&hosts);
+        // Each of the others selects only lower keys.
+        let (stalled, healthy) = hosts.split_at(if is_hung { 6 } else { 14 });
+        for host in stalled {
+            match is_hung {
+                true => lan.world.network.set_disk_delay(*host, Duration::from_secs(60)),
+                false => lan.world.devices[host].1.set_failing_calls(0..u64::MAX),
+            }
+        }
+        (0..4).for_each(|_| lan.assert_delivery(feed, healthy, 1));
+        for host in stalled {
+            lan.world.network.set_disk_delay(*host, Duration::ZERO);
+            lan.world.devices[host].1.set_failing_calls(0..0);
+        }
+        lan.world.network.run_for(Duration::from_secs(if is_hung { 70 } else { 0 }));
+        lan.assert_convergence(feed, &hosts, 4);
+        lan.assert_delivery(feed, &hosts, 5);
+    }
+}

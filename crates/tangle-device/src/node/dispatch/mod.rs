@@ -203,9 +203,10 @@ impl DeviceNode {
     }
 
     fn call_peers(&mut self, now: Time, io: &mut dyn Io, call: impl FnOnce(&mut Peers, &mut Scope)) {
+        let has_write_failure = self.commits.write_failure_ms.is_some();
         let Self { context, feed_list, subscriptions, gateway, outbox, peers, .. } = self;
         let tangles = tangle_store::Store::list_parked_reads(context, |context| {
-            call(peers, &mut Scope { context, feed_list, subscriptions, gateway, outbox, now, io })
+            call(peers, &mut Scope { context, feed_list, subscriptions, gateway, outbox, has_write_failure, now, io })
         });
         peers.parking.tangles.extend(tangles);
         while let Some(event) = self.peers.poll_event() {

@@ -46,6 +46,9 @@ pub(super) struct LivePeer {
     pub standby: Standby,
     /// Whether either end is dormant.
     pub is_dormant: bool,
+    /// The value of the last `Stalled` from the peer, and of the last one to it.
+    pub is_peer_stalled: bool,
+    pub has_reported_stall: bool,
     /// The feed list's generation when this end last sent its tags.
     sent_generation: Option<u64>,
     pub channels: BTreeMap<TangleId, LiveChannel>,

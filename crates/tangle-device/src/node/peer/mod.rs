@@ -28,6 +28,7 @@ mod topology;
 mod tree;
 mod turns;
 mod uplink;
+mod write_stalls;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -88,6 +89,8 @@ enum PeerMessage {
         channel_number: u64,
         report: reports::Report,
     },
+    /// Whether the sender cannot commit, and so passes no new posts on.
+    Stalled(bool),
     /// A message of a later release, which the receiver skips.
     #[serde(other)]
     Unknown,
@@ -100,6 +103,7 @@ pub(super) struct Scope<'a> {
     pub subscriptions: &'a Subscriptions,
     pub gateway: &'a Gateway,
     pub outbox: &'a Outbox,
+    pub has_write_failure: bool,
     pub now: Time,
     pub io: &'a mut dyn Io,
 }
@@ -150,6 +154,7 @@ pub(super) struct Peers {
     pub parking: parking::Parking,
     remembered: remembered::RememberedPeers,
     syncs: direct::DirectSyncs,
+    write_monitor: write_stalls::WriteMonitor,
     token: Token,
     is_dormant: bool,
     pub listen_addresses: Vec<String>,
@@ -211,6 +216,7 @@ impl Peers {
             unreported_parts: BTreeSet::new(),
             remembered: Default::default(),
             syncs: Default::default(),
+            write_monitor: Default::default(),
             token: std::array::from_fn(|index| hash[index]),
             is_dormant: false,
             listen_addresses,
@@ -234,6 +240,7 @@ impl Peers {
                 self.overlay.get_next_timeout(),
                 self.uplink.get_next_timeout(),
                 self.courier.get_next_timeout(),
+                self.write_monitor.get_next_timeout(),
             ])
             .flatten()
             .min()
@@ -328,6 +335,7 @@ impl Peers {
     pub fn flush(&mut self, scope: &mut Scope) {
         self.update_dormancy(scope);
         self.report_committed_files(scope);
+        self.report_write_stall(scope);
         for connection in self.connections.keys().copied().collect::<Vec<_>>() {
             let Some(peer) = self.connections.get_mut(&connection) else { continue };
             if super::take_due_timer(&mut peer.handshake_deadline, scope.now) {
@@ -430,6 +438,9 @@ impl Peers {
                 }
                 (Ok(PeerMessage::Feeds(feeds)), Mode::DirectOpener(_)) => {
                     self.handle_named_feeds(scope, connection, feeds)
+                }
+                (Ok(PeerMessage::Stalled(is_stalled)), Mode::Live(_)) => {
+                    self.handle_peer_stall(scope, connection, is_stalled)
                 }
                 (Ok(PeerMessage::Unknown), _) => {}
                 (Ok(_), _) => return refuse_violation(Violation::UnexpectedMessage),

@@ -100,6 +100,12 @@ impl Neighbors {
         self.0.insert(key, Neighbor { reader, common_tangles, probe_time, is_dialed: false, read_checks });
     }
 
+    /// Lets the device try the neighbor `key` at once, whatever it has declined.
+    pub fn end_backoffs(&mut self, key: &PublicKey) {
+        let backoffs = self.0.get_mut(key).into_iter().flat_map(|neighbor| neighbor.common_tangles.values_mut());
+        backoffs.for_each(|backoff| backoff.retry_time = Duration::ZERO);
+    }
+
     pub fn set_reader(&mut self, key: PublicKey, reader: &Reader) {
         self.0.entry(key).and_modify(|neighbor| neighbor.set_reader(reader));
     }

@@ -65,7 +65,7 @@ impl Overlay {
     ) -> Selection {
         let (now, own_key, store) = (scope.now.monotonic, scope.context.key, scope.context.get_store_mut());
         let tree = self.trees.entry(tangle).or_insert_with(|| Tree::new(own_key, store.get_stored_bytes(&tangle)));
-        let edges = live_peers.iter().filter(|(_, live)| live.is_tree_edge(&tangle));
+        let edges = live_peers.iter().filter(|(_, live)| live.is_tree_edge(&tangle) && !live.is_peer_stalled);
         tree.topology.update_own_advertisement(|own| own.edges = edges.map(|(&key, _)| key.into()).collect());
         self.unflooded_tangles.insert(tangle);
 
@@ -74,9 +74,11 @@ impl Overlay {
         for &key in followers {
             let Some(neighbor) = self.neighbors.0.get_mut(&key) else { continue };
             let (live, id) = (live_peers.get(&key), MemberId::from(key));
-            let (state, deadline) = live.map_or((ChannelState::Disconnected, None), |live| {
-                live.get_channel_state(now, &tangle, tree.ingest.backlog_time)
-            });
+            let (state, deadline) = match live {
+                None => (ChannelState::Disconnected, None),
+                Some(live) if live.is_peer_stalled => (ChannelState::Declined, None),
+                Some(live) => live.get_channel_state(now, &tangle, tree.ingest.backlog_time),
+            };
             let backoff = neighbor.common_tangles.entry(tangle).or_default();
             backoff.record_state(now, state);
             deadlines.extend(deadline);

@@ -37,7 +37,7 @@ pub(super) enum ChannelState {
     Overdue,
     /// Posts pass in both directions.
     Forwarding,
-    /// An end fails the other's read check, or the peer does not serve the channel.
+    /// An end fails the other's read check, or the peer does not serve the channel or cannot commit.
     Declined,
 }
 
