@@ -1,6 +1,4 @@
 # Requires: root nft
-# Expected failure: feeds differ after 10 s
-# Racy: the failure depends on timing
 """On a LAN without relays, a device that shares a separate feed with each of more than 64 neighbors starves some.
 
 Steps: one person, such as a caretaker, has a two-person feed with each of 90 neighbors. All run default daemons on

@@ -32,8 +32,11 @@ pub const MAX_JOIN_REQUEST_QUEUE_BYTES: usize = 32 << 20;
 pub const MAX_INVITE_LIFETIME: Duration = Duration::from_secs(366 * 24 * 3600);
 /// The lifetime of a device invite.
 pub const DEVICE_INVITE_LIFETIME: Duration = Duration::from_secs(3600);
-/// The most direct connections. At the limit, the least needed one is closed.
+/// The most direct connections, besides the tree edges of tangles in which the device has few. At the limit, the least
+/// needed one is closed.
 pub const MAX_PEERS: usize = 64;
+/// The most direct connections with those edges: one for each address that a device keeps.
+pub const MAX_TOTAL_PEERS: usize = MAX_DISCOVERED_ADDRESSES;
 /// The most channels that a direct peer has open for one tangle. Reopening overlaps a close at most briefly.
 pub const MAX_PEER_TANGLE_CHANNELS: usize = 2;
 /// The send queue at which a direct peer is dropped. It holds the list of IDs of a million-post feed.

@@ -460,3 +460,23 @@ fn posts_bypass_any_number_of_members_whose_disks_fail_or_hang() {
         lan.assert_delivery(feed, &hosts, 5);
     }
 }
+
+#[test]
+fn a_device_keeps_a_connection_for_each_of_many_small_feeds() {
+    for caretaker_rank in [0, 50, 100] {
+        let mut lan = Lan::start(101);
+        let mut neighbors = lan.list_hosts_by_key();
+        let (caretaker, hosts) = (neighbors.remove(caretaker_rank), lan.hosts.clone());
+        let common_feed = lan.create_feed(&hosts);
+        let feeds = Vec::from_iter(neighbors.iter().map(|&neighbor| lan.create_feed(&[caretaker, neighbor])));
+        lan.announce_one_by_one(&hosts);
+        lan.world.network.take_traffic();
+        feeds.iter().for_each(|&feed| drop(lan.world.publish(caretaker, feed, 1).unwrap()));
+        lan.assert_delivery(common_feed, &hosts, 1);
+        lan.world.network.run_for(TIMEOUT / 2);
+        assert!(neighbors.iter().zip(&feeds).all(|(&neighbor, &feed)| lan.count_posts(feed, neighbor) == 1));
+        // Anti-entropy dials at most once for each device in this time.
+        let dial_count = lan.world.network.take_traffic().dial_count;
+        assert!(dial_count <= hosts.len() as u64, "dial_count is {dial_count}");
+    }
+}

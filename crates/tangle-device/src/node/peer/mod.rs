@@ -10,6 +10,7 @@ mod admission;
 mod authentication;
 mod carried_receipts;
 mod channels;
+mod connection_limit;
 mod courier;
 mod direct;
 mod dormancy;
@@ -50,7 +51,7 @@ use super::outbox::Outbox;
 use super::subscriptions::Subscriptions;
 use super::values::encode_record;
 use crate::error::PeerError;
-use crate::limits::{MAX_PEER_QUEUE_BYTES, MAX_PEERS, PEER_KEEPALIVE};
+use crate::limits::{MAX_PEER_QUEUE_BYTES, PEER_KEEPALIVE};
 
 /// A peer must state its purpose, and a direct peer its identity, within this time.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -186,22 +187,6 @@ enum Mode {
     Live(Box<live::LivePeer>),
 }
 
-impl Peer {
-    /// At [`MAX_PEERS`], the connection with the lowest cost is closed. A direct sync has none, and is never closed.
-    fn get_eviction_cost(&self) -> Option<u8> {
-        match &self.mode {
-            Mode::Live(live) if live.idle_deadline.is_some() => Some(0),
-            Mode::Undecided => Some(1),
-            Mode::Live(_) if self.authentication.is_none() => Some(1),
-            Mode::Live(live) if !live.has_tree_edge() => Some(2),
-            // The peer selects another parent.
-            Mode::Live(live) if live.selection.is_empty() => Some(3),
-            Mode::Live(_) => Some(4),
-            Mode::DirectAcceptor { .. } | Mode::DirectOpener(_) => None,
-        }
-    }
-}
-
 impl Peers {
     pub fn load(context: &Context, listen_addresses: Vec<String>) -> Self {
         let hash = blake3::derive_key("tangle v1 peer ticket token", &context.secret_key.to_bytes());
@@ -259,13 +244,10 @@ impl Peers {
         let direct_sync = self.syncs.handle_connected(scope.io, connection);
         let token = direct_sync.as_ref().map(|sync| sync.token);
         self.addresses.handle_connected(connection, info.peer_key);
-        if self.connections.len() >= MAX_PEERS
-            && let Some((_, evicted)) =
-                self.connections.iter().filter_map(|(other, peer)| Some((peer.get_eviction_cost()?, *other))).min()
-        {
+        let reached_limit = self.find_reached_limit();
+        if let Some((_, Some(evicted))) = reached_limit {
             self.close(scope, evicted, "the device has too many connections");
         }
-        let is_full = self.connections.len() >= MAX_PEERS;
         let peer = Peer {
             parked_frames: Default::default(),
             key: info.peer_key,
@@ -283,8 +265,8 @@ impl Peers {
         if let Some(token) = token {
             send_peer_message(scope.io, connection, &PeerMessage::Token(token));
             self.admit(scope, connection);
-        } else if is_full {
-            let reason = format!("the device has reached its limit of {MAX_PEERS} direct connections");
+        } else if let Some((limit, None)) = reached_limit {
+            let reason = format!("the device has reached its limit of {limit} direct connections");
             self.refuse(scope, connection, create_refusal(RefusalCode::ConnectionLimit, reason));
         } else if info.peer_key == scope.context.key {
             let refusal = create_refusal(RefusalCode::InvalidIdentity, "both ends have the same device key");

@@ -66,6 +66,8 @@ impl Overlay {
         let (now, own_key, store) = (scope.now.monotonic, scope.context.key, scope.context.get_store_mut());
         let tree = self.trees.entry(tangle).or_insert_with(|| Tree::new(own_key, store.get_stored_bytes(&tangle)));
         let edges = live_peers.iter().filter(|(_, live)| live.is_tree_edge(&tangle) && !live.is_peer_stalled);
+        // Members ignore an advertisement with more edges.
+        let edges = edges.take(MAX_PEERS);
         tree.topology.update_own_advertisement(|own| own.edges = edges.map(|(&key, _)| key.into()).collect());
         self.unflooded_tangles.insert(tangle);
 
