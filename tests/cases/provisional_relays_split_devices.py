@@ -1,5 +1,3 @@
-# Expected failure: post_count by device is
-# Racy: the failure depends on the random placement of feeds or devices
 """Two provisional relays do not forward to each other, and the printed ticket spreads the devices over both.
 
 Steps: three relays, and six members of a feed. All relays stop. The operator runs `add-relay` twice, and starts
@@ -16,7 +14,7 @@ import socket
 import sys
 import time
 
-from harness import Network, Node, require, run_command
+from harness import Network, Node, require, run_command, wait_until
 
 os.environ.update(TANGLE_LISTEN="127.0.0.1:0", TANGLE_NO_DISCOVERY="true")
 
@@ -47,3 +45,13 @@ with Network(3) as network:
             f"post_count by device is {post_counts} after 20 s, expected {DEVICE_COUNT}; they use {len(relay_addresses)} relays",
         )
         time.sleep(0.2)
+    for relay in network.relays[:3]:
+        relay.start()
+    status = json.loads(
+        run_command("tangle", "network", "status", "--network-dir", network.directory / "config", "--json")
+    )
+    require(len(status["relays"]) == len(network.relays), f"the roster has {len(status['relays'])} relays")
+    run_command("tangle", "network", "status", "--wait", "60s", "--network-dir", network.directory / "config")
+    for device in devices:
+        wait_until(lambda: device.get_status()["is_current"], "the device is current after the outage", 30)
+        wait_until(lambda: device.get_status()["unsaved_count"] == 0, "unsaved_count is 0 after the outage", 30)

@@ -145,6 +145,10 @@ impl Mesh {
             health,
         };
         send_relay_message(io, connection, &hello);
+        // The version does not tell which of two provisional rosters is newer.
+        if self.is_provisional() {
+            send_relay_message(io, connection, &RelayMessage::Roster(self.roster.clone()));
+        }
     }
 
     /// Makes `connection`, on which `relay` sent its `PeerHello`, the peer connection to that relay, unless it is a

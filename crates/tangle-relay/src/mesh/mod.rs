@@ -199,6 +199,9 @@ impl Mesh {
         let added = self.roster.roster.relays.iter().filter(|relay| zones.get(&relay.key) != Some(&&relay.zone));
         self.added_relays = added.filter(|relay| !relay.is_draining).map(|relay| self.ids[&relay.key]).collect();
         self.send_to_all(io, &RelayMessage::RosterVersion(self.get_roster_version()));
+        if self.is_provisional() {
+            self.send_to_all(io, &RelayMessage::Roster(self.roster.clone()));
+        }
         for relay in self.list_other_relays() {
             if !self.is_listed(relay) {
                 self.disconnect_relay(now, io, relay);

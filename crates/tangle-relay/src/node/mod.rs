@@ -3,6 +3,7 @@
 mod connections;
 mod dispatch;
 mod monitor;
+mod provisional;
 mod read_monitor;
 mod revocation_wait;
 mod status;
@@ -410,13 +411,16 @@ impl Roles {
     fn offer_roster(&mut self, context: &mut Context, roster: SignedRoster) -> Result<bool, RosterError> {
         let precedes_admission =
             context.mesh.is_provisional() && roster.roster.find_relay(&self.key.public_key()).is_none();
-        if roster.roster.version <= context.mesh.get_roster_version() || precedes_admission {
+        let is_newer = roster.roster.version > context.mesh.get_roster_version()
+            || provisional::has_new_relay(context.mesh, context.engine.get_store(), &roster.roster);
+        if !is_newer || precedes_admission {
             return Ok(false);
         }
         let verified = roster.verify(&context.mesh.get_roster().operator_key)?;
         tracing::info!(version = verified.version, relay_count = verified.relays.len(), "adopted a new roster");
         self.roster_recorder.iter().for_each(|recorder| recorder(verified.version));
         write_value(context.engine.get_store_mut(), ROSTER_KEY, &roster);
+        provisional::record_replaced_roster(context.mesh, context.engine.get_store_mut(), &roster.roster);
         self.replication.adopt_roster(context, roster);
         self.handle_mesh_events(context);
         self.roster_reservation = None;

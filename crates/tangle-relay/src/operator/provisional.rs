@@ -42,15 +42,21 @@ impl NetworkDirectory {
         &self.provisional_relays
     }
 
-    /// Writes the configuration of a provisional relay, which replaces an earlier one at its address.
+    /// Writes the configuration of a provisional relay, which replaces an earlier one at its address. Its roster lists
+    /// the other provisional relays, which adopt that roster from it.
     pub(super) fn add_provisional_relay(
         &mut self,
         address: &RelayAddress,
     ) -> Result<(PathBuf, SecretKey), OperatorError> {
         let _lock = self.lock_directory()?;
         let mut relays = self.get_roster().roster.relays.clone();
-        let (config_path, key) =
-            (find_free_config_path(&self.path, relays.len()), add_relay_info(&mut relays, address)?);
+        let config_path = find_free_config_path(&self.path, relays.len());
+        let earlier_relays = self.provisional_relays.iter().map(|other| other.relay.clone()).filter(|other| {
+            other.address != address.address
+                && relays.iter().all(|listed| listed.key != other.key && listed.address != other.address)
+        });
+        relays.extend(Vec::from_iter(earlier_relays));
+        let key = add_relay_info(&mut relays, address)?;
         let relay = relays.last().expect("a relay was added").clone();
         let expiry_time_ms = tangle_net::get_time().unix_ms + CERTIFICATE_LIFETIME.as_millis() as u64;
         let certificate = ProvisionalCertificate::sign(&relay.key, expiry_time_ms, self.get_operator_key());

@@ -28,6 +28,10 @@ pub(crate) fn record_removed_relays(
     (old, new): (&Roster, &Roster),
     has_handed_off: impl Fn(&RelayInfo) -> bool,
 ) -> Vec<PublicKey> {
+    // The other provisional relays of a provisional roster have saved nothing, and may be admitted later.
+    if old.version == tangle_core::PROVISIONAL_ROSTER_VERSION {
+        return Vec::new();
+    }
     let listed: BTreeSet<PublicKey> = new.relays.iter().map(|relay| relay.key).collect();
     let removed = old.relays.iter().filter(|relay| !listed.contains(&relay.key) && !has_handed_off(relay));
     add_removed_relays(store, removed.clone().cloned().collect());
