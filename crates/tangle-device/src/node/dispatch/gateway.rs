@@ -90,6 +90,7 @@ impl DeviceNode {
     }
 
     pub(super) fn handle_gateway_frame(&mut self, now: Time, io: &mut dyn Io, frame: Result<Frame, FrameError>) {
+        let was_provisional = self.gateway.is_provisional();
         let Self { context, gateway, subscriptions, outbox, .. } = self;
         match frame {
             Ok(Frame::Channel { channel, body }) => {
@@ -125,6 +126,10 @@ impl DeviceNode {
                 gateway.close_session(context, now, "it sent a frame for relays")
             }
             Err(error) => gateway.close_session(context, now, &error.to_string()),
+        }
+        if was_provisional && !self.gateway.is_provisional() && self.gateway.is_connected() {
+            // The device has ignored any `is_current` that came before the roster, and the relay does not repeat it.
+            self.subscriptions.reopen_channels(now);
         }
     }
 
