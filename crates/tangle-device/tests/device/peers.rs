@@ -379,3 +379,15 @@ fn a_courier_without_a_file_brings_back_the_receipts_of_the_other_posts() {
         }
     }
 }
+
+#[test]
+fn a_connected_courier_saves_posts_that_reach_it_through_another_member() {
+    let mut world = World::start();
+    let ([author, neighbor, courier], feed) = start_offline_members(&mut world);
+    world.set_online(courier, true);
+    announce_to_each_other(&mut world, &[author, neighbor]);
+    announce_to_each_other(&mut world, &[neighbor, courier]);
+    world.network.run_for(TIMEOUT);
+    world.publish(author, feed, 1).unwrap();
+    world.wait_until(author, |node| node.get_unsaved_count() == 0);
+}

@@ -394,6 +394,11 @@ impl Engine {
         self.channels.list_keys(connection).into_iter().filter_map(|key| self.remove_channel(key)).collect()
     }
 
+    /// Returns the open channel that has submitted the posts of `source`, if they came from one.
+    pub fn find_source_channel(&self, source: tangle_store::Source) -> Option<ChannelId> {
+        self.channels.get_active(ChannelKey::from_source(source)).map(|channel| channel.id)
+    }
+
     /// Returns the tangle of an open channel.
     pub fn get_tangle(&self, channel: ChannelId) -> Option<TangleId> {
         self.channels.find_key(channel).map(|key| self.channels.identify(key).1)

@@ -296,6 +296,12 @@ impl DeviceNode {
                     if let StoreEvent::Committed { tangle, source, .. } = &event {
                         let is_local = *source == super::LOCAL_SOURCE;
                         self.call_peers(now, io, |peers, scope| peers.handle_commit(scope, tangle, is_local));
+                        if let Some(channel) = self.context.engine.find_source_channel(*source)
+                            && self.feed_list.is_followed(tangle)
+                            && self.gateway.network.is_some()
+                        {
+                            self.peers.carry_forwarded_posts(self.context.get_store_mut(), *tangle, channel);
+                        }
                     }
                     if let StoreEvent::PartsCommitted { tangle, index, concerns_readers, .. } = &event {
                         self.peers.record_file_progress(now, tangle);

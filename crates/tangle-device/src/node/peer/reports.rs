@@ -8,11 +8,12 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tangle_core::{Coverage, PostId, Receipt, TangleId};
-use tangle_store::StoreError;
+use tangle_store::{Store, StoreError};
 use tangle_sync::{ChannelId, ConnectionId};
 
 use super::authentication::{check_access, check_read};
 use super::carried_receipts::{CarriedReceipts, MAX_NAMED_IDS};
+use super::turns::Uplink;
 use super::{PeerEvent, PeerMessage, Peers, Scope, send_peer_message};
 use crate::limits::{MAX_CARRIED_RECEIPTS, MAX_NAMED_CARRIED_POSTS, MAX_NAMED_CARRIED_RECEIPTS};
 
@@ -114,6 +115,17 @@ impl Peers {
             if is_local && let Some(report) = create_unsaved_report(scope, tangle) {
                 self.send_report(scope, channel, tangle, report);
             }
+        }
+    }
+
+    /// Carries receipts for the posts that `source` has committed to `tangle`, if it is a peer that may have no relay.
+    /// Such a peer reports only its own posts as unsaved, and not those that it passes on.
+    pub fn carry_forwarded_posts(&mut self, store: &mut Store, tangle: TangleId, source: ChannelId) {
+        let Some(peer) = self.connections.get(&source.connection) else { return };
+        let tree = self.overlay.trees.get(&tangle);
+        let advertisement = tree.and_then(|tree| tree.topology.find_advertisement(peer.key.into()));
+        if advertisement.is_none_or(|advertisement| advertisement.uplink == Uplink::Absent) {
+            self.courier.add_tangle(store, tangle);
         }
     }
 

@@ -68,6 +68,10 @@ impl Topology {
         &self.entries[&self.own_id].advertisement
     }
 
+    pub fn find_advertisement(&self, member: MemberId) -> Option<&Advertisement> {
+        self.entries.get(&member).map(|entry| &entry.advertisement)
+    }
+
     pub fn update_own_advertisement(&mut self, change: impl FnOnce(&mut Advertisement)) {
         let previous = self.get_own_advertisement();
         let mut advertisement = previous.clone();
