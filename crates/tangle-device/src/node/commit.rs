@@ -35,8 +35,10 @@ impl Commits {
     }
 
     pub fn retry_failed_writes(&mut self, store: &mut Store, now: Time) {
-        if take_due_timer(&mut self.retry_time, now) {
+        if take_due_timer(&mut self.retry_time, now) && store.get_write_error().is_some() {
             store.retry_writes();
+            // A retry that commits only drops ends without an event.
+            self.retry_time = Some(now.monotonic + WRITE_RETRY_INTERVAL);
         }
     }
 

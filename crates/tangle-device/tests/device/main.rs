@@ -14,6 +14,7 @@ mod encryption;
 mod erasure;
 mod eviction;
 mod feed_list;
+mod full_disk;
 mod grace_periods;
 mod invites;
 mod keys;
