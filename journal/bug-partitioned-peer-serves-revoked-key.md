@@ -8,4 +8,9 @@
 histories ends direct sync without relays, which the product promises for weeks offline. A lease would only bound the exposure by
 that same time.
 
+**What narrows it.** A home can be cut off too, and a confirmation counts only the reachable ones. The report of a revocation now names
+the others, so that the owner knows where the key still works; the device computes the homes from its roster for that
+(`a_confirmed_revocation_names_the_home_that_lacks_it`). That shortens no exposure. A running home without a majority could withhold
+new members-only posts, as a starting relay does. That would stop the delivery on the smaller side of every partition, and was not tried.
+
 **Test.** `tests/cases/partitioned_peer_serves_revoked_key.py`, an expected failure.

@@ -48,8 +48,7 @@ impl Default for RelayLimits {
     }
 }
 
-/// The number of relays that store each tangle.
-pub const HOME_COUNT: usize = 3;
+pub use tangle_sync::placement::HOME_COUNT;
 /// The number of homes that save a post, and that answer a read.
 pub const QUORUM_COUNT: usize = 2;
 

@@ -12,6 +12,7 @@ mod live_rates;
 pub mod message;
 mod node;
 pub mod pair;
+pub mod placement;
 pub mod reconcile;
 mod slab;
 mod split_mix;

@@ -140,5 +140,6 @@ async fn revoke_key(
         added_members,
         pending_notice_feeds: format_ids(&report.pending_notice_feeds),
         is_confirmed: report.is_confirmed,
+        unreachable_homes: report.unreachable_homes.iter().cloned().collect(),
     }))
 }

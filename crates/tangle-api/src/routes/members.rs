@@ -139,6 +139,7 @@ async fn change_roles(caller: &Caller, feed: TangleId, change: AccessChange) -> 
         added_members: describe_memberships(caller, feed, &report.added_members).await?,
         removed_identities: list_identities(feed, &report.removed_members),
         is_confirmed: report.is_confirmed,
+        unreachable_homes: report.unreachable_homes.iter().cloned().collect(),
     }))
 }
 

@@ -76,6 +76,9 @@ pub struct KeyRevocationResponse {
     pub pending_notice_feeds: Vec<String>,
     /// Whether every reachable home has the revocation and its notices. Until then, the status has an `access_warnings` entry.
     pub is_confirmed: bool,
+    /// The addresses of the homes that were unreachable at the confirmation. They serve the key until they catch up.
+    #[serde(default)]
+    pub unreachable_homes: Vec<String>,
 }
 
 /// Some members of one feed.

@@ -105,4 +105,7 @@ pub struct RoleChangeResponse {
     pub removed_identities: Vec<String>,
     /// Whether every reachable home has the removal or demotion. Until then, the status has an `access_warnings` entry.
     pub is_confirmed: bool,
+    /// The addresses of the homes that were unreachable at the confirmation. They serve the members until they catch up.
+    #[serde(default)]
+    pub unreachable_homes: Vec<String>,
 }

@@ -119,6 +119,23 @@ fn two_reachable_homes_confirm_a_revocation_and_one_does_not() {
 }
 
 #[test]
+fn a_confirmed_revocation_names_the_home_that_lacks_it() {
+    let mut world = World::start();
+    let (phone, member, feed) = world.create_shared_feed(Role::Writer);
+    let laptops = [(); 2].map(|()| world.link_device(phone));
+    world.network.run_for(TIMEOUT);
+    assert!(world.revoke_device(phone, laptops[0]).unreachable_homes.is_empty());
+    let relay = world.list_other_relays(phone)[0];
+    world.network.stop_node(relay, Stop::PowerLoss);
+    world.network.run_for(TIMEOUT);
+    let identities = vec![world.get_node(member).get_identity()];
+    let removal = world.change_access(phone, AccessChange::Remove { feed, identities, is_cascading: false });
+    for report in [removal.unwrap().unwrap(), world.revoke_device(phone, laptops[1])] {
+        assert_eq!((report.is_confirmed, report.unreachable_homes), (true, [get_address(relay)].into()));
+    }
+}
+
+#[test]
 fn the_warnings_of_offline_revocations_outlast_the_notices_and_a_restart() {
     let mut world = World::start();
     let (phone, member, feed) = world.create_shared_feed(Role::Writer);

@@ -12,7 +12,7 @@ use tangle_device::limits::DEVICE_INVITE_LIFETIME;
 use tangle_device::view::matches_prefix;
 
 use super::ticket::print_ticket;
-use super::warnings::{check_cascade, print_access_warnings, print_revoked_changes};
+use super::warnings::{check_cascade, format_unreachable_homes, print_access_warnings, print_revoked_changes};
 use crate::context::Context;
 use crate::error::create_error;
 use crate::output::escape_line;
@@ -210,7 +210,7 @@ async fn revoke_device(session: &Session, key: &str, is_cascading: bool) -> anyh
 pub fn format_revocation(noun: &str, name: &str, revocation: &KeyRevocationResponse) -> String {
     let name = escape_line(name);
     match revocation.is_confirmed {
-        true => format!("Revoked the {noun} {name}."),
+        true => format!("Revoked the {noun} {name}.{}", format_unreachable_homes(&revocation.unreachable_homes)),
         false => format!("Signed the revocation of the {noun} {name}. It is not in effect at the relays yet."),
     }
 }

@@ -44,6 +44,15 @@ pub async fn print_revoked_changes(session: &Session, option: &str, value: &str)
     Ok(())
 }
 
+/// Returns a further line of a revocation's summary that names `unreachable_homes`, if there are any.
+pub fn format_unreachable_homes(unreachable_homes: &[String]) -> String {
+    if unreachable_homes.is_empty() {
+        return String::new();
+    }
+    let addresses = escape_line(&unreachable_homes.join(", "));
+    format!("\nThese relays are unreachable, and do not enforce it until they catch up: {addresses}")
+}
+
 /// Fails if a cascade has left `remaining_count` of the added members their roles.
 pub fn check_cascade(is_cascading: bool, remaining_count: usize) -> anyhow::Result<()> {
     if !is_cascading || remaining_count == 0 {

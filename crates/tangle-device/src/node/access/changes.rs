@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use tangle_core::{IdentityId, PublicKey, TangleId};
 use tangle_sync::Time;
+use tangle_sync::placement::list_homes;
 
 use super::{AccessChange, AccessChangeId, AccessReport, Membership, keys, members};
 use crate::error::{DiskError, log_failure};
@@ -148,6 +149,7 @@ impl DeviceNode {
 
     pub(in crate::node) fn advance_access_changes(&mut self, now: Time) {
         self.end_feed_lookups(now);
+        self.report_unreachable_homes();
         for (id, operation) in std::mem::take(&mut self.access.changes.operations) {
             if let Some(result) = self.advance_operation(now, id, operation) {
                 let results = &mut self.access.changes.results;
@@ -156,6 +158,24 @@ impl DeviceNode {
                 }
                 results.insert(id, result);
                 self.context.record_change();
+            }
+        }
+    }
+
+    /// Adds the homes that the latest confirmations lack to the reports that wait for those.
+    fn report_unreachable_homes(&mut self) {
+        let confirmations = std::mem::take(&mut self.access.deliveries.confirmations);
+        let Some(roster) = self.gateway.roster.as_ref().map(|signed| &signed.roster) else { return };
+        for (confirmed_tangle, confirming_relays) in confirmations {
+            let homes = list_homes(roster, confirmed_tangle.as_bytes());
+            let homes = homes.iter().filter(|home| !confirming_relays.contains(home));
+            let addresses = Vec::from_iter(homes.filter_map(|home| Some(roster.find_relay(home)?.address.clone())));
+            for operation in self.access.changes.operations.values_mut() {
+                if let Phase::Confirming { report, tangle, .. } = &mut operation.phase
+                    && [confirmed_tangle, self.context.identity.id].contains(tangle)
+                {
+                    report.unreachable_homes.extend(addresses.iter().cloned());
+                }
             }
         }
     }

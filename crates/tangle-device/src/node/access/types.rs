@@ -54,6 +54,8 @@ pub struct AccessReport {
     pub pending_notice_feeds: Vec<TangleId>,
     /// Whether every reachable home has the change's revocations. Until then, the status has an [`AccessWarning`].
     pub is_confirmed: bool,
+    /// The addresses of the homes that were unreachable at the confirmation. They serve the subjects until they catch up.
+    pub unreachable_homes: BTreeSet<String>,
 }
 
 impl AccessReport {
@@ -66,6 +68,7 @@ impl AccessReport {
             restored_members: Vec::new(),
             pending_notice_feeds: Vec::new(),
             is_confirmed: false,
+            unreachable_homes: BTreeSet::new(),
         }
     }
 

@@ -3,7 +3,9 @@
 use tangle_api::types::{GrantRequest, Member, MemberList, RevocationRequest, Role, RoleChangeResponse};
 
 use super::{create_role_parser, get_feed_path};
-use crate::commands::warnings::{check_cascade, print_access_warnings, print_revoked_changes};
+use crate::commands::warnings::{
+    check_cascade, format_unreachable_homes, print_access_warnings, print_revoked_changes,
+};
 use crate::input::join_contacts;
 use crate::output::escape_line;
 use crate::output::format::{format_count, format_table, format_variant, quote_argument, shorten_id};
@@ -62,7 +64,7 @@ pub async fn revoke_members(session: &Session, args: RevokeArgs) -> anyhow::Resu
         session.client.post(&format!("{}/revocations", get_feed_path(&args.feed)), &request).await?;
     let (members, feed) = (format_count(request.identities.len() as u64, "member"), escape_line(&args.feed));
     let summary = match change.is_confirmed {
-        true => format!("Removed {members} from {feed}."),
+        true => format!("Removed {members} from {feed}.{}", format_unreachable_homes(&change.unreachable_homes)),
         false => format!("Signed the removal of {members} from {feed}. It is not in effect at the relays yet."),
     };
     print_change(session, &args.feed, &change, summary).await?;

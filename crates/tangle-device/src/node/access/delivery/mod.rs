@@ -75,6 +75,8 @@ pub(in crate::node) struct Deliveries {
     due_checks: BTreeSet<TangleId>,
     uploads: BTreeMap<TangleId, ChannelId>,
     obsolete_channels: Vec<ChannelId>,
+    /// The tangle and the confirming relays of each post that has been confirmed in this flush.
+    pub confirmations: Vec<(TangleId, BTreeSet<PublicKey>)>,
     retry_time: Option<Duration>,
     retry_count: u32,
 }
@@ -253,11 +255,12 @@ impl Deliveries {
             };
             let awaits_notices = || notices.iterate_pending_feeds().len() > 0 || self.has_unconfirmed_notice();
             let Some(delivery) = self.tangles.get(&tangle).filter(|delivery| is_confirmed(delivery)) else { continue };
-            if delivery.is_short {
-                self.confirm_short_post(context, tangle);
+            if !delivery.is_short && delivery.record.forked_posts.is_empty() && tangle == identity && awaits_notices() {
                 continue;
             }
-            if delivery.record.forked_posts.is_empty() && tangle == identity && awaits_notices() {
+            self.confirmations.push((tangle, delivery.confirming_relays.clone()));
+            if delivery.is_short {
+                self.confirm_short_post(context, tangle);
                 continue;
             }
             if let Some(mut record) = self.remove_record(&tangle)
