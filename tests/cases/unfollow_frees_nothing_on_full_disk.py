@@ -1,5 +1,4 @@
 # Requires: root
-# Expected failure: a post to the small feed: HTTP 500
 """Once a feed has filled a device's disk, no command frees the space, and `tangle storage` fails.
 
 Steps: a member's data directory is a 48 MiB tmpfs in a private mount namespace. Another member posts 80 MB to one

@@ -56,6 +56,8 @@ pub(crate) enum Task {
 pub(crate) struct CommitTask {
     pub operations: Vec<Operation>,
     pub value_changes: Vec<ValueChange>,
+    /// Whether it may take the space of the reserve file.
+    pub frees_space: bool,
 }
 
 pub(crate) enum Outcome {
@@ -140,8 +142,7 @@ impl CommitTask {
     fn run(self, disk: &dyn Disk, writer: &mut LogWriter) -> CommitOutcome {
         let mut append_frame = || writer.append_frame(disk, build_frame(&self.operations, &self.value_changes));
         let result = append_frame().or_else(|error| {
-            let needs_reserve =
-                error.kind() == io::ErrorKind::StorageFull && self.operations.iter().any(Operation::is_drop);
+            let needs_reserve = error.kind() == io::ErrorKind::StorageFull && self.frees_space;
             if needs_reserve && disk.remove_file(FileName::Reserve).is_ok() { append_frame() } else { Err(error) }
         });
         result

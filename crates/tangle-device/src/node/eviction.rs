@@ -149,7 +149,8 @@ impl Eviction {
             }
         }
         (self.idle_since, self.check_time) = (None, None);
-        if context.get_store().is_erasing() {
+        let is_erasing = context.get_store().is_erasing();
+        if is_erasing && !context.get_store().can_evict_early() {
             return;
         }
         let Some(result) = Store::try_step(context, |context| self.take_step(context, now, relays)) else { return };
@@ -159,7 +160,7 @@ impl Eviction {
         }
         match has_work {
             true => self.check_time = Some(now.monotonic + Duration::from_millis(1)),
-            false => self.idle_since = Some((now.monotonic, context.change_count)),
+            false => self.idle_since = (!is_erasing).then_some((now.monotonic, context.change_count)),
         }
     }
 
@@ -172,7 +173,10 @@ impl Eviction {
             }
             return Ok(true);
         }
-        let Some(budget_bytes) = self.budget_bytes else { return Ok(false) };
+        // The disk use is not known before the erasures have ended.
+        let Some(budget_bytes) = self.budget_bytes.filter(|_| !context.get_store().is_erasing()) else {
+            return Ok(false);
+        };
         // Up to a ninth of each file may be garbage that is not worth compacting.
         let excess_bytes = context.get_store().get_live_bytes().saturating_sub(budget_bytes / 8 * 7);
         let get_state = |context, feed: &TangleId| match relays.audit.is_unanswered(feed) {
@@ -226,7 +230,10 @@ fn advance_changed_feed(context: &mut Context, feed: TangleId, relays: &mut Rela
     };
     let entry_count = context.get_store().get_committed_log(&feed).len();
     let next_index = match (relays.get_state)(context, &feed) {
-        FeedState::Unfollowed if end_index >= entry_count => return Ok(Poll::Ready(false)),
+        FeedState::Unfollowed if end_index >= entry_count => {
+            let is_committed = context.get_store().get_uncommitted_count(&feed) <= entry_count;
+            return Ok(if is_committed { Poll::Ready(false) } else { Poll::Pending });
+        }
         FeedState::Unfollowed => {
             let next_index = entry_count.min(end_index + STEP_ENTRY_COUNT);
             let Some(indexes) = select_entries(context, relays, feed, &Vec::from_iter(end_index..next_index))? else {

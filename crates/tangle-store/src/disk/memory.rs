@@ -288,7 +288,10 @@ impl Disk for MemoryDisk {
         let (mut state, range) = (self.start_call()?, offset as usize..(offset + length) as usize);
         let inode = state.get_inode(name)?;
         inode.data.get_mut(range.clone()).ok_or(io::ErrorKind::UnexpectedEof)?.fill(0);
-        inode.holes.insert(range.start, range.len());
+        let overlapping = inode.holes.extract_if(..range.end, |start, length| start + *length > range.start);
+        let hole = overlapping
+            .fold(range.clone(), |hole, (start, length)| hole.start.min(start)..hole.end.max(start + length));
+        inode.holes.insert(hole.start, hole.len());
         Ok(())
     }
 

@@ -36,7 +36,7 @@ pub enum FileName {
     Pack(u32),
     /// The tangles and values at one position of the log.
     Catalog,
-    /// Space that is released to drop a tangle on a full disk.
+    /// Space that is released to drop a tangle or to evict its texts on a full disk.
     Reserve,
     /// A file being written, which is renamed when complete.
     Temporary,

@@ -89,8 +89,14 @@ pub(crate) fn erase_in_place(reader: &TangleReader, erasures: &[Erasure]) -> io:
     slots.extend(tables.values().flatten().map(|(_, blob)| (blob.file, blob.slot)));
     let (disk, mut overwrites) = (&reader.tree.get_disk().disk, BTreeMap::<_, Vec<_>>::new());
     for (file, slot) in slots.iter().chain(&superseded_slots) {
-        let zeros = Overwrite::Zeros { offset: slot.offset.into(), length: slot.length.into() };
-        overwrites.entry(file.get_name()).or_default().push(zeros);
+        let overwrites = overwrites.entry(file.get_name()).or_default();
+        // A file system frees only the blocks that one range covers whole, so adjacent slots share a range.
+        match overwrites.last_mut() {
+            Some(Overwrite::Zeros { offset, length }) if *offset + *length == u64::from(slot.offset) => {
+                *length += u64::from(slot.length);
+            }
+            _ => overwrites.push(Overwrite::Zeros { offset: slot.offset.into(), length: slot.length.into() }),
+        }
     }
     overwrites.into_iter().try_for_each(|(name, overwrites)| disk.overwrite_durably(name, &overwrites))?;
     // Makes the removal of compacted files durable.

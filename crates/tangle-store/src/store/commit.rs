@@ -162,15 +162,16 @@ impl CommitQueue {
         if self.is_durable(self.last_needed_number) || self.is_awaiting_retry {
             return None;
         }
-        if self.write_error.is_some() && self.operations.iter().any(Operation::is_drop) {
+        let frees_space = self.operations.iter().any(Operation::is_drop);
+        if self.write_error.is_some() && frees_space {
             // Drops go ahead of a failed commit, for which they make room. They have no number, and no events.
             let operations = self.operations.extract_if(.., |operation| operation.is_drop()).collect();
-            return Some(CommitTask { operations, value_changes: Vec::new() });
+            return Some(CommitTask { operations, value_changes: Vec::new(), frees_space });
         }
         self.started_number += 1;
         self.in_flight = Some(std::mem::take(&mut self.open));
         let value_changes = self.values.iter().map(|(key, (value, _))| (key.clone(), value.clone())).collect();
-        Some(CommitTask { operations: std::mem::take(&mut self.operations), value_changes })
+        Some(CommitTask { operations: std::mem::take(&mut self.operations), value_changes, frees_space })
     }
 }
 
@@ -291,7 +292,8 @@ impl Store {
 
     pub(super) fn start_disk_task(&mut self) -> Option<Task> {
         self.writer.as_ref().filter(|_| !self.loads.delays_commit && !self.unsynced.is_writing)?;
-        let (mut task, mut writer) = (self.commits.start_commit()?, self.writer.take()?);
+        let mut task = self.commits.start_commit().or_else(|| self.start_early_commit())?;
+        let mut writer = self.writer.take()?;
         if self.commits.sealed_segment == Some(writer.get_position().segment) {
             writer.seal_segment();
         }
@@ -318,11 +320,15 @@ impl Store {
             self.index.set_end(writer.get_position());
         }
         self.writer = Some(writer);
+        if self.early_erasures.is_writing() {
+            return self.finish_early_commit(outcome);
+        }
         self.maintenance.record_commit();
         match outcome {
             Ok(changes) => self.finish_commit(changes),
             Err((operations, error)) => self.requeue_commit(operations, error.to_string()),
         }
+        self.early_erasures.handle_commit(self.commits.durable_number);
     }
 
     fn finish_commit(&mut self, changes: Vec<Change>) {

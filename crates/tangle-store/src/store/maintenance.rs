@@ -95,7 +95,7 @@ impl Store {
             return None;
         } else if self.index.tree.take_damage_flag() {
             return Some(self.start_index_rebuild());
-        } else if let Some(task) = self.start_repair_scan() {
+        } else if let Some(task) = self.start_repair_scan().or_else(|| self.start_early_erasure()) {
             return Some(task);
         } else if self.maintenance.backoff_commit_count > 0 {
             return None;

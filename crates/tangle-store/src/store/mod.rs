@@ -83,6 +83,7 @@ pub struct Store {
     submission_count: u64,
     commits: CommitQueue,
     pending_blobs: PendingBlobs,
+    early_erasures: content::EarlyErasures,
     bans: Bans,
     retention: Retention,
     unsynced: UnsyncedValues,

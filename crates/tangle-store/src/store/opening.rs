@@ -71,6 +71,7 @@ impl Store {
             submission_count: 0,
             commits: CommitQueue::new(header.last_sequence, sequence_gap),
             pending_blobs: Default::default(),
+            early_erasures: Default::default(),
             bans: Default::default(),
             retention: Default::default(),
             maintenance: Default::default(),

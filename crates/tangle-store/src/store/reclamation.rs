@@ -72,7 +72,7 @@ impl Reclamation {
     }
 }
 
-/// Creates the file whose removal lets a drop be committed on a full disk. Without room, the store works without it.
+/// Creates the file whose removal lets a drop or an eviction be committed on a full disk. Without room, the store works without it.
 pub(super) fn create_reserve(disk: &dyn Disk, options: &StoreOptions) {
     if disk.get_length(FileName::Reserve).is_err() {
         let contents = vec![1; options.preallocated_bytes as usize / 4];

@@ -1,6 +1,8 @@
 //! Disk use and its reclamation.
 
-use tangle_store::{Disk, FileName, Store, StoreError, StoreOptions, TreeName};
+use std::sync::Arc;
+
+use tangle_store::{Disk, FileName, MemoryDisk, Store, StoreError, StoreOptions, TreeName, check_store};
 
 use crate::support::*;
 
@@ -131,4 +133,48 @@ fn dropping_a_tangle_on_a_full_disk_makes_room_for_a_failed_commit() {
     disk.crash(0);
     let mut store = open_store(&disk);
     assert_eq!((store.list_tangles(), read_all_posts(&mut store, kept.id)), (vec![kept.id], kept.get_posts(..)));
+}
+
+/// Returns a store whose disk is full, with a failed commit that needs the space of most texts of the first feed.
+fn open_full_store(disk: &Arc<MemoryDisk>, [evicted, kept]: &[Feed; 2]) -> Store {
+    let mut store = open_store(disk);
+    ingest_posts(&mut store, evicted.id, evicted.get_posts(..));
+    store.submit(kept.id, kept.get_posts(..), SOURCE).unwrap();
+    for _ in 0..2 {
+        disk.set_capacity(Some(disk.get_used_bytes()));
+        assert!(matches!(store.run_until_idle(), Err(StoreError::WriteFailed { .. })));
+    }
+    store.evict_all_content(&evicted.id, &Vec::from_iter(0..evicted.posts.len() as u32)).unwrap();
+    store
+}
+
+#[test]
+fn eviction_on_a_full_disk_makes_room_for_a_failed_commit_and_survives_a_crash_at_any_call() {
+    let feeds = [Feed::new(1, 70, 4000), Feed::new(2, 50, 4000)];
+    for call_count in 0.. {
+        let disk = create_disk();
+        let mut store = open_full_store(&disk, &feeds);
+        let failing_call = disk.get_call_count() + call_count;
+        disk.set_failing_calls(failing_call..u64::MAX);
+        let is_committed = store.run_until_idle().or_else(|_| store.run_until_idle()).is_ok();
+        let is_interrupted = disk.get_call_count() > failing_call;
+        assert!(is_committed || is_interrupted);
+
+        let disk = Arc::new(disk.copy_contents());
+        disk.set_capacity(None);
+        disk.crash(call_count);
+        assert_eq!(check_store(disk.clone()).unwrap().problems, [""; 0], "after {call_count} calls");
+        let mut store = open_store(&disk);
+        store.run_until_idle().unwrap();
+        let posts = read_all_posts(&mut store, feeds[0].id);
+        assert!(posts.iter().map(|post| post.id()).eq(feeds[0].posts.iter().map(|post| post.id())));
+        assert!(!store.get_open_report().is_damaged && !store.is_erasing());
+        if is_committed {
+            assert!(posts[SETUP_COUNT..].iter().all(|post| post.body().is_detached()));
+            assert_eq!(read_all_posts(&mut store, feeds[1].id), feeds[1].get_posts(..));
+        }
+        if !is_interrupted {
+            break;
+        }
+    }
 }

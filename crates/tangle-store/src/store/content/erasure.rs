@@ -1,5 +1,6 @@
 //! Removes bodies and parts from the disk. `bans` and `retention` decide which.
 
+use bytes::Bytes;
 use tangle_core::TangleId;
 
 use super::state::EntryState;
@@ -22,7 +23,7 @@ fn build_erasure_prefix(tangle: TangleNumber) -> Vec<u8> {
     [ERASURE_PREFIX, &encode_value(&tangle)].concat()
 }
 
-fn build_erasure_key(tangle: TangleNumber, erasure: Erasure) -> Vec<u8> {
+pub(super) fn build_erasure_key(tangle: TangleNumber, erasure: Erasure) -> Vec<u8> {
     [build_erasure_prefix(tangle), encode_value(&erasure)].concat()
 }
 
@@ -30,7 +31,16 @@ fn parse_erasure_key(key: &[u8]) -> Option<(TangleNumber, Erasure)> {
     postcard::from_bytes(key.strip_prefix(ERASURE_PREFIX)?).ok()
 }
 
-fn get_erasure(state: &EntryState) -> Erasure {
+/// Returns the index of an entry without parts, with what stays of it after an erasure.
+pub(super) fn encode_erased_blob(state: &EntryState) -> Option<(u32, Bytes)> {
+    state.root.is_none().then(|| {
+        let mut blob = Vec::new();
+        encode_payload(&state.signature, &state.body.to_detached(), &mut blob);
+        (state.index, blob.into())
+    })
+}
+
+pub(super) fn get_erasure(state: &EntryState) -> Erasure {
     if state.root.is_some() { Erasure::Parts { post: state.id } } else { Erasure::Body { index: state.index } }
 }
 
@@ -81,11 +91,7 @@ impl Store {
         let mut blobs = Vec::new();
         for state in states.iter().filter(|state| state.root.is_some() || state.is_body_detachable()) {
             self.queue_erasure(tangle, get_erasure(state));
-            if state.root.is_none() {
-                let mut blob = Vec::new();
-                encode_payload(&state.signature, &state.body.to_detached(), &mut blob);
-                blobs.push((state.index, blob.into()));
-            }
+            blobs.extend(encode_erased_blob(state));
         }
         self.put_blobs(tangle, Table::Erased, blobs);
     }

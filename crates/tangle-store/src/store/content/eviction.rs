@@ -5,7 +5,7 @@ use tangle_core::{ChangeBody, SliceId, TangleId};
 use super::state::{Demand, EntryState, contains_slice};
 use crate::index::schema::Table;
 use crate::maintenance::erasure::Erasure;
-use crate::{Result, Store, StoreEvent};
+use crate::{Result, Store, StoreError, StoreEvent};
 
 /// An evicted body leaves its hash and an index row, so a shorter one would free next to nothing.
 const MIN_EVICTED_BODY_BYTES: usize = 128;
@@ -69,15 +69,21 @@ impl Store {
     }
 
     /// Like [`evict_content`](Self::evict_content) without a target, but also evicts short texts, the texts of posts
-    /// with files, and those of edits. It is for a feed whose deletions no longer arrive.
+    /// with files, and those of edits. It is for a feed whose deletions no longer arrive. It also frees space while a
+    /// commit fails.
     pub fn evict_all_content(&mut self, tangle: &TangleId, indexes: &[u32]) -> Result<()> {
-        self.check_supply(tangle)?;
+        self.check_capacity(true)?;
+        if self.is_damaged(tangle) {
+            return Err(StoreError::Damaged { tangle: *tangle });
+        }
+        self.apply_changes(tangle)?;
         let mut states = self.read_text_states(tangle, indexes)?;
         states.retain(|state| {
             let is_shared = state.root.is_none_or(|root| !root.is_addressed && root.common_bytes > 0);
             is_shared && state.has_erasable_bytes() && !state.is_withheld && state.demand.is_none()
         });
         self.erase_entries(tangle, &states);
+        self.queue_early_erasures(tangle, &states);
         Ok(())
     }
 
