@@ -1,0 +1,21 @@
+# damaged_only_copy_holds_descendants
+
+This bug is open.
+
+**Found by** a model that tested the documented limits.
+
+**Symptom.** Damage of more than one byte destroys the only copy of a post's body. The intact posts after it are held until
+`doctor --repair` signs them again.
+
+**Cause.** A post's ID and signature cover the hash of its body. The log stores the body and not that hash, so the header is lost with the body.
+
+**Why no fix exists for the stored data.** The descendants name the lost post by its ID, and no peer shows a post before it has verified
+the headers of all ancestors. Without the body's hash, rebuilding that header means finding a preimage of the ID. Showing the descendants
+on this device alone would break that promise, and no relay would ever save them. They can enter the feed only under new IDs. That is not
+automatic, because another device may still have the ancestor, and both versions would then appear.
+
+**What could narrow it.** Storing the hash and a second signature for each unsaved own post would confine such damage to one text. That
+needs a new record format, and a rule for an own post that can never get receipts for its body. It was not attempted. Damage that
+reaches every copy of a header would still hold its descendants.
+
+**Test.** `tests/cases/damaged_only_copy_holds_descendants.py`, which is expected to fail.
