@@ -18,3 +18,4 @@ connected device's traffic is unchanged.
 
 **Test.** `tests/cases/background_device_retries_late.py`, and `a_background_device_converges_within_10_s_of_healing` in
 `tangle-device`.
+`gateway_backs_off_from_unreachable_relays_only_in_the_background` required the old rate of 1 attempt in a minute, and now requires 31.

@@ -82,7 +82,8 @@ fn gateway_backs_off_from_unreachable_relays_only_in_the_background() {
         io.0
     };
     assert!(count_attempts_in_a_minute(false) > 100);
-    assert_eq!(count_attempts_in_a_minute(true), 1);
+    // The first attempt, and one every 2 s from the first retry on.
+    assert_eq!(count_attempts_in_a_minute(true), 1 + 30);
 }
 
 #[test]
