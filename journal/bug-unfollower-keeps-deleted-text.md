@@ -10,7 +10,7 @@
 
 **Cost.** A feed that is followed again offline now lacks its short texts too. The device's own posts stay even if
 another device deletes them, as do edits of release 0.1 and the short texts of feeds that an earlier release unfollowed.
-Posts that arrive after the unfollow, as they do for a key notice, stay at least until a restart.
+Posts that arrived after the unfollow stayed until a restart, until `unfollowed_admin_keeps_deleted_text` was fixed.
 
 **Test.** `tests/cases/unfollower_keeps_deleted_text.py`, and
 `an_unfollow_frees_short_texts_edits_and_the_texts_of_files_and_a_follow_fetches_them`.

@@ -102,6 +102,14 @@ impl Eviction {
         }
     }
 
+    /// Empties an unfollowed feed of what a temporary sync has brought, since no deletion reaches it any more.
+    pub fn resume_sweep(&mut self, store: &Store, feed: TangleId) {
+        let is_behind = |sweep: Sweep| sweep.is_unfollowed && sweep.end_index < store.get_committed_log(&feed).len();
+        if SWEEPS.get(store, &feed.0).is_some_and(is_behind) && self.changed_feeds.insert(feed) {
+            (self.idle_since, self.has_work) = (None, true);
+        }
+    }
+
     pub fn handle_deletion(&mut self, store: &mut Store, feed: &TangleId) {
         SWEEPS.delete(store, &feed.0);
     }

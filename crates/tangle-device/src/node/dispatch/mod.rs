@@ -186,6 +186,9 @@ impl DeviceNode {
                 || self.invites.lookups.contains(&tangle);
             is_needed.then_some(Purpose::Temporary)
         };
+        if purpose.is_none() {
+            self.eviction.resume_sweep(self.context.get_store(), tangle);
+        }
         self.subscriptions.set_purpose(tangle, purpose);
     }
 
