@@ -9,3 +9,7 @@ For substitutes, the second run is any partition in which nobody posts on the ot
 them. Counting only homes' receipts would close that case, and stop saving whenever two homes are down.
 
 `a_snapshot_of_a_whole_machine_hides_no_post` is the expected failure.
+
+The case of substitutes is open and not impossible. Either the smaller side of a partition stops saving, or no feed is current while two
+relays are unreachable. Each gives up a documented behaviour, and neither was tried.
+`two_substitutes_behind_a_partition_hide_no_saved_post` is its expected failure.

@@ -1,8 +1,17 @@
-# Forced roster changes fork the roster (open)
+# Forced roster changes fork the roster (partly open)
 
-Found by a model that tested roster changes. Two copies of the network directory each sign version 2 with `--without-majority`,
-while they reach disjoint relays. Neither command can see the other. Relays compare only versions, so the fork outlasts the partition.
+- **Found by:** A model that tested roster changes.
+- **Symptom:** Two copies of the network directory each signed version 2 with `--without-majority`, while they reached disjoint relays. After the partition, the relays called feeds current with two placements.
+- **Cause:** Relays compared only versions.
+- **Fix:** They compare signatures, and pass the other roster on. Until the next version they accept no claims from the other side, call nothing current, and name the fork in their status.
+- **Test:** `relays_with_two_rosters_of_one_version_are_not_current_until_the_next_version`.
+- **Failed attempt:** A different signature alone counted as a fork. The simulator's dishonest relay then stopped a whole network, so the signed roster is now the proof.
+- **Cost:** One message with each inventory request, under feature 13.
 
-Comparing digests would detect it, and the operator could then sign a merged roster. That was not built.
+## Open
+
+The fork lasts until the operator changes the roster again. It is not merged, because the two rosters do not tell whether a relay in
+only one of them was added there or removed in the other. A union could restore a removed key, and a choice of one could drop the only copies of posts.
+During the partition, each side is current under its own roster, since the flag is the operator's word that the other side is gone.
 
 `tests/cases/forced_roster_changes_fork.py` is the expected failure.

@@ -4,6 +4,10 @@ Found by a model that tested the core. If one home hangs and a second is wiped w
 their feeds are not current until the first returns or is removed.
 
 The third home cannot tell this from a cut behind which the two saved a post. It could if a relay announced that it is about to
-sign receipts, and if the transport told an orderly close from a reset. That was not built.
+sign receipts.
 
 `tests/cases/hung_home_and_new_disk_block_currentness.py` is the expected failure.
+
+That announcement was not built: it would help only an idle fleet, since a busy
+relay is always about to sign a receipt. A home that falls silent while another is absent has the same wait after a new disk
+([why](bug-unseen-return-claims-current.md)).

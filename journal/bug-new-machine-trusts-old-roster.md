@@ -1,6 +1,15 @@
-# A new machine trusts the roster of its configuration (open)
+# A new machine trusts the roster of its configuration (partly open)
 
-The first relay of a network that began with one relay loses its disk and run file while the others are down. It calls feeds
-current without their posts. Its files and messages equal those of its first start, which must become current.
+- **Found by:** A model that fixed `wiped_first_relay_claims_current`.
+- **Symptom:** The first relay of a network that began with one relay lost its disk and run file while the others were down. Devices were current without saved posts.
+- **Cause:** Only the devices knew the newer roster, and they did not know their gateway's version.
+- **Fix:** A gateway sends its roster also to a device with a newer one. That device ignores `is_current`, and reconnects once the gateway has caught up.
+- **Test:** `a_device_is_not_current_by_a_gateway_with_an_older_roster`.
+- **Cost:** A device that gets ahead of its gateway during a roster change reconnects once.
+
+## Open
+
+A device that has never seen the newer roster, or runs an earlier release, is still misled. For the former, the files and messages of
+relay and device equal those of the relay's first start, which must become current.
 
 `a_first_relay_on_a_new_machine_hides_no_post` is the expected failure.

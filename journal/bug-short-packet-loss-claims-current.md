@@ -9,6 +9,14 @@
 
 The first attempt kept the claim that the empty relay had made with its old disk, and the case still failed.
 
-One variant is open: both savers stop during a cut that heals before it times out, and one returns empty. The third home takes
-that for two stops without lag, since the transport reports a reset like an orderly close. Seed 199 of the search found it, and
-`two_homes_that_stop_during_a_short_cut_hide_no_post` is the expected failure.
+## Both savers stop during the cut
+
+- **Found by:** Seed 199 of the search.
+- **Symptom:** Both savers stopped during a cut that healed before it timed out, and one returned empty. The third home was current without their post.
+- **Cause:** The transport reported a reset like an orderly close, so the third home saw two stops without lag.
+- **Fix:** A connection that ends without an orderly close counts as lag.
+- **Test:** `a_home_does_not_vouch_for_two_others_whose_last_frames_it_lost`, and the case with `--kill-both`.
+- **Cost:** A killed process with unread input also resets its connections. If two homes stop within 3 s, one of them so, and one returns empty, their feeds wait for the other.
+
+The search's sequences depend on which packets a kill loses, and had been changed twice to keep failing. The first two pass, also
+without this fix, as `two_homes_that_stop_during_a_short_cut_hide_no_post`. The third shows [another bug](bug-unseen-return-claims-current.md).

@@ -1,4 +1,5 @@
 # Requires: root nft
+# Variants: --kill-both
 """A home that misses a post through a short packet loss vouches for an empty disk, and a reader is current without it.
 
 Steps: three relays, each in a network namespace. Packets between home C and the other two are dropped for under a
@@ -7,6 +8,7 @@ C is then reachable again. A member that was offline connects.
 Expected: the member is not current, since only A has the post. This is neither case of "What `is_current` cannot
 see": no snapshot is restored, and A is never stopped.
 With the bug: `is_current: true` without the saved post. `--control` drops C's packets for 3 s, so that C notices.
+`--kill-both` kills A instead of cutting it off, and lets only the resets of the old connections reach C.
 """
 
 import json
@@ -32,7 +34,10 @@ def start_device(name):
 
 
 def isolate_relays(*indexes):
-    rules = "".join(f"ip saddr {HOSTS[index]} drop; ip daddr {HOSTS[index]} drop; " for index in indexes)
+    drop_packets("".join(f"ip saddr {HOSTS[index]} drop; ip daddr {HOSTS[index]} drop; " for index in indexes))
+
+
+def drop_packets(rules):
     chains = "".join(
         f"chain {hook} {{ type filter hook {hook} priority 0; {rules} }}\n" for hook in ("forward", "output")
     )
@@ -55,14 +60,22 @@ def run_attempt(index):
     time.sleep(3 * ("--control" in sys.argv))
     isolate_relays(first, third)
     relays[second].wipe()
+    if "--kill-both" in sys.argv:
+        relays[first].kill()
+        drop_packets(f"ip daddr {HOSTS[third]} tcp flags & rst == 0 drop; ")
+        time.sleep(1)
+        isolate_relays()
     relays[second].start()
-    isolate_relays(first)
+    if "--kill-both" not in sys.argv:
+        isolate_relays(first)
     reader.set_online(True)
     poll_until(lambda: reader.get_feed(feed)["is_current"], 10)
     state = reader.get_feed(feed)
     print(f"is_current {state['is_current']} with {state['post_count']} of 1 saved posts")
     reader.kill()
     isolate_relays()
+    if "--kill-both" in sys.argv:
+        relays[first].start()
     return state["is_current"] and not state["post_count"]
 
 

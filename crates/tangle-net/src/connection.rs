@@ -61,6 +61,8 @@ pub(crate) struct Connection {
     pub is_read_scheduled: bool,
     /// The peer closed or reset the stream. No further readiness event follows, so reads continue to its end.
     pub is_read_closed: bool,
+    /// A write got the error of a reset, so the reads end as after an orderly close.
+    pub is_reset: bool,
     pub is_drained_event_due: bool,
     pub keepalive: Keepalive,
     pub watched_silence: Duration,
@@ -93,6 +95,7 @@ impl Connection {
             write_state: WriteState::Idle,
             is_read_scheduled: false,
             is_read_closed: false,
+            is_reset: false,
             is_drained_event_due: false,
             keepalive: DEFAULT_KEEPALIVE,
             watched_silence: Duration::MAX,
@@ -178,7 +181,10 @@ impl Connection {
                 Ok(written_bytes) => break written_bytes,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break 0,
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
-                Err(error) => return Err(error),
+                Err(error) => {
+                    self.is_reset |= error.kind() == ErrorKind::ConnectionReset;
+                    return Err(error);
+                }
             }
         };
         self.bytes_sent += written_bytes as u64;

@@ -57,6 +57,9 @@ pub struct Keepalive {
 pub enum DisconnectReason {
     #[error("the peer closed the connection")]
     ClosedByPeer,
+    /// Unlike after `ClosedByPeer`, frames that the peer had written may be lost.
+    #[error("the peer closed the connection with a reset")]
+    Reset,
     #[error("the peer did not respond before the timeout")]
     TimedOut,
     #[error(

@@ -127,13 +127,14 @@ impl Network {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         let Some(socket) = &mut connection.socket else { return };
         let length = match socket.read(&mut self.read_buffer) {
+            Ok(0) if connection.is_reset => return self.abort_connection(id, DisconnectReason::Reset),
             Ok(0) => return self.abort_connection(id, DisconnectReason::ClosedByPeer),
             Ok(length) => length,
             Err(error) => {
                 return match error.kind() {
                     ErrorKind::WouldBlock => {}
                     ErrorKind::Interrupted => self.schedule_read(id),
-                    ErrorKind::ConnectionReset => self.abort_connection(id, DisconnectReason::ClosedByPeer),
+                    ErrorKind::ConnectionReset => self.abort_connection(id, DisconnectReason::Reset),
                     _ => self.abort_connection(id, describe_failure(error)),
                 };
             }

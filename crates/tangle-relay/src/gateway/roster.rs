@@ -27,10 +27,12 @@ impl Gateway {
     }
 
     /// Sends the roster unless the device has it. It must precede each receipt, whose relay may be new, and each
-    /// refusal of the connection, after which the device needs the other relays.
+    /// refusal of the connection, after which the device needs the other relays. A device with a newer roster learns
+    /// from it that this relay's quorums may be outdated. The version `u64::MAX` declines all rosters.
     pub(super) fn send_roster(&mut self, context: &mut Context, connection: ConnectionId) {
         let version = context.mesh.get_roster_version();
-        if let Some(session) = self.sessions.get_mut(&connection).filter(|session| session.roster_version < version) {
+        let is_due = |device_version| ![version, u64::MAX].contains(&device_version) && !context.mesh.is_provisional();
+        if let Some(session) = self.sessions.get_mut(&connection).filter(|session| is_due(session.roster_version)) {
             session.roster_version = version;
             send_control_message(context.io, connection, &ControlMessage::Roster(context.mesh.get_roster().clone()));
         }

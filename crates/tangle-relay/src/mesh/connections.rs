@@ -198,6 +198,7 @@ impl Mesh {
         if let Some(previous) = peer.peer_connection {
             io.close(previous.id);
             self.connections.remove(&previous.id);
+            peer.may_have_lost_frames = previous.incarnation != incarnation;
             self.events.push_back(MeshEvent::Disconnected(relay, previous.id));
         } else {
             tracing::info!(relay = %peer.key, address = peer.address, "peer connection established");
@@ -259,6 +260,7 @@ impl Mesh {
             // After a close, the next attempt tells whether the relay has stopped.
             let silence_time = if is_timeout { now } else { now + 3 * MIN_DIAL_DELAY };
             (peer.peer_connection, peer.silence_time) = (None, Some(silence_time));
+            peer.may_have_lost_frames = *reason != DisconnectReason::ClosedByPeer && peer.address.is_some();
             self.events.push_back(MeshEvent::Disconnected(relay, connection));
         }
         peer.is_silent |= is_timeout;

@@ -90,6 +90,8 @@ struct Peer {
     is_silent: bool,
     /// Since when the relay has been silent after its last connection, unless it is known to have stopped.
     silence_time: Option<Duration>,
+    /// Whether the last connection ended without an orderly close, so that the relay's last frames may be lost.
+    may_have_lost_frames: bool,
     absence: Absence,
     latency: PeerLatency,
     duplicates: DuplicateDetector,
@@ -135,6 +137,7 @@ impl Peer {
             is_resolved: false,
             is_silent: false,
             silence_time: None,
+            may_have_lost_frames: false,
             absence,
             latency: PeerLatency::default(),
             duplicates: DuplicateDetector::default(),
@@ -366,6 +369,10 @@ impl Mesh {
 
     pub fn is_silent(&self, relay: RelayId) -> bool {
         self.get_peer(relay).is_silent
+    }
+
+    pub fn may_have_lost_frames(&self, relay: RelayId) -> bool {
+        self.get_peer(relay).may_have_lost_frames
     }
 
     pub fn is_resolved(&self, relay: RelayId) -> bool {

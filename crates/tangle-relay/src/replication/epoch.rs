@@ -35,6 +35,8 @@ pub(super) struct Epoch {
     pub was_roster_confirmed: bool,
     /// Whether half of the roster is also still connected.
     pub is_roster_confirmed: bool,
+    /// Another roster of the operator with the present version.
+    pub forked_roster: Option<SignedRoster>,
     /// Until then, a relay that may have missed the last posts of a lost store has yet to notice that.
     voucher_delay_timeout: Option<Duration>,
     /// Whether the relay has fetched all inventories since it last forgot its currentness.
@@ -135,6 +137,7 @@ impl Replication {
         removed_keys.iter().for_each(|key| record_removal_coverage(store, mesh, key, &self.local.claim.current));
         let previous_relays: BTreeSet<_> = mesh.list_roster_relays().collect();
         context.mesh.adopt_roster(context.now.monotonic, context.io, roster);
+        self.epoch.forked_roster = None;
         self.reads.invalidate_local_readiness();
         for relay in context.mesh.list_peers().filter(|relay| !previous_relays.contains(relay)) {
             self.absences.add_partner(context.mesh.get_key(relay));
@@ -273,7 +276,8 @@ impl Replication {
     }
 
     /// The same holds for two relays that stop together while posts from either may not have arrived here, and for
-    /// a relay that is lost while it may have had a connection to a silent one.
+    /// a relay that is lost while it may have had a connection to a silent one. A silent relay may also meet an absent
+    /// one that starts behind the partition.
     pub(super) fn handle_joint_loss(&mut self, context: &Context, relay: RelayId) {
         let (mesh, now) = (&*context.mesh, context.now.monotonic);
         self.peers[relay.to_index()].loss_time = Some(now);
@@ -281,6 +285,7 @@ impl Replication {
         let has_lagged = |relay: RelayId| is_recent(self.peers[relay.to_index()].lag_time) || mesh.is_silent(relay);
         let is_partner = |&other: &RelayId| {
             let may_have_met = is_recent(self.peers[other.to_index()].loss_time)
+                || (mesh.is_silent(relay) && mesh.get_connection(other).is_none())
                 || (mesh.is_silent(other) && !self.absences.has_reported(mesh, relay, other));
             other != relay && may_have_met && (has_lagged(relay) || has_lagged(other))
         };
@@ -342,7 +347,11 @@ impl Replication {
 
     /// Returns why the relay is not current for its share, if it is not.
     pub fn find_problem(&self, mesh: &Mesh) -> Option<&'static str> {
-        if self.epoch.is_isolated {
+        if self.epoch.forked_roster.is_some() {
+            Some(
+                "two rosters have this version; make a roster change in the network directory whose roster should stay",
+            )
+        } else if self.epoch.is_isolated {
             Some("at least half of the relays are silent")
         } else if mesh.get_connected_count() == 1 && mesh.get_relay_count() > 1 && !mesh.is_provisional() {
             Some("no other relay is reachable")

@@ -21,6 +21,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(10);
 
 impl Replication {
     pub(super) fn request_inventory(&mut self, context: &mut Context, relay: RelayId, base_version: Option<u64>) {
+        self.send_roster_signature(context, relay);
         let peer = &mut self.peers[relay.to_index()];
         let base_version = base_version.filter(|_| peer.has_inventory());
         (peer.request_number, peer.inventory) = (peer.request_number + 1, InventoryPhase::Awaited);

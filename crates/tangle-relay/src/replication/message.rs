@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tangle_core::{PostId, PublicKey, RelayInfo, TangleId};
+use tangle_core::{PostId, PublicKey, RelayInfo, Signature, SignedRoster, TangleId};
 
 use super::coverage::EncodedCoverage;
 use super::retained::RetainedMessage;
@@ -53,6 +53,13 @@ pub(crate) enum RepairMessage {
     Retained(RetainedMessage),
     /// Replaces the last one on this connection.
     Witness(WitnessReport),
+    /// Identifies the sender's roster. It precedes each `InventoryRequest`.
+    RosterSignature {
+        version: u64,
+        signature: Signature,
+    },
+    /// A roster that may have the version of the receiver's and other relays.
+    ForkedRoster(SignedRoster),
     #[serde(other)]
     Unknown,
 }

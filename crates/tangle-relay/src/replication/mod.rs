@@ -136,7 +136,8 @@ impl Replication {
     }
 
     pub fn handle_disconnected(&mut self, context: &mut Context, relay: RelayId, peer_connection: ConnectionId) {
-        let mut is_lagging = !self.peers[relay.to_index()].offered_tangles.is_empty();
+        let mut is_lagging =
+            context.mesh.may_have_lost_frames(relay) || !self.peers[relay.to_index()].offered_tangles.is_empty();
         if !self.peers[relay.to_index()].content_tangles.is_empty()
             || context.engine.is_fetching_from_relay(peer_connection)
         {
@@ -204,6 +205,8 @@ impl Replication {
                     self.handle_offer(context, relay, offer);
                 }
             }
+            // A claim names relays by their indexes in its sender's roster.
+            RepairMessage::InventoryEnd { .. } if self.peers[relay.to_index()].has_other_roster => {}
             RepairMessage::InventoryEnd { number, roster_version, claim, removed_relays } => {
                 let (mesh, peer) = (&*context.mesh, &self.peers[relay.to_index()]);
                 if (number, roster_version) != (peer.request_number, local_version) {
@@ -251,6 +254,10 @@ impl Replication {
             RepairMessage::Witness(report) => {
                 (self.peers[relay.to_index()].witness_report, self.epoch.is_progress_stale) = (report, true);
             }
+            RepairMessage::RosterSignature { version, signature } => {
+                self.compare_roster_signature(context, relay, (version, signature));
+            }
+            RepairMessage::ForkedRoster(roster) => self.record_forked_roster(context, roster),
             RepairMessage::Unknown => {}
         }
     }

@@ -56,6 +56,8 @@ pub(super) struct PeerState {
     pub is_claim_used: bool,
     /// The newest roster version that the relay knows of, by its last inventory request on the present connection.
     pub known_roster_version: Option<u64>,
+    /// Whether the relay's last `RosterSignature` had this relay's version and another signature.
+    pub has_other_roster: bool,
     /// The last report from the relay on the present connection, and the last one to it.
     pub witness_report: WitnessReport,
     pub sent_witness_report: WitnessReport,

@@ -4,6 +4,7 @@
 
 use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
 use tangle_core::PublicKey;
@@ -82,6 +83,8 @@ pub(super) struct RunFile {
     path: PathBuf,
     /// What the file holds. The lock also orders the writes.
     record: Mutex<RunRecord>,
+    /// Whether an update has failed, so that `record` may not be durable.
+    has_failed: AtomicBool,
 }
 
 impl RunFile {
@@ -100,7 +103,7 @@ impl RunFile {
             tracing::warn!(%path, %error, "cannot record this run, so the store counts as replaced after each start");
             mark_disk_as_replaced(store);
         }
-        Arc::new(Self { path: path.to_owned(), record: Mutex::new(record) })
+        Arc::new(Self { path: path.to_owned(), record: Mutex::new(record), has_failed: AtomicBool::new(false) })
     }
 
     fn get_record(&self) -> RunRecord {
@@ -115,12 +118,13 @@ impl RunFile {
         let (sequence, roster_version) =
             (record.sequence.max(saved.sequence), record.roster_version.max(saved.roster_version));
         let record = RunRecord { sequence, roster_version, ..record };
-        if record == *saved {
+        if !self.has_failed.swap(false, Ordering::Relaxed) && record == *saved {
             return;
         }
         let result = overwrite_record(&self.path, &record).inspect(|_| *saved = record);
         drop(saved);
         if let Err(error) = result.and_then(|file| file.sync_data()) {
+            self.has_failed.store(true, Ordering::Relaxed);
             tracing::debug!(path = %self.path.display(), %error, "cannot update the run file");
         }
     }

@@ -83,3 +83,44 @@ fn a_relay_that_was_cut_off_or_paused_is_current_only_with_the_posts_that_it_mis
         assert_eq!(fleet.get_post_count(0, &tangle), 3);
     }
 }
+
+#[test]
+fn a_device_is_not_current_by_a_gateway_with_an_older_roster() {
+    let mut fleet = Fleet::start(1);
+    (0..2).for_each(|_| _ = fleet.add_relay());
+    fleet.network.run_for(CONVERGENCE_TIMEOUT);
+    let (author, feeds) = fleet.start_author(1);
+    let reader = fleet.start_follower(&feeds);
+    fleet.wait_until_device_is_current(reader);
+    fleet.set_online(reader, false);
+    fleet.publish_post(author, feeds[0], 10);
+    fleet.wait_until_saved(author);
+    fleet.set_online(author, false);
+
+    (1..3).for_each(|index| fleet.kill_relay(index));
+    fleet.wipe_relay(0);
+    fleet.start_relay(0);
+    fleet.set_online(reader, true);
+    let is_current = |fleet: &mut Fleet| fleet.get_device(reader).get_feed(feeds[0]).unwrap().is_current;
+    fleet.assert_during(2 * CONVERGENCE_TIMEOUT, |fleet| !is_current(fleet));
+    (1..3).for_each(|index| fleet.start_relay(index));
+    fleet.wait_until(is_current);
+    assert_eq!(fleet.count_shown_posts(reader, &feeds), 1);
+}
+
+/// An expected failure: journal/bug-currentness-misses-unseen-saves.md.
+#[test]
+#[should_panic(expected = "the reader is current without the saved post")]
+fn two_substitutes_behind_a_partition_hide_no_saved_post() {
+    let mut fleet = Fleet::start(5);
+    let (author, feeds) = fleet.start_author(1);
+    let substitutes = fleet.rank_relays(&feeds[0])[3..].to_vec();
+    fleet.network.partition_hosts(&[author, fleet.hosts[substitutes[0]], fleet.hosts[substitutes[1]]]);
+    fleet.network.run_for(CONVERGENCE_TIMEOUT);
+    fleet.publish_post(author, feeds[0], 10);
+    fleet.wait_until_saved(author);
+    let reader = fleet.start_follower(&feeds);
+    fleet.network.run_for(CONVERGENCE_TIMEOUT);
+    let feed = fleet.get_device(reader).get_feed(feeds[0]).unwrap();
+    assert!(!feed.is_current || feed.post_count == 1, "the reader is current without the saved post");
+}

@@ -27,12 +27,17 @@ impl Features {
     pub const RETAINED_COPIES: Self = Self(1 << 10);
     /// A relay takes reports of what another one saw during its downtime. It is set in `PeerHello` alone.
     pub const WITNESS_REPORTS: Self = Self(1 << 12);
+    /// A relay compares its roster with another one of the same version. It is set in `PeerHello` alone.
+    pub const ROSTER_SIGNATURES: Self = Self(1 << 13);
     /// The features of this release.
     pub const SUPPORTED: Self =
         Self::REFERENCES.union(Self::HEADERS_FIRST).union(Self::RESTORED_PARTS).union(Self::FINAL_HEADS);
     /// The features of a peer connection between relays of this release.
-    pub const SUPPORTED_BY_RELAYS: Self =
-        Self::SUPPORTED.union(Self::MAILBOX_CONFIRMATIONS).union(Self::RETAINED_COPIES).union(Self::WITNESS_REPORTS);
+    pub const SUPPORTED_BY_RELAYS: Self = Self::SUPPORTED
+        .union(Self::MAILBOX_CONFIRMATIONS)
+        .union(Self::RETAINED_COPIES)
+        .union(Self::WITNESS_REPORTS)
+        .union(Self::ROSTER_SIGNATURES);
 
     pub const fn contains(self, other: Self) -> bool {
         self.0 & other.0 == other.0

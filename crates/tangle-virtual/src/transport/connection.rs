@@ -29,6 +29,8 @@ enum Packet {
     Handshake(ConnectionInfo),
     Frame(Bytes),
     Close,
+    /// Like `Close`, after packets that were lost.
+    Reset,
 }
 
 struct Dial {
@@ -167,8 +169,12 @@ impl Transport {
     }
 
     pub fn close_connection(&mut self, id: ConnectionId) {
+        self.remove_endpoint(id, Packet::Close);
+    }
+
+    fn remove_endpoint(&mut self, id: ConnectionId, last_packet: Packet) {
         if self.endpoints.remove(&id).is_some() {
-            self.send_packet(get_peer_id(id), Packet::Close);
+            self.send_packet(get_peer_id(id), last_packet);
             self.refresh_endpoint(get_peer_id(id));
         }
     }
@@ -188,12 +194,17 @@ impl Transport {
         let ids: Vec<_> =
             self.endpoints.iter().filter(|(_, endpoint)| endpoint.host == host).map(|(id, _)| *id).collect();
         for id in ids {
+            let mut last_packet = Packet::Close;
             if let Some(peer) = self.endpoints.get_mut(&get_peer_id(id)) {
-                peer.inbox.truncate(self.rng.random_range(0..=peer.inbox.len()));
+                let delivered_count = self.rng.random_range(0..=peer.inbox.len());
+                if delivered_count < peer.inbox.len() {
+                    last_packet = Packet::Reset;
+                }
+                peer.inbox.truncate(delivered_count);
                 peer.is_receive_scheduled &= !peer.inbox.is_empty();
             }
             // After a power loss the link is down, so this arrives only after a restart, as a reset would.
-            self.close_connection(id);
+            self.remove_endpoint(id, last_packet);
         }
     }
 
@@ -424,6 +435,7 @@ impl Transport {
                 Event::Frame { connection: id, frame }
             }
             Packet::Close => return self.end_connection(id, DisconnectReason::ClosedByPeer),
+            Packet::Reset => return self.end_connection(id, DisconnectReason::Reset),
         };
         self.schedule_receive(id);
         let sender_id = get_peer_id(id);

@@ -166,7 +166,9 @@ impl DeviceNode {
 
     pub(super) fn handle_gateway_channel_event(&mut self, now: Time, event: &EngineEvent) {
         let event = match *event {
-            EngineEvent::Synced { channel, tangle, mut status } if self.gateway.is_provisional() => {
+            EngineEvent::Synced { channel, tangle, mut status }
+                if self.gateway.is_provisional() || self.gateway.has_older_roster() =>
+            {
                 status.is_current = false;
                 &EngineEvent::Synced { channel, tangle, status }
             }

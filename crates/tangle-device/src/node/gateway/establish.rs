@@ -100,6 +100,7 @@ impl Gateway {
             salt,
             is_trusted: false,
             is_provisional: false,
+            has_older_roster: false,
             is_awaiting_revocations: false,
             is_established: false,
             start_time: now.monotonic,

@@ -89,6 +89,8 @@ struct Session {
     is_trusted: bool,
     /// Whether only a certificate says so, and not the roster.
     is_provisional: bool,
+    /// Whether the gateway has sent an older roster than this device's.
+    has_older_roster: bool,
     /// From the latest `AwaitingRevocations`.
     is_awaiting_revocations: bool,
     /// False while the session's frames are the early data of an attempt, which the dialer still lists.
@@ -328,7 +330,15 @@ impl Gateway {
                 context.record_change();
             }
             ControlMessage::ProvisionalCertificate(certificate) => self.handle_certificate(context, now, &certificate),
+            ControlMessage::Roster(roster)
+                if self.roster.as_ref().is_some_and(|own| roster.roster.version < own.roster.version)
+                    && session.is_trusted =>
+            {
+                session.has_older_roster = true;
+            }
             ControlMessage::Roster(roster) => match self.adopt_roster(context, roster) {
+                // A channel reports `is_current` only once.
+                Ok(()) if self.has_older_roster() => self.close_session(context, now, "the relay has a new roster"),
                 Ok(()) if self.trust_session_if_listed() => {}
                 Ok(()) => self.close_session(context, now, "the relay is not in the roster"),
                 Err(error) => self.close_session(context, now, &error.to_string()),
@@ -351,6 +361,11 @@ impl Gateway {
 
     pub fn close_session(&mut self, context: &mut Context, now: Time, cause: &str) {
         self.end_session(context, now, cause, Duration::ZERO);
+    }
+
+    /// Tells whether the gateway has missed a roster change, or has lost it with its disk.
+    pub fn has_older_roster(&self) -> bool {
+        self.session.as_ref().is_some_and(|session| session.has_older_roster)
     }
 
     fn is_established(&self) -> bool {

@@ -181,12 +181,63 @@ fn a_feed_is_current_after_two_homes_vanish_together() {
     fleet.wait_until_current(homes[2], &tangle, 0);
 }
 
-/// An expected failure: journal/bug-short-packet-loss-claims-current.md.
 #[test]
-#[should_panic(expected = "is current without a post")]
 fn two_homes_that_stop_during_a_short_cut_hide_no_post() {
     use Action::{Cut, Save, Start, Stop, WaitMs, Wipe};
+    let faults = [Start(0), Save, Stop(0), Wipe(3), Cut(0)];
+    for history in
+        [&[Wipe(2), Stop(4), Save, Save, Wipe(4), Cut(25)][..], &[WaitMs(1000), Stop(4), Save, Save, Wipe(4), Cut(25)]]
+    {
+        run_actions(5, &[history, &faults].concat()).unwrap();
+    }
+}
+
+/// Each `post_count` changes the random choice of the packets that the kills lose.
+#[test]
+fn a_home_does_not_vouch_for_two_others_whose_last_frames_it_lost() {
+    for post_count in 2..22 {
+        let (mut fleet, tangle, labels) = (Fleet::start(3), get_tangle(0), Vec::from_iter(0..u64::from(post_count)));
+        fleet.save_posts(&[0, 1, 2], create_posts(0, &labels[1..]));
+        fleet.wait_until_current(2, &tangle, post_count);
+        fleet.partition_relays(&[2]);
+        fleet.insert_posts(0, create_posts(0, &labels));
+        fleet.wait_until(|fleet| fleet.get_post_count(1, &tangle) > post_count);
+        fleet.kill_relay(0);
+        fleet.wipe_relay(1);
+        fleet.network.heal_links();
+        fleet.start_relay(1);
+        fleet.network.run_for(std::time::Duration::from_secs(5));
+        assert!(!fleet.is_current(2, &tangle) || fleet.get_post_count(2, &tangle) > post_count);
+    }
+}
+
+/// An expected failure: journal/bug-unseen-return-claims-current.md.
+#[test]
+#[should_panic(expected = "is current without a post")]
+fn an_absent_home_that_runs_only_during_a_short_cut_hides_no_post() {
+    use Action::{Cut, Save, Start, Stop, WaitMs, Wipe};
     run_actions(5, &[Stop(0), WaitMs(4000), Wipe(4), Cut(25), Save, Start(0), Save, Stop(0), Wipe(3), Cut(0)]).unwrap();
+}
+
+#[test]
+fn an_absent_home_that_runs_only_behind_a_partition_hides_no_post() {
+    let (mut fleet, tangle, delay) = (Fleet::start(5), get_tangle(0), std::time::Duration::from_secs(8));
+    let [absent, wiped, third, ..] = fleet.rank_relays(&tangle)[..] else { unreachable!() };
+    fleet.save_posts(&[absent, wiped, third], create_posts(0, &[1]));
+    fleet.wait_until_current(third, &tangle, 2);
+    fleet.kill_relay(absent);
+    fleet.network.run_for(delay);
+    fleet.partition_relays(&[absent, wiped]);
+    fleet.network.run_for(delay);
+    fleet.start_relay(absent);
+    fleet.save_posts(&[wiped, absent], create_posts(0, &[1, 2]));
+    fleet.kill_relay(absent);
+    fleet.wipe_relay(wiped);
+    fleet.network.heal_links();
+    fleet.start_relay(wiped);
+    fleet.assert_never_current(&[wiped, third], &tangle);
+    fleet.start_relay(absent);
+    fleet.wait_until(|fleet| fleet.get_post_count(third, &tangle) == 3 && fleet.is_current(third, &tangle));
 }
 
 #[test]
@@ -223,5 +274,31 @@ fn the_removal_of_a_drained_home_that_missed_a_post_hides_no_post() {
     for loss in [Wipe(1), Restore(1)] {
         let faults = [Drain(0), Remove(0), loss].map(|action| [action, Save, WaitMs(4000)]);
         run_actions(5, &[&setup[..], faults.as_flattened()].concat()).unwrap();
+    }
+}
+
+#[test]
+fn relays_with_two_rosters_of_one_version_are_not_current_until_the_next_version() {
+    let mut fleet = Fleet::start(4);
+    let (base_roster, tangles) = (fleet.roster.clone(), Vec::from_iter((0..8).map(get_tangle)));
+    fleet.fill_relays(tangles.len());
+    fleet.partition_relays(&[0, 1]);
+    fleet.add_stopped_relay(&[0, 1]);
+    fleet.roster = base_roster;
+    let added = fleet.add_stopped_relay(&[2, 3]);
+    fleet.start_relay(added);
+    fleet.network.run_for(std::time::Duration::from_secs(5));
+    fleet.network.heal_links();
+    fleet.network.run_for(std::time::Duration::from_secs(5));
+
+    let relays = [0, 1, 2, 3, added];
+    tangles.iter().for_each(|tangle| fleet.assert_never_current(&relays, tangle));
+    for index in relays {
+        assert!(fleet.get_status(index).problem.unwrap().contains("two rosters have this version"));
+    }
+    fleet.change_roster(|_| {});
+    for tangle in &tangles {
+        let home = fleet.rank_relays(tangle)[0];
+        fleet.wait_until_current(home, tangle, 2);
     }
 }
