@@ -39,6 +39,8 @@ pub enum StoreEvent {
     PartsRequested { tangle: TangleId, index: u32 },
     /// The committed entries `indexes`, which ascend, have begun to lack their bodies or some parts.
     BodiesNeeded { tangle: TangleId, indexes: Vec<u32> },
+    /// Damage may have destroyed retained bytes of `tangle`. No demand names those, so their holders must offer them again.
+    RetainedBytesLost { tangle: TangleId },
     /// `list_unsaved_restores` has a new restore of `tangle`.
     RestoreUnsaved { tangle: TangleId },
     /// Everything that was inserted, put or deleted before the barrier was requested is durable.

@@ -38,7 +38,7 @@ pub(crate) enum RetainedMessage {
         number: u64,
         answers: Vec<RetainedAnswer>,
     },
-    /// The sender has lost or dropped its copy of the tangle, so its earlier answers are void.
+    /// The sender has dropped its copy of the tangle or lost any of it, so its earlier answers are void.
     Lost(TangleId),
     #[serde(other)]
     Unknown,
@@ -187,7 +187,8 @@ impl RetainedCopies {
             }
             RetainedMessage::Answer { number, answers } => return self.handle_answer(context, relay, number, answers),
             RetainedMessage::Lost(tangle) => {
-                self.tangles.get_mut(&tangle).and_then(|retained| retained.transfers.remove(&relay));
+                let transfer = self.tangles.get_mut(&tangle).and_then(|retained| retained.transfers.remove(&relay));
+                self.due_tangles.extend(transfer.map(|_| tangle));
             }
             RetainedMessage::Unknown => {}
         }
@@ -240,6 +241,13 @@ impl RetainedCopies {
         self.answers.handle_store_event(context, event);
         let (tangle, indexes) = match event {
             StoreEvent::Loaded { tangle } => return self.due_tangles.extend(self.loading_tangles.take(tangle)),
+            StoreEvent::RetainedBytesLost { tangle } => {
+                // A relay that is handing the tangle off to this one is not among its targets.
+                for relay in Vec::from_iter(context.mesh.list_peers()) {
+                    context.send_repair_message(relay, RepairMessage::Retained(RetainedMessage::Lost(*tangle)));
+                }
+                return;
+            }
             StoreEvent::BodiesCommitted { tangle, indexes, .. } => (tangle, &indexes[..]),
             StoreEvent::PartsCommitted { tangle, index, .. } => (tangle, std::slice::from_ref(index)),
             _ => return,

@@ -157,6 +157,27 @@ fn a_deleted_post_is_restored_with_its_edit_and_file_after_all_disks_were_replac
 }
 
 #[test]
+fn a_damaged_part_of_a_retained_copy_is_fetched_again_before_the_copy_counts() {
+    let mut fixture = Fixture::start(3, true);
+    fixture.change_post(fixture.author, PostChange::Delete);
+    fixture.fleet.network.run_for(CONVERGENCE_TIMEOUT);
+    let fleet = &mut fixture.fleet;
+    let disk = &fleet.disks[0];
+    let name = disk.list_files().unwrap().into_iter().max_by_key(|name| disk.read_to_end(*name, 0).unwrap().len());
+    (500_000..500_064).for_each(|offset| disk.corrupt_byte(name.unwrap(), offset).unwrap());
+    for _ in 0..20 {
+        fleet.network.call_node(fleet.hosts[0], |node: &mut RelayNode, _, _| node.get_store_mut().continue_scrub());
+        fleet.network.run_for(Duration::from_millis(100));
+    }
+    assert_eq!(fleet.get_status(0).damage_count, 1);
+    fixture.wait_until_replicated();
+    (1..3).for_each(|index| fixture.fleet.wipe_relay(index));
+    (1..3).for_each(|index| fixture.fleet.start_relay(index));
+    fixture.wait_until_replicated();
+    fixture.assert_restorable();
+}
+
+#[test]
 fn a_drain_hands_off_the_retained_copy_and_leaves_none_behind() {
     let mut fixture = Fixture::start(3, true);
     fixture.change_post(fixture.author, PostChange::Delete);

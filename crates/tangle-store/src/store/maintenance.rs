@@ -190,6 +190,8 @@ impl Store {
             let damaged_tangles = store.index.adopt_rebuilt(index, result)?;
             store.report_damaged_numbers(damaged_tangles);
             store.reapply_all_changes();
+            // A rebuild omits the blobs that it cannot read.
+            store.list_tangles().iter().for_each(|tangle| store.report_retained_loss(tangle));
             store.maintenance.backoff_commit_count = 0;
             store.retire_compacted_files();
             Ok(())

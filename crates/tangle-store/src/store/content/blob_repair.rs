@@ -2,7 +2,8 @@
 
 use tangle_core::{SliceId, TangleId};
 
-use super::parts::Audience;
+use super::parts::{Audience, PostWithParts};
+use super::state::EntryState;
 use crate::blob_faults::{BlobCorrection, LostBlob};
 use crate::index::schema::Table;
 use crate::job::Task;
@@ -56,10 +57,23 @@ impl Store {
         }
     }
 
-    /// A read deletes a damaged slice, and asks for what the entry lacks. The second one covers a retained slice.
+    /// A read deletes a damaged slice, and asks for what the entry lacks. The second one covers a withheld slice.
     fn replace_lost_slice(&mut self, tangle: &TangleId, index: u32, id: SliceId) -> Result<()> {
         self.read_slices(tangle, (index, vec![id]), usize::MAX, (Audience::Carrier(None), None))?;
-        self.read_retained_part(tangle, index, id.get_first_index()).map(drop)
+        let Some(EntryState { id: post_id, root: Some(root), .. }) = self.read_state(tangle, index)? else {
+            return Ok(());
+        };
+        let post = PostWithParts { index, id: post_id, root };
+        let found = self.read_content(tangle, move |reader| reader.read_slices(&post, &[id], usize::MAX))?;
+        self.replace_lost_slices(tangle, &post, found.damaged_ids, false);
+        Ok(())
+    }
+
+    /// Follows the loss of any bodies or slices of `tangle`.
+    pub(in crate::store) fn report_retained_loss(&mut self, tangle: &TangleId) {
+        if self.may_have_withheld_entries(tangle) {
+            self.events.push_back(StoreEvent::RetainedBytesLost { tangle: *tangle });
+        }
     }
 
     fn replace_lost_body(&mut self, tangle: &TangleId, LostBlob { tangle: number, index, .. }: LostBlob) -> Result<()> {
@@ -77,6 +91,7 @@ impl Store {
             self.maintenance.is_flush_requested = true;
             let event = StoreEvent::BodiesNeeded { tangle: *tangle, indexes: vec![index] };
             self.events.extend((!state.is_withheld).then_some(event));
+            self.report_retained_loss(tangle);
         }
         Ok(())
     }

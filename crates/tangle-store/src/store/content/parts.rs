@@ -392,6 +392,7 @@ impl Store {
             tracing::error!(%tangle, post = %post.id, "a stored part is damaged; it must be fetched again");
             self.counters.damage_count += 1;
             self.delete_blobs(tangle, Table::Parts(post.id), damaged_ids);
+            self.report_retained_loss(tangle);
         }
         if needs_demand {
             self.put_demands(tangle, [(post.index, Demand::default())]);
