@@ -14,18 +14,18 @@ const DAMAGE_TIME: Setting<u64> = Setting::new("damage/1");
 /// Makes damage that one run found known to later runs.
 pub(super) struct DamageLog {
     has_new_damage: bool,
+    /// The store's damage count at the last flush.
+    recorded_count: u64,
 }
 
 impl DamageLog {
     pub fn new(store: &Store) -> Self {
-        Self { has_new_damage: is_damaged_at_open(store) }
-    }
-
-    pub fn record_damage(&mut self) {
-        self.has_new_damage = true;
+        Self { has_new_damage: is_damaged_at_open(store), recorded_count: 0 }
     }
 
     pub fn flush(&mut self, context: &mut Context, now: Time) {
+        let damage_count = context.get_store().get_damage_count();
+        self.has_new_damage |= std::mem::replace(&mut self.recorded_count, damage_count) < damage_count;
         if std::mem::take(&mut self.has_new_damage) {
             DAMAGE_TIME.put(context.engine.get_store_mut(), &context.clock.get_time_ms(now));
         }
@@ -33,7 +33,7 @@ impl DamageLog {
 }
 
 pub(super) fn is_damaged_at_open(store: &Store) -> bool {
-    store.get_open_report().is_damaged || store.get_statistics().damage_count > 0
+    store.get_open_report().is_damaged || store.get_damage_count() > 0
 }
 
 /// Finds the identity that added `key`, for a store that has lost its device record.
@@ -76,7 +76,7 @@ impl DeviceNode {
     /// Records the damage in `report`, and has the store rewrite the damaged files.
     pub fn finish_log_check(&mut self, now: Time, report: LogReport) {
         if self.get_store_mut().finish_log_check(report) {
-            self.damage_log.record_damage();
+            self.damage_log.has_new_damage = true;
             self.damage_log.flush(&mut self.context, now);
         }
     }

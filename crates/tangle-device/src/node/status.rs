@@ -143,6 +143,9 @@ impl DeviceNode {
                 StorageFailed,
                 "damage took one of their ancestors, which the relays lack; a repair signs them again".into(),
             )
+        } else if let Some(id) = self.outbox.find_incomplete_message() {
+            let cause = format!("this device has lost a text or a file of post {id}, which no relay has confirmed");
+            (StorageFailed, format!("{cause}; delete that post, and publish it again"))
         } else if gateway.is_stalled() {
             (
                 TooFewReceipts,

@@ -3,8 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tangle_core::{PostId, Role, TangleId};
-use tangle_device::{DeviceNode, NodeOptions};
+use rand::SeedableRng;
+use tangle_core::{EncryptedAttachments, NewAttachment, PostId, Role, TangleId};
+use tangle_device::view::{PostChange, encode_message};
+use tangle_device::{DeliveryProblemCause, DeviceNode, NodeOptions, PublishRequest};
 use tangle_store::{Disk, FileName, MemoryDisk, Store, StoreOptions};
 use tangle_virtual::{HostId, Stop};
 
@@ -120,6 +122,42 @@ fn damage_to_the_start_of_the_log_is_repaired() {
         assert!(damage_time_ms.is_some(), "offset {offset} is unreported");
         assert_eq!(run_log_check(&mut world), damage_time_ms, "offset {offset} is unrepaired");
     }
+}
+
+#[test]
+fn a_destroyed_unsaved_file_is_reported_with_its_post_until_that_is_deleted() {
+    let mut world = World::start();
+    let phone = world.add_person();
+    let feed = world.create_feed(phone);
+    world.wait_until_settled(phone);
+    world.set_online(phone, false);
+    let file = NewAttachment { name: "a".into(), media_type: "text/plain".into(), data: vec![7; 300_000].into() };
+    let attachments = EncryptedAttachments::encrypt(&[file], &mut rand_chacha::ChaCha8Rng::seed_from_u64(1)).ok();
+    let bodies = vec![encode_message("file".into(), None).unwrap()];
+    let request = PublishRequest { bodies, attachments, ..Default::default() };
+    let id = world.call(phone, |node, now| node.publish(now, feed, request)).unwrap()[0];
+    world.network.run_for(SECOND);
+    world.publish(phone, feed, 20).unwrap();
+    world.network.run_for(SECOND);
+    (150_000..150_064).for_each(|offset| world.devices[&phone].1.corrupt_byte(SEGMENT, offset).unwrap());
+    world.set_online(phone, true);
+    world.network.run_for(10 * SECOND);
+
+    for _ in 0..2 {
+        assert!(world.get_node(phone).get_damage_time_ms().is_some());
+        for _ in 0..60 {
+            let status = world.get_status(phone);
+            let problem = status.delivery_problem.unwrap();
+            assert_eq!((status.unsaved_count, problem.cause), (1, DeliveryProblemCause::StorageFailed));
+            assert!(problem.message.contains(&id.to_string()), "{}", problem.message);
+            world.network.run_for(SECOND);
+        }
+        world.restart_device(phone, true);
+        world.network.run_for(10 * SECOND);
+    }
+    world.call(phone, |node, now| node.change_post(now, feed, id, PostChange::Delete, None)).unwrap();
+    world.wait_until_settled(phone);
+    assert_eq!(world.get_status(phone).delivery_problem, None);
 }
 
 #[test]

@@ -241,6 +241,11 @@ impl Store {
         }
     }
 
+    /// Returns [`StoreStatistics::damage_count`] without computing the gauges.
+    pub fn get_damage_count(&self) -> u64 {
+        self.counters.damage_count
+    }
+
     /// Returns whether the tangle has no pending submission and nothing left to commit.
     fn is_settled(&self, state: &TangleState) -> bool {
         state.ingest.is_none() && self.commits.is_durable(state.last_commit)

@@ -33,7 +33,6 @@ impl DeviceNode {
                 }
             }
             StoreEvent::Damaged { tangle } => {
-                self.damage_log.record_damage();
                 self.view = Default::default();
                 if tangle == self.context.identity.id {
                     for feed in self.get_store().list_tangles() {

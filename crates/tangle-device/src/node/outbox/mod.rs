@@ -90,6 +90,11 @@ impl Outbox {
         self.tangles.iter().filter(|(_, outbox)| !outbox.held_posts.is_empty()).map(|(tangle, _)| *tangle)
     }
 
+    /// Returns a message whose unsaved text, edit or file this device cannot upload.
+    pub fn find_incomplete_message(&self) -> Option<PostId> {
+        self.tangles.values().find_map(TangleOutbox::get_incomplete_message)
+    }
+
     pub fn get_read_error(&self) -> Option<&Error> {
         self.unread_tangles.values().map(|unread| &unread.error).find(|error| !error.is_loading())
     }
@@ -270,6 +275,9 @@ impl Outbox {
             };
             if is_repeat && context.engine.list_channels(&tangle).iter().any(is_committed) {
                 outbox.handle_committed_upload();
+                if outbox.names_every_post {
+                    outbox.update_incomplete_post(context.get_store_mut(), &tangle);
+                }
             }
             let ids = outbox.select_requests(context.get_store().get_committed_log(&tangle).len(), is_repeat);
             requests.extend(ids.into_iter().map(|id| (tangle, id)));

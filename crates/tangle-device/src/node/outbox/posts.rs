@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use tangle_core::{Graph, PostId, PublicKey};
+use tangle_core::{Graph, PostId, PublicKey, TangleId};
+use tangle_store::Store;
 
 /// The posts that await receipts at first if each needs its own. They take 16 KiB, and a stalled request is repeated.
 const MIN_NAMED_POSTS: usize = 256;
@@ -14,6 +15,8 @@ const MAX_NAMED_POSTS: usize = 2 * tangle_sync::limits::MAX_RECEIPT_REQUEST_IDS;
 const MAX_RESENT_ENTRIES: usize = 256;
 /// After this many channels without a receipt, the next ones reconcile before they send anything.
 const MAX_EARLY_ATTEMPTS: u32 = 2;
+/// The oldest posts that are checked for lost bytes. A post that cannot be saved becomes one of them as others are saved.
+const MAX_CHECKED_POSTS: usize = 8;
 
 pub(super) struct UnsavedPost {
     pub id: PostId,
@@ -54,6 +57,8 @@ pub(super) struct TangleOutbox {
     last_repeated_index: Option<u32>,
     /// Whether a home lacks a body of this tangle, so that its receipts cover only the posts that they name.
     pub names_every_post: bool,
+    /// One of `posts` whose bytes this device lacks: its index, and the message that it is or edits.
+    pub incomplete_post: Option<(u32, PostId)>,
     naming_pass: NamingPass,
     /// The channels that were opened since the last receipt.
     pub attempt_count: u32,
@@ -99,6 +104,23 @@ impl TangleOutbox {
         let stalled_index = self.oldest_requested_index.filter(|index| self.last_repeated_index == Some(*index));
         self.names_every_post |=
             stalled_index.and_then(|index| self.posts.get(&index)).is_some_and(|post| post.relay.is_none());
+    }
+
+    /// Looks for an `incomplete_post` among the oldest posts without a receipt. A failed or parked read changes nothing.
+    pub fn update_incomplete_post(&mut self, store: &mut Store, tangle: &TangleId) {
+        let oldest_posts = self.posts.iter().take(MAX_CHECKED_POSTS).filter(|(_, post)| post.relay.is_none());
+        let mut results = oldest_posts.filter_map(|(&index, _)| {
+            store.find_incomplete_message(tangle, index).map(|found| found.map(|id| (index, id))).transpose()
+        });
+        if let Ok(found) = results.next().transpose() {
+            self.incomplete_post = found;
+        }
+    }
+
+    /// Returns the message of `incomplete_post`, unless a relay has confirmed that post since.
+    pub fn get_incomplete_message(&self) -> Option<PostId> {
+        let (index, message) = self.incomplete_post?;
+        self.posts.get(&index)?.relay.is_none().then_some(message)
     }
 
     /// Returns the next posts below `end_index` that fit in the window. A pass that has stalled or ended starts again.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tangle_core::{ChangeKind, IdentityId, PartSlice, SliceId, TangleId};
+use tangle_core::{ChangeKind, IdentityId, PartSlice, PostId, SliceId, TangleId};
 
 use super::bans::MessageState;
 use super::state::EntryState;
@@ -32,6 +32,17 @@ impl Store {
             }
         }
         Ok(true)
+    }
+
+    /// Returns the message that entry `index` is or edits, if the store lacks bytes of the entry that no ban withholds.
+    pub fn find_incomplete_message(&mut self, tangle: &TangleId, index: u32) -> Result<Option<PostId>> {
+        // Addressed parts can be built again.
+        let is_incomplete = |state: &EntryState| {
+            !state.awaits_release() && !state.is_complete() && state.root.is_none_or(|root| !root.is_addressed)
+        };
+        let Some(state) = self.read_state(tangle, index)?.filter(is_incomplete) else { return Ok(None) };
+        let change = self.read_changes(tangle, index..index + 1)?.0.pop();
+        Ok(Some(change.map_or(state.id, |(_, target)| target)))
     }
 
     /// Reads the text of entry `index` for a home to retain, if it is a banned edit that this device signed.
