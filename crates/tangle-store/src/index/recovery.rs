@@ -50,8 +50,9 @@ impl Recovery {
             suspect_extents: Vec::new(),
         };
         let is_loaded = recovery.load_resident_rows(files)?;
-        let is_complete = |(file, usage): (_, &super::FileUsage)| recovery.lengths.get(file) >= Some(&usage.length);
-        recovery.is_rebuilt = !is_loaded || !recovery.index.header.files.iter().all(is_complete);
+        let is_incomplete = |(file, usage): &(_, &super::FileUsage)| recovery.lengths.get(*file) < Some(&usage.length);
+        let incomplete_file = recovery.index.header.files.iter().find(is_incomplete).map(|(file, _)| *file);
+        recovery.is_rebuilt = !is_loaded || incomplete_file.is_some();
         if recovery.is_rebuilt {
             let marker = find_marker(&**disk, &recovery.lengths)?;
             let catalog = Catalog::read_file(&**disk, marker)?;
@@ -61,6 +62,9 @@ impl Recovery {
                 let header = catalog.header.clone().unwrap_or(Header { marker, end, ..Header::default() });
                 recovery.index = Index::new(recovery.index.tree, header);
                 recovery.load_catalog(&**disk, catalog)?;
+            } else if let Some(file) = incomplete_file {
+                // A file that has only bodies or parts leaves no gap in any log.
+                recovery.report_damage(format!("{file} is missing or truncated"));
             }
         }
         recovery.replay_log(&**disk)?;

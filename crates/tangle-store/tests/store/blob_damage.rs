@@ -181,3 +181,21 @@ fn an_interrupted_erasure_is_not_damage() {
     }
     assert_eq!(find_bytes(&fixture.disk, LAST_PART_START), None);
 }
+
+#[test]
+fn a_lost_segment_that_has_only_parts_is_reported() {
+    let Fixture { feed, parts, .. } = Fixture::new();
+    let (disk, options) = (create_disk(), || StoreOptions { segment_bytes: 100_000, ..StoreOptions::for_relay() });
+    let mut store = Store::open(disk.clone(), options()).unwrap();
+    ingest_posts(&mut store, feed.id, feed.get_posts(..));
+    for slice in parts.slices.chunks(1) {
+        store.put_parts(&feed.id, PARTS_INDEX, slice, SOURCE).unwrap();
+        store.run_until_idle().unwrap();
+    }
+    store.close().unwrap();
+    disk.remove_file(find_bytes(&disk, b"<part 6>").unwrap().0).unwrap();
+    let mut store = Store::open(disk.clone(), options()).unwrap();
+    assert!(store.get_open_report().is_damaged);
+    assert_eq!(read_all_posts(&mut store, feed.id).len(), feed.posts.len());
+    assert!(!store.has_all_parts(&feed.id, PARTS_INDEX).unwrap());
+}
