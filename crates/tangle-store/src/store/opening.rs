@@ -109,7 +109,8 @@ impl Store {
         store.load_lost_posts();
         store.watch_stored_entries();
         store.repair_recovered_tangles(suspect_extents)?;
-        if is_rebuilt {
+        // A damaged record may have been a marker or a retention period.
+        if is_rebuilt || store.open_report.is_damaged {
             store.reapply_all_changes();
         } else {
             let with_merges = store.index.tangles.values().filter(|indexed| indexed.merge_end_index > 0);

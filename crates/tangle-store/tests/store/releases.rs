@@ -1,8 +1,11 @@
 //! What a store serves of a restored post.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use bytes::Bytes;
 use tangle_core::{ChangeBody, ChangeKind, Header, Kind};
-use tangle_store::Store;
+use tangle_store::{FileName, Store, StoreOptions};
 
 use crate::support::*;
 
@@ -65,4 +68,36 @@ fn a_deletion_that_arrives_with_its_restore_withholds_the_body_until_it_is_suppl
         supply_body(&mut store, &feed);
         assert!(is_served(&mut store, &feed));
     }
+}
+
+#[test]
+fn damage_to_the_records_of_a_ban_neither_releases_the_body_nor_stops_its_expiry() {
+    let (disk, mut feed) = (create_disk(), Feed::new(1, 1, 200));
+    let mut store = Store::open(disk.clone(), StoreOptions::for_relay()).unwrap();
+    commit_with_filler(&mut store, &mut feed, 0);
+    sign_change(&mut feed, ChangeKind::Delete);
+    commit_with_filler(&mut store, &mut feed, 0);
+    store.advance_retention(Duration::ZERO);
+    commit_with_filler(&mut store, &mut feed, 3);
+    drop(store);
+    let mut damaged_count = 0;
+    for offset in (0..4096).step_by(16) {
+        let disk = Arc::new(disk.copy_contents());
+        (offset..offset + 16).for_each(|offset| disk.corrupt_byte(FileName::Segment(1), offset).unwrap());
+        let mut store = Store::open(disk, StoreOptions::for_relay()).unwrap();
+        store.run_until_idle().unwrap();
+        // Damage to a post truncates the log, whose changes are then applied again.
+        if !store.read_posts(&feed.id, 0..u32::MAX, usize::MAX).is_ok_and(|posts| posts.len() == feed.posts.len()) {
+            continue;
+        }
+        assert!(!is_served(&mut store, &feed), "damage at offset {offset} releases the body");
+        for day_count in [0, 8, 16] {
+            store.advance_retention(Duration::from_hours(24 * day_count));
+            store.run_until_idle().unwrap();
+        }
+        let bodies = store.read_retained_bodies(&feed.id, &[INDEX], usize::MAX, None).unwrap();
+        assert!(bodies.is_empty(), "damage at offset {offset} stops the expiry");
+        damaged_count += usize::from(store.get_open_report().is_damaged);
+    }
+    assert!(damaged_count > 0);
 }

@@ -162,7 +162,7 @@ impl Store {
         }
     }
 
-    /// Applies all changes again, after a rebuild of the index has brought back deleted markers.
+    /// Applies all changes again, after a rebuild of the index has brought back deleted markers, or damage has taken some.
     pub(in crate::store) fn reapply_all_changes(&mut self) {
         for tangle in self.list_tangles() {
             if let Some(number) = self.tangles[&tangle].number.filter(|number| self.index.tangles.contains_key(number))
