@@ -10,6 +10,7 @@ use tangle_core::{BodyDigest, IdentityId, PostId, Rejection, TangleId, VerifiedP
 
 use crate::blob_faults::SharedBlobFaults;
 use crate::entry::{Entry, EntryDecoder, Payload, decode_payload};
+use crate::index::blob_listings::BlobListings;
 use crate::index::schema::{Blob, Extent, IndexedTangle, Table};
 use crate::log::reader::{ReadMode, RecordReader};
 use crate::log::record::{Record, RecordKind, TangleNumber};
@@ -31,6 +32,8 @@ pub(crate) struct TangleReader {
     pub indexed: IndexedTangle,
     pub erasures: PendingErasures,
     pub pending_blobs: Option<Arc<TangleBlobs>>,
+    /// Empty in a reader whose results may be used after the next change of the index.
+    pub blob_listings: BlobListings,
     /// `None` on a relay.
     pub own_identity: Option<IdentityId>,
     /// Receives the damaged blobs that reads find.
@@ -60,6 +63,7 @@ impl TangleReader {
             indexed,
             erasures: Default::default(),
             pending_blobs: None,
+            blob_listings: Default::default(),
             own_identity: None,
             faults: Default::default(),
         })

@@ -4,6 +4,7 @@
 //! values are in the tree and in memory.
 
 pub(crate) mod arrivals;
+pub(crate) mod blob_listings;
 pub(crate) mod catalog;
 pub(crate) mod change;
 mod complete_ranges;
@@ -18,6 +19,7 @@ use std::io;
 use tangle_core::{IdentityId, PostId, TangleId};
 
 use self::arrivals::ArrivalRun;
+use self::blob_listings::BlobListings;
 use self::change::{Change, Effect, NewEntries};
 use self::schema::*;
 use crate::log::frame::LogPosition;
@@ -33,6 +35,8 @@ pub(crate) struct Index {
     /// The size of all `Held` records.
     pub held_bytes: u64,
     pub tree: Tree,
+    /// Must be cleared when blob rows change other than by `put_row`.
+    pub blob_listings: BlobListings,
     /// The position from which a restart would replay the log.
     pub flushed_end: LogPosition,
     /// The growth of the log since the last freeze.
@@ -54,6 +58,7 @@ impl Index {
             values: BTreeMap::new(),
             held_bytes: 0,
             tree,
+            blob_listings: BlobListings::default(),
             unfrozen_bytes: 0,
             frozen_header: None,
             dirty_tangles: BTreeSet::new(),
@@ -254,6 +259,7 @@ impl Index {
         {
             indexed.complete_ranges.get_mut().remove_index(!index);
         }
+        self.blob_listings.update_listing(tangle, table, index, cell.value.is_some());
         self.tree.put_cell(get_space(tangle), &table.build_key(index), cell);
     }
 

@@ -31,6 +31,7 @@ impl Index {
     /// Takes the tree of `rebuilt` if `result` is a success, and returns the tangles that have lost records.
     pub fn adopt_rebuilt(&mut self, rebuilt: Self, result: io::Result<()>) -> io::Result<Vec<TangleNumber>> {
         self.tree.finish_successor(rebuilt.tree, result.is_ok());
+        self.blob_listings = Default::default();
         result?;
         self.tangles.values_mut().for_each(|indexed| indexed.complete_ranges = Default::default());
         (self.frozen_header, self.flushed_end) = (None, rebuilt.header.end);

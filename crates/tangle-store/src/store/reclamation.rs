@@ -237,6 +237,7 @@ impl Store {
         }
         index.header.files.retain(|file, _| !sources.contains(file));
         index.tree.insert_frozen_rows(rows);
+        index.blob_listings = Default::default();
         reclamation.compacted_files.append(&mut sources);
         reclamation.compacted_files.append(&mut reclamation.unused_files);
         (reclamation.catalog_bytes, reclamation.is_catalog_requested) = (catalog_bytes, false);

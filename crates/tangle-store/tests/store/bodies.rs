@@ -307,3 +307,36 @@ fn random_changes_match_a_model_and_leave_no_erased_bytes() {
         }
     }
 }
+
+/// Without a cache of index blocks, each scan of a post's slices reads from the disk.
+#[test]
+fn a_transfer_scans_the_slices_of_a_post_once_and_sees_their_changes() {
+    let extra = ExtraParts::OnDemand((0..2000).map(|index| create_text("part", index)).collect());
+    let (mut feed, parts) = (Feed::new(1, 0, 0), PostParts::build(Bytes::from("common"), extra).unwrap());
+    let clear_body = ClearBody { body_type: 7, target: None, parts: Some(parts.root), data: &[] };
+    feed.posts.push(feed.sign_content(vec![feed.posts.last().unwrap().id()], clear_body.encode().to_vec()));
+    let (disk, index, (stored_slices, last_slice)) =
+        (create_disk(), feed.posts.len() as u32 - 1, parts.slices.split_at(2000));
+    let mut store = open_store(&disk);
+    ingest_posts(&mut store, feed.id, feed.get_posts(..));
+    store.put_parts(&feed.id, index, stored_slices, SOURCE).unwrap();
+    store.run_until_idle().unwrap();
+    store.close().unwrap();
+    let mut store =
+        Store::open(disk.clone(), StoreOptions { index_cache_bytes: 0, ..StoreOptions::default() }).unwrap();
+    store.run_until_idle().unwrap();
+    let read_counts = [0; 3].map(|_| {
+        let start_count = disk.get_read_count();
+        assert_eq!(store.list_missing_slices(&feed.id, index).unwrap(), [last_slice[0].id()]);
+        disk.get_read_count() - start_count
+    });
+    println!("{read_counts:?}");
+    assert!(read_counts[2] <= 8, "{read_counts:?} reads");
+
+    store.put_parts(&feed.id, index, last_slice, SOURCE).unwrap();
+    store.run_until_idle().unwrap();
+    assert!(store.has_all_parts(&feed.id, index).unwrap());
+    store.erase_bodies(&feed.id, &[index]).unwrap();
+    store.run_until_idle().unwrap();
+    assert_eq!(store.count_parts(&feed.id, index, 1..u32::MAX).unwrap(), 0);
+}

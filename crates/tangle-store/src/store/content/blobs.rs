@@ -13,7 +13,7 @@ use crate::limits::TARGET_RECORD_BYTES;
 use crate::log::record::TangleNumber;
 use crate::operation::Operation;
 use crate::reader::TangleReader;
-use crate::{Store, StoreEvent};
+use crate::{Result, Store, StoreEvent};
 
 /// A tangle's blobs, or `None` for their deletions, each with the number of the commit that it awaits.
 pub(crate) type TangleBlobs = BTreeMap<(Table, u32), (Option<Bytes>, u64)>;
@@ -46,8 +46,10 @@ impl TangleReader {
             .map_or_else(|| self.read_blob(table, index), |blob| Ok(blob.clone().map(Some)))
     }
 
-    /// Lists the blobs of `table` in `range`, including the changes that await their commit.
-    pub(super) fn list_latest_blobs(&self, table: Table, range: RangeInclusive<u32>) -> io::Result<BTreeSet<u32>> {
+    fn list_durable_blobs(&self, table: Table, range: RangeInclusive<u32>) -> io::Result<BTreeSet<u32>> {
+        if let Some(indexes) = self.blob_listings.get_indexes(self.number, table) {
+            return Ok(if range == (0..=u32::MAX) { indexes.clone() } else { indexes.range(range).copied().collect() });
+        }
         let mut indexes = BTreeSet::new();
         if table != Table::Withheld || *range.start() < self.indexed.withheld_end_index {
             for row in table.scan_rows::<Blob>(&self.tree.pin_version(), self.number, *range.start()) {
@@ -58,6 +60,12 @@ impl TangleReader {
                 }
             }
         }
+        Ok(indexes)
+    }
+
+    /// Lists the blobs of `table` in `range`, including the changes that await their commit.
+    pub(super) fn list_latest_blobs(&self, table: Table, range: RangeInclusive<u32>) -> io::Result<BTreeSet<u32>> {
+        let mut indexes = self.list_durable_blobs(table, range.clone())?;
         let keys = (table, *range.start())..=(table, *range.end());
         for (&(_, index), (blob, _)) in self.pending_blobs.iter().flat_map(|blobs| blobs.range(keys.clone())) {
             _ = if blob.is_some() { indexes.insert(index) } else { indexes.remove(&index) };
@@ -79,6 +87,16 @@ impl TangleReader {
 }
 
 impl Store {
+    /// Saves later reads the scan of `table`, which is that of a post's parts or releases.
+    pub(super) fn cache_blob_listing(&mut self, tangle: &TangleId, table: Table) -> Result<()> {
+        let number = self.tangles.get(tangle).and_then(|state| state.number);
+        if let Some(number) = number.filter(|number| self.index.blob_listings.get_indexes(*number, table).is_none()) {
+            let indexes = self.read_content(tangle, move |reader| reader.list_durable_blobs(table, 0..=u32::MAX))?;
+            self.index.blob_listings.add_listing(number, table, indexes);
+        }
+        Ok(())
+    }
+
     /// Puts `blobs` in the next commit. A second copy of a body or a part would escape erasure.
     pub(super) fn put_blobs(&mut self, tangle: &TangleId, table: Table, mut blobs: Vec<(u32, Bytes)>) {
         blobs.sort_by_key(|(index, _)| *index);

@@ -3,6 +3,7 @@
 //! Deleting a marker is not enough: a rebuild of the index finds every marker that no compaction has removed. So a
 //! release is a blob of its own, whose index is its version.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 
@@ -59,7 +60,10 @@ impl EntryState {
     pub fn separate_withheld_slices(&mut self) {
         self.slice_ids.append(&mut self.withheld_slice_ids);
         if let Some(release) = self.release.as_ref().filter(|_| !self.is_withheld && self.demand.is_some()) {
-            self.withheld_slice_ids.extend(self.slice_ids.extract_if(.., |id| !release.is_released(SliceId(*id))));
+            // Building a set from sorted IDs is several times faster than moving them one by one.
+            let (released, withheld): (Vec<u32>, Vec<u32>) =
+                self.slice_ids.iter().partition(|id| release.is_released(SliceId(**id)));
+            (self.slice_ids, self.withheld_slice_ids) = (BTreeSet::from_iter(released), BTreeSet::from_iter(withheld));
         }
     }
 

@@ -14,6 +14,9 @@ use crate::reader::TangleReader;
 use crate::serialization::encode_value;
 use crate::{Result, Store};
 
+/// The number of stored slices from which a post's blob listings are cached.
+const MIN_CACHED_SLICES: usize = 64;
+
 /// The blob of [`Table::Demands`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Demand {
@@ -222,6 +225,7 @@ impl Store {
         read: impl Fn(&TangleReader) -> io::Result<T> + Send + 'static,
     ) -> Result<T> {
         let Some(reader) = self.get_reader(tangle) else { return Ok(T::default()) };
+        let reader = TangleReader { blob_listings: self.index.blob_listings.clone(), ..reader };
         self.read_or_park(
             tangle,
             move |may_wait| {
@@ -251,7 +255,14 @@ impl Store {
     /// Reads one durable entry, with all committed changes applied.
     pub(super) fn read_state(&mut self, tangle: &TangleId, index: u32) -> Result<Option<EntryState>> {
         self.apply_changes(tangle)?;
-        Ok(self.read_states(tangle, [index], usize::MAX)?.pop())
+        let state = self.read_states(tangle, [index], usize::MAX)?.pop();
+        let is_large =
+            |state: &&EntryState| state.slice_ids.len() + state.withheld_slice_ids.len() >= MIN_CACHED_SLICES;
+        if let Some(EntryState { id, release, .. }) = state.as_ref().filter(is_large) {
+            self.cache_blob_listing(tangle, Table::Parts(*id))?;
+            release.iter().try_for_each(|_| self.cache_blob_listing(tangle, Table::Releases(*id)))?;
+        }
+        Ok(state)
     }
 
     pub(super) fn put_demands(&mut self, tangle: &TangleId, demands: impl IntoIterator<Item = (u32, Demand)>) {
