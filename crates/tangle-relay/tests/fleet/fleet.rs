@@ -138,6 +138,11 @@ impl Fleet {
     }
 
     pub fn start_relay(&mut self, index: usize) {
+        self.start_wrapped_relay(index, |node| node);
+    }
+
+    /// Unless `wrap_node` returns its argument, the methods that access the relay's node panic.
+    pub fn start_wrapped_relay<N: tangle_sync::Node + 'static>(&mut self, index: usize, wrap_node: fn(RelayNode) -> N) {
         let key = create_key(0, index);
         let mut store = Store::open(self.disks[index].clone(), self.store_options.clone()).unwrap();
         self.start_count += 1;
@@ -152,7 +157,7 @@ impl Fleet {
             store,
             self.start_count,
         );
-        self.network.start_node(self.hosts[index], key.public_key(), node.unwrap());
+        self.network.start_node(self.hosts[index], key.public_key(), wrap_node(node.unwrap()));
     }
 
     pub fn kill_relay(&mut self, index: usize) {

@@ -10,6 +10,7 @@ use tangle_device::view::{AttachmentId, PostChange, TextState, encode_message};
 use tangle_device::{AccessChange, DeviceNode, NodeOptions, PublishRequest};
 use tangle_relay::{RelayNode, RelayOptions};
 use tangle_store::{Disk, MemoryDisk, Store, StoreOptions};
+use tangle_sync::{Event, Features, Io, Node, Time};
 use tangle_virtual::{HostId, Stop};
 
 use crate::fleet::{CONVERGENCE_TIMEOUT, Fleet};
@@ -320,4 +321,47 @@ fn a_copy_stays_withheld_on_a_new_disk_after_a_restore_that_supplied_nothing() {
     fixture.fleet.network.run_for(CONVERGENCE_TIMEOUT);
     assert_eq!((fixture.read_text(owner).0, fixture.list_holders()), (TextState::Missing, vec![0, 1, 2]));
     fixture.assert_restorable();
+}
+
+/// A relay whose peers appear to be of a release without [`Features::RETAINED_COPIES`].
+struct UpgradedRelay(RelayNode);
+
+impl Node for UpgradedRelay {
+    fn handle_event(&mut self, now: Time, mut event: Event, io: &mut dyn Io) {
+        // A `PeerHello` is variant 0, follows the frame's tag, and starts with its features.
+        let encode_hello_start = |features: Features| postcard::to_stdvec(&(0_u8, features)).unwrap();
+        if let Event::Frame { frame, .. } = &mut event
+            && let Some(rest) = frame[1..].strip_prefix(&encode_hello_start(Features::SUPPORTED_BY_RELAYS)[..])
+        {
+            *frame = [&frame[..1], &encode_hello_start(Features::SUPPORTED), rest].concat().into();
+        }
+        self.0.handle_event(now, event, io);
+    }
+
+    fn flush(&mut self, now: Time, io: &mut dyn Io) {
+        self.0.flush(now, io);
+    }
+
+    fn get_next_timeout(&self) -> Option<Duration> {
+        self.0.get_next_timeout()
+    }
+}
+
+/// The known issue `old_relay_counts_without_retained_copy`.
+#[test]
+#[should_panic(expected = "three copies are counted, and only the relays [0] have the retained text")]
+fn a_relay_of_an_earlier_release_with_a_new_disk_counts_only_with_the_retained_copy() {
+    let mut fixture = Fixture::start(3, false);
+    fixture.change_post(fixture.author, PostChange::Delete);
+    fixture.fleet.kill_relay(0);
+    (1..3).for_each(|index| fixture.fleet.wipe_relay(index));
+    fixture.fleet.start_wrapped_relay(0, UpgradedRelay);
+    (1..3).for_each(|index| fixture.fleet.start_relay(index));
+    fixture.fleet.network.run_for(2 * CONVERGENCE_TIMEOUT);
+    let status = fixture.fleet.network.get_node::<UpgradedRelay>(fixture.fleet.hosts[0]).0.get_status();
+    let holders = fixture.list_holders();
+    assert!(
+        status.under_replicated_count > 0 || holders == [0, 1, 2],
+        "three copies are counted, and only the relays {holders:?} have the retained text"
+    );
 }
