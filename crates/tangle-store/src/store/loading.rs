@@ -129,6 +129,10 @@ impl Store {
                 Err(OpeningError::Io(error)) => return Err(error.into()),
             }
         }
+        if may_wait {
+            // Their opening was cancelled above, so nothing else keeps the graph open for them.
+            self.notify_parked_callers(tangle);
+        }
         self.close_graphs();
         Ok(())
     }

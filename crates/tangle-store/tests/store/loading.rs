@@ -348,3 +348,12 @@ fn a_parked_read_of_lost_bytes_ends() {
     });
     assert!(has_ended, "the read is still parked after 100 loads");
 }
+
+#[test]
+fn a_blocking_read_that_cancels_an_opening_resumes_its_parked_callers() {
+    let feed = Feed::new(1, 100, 10);
+    let mut store = open_cold_store(&write_feed(&feed, 100));
+    assert!(is_parked(&mut store, feed.id));
+    store.read_graph(&feed.id, Graph::len).unwrap();
+    assert_eq!(store.poll_event(), Some(StoreEvent::Loaded { tangle: feed.id }));
+}
