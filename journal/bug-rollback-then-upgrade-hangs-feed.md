@@ -27,4 +27,4 @@ treats it as damage.
 
 **Test.** `opening_raises_version_2_and_a_check_does_not` and `a_parked_read_of_lost_bytes_ends`, in `crates/tangle-store/tests/store`.
 
-**Cost.** An upgraded directory cannot go back to 7edd28b, and the first start needs one free block.
+**Cost.** An upgraded directory cannot go back to 7edd28b.

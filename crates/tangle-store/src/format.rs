@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use crate::disk::{Disk, FileName, read_if_intact};
+use crate::disk::{Disk, FileName, Overwrite, read_if_intact};
 use crate::index::catalog::{Catalog, write_catalog};
 use crate::index::schema::Header;
 use crate::limits::FORMAT_VERSION;
@@ -73,8 +73,12 @@ pub(crate) fn prepare_store(disk: &Arc<dyn Disk>) -> Result<bool> {
     }
     match read_format_version(&**disk)? {
         1 => migrate_store(disk)?,
-        // Version 3 only adds records, which a program of version 2 would discard.
-        2 => write_format_file(&**disk, FORMAT_VERSION)?,
+        // Version 3 only adds records, which a program of version 2 would discard. One byte in place needs no free space.
+        2 if !is_format_file_damaged(&**disk)? => {
+            let digit = Overwrite::Byte { offset: FORMAT_PREFIX.len() as u64, value: b'3' };
+            disk.overwrite_durably(FileName::Format, &[digit])?;
+            disk.sync_directory()?;
+        }
         _ => {
             if is_format_file_damaged(&**disk)? {
                 // The store also opens with the damaged file, so a full disk is no reason to fail.
