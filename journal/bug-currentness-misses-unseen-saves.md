@@ -13,3 +13,9 @@ them. Counting only homes' receipts would close that case, and stop saving whene
 The case of substitutes is open and not impossible. Either the smaller side of a partition stops saving, or no feed is current while two
 relays are unreachable. Each gives up a documented behaviour, and neither was tried.
 `two_substitutes_behind_a_partition_hide_no_saved_post` is its expected failure.
+
+**Independent check.** By a model that had not written the argument. The snapshot argument is sound if two of three relays must become
+current after a power cut, and if relays use only their disks and messages. A hypervisor's generation ID would detect some snapshots,
+and is not read. The part on substitutes is not approved as an impossibility: it names a fix that costs only availability, and that
+fix was not tried. Suspended homes, two homes that save unseen before one is wiped, and a misused
+`bootstrap` are not argued here.

@@ -19,3 +19,9 @@ needs a new record format, and a rule for an own post that can never get receipt
 reaches every copy of a header would still hold its descendants.
 
 **Test.** `tests/cases/damaged_only_copy_holds_descendants.py`, which is expected to fail.
+
+**Independent check.** By a model that had not written the argument. The journal had no argument for this bug, so this checks the one in
+docs/storage.md. It is sound once the only copy is destroyed: promise 3 requires the descendants to be held. It does not show that damage
+must destroy that copy. A second local copy of each unsaved post, as the store keeps of roots, would survive the case's 200 bytes, and was not
+tried. Devices do not scrub, and `doctor --repair` does not sign grants or revocations again. A log that lost whole final frames equals an
+older disk, so only a record outside it can show the loss; relays have one in `CONFIG.run`. Approved for the holding only.

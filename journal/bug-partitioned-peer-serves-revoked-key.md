@@ -14,3 +14,8 @@ the others, so that the owner knows where the key still works; the device comput
 new members-only posts, as a starting relay does. That would stop the delivery on the smaller side of every partition, and was not tried.
 
 **Test.** `tests/cases/partitioned_peer_serves_revoked_key.py`, an expected failure.
+
+**Independent check.** By a model that had not written the argument. The argument is sound for a member who is cut off, and promise 5
+needs that member to sync directly. It does not cover the rest of the bug: a home that is cut off, and a provisional relay. Relays need
+not work for weeks offline, so a home without a majority could withhold new members-only posts, as a starting relay does. That costs
+availability and was not tried. Approved for members only.

@@ -11,3 +11,8 @@ other relays are down. There the device must connect.
 second relay for its roster earlier than at its next move. Neither has been built.
 
 **Test.** `tests/cases/removed_relay_stays_trusted.py`, an expected failure.
+
+**Independent check.** By a model that had not written the argument. The argument is sound for a new device that reaches only the removed
+relay, as in the case. It does not cover a device that can reach other relays, which stays on the removed one for 6 to 12 hours
+(`SESSION_LIFETIME`). Asking a second relay for its roster after connecting would cut that to seconds at no cost in availability, and has
+not been built. A stolen provisional relay's 30 days and the irreplaceable operator key are not argued. Approved for the isolated device only.

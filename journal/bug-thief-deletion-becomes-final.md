@@ -19,3 +19,8 @@ decrypt it for a restore still has the text. Only more input can separate the tw
 **What narrows it.** The period runs on each of the author's devices from when that device receives the change, so one that was offline
 still has its full period. It is a setting of each device and relay. Within it, a revocation now
 [reaches every home](bug-revocation-does-not-suspend-expiry.md), and the copies [survive new disks and rosters](bug-drain-destroys-retained-copies.md).
+
+**Independent check.** By a model that had not written the argument. The argument is sound while erasure is promised: both histories
+have the same bytes, so no peer can keep a copy in only one. It holds equally for a dishonest admin's removal. Erasure is the product's
+choice, and the brief's first promise has no exception for it. One narrowing that gives up no promise has not been made: the author's
+other devices could warn of another device's deletions before their copies expire.
