@@ -30,5 +30,9 @@ the subject's posts that the relays lacked are labelled, and the grants among th
 **What remains.** The owner's other posts and the key notices still wait for the quota, and the status says so. A `revoke_key` waits
 if a device that it leaves in place was added after the flood; `--cascade` leaves none.
 
+**The case under load.** Four runs on an overloaded machine ended in the 60 s timeout of an API call, and their output did not show
+which. In five timed runs, all of which passed, the setup's direct syncs took up to 40 s and no other call over 16 s. The setup now
+syncs through the command line, which has no such timeout. The checks and their timing are unchanged.
+
 **Tests.** `tests/cases/revocation_waits_behind_quota.py`, `revocations_in_a_feed_pass_a_flood_and_cancel_nothing_else` and
 `a_removal_passes_a_flood_in_the_past_of_its_subjects_post`.

@@ -55,7 +55,8 @@ with Lan() as lan:
         copy.start()
         for index in range(APPS_PER_COPY):
             copy.call("POST", "/apps", {"name": f"{copy_index} {index}".ljust(256, '"'), "feeds": scope})
-        copy.sync_with(phone)
+        # A late copy downloads 90 MiB here, which can outlast the timeout of an API call on a loaded machine.
+        copy.run_json("sync", phone.get_status()["peer_ticket"])
         copy.wipe()
 
     map_parallel(add_apps, range(COPY_COUNT), 3)
