@@ -57,4 +57,5 @@ with Network(3) as network:
     )
     expected = "awaiting_key" if post["text"] == "original text" else None
     require(post.get("pending_edit") == expected, f"pending_edit is {post.get('pending_edit')}, expected {expected}")
-    require("pending_edit" not in newcomer.read_timeline(feed)[0], "the edit is shown, and still pending")
+    final_post = newcomer.call("GET", f"/posts/{post['id']}")
+    require("pending_edit" not in final_post, "the edit is shown, and still pending")

@@ -171,7 +171,7 @@ impl RecordingClient {
         // A home withholds a deleted text also from a former member, who never gets the deletion. That post is `missing`.
         let (pending_posts, deleted_posts): (Vec<_>, Vec<_>) = posts
             .iter()
-            .filter(|post| post.text.as_ref().is_none_or(String::is_empty))
+            .filter(|post| post.text.as_ref().is_none_or(String::is_empty) || is_text_pending(post))
             .partition(|post| is_text_pending(post));
         let [pending_ids, deleted_ids] =
             [pending_posts, deleted_posts].map(|posts| posts.iter().map(|post| abbreviate_id(&post.id)).collect());
