@@ -249,6 +249,7 @@ impl Replication {
         if !matches!(reason, CloseReason::Finished | CloseReason::Resync) {
             tracing::debug!(%tangle, %reason, "a replica channel failed");
             self.peers[relay.to_index()].lag_time = Some(context.now.monotonic);
+            state.get_or_add_replica(relay).failure_time = Some(context.now.monotonic);
             state.retry_time = context.now.monotonic + REPLICA_RETRY_DELAY;
         }
         // The peer has fetched this copy with its content. It holds more, so another offer would only make it fetch again, for ever.

@@ -173,6 +173,12 @@ impl Replication {
     /// Follows any change of the availability of `relay`.
     pub fn handle_relay_change(&mut self, context: &mut Context, relay: RelayId) {
         self.scan.add_changed_relay(relay);
+        if !context.mesh.is_available(relay) {
+            // The fetches from `relay` may hang, so their tangles choose another source.
+            for tangle in &self.peers[relay.to_index()].content_tangles {
+                self.schedule.mark_due_in_background(tangle);
+            }
+        }
         self.update_isolation(context);
     }
 

@@ -54,9 +54,12 @@ impl Replication {
         let is_idle = !state.is_fetching(context.mesh);
         let homes = context.mesh.get_homes(&tangle.0, &mut state.homes);
         let sources = state.peers.iter().filter(|peer| peer.needs_transfer() && peer.channel.is_none() && is_idle);
-        let source = sources
-            .min_by_key(|peer| (peer.is_fallback_source(context.mesh), !homes.contains(&peer.relay)))
-            .map(|peer| peer.relay);
+        // Sources that have failed take turns, since each may have the only readable copy.
+        let get_rank = |peer: &&Replica| {
+            let has_disk_fault = !context.mesh.is_available(peer.relay);
+            (peer.is_fallback_source(context.mesh), peer.failure_time, has_disk_fault, !homes.contains(&peer.relay))
+        };
+        let source = sources.min_by_key(get_rank).map(|peer| peer.relay);
         match (need, source) {
             (Need::Serving, Some(relay)) => _ = self.open_channel(context, tangle, relay, None),
             (Need::Serving, None) if state.peers.iter().all(|peer| peer.offer.is_none()) => {

@@ -39,6 +39,8 @@ pub(super) struct Replica {
     pub offer: Option<Offer>,
     /// Set whenever `offer` is, and outlasts it.
     pub content: Option<ContentFetch>,
+    /// When a channel to the peer last failed.
+    pub failure_time: Option<Duration>,
 }
 
 impl Replica {
@@ -129,6 +131,7 @@ impl TangleState {
                 unacknowledged: None,
                 offer: None,
                 content: None,
+                failure_time: None,
             });
             self.peers.len() - 1
         });
@@ -143,11 +146,12 @@ impl TangleState {
         self.find_replica(relay).is_some_and(|replica| replica.is_synced)
     }
 
-    /// Tells whether a channel is still in its first transfer to this relay.
+    /// Tells whether a channel is still in its first transfer to this relay. One from a relay with a disk fault may
+    /// never end, and does not count.
     pub fn is_fetching(&self, mesh: &Mesh) -> bool {
         self.peers
             .iter()
-            .filter(|peer| !peer.is_fallback_source(mesh))
+            .filter(|peer| mesh.is_available(peer.relay))
             .any(|peer| peer.channel.is_some() && !peer.is_synced && peer.direction != Direction::Outbound)
     }
 
