@@ -7,6 +7,8 @@
 // Some internal items serve only sockets and listeners.
 #![cfg_attr(not(unix), allow(dead_code))]
 
+#[cfg(unix)]
+mod backlog;
 #[cfg(not(unix))]
 mod browser;
 mod buffer_pool;

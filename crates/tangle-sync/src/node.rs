@@ -133,6 +133,12 @@ pub trait Io {
         (0, 0)
     }
 
+    /// Returns a count that grows while a slow link delivers bytes that the operating system accepted earlier. It stays 0
+    /// for an inbound connection, and if the driver cannot observe that.
+    fn get_backlog_progress_count(&self, _connection: ConnectionId) -> u64 {
+        0
+    }
+
     fn set_keepalive(&mut self, connection: ConnectionId, keepalive: Keepalive);
 
     /// Asks for [`Event::Silent`] after `duration` without input, which is less than the keepalive timeout.

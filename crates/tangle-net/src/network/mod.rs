@@ -236,6 +236,10 @@ impl Io for Network {
         self.connections.get(&id).map_or((0, 0), |connection| (connection.bytes_sent, connection.bytes_received))
     }
 
+    fn get_backlog_progress_count(&self, id: ConnectionId) -> u64 {
+        self.connections.get(&id).map_or(0, |connection| connection.backlog_monitor.progress_count)
+    }
+
     fn set_keepalive(&mut self, id: ConnectionId, keepalive: Keepalive) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         // A shorter timeout counts from now: the peer may not yet send heartbeats at the matching interval.

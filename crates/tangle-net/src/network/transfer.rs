@@ -286,7 +286,10 @@ impl Network {
                     WriteState::Ended
                 }
             };
-        let has_new_timer = connection.stall_detector.record_write(self.now, connection.bytes_sent);
+        let mut has_new_timer = connection.stall_detector.record_write(self.now, connection.bytes_sent);
+        if !connection.is_inbound {
+            has_new_timer |= connection.backlog_monitor.record_write(self.now, connection.bytes_sent);
+        }
         if connection.is_drained_event_due {
             self.report_empty_queue(id);
         }

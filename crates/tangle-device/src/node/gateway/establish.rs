@@ -112,6 +112,7 @@ impl Gateway {
             timeouts: Timeouts::from_round_trip(Duration::ZERO),
             expiry_time: None,
             small_frame_bytes: 0,
+            backlog_progress_count: 0,
             probe: Probe::Due(now.monotonic),
         });
         self.trust_session_if_listed();

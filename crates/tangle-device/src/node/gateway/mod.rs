@@ -109,6 +109,8 @@ struct Session {
     probe: Probe,
     /// See [`Traffic`].
     small_frame_bytes: u64,
+    /// The last value of [`Io::get_backlog_progress_count`].
+    backlog_progress_count: u64,
     /// `None` once the session's lifetime is over, or its relay is slow.
     expiry_time: Option<Duration>,
 }
@@ -214,6 +216,7 @@ impl Gateway {
         let is_waiting = is_waiting || !self.is_connected();
         let disk_stall = self.disk_stall_timer.measure_stall(context.get_store(), now.monotonic);
         self.update_connect_deadline(context, now);
+        self.record_backlog_progress(io, is_waiting);
         let Some(session) = self.session.as_mut().filter(|session| session.is_established) else {
             if self.uses_relays() {
                 return self.dial_relay(context, now, io);

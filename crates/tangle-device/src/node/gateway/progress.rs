@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use tangle_core::{IdPrefix, TangleId};
-use tangle_sync::{ChannelId, ChannelMessage, StreamOffsets};
+use tangle_sync::{ChannelId, ChannelMessage, Io, StreamOffsets};
 
 use super::timeouts::SMALL_FRAME_BYTES;
 use super::{Gateway, Wait};
@@ -123,6 +123,15 @@ impl Gateway {
     pub fn record_channel_frame(&mut self, byte_count: usize) {
         if let Some(session) = self.session.as_mut().filter(|_| byte_count as u64 <= SMALL_FRAME_BYTES) {
             session.small_frame_bytes += SMALL_FRAME_BYTES;
+        }
+    }
+
+    /// Counts the delivery of the socket's backlog, since the gateway cannot answer what is still in it.
+    pub(super) fn record_backlog_progress(&mut self, io: &dyn Io, is_waiting: bool) {
+        let Some(session) = self.session.as_mut().filter(|session| session.is_established) else { return };
+        let count = io.get_backlog_progress_count(session.connection);
+        if std::mem::replace(&mut session.backlog_progress_count, count) != count && is_waiting {
+            self.record_progress(ProgressKind::Transfer);
         }
     }
 
