@@ -109,7 +109,7 @@ fn check_commit(world: &mut World, host: HostId, entries: &[Entry]) -> Result<()
 }
 
 /// Every member's device decrypts a post to the same bytes, unless none of them can. The author's devices can decrypt a
-/// saved post, unless they ask for the recovery phrase.
+/// saved post, unless one asks for the recovery phrase.
 fn check_members_read(world: &mut World) -> Result<()> {
     let history: History = world.list_fleet_posts().into_values().flatten().collect();
     let posts = world.iterate_encrypted_posts().filter(|(post, _)| post.body().get_parts_root().is_none());
@@ -117,17 +117,20 @@ fn check_members_read(world: &mut World) -> Result<()> {
         posts.filter(|(post, _)| history.contains(&post.id())).map(|(post, epoch)| (epoch, post.clone())),
     );
     for post in samples.values() {
-        let (feed, mut results, mut has_author) = (post.tangle(), BTreeMap::new(), false);
+        let (feed, mut results, mut phrase_requests) = (post.tangle(), BTreeMap::new(), Vec::new());
         for host in world.list_hosts(Machine::is_awake_device) {
             let is_reader = world.can_read(host, feed, &history, &history);
             let node = world.network.get_node::<DeviceNode>(host);
             if is_reader && (node.is_feed_followed(&feed) || node.is_feed_list(&feed)) {
                 results.insert(world.machines[host.0].address.clone(), node.decrypt_body(post)?);
-                has_author |= post.header().identity == Some(node.get_identity())
-                    && !node.get_status().access_warnings.contains(&AccessWarning::IncompleteRecovery);
+                if post.header().identity == Some(node.get_identity()) {
+                    phrase_requests
+                        .push(node.get_status().access_warnings.contains(&AccessWarning::IncompleteRecovery));
+                }
             }
         }
         let is_saved = world.ledger.saved_posts.contains(&(feed, post.id()));
+        let has_author = !phrase_requests.is_empty() && !phrase_requests.contains(&true);
         if (is_saved && has_author) || results.values().any(|result| *result != Plaintext::AwaitingKey) {
             let expected = world.decrypt_body(post).map(|bytes| Plaintext::Available(bytes.into()));
             results.retain(|_, result| Some(&*result) != expected.as_ref());
