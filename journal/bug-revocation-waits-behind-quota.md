@@ -8,7 +8,7 @@ member then waited behind the relays' daily quotas, while the member read on.
 **Cause.** A `revoke` has all that its device holds in its past, and relays take that past only within a quota. While
 the feed copies such an identity log, the store could also refuse the removal as busy.
 
-**Fix.** If the identity log has 8 MiB, or the feed has and the gateway may lack some of it, the device signs a copy in the
+**Fix.** If the identity log has 8 MiB, or the feed has 512 MiB and the gateway may lack some of it, the device signs a copy in the
 original's commit, and delivers it first.
 
 | Original | The copy's past | Why |
@@ -32,7 +32,7 @@ if a device that it leaves in place was added after the flood; `--cascade` leave
 
 **The case under load.** Four runs on an overloaded machine ended in the 60 s timeout of an API call, and their output did not show
 which. In five timed runs, all of which passed, the setup's direct syncs took up to 40 s and no other call over 16 s. The setup now
-syncs through the command line, which has no such timeout. The checks and their timing are unchanged.
+syncs through the command line, with a timeout of 600 s. The checks and their timing are unchanged.
 
 **Tests.** `tests/cases/revocation_waits_behind_quota.py`, `revocations_in_a_feed_pass_a_flood_and_cancel_nothing_else` and
 `a_removal_passes_a_flood_in_the_past_of_its_subjects_post`.

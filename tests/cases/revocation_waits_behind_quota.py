@@ -56,7 +56,8 @@ with Lan() as lan:
         for index in range(APPS_PER_COPY):
             copy.call("POST", "/apps", {"name": f"{copy_index} {index}".ljust(256, '"'), "feeds": scope})
         # A late copy downloads 90 MiB here, which can outlast the timeout of an API call on a loaded machine.
-        copy.run_json("sync", phone.get_status()["peer_ticket"])
+        result = copy.run_cli("sync", phone.get_status()["peer_ticket"], timeout=600)
+        require(result.returncode == 0, f"setup: the direct sync failed: {result.stderr[-300:]}")
         copy.wipe()
 
     map_parallel(add_apps, range(COPY_COUNT), 3)

@@ -106,7 +106,7 @@ impl Graph {
                     self.iterate_role_grants(&identity).take_while(|&other| other < index).any(|other| {
                         self.authority.get_grant(other).get_role() >= Role::Admin
                             && !derived.contains(&other)
-                            && self.is_live(other)
+                            && self.is_independent_of(other, index)
                     })
                 };
                 if !continuation.is_some_and(is_remaining_admin)
@@ -128,11 +128,23 @@ impl Graph {
                     && !self.is_in_past(get_log_index(grant), get_log_index(other))
             };
             let is_independent = |other: u32| {
-                !derived.contains(&other) && self.is_live(other) && (continuation.is_some() || had_role(other))
+                !derived.contains(&other)
+                    && self.is_independent_of(other, grant)
+                    && (continuation.is_some() || had_role(other))
             };
             self.authority.get_grant(grant).is_key || !self.iterate_role_grants(&subject).any(is_independent)
         });
         grants
+    }
+
+    /// Tells whether the role grant `other` is live, and precedes `grant` or has a live issuer. A cascade against a revoked
+    /// issuer may have spared the subject only because of `grant`.
+    fn is_independent_of(&self, other: u32, grant: u32) -> bool {
+        let [other_control, control] = [other, grant].map(|grant| self.authority.get_grant_control(grant));
+        let proofs = [self.authority.get_grant(other).proof, other_control.proofs.key_grant];
+        self.is_live(other)
+            && (self.is_in_past(other_control.log_index, control.log_index)
+                || proofs.into_iter().all(|proof| proof == NONE || self.is_live(proof)))
     }
 
     /// Returns whether the identity has ever been an admin or the owner, so that grants may depend on it.

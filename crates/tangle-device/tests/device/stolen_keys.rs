@@ -84,6 +84,25 @@ fn a_removal_passes_a_flood_in_the_past_of_its_subjects_post() {
     assert_eq!(world.read_at_relays(feed, |graph| graph.list_members().len()), [2; 3]);
 }
 
+/// An expected failure: journal/bug-late-original-removal-cancels-regrant.md.
+#[test]
+#[should_panic(expected = "the new grant is cancelled")]
+fn delayed_removal_cancels_grant_after_copy() {
+    // grants <- the flood <- revoke(writer)
+    //    ^----- its copy <- grant(writer)
+    let mut world = World::start();
+    let ([phone, _, admin, writer], feed) = flood_owner(&mut world);
+    world.set_online(phone, true);
+    world.remove_member(phone, feed, writer);
+    world.wait_until(writer, |node| node.get_role(feed).unwrap().is_none());
+    world.network.run_for(TIMEOUT);
+    world.add_member(admin, feed, writer, Role::Writer);
+    world.network.run_for(TIMEOUT);
+    let identity = world.get_node(writer).get_identity();
+    let members = world.get_node(phone).list_members(feed).unwrap();
+    assert!(members.iter().any(|member| member.identity == identity), "the new grant is cancelled");
+}
+
 /// Returns a stolen `manage` device, and one that was recovered without a network and is about to connect.
 fn start_deferred_recovery(world: &mut World) -> (HostId, HostId) {
     let (stolen, phrase) = world.add_person_with(Some(world.ticket.clone()));

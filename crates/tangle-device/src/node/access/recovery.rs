@@ -147,7 +147,8 @@ impl Recovery {
             self.store_state(context);
         }
         // A home that has not caught up may lack the whole log.
-        if is_current || self.has_missed_manage_key {
+        let keys = context.identity.log.list_keys(&context.identity.id);
+        if is_current || keys.iter().any(|info| info.level == KeyLevel::Manage && info.key != context.key) {
             self.revocation_barrier.get_or_insert_with(|| context.request_barrier());
         }
         Ok(())

@@ -14,6 +14,9 @@ use crate::node::{Context, DeviceNode, LOCAL_SOURCE};
 /// The stored size of a tangle from which its revocations get a copy. It is a quarter of the relays' daily quota for
 /// identity posts in revocation uploads.
 const MIN_TANGLE_BYTES: u64 = 8 << 20;
+/// The stored size of a feed from which its own posts can exceed the daily quota for revocation uploads. Below it, they cause no
+/// copy of a `revoke`, because the original cancels a grant that follows only the copy.
+const MIN_REMOVAL_FEED_BYTES: u64 = 512 << 20;
 /// The copies of `revoke_key` posts, by ID.
 const KEY_REVOCATION_COPIES: Table<()> = Table::new("short-key-revocation/1/");
 
@@ -62,6 +65,7 @@ impl DeviceNode {
         if !self.access.deliveries.is_pending(&tangle) || tangle != identity && context.identity.is_revoked() {
             return Ok(());
         }
+        let may_exceed_quota = has_long_log || context.get_store().get_stored_bytes(&tangle) >= MIN_REMOVAL_FEED_BYTES;
         let mut key_revocations = Vec::from_iter(context.identity.revocations.keys());
         key_revocations.retain(|id| !has_long_log || KEY_REVOCATION_COPIES.get(context.get_store(), &id.0).is_some());
         let compose_copy = |graph: &Graph| {
@@ -71,7 +75,7 @@ impl DeviceNode {
                 // A notice on a short past would make the grants lapse that the revoked key had issued.
                 Kind::KeyNotice if links.is_empty() => None,
                 Kind::KeyNotice => Some(graph.compose_short_link(index, &links, &context.secret_key)),
-                Kind::Revoke { identities, .. } if identities[..] == [identity] => None,
+                Kind::Revoke { identities, .. } if identities[..] == [identity] || !may_exceed_quota => None,
                 _ => Some(graph.compose_short_revocation(index, is_shared.unwrap_or(&|_| true), &context.secret_key)),
             }
         };
