@@ -12,12 +12,14 @@ use tangle_sync::Time;
 
 use super::Context;
 use super::audit::Audit;
-use super::values::{Setting, Table};
+use super::values::{Setting, Table, encode_record};
 use crate::Result;
 use crate::error::log_failure;
 
 const BUDGET: Setting<Option<u64>> = Setting::new("storage-budget/1");
 const SWEEPS: Table<Sweep> = Table::new("eviction/1/");
+/// The index below which a follow must request evicted texts. On a full disk, it is durable ahead of the feed's sweep.
+const REFILL_ENDS: Table<u32> = Table::new("refill/1/");
 /// By the ID of one of its posts.
 const FETCHES: Table<Fetch> = Table::new("fetched/1/");
 
@@ -76,7 +78,8 @@ pub(super) struct Eviction {
 impl Eviction {
     pub fn load(store: &Store) -> Self {
         let sweeps = SWEEPS.list(store).into_iter().filter(|(_, sweep)| sweep.is_unfollowed);
-        let changed_feeds = sweeps.map(|(feed, _)| TangleId::from_bytes(feed)).collect();
+        let refills = REFILL_ENDS.list(store).into_iter().map(|(feed, _)| feed);
+        let changed_feeds = sweeps.map(|(feed, _)| feed).chain(refills).map(TangleId::from_bytes).collect();
         Self { budget_bytes: BUDGET.get(store).flatten(), changed_feeds, ..Self::default() }
     }
 
@@ -93,10 +96,19 @@ impl Eviction {
 
     pub fn handle_following_change(&mut self, store: &mut Store, feed: TangleId, is_unfollowed: bool) {
         let was_unfollowed = SWEEPS.get(store, &feed.0).is_some_and(|sweep| sweep.is_unfollowed);
-        if is_unfollowed && !was_unfollowed && store.contains_tangle(&feed) {
-            SWEEPS.put(store, &feed.0, &Sweep { end_index: 0, is_unfollowed });
+        if is_unfollowed {
+            self.start_sweep(store, feed);
         }
-        if is_unfollowed || was_unfollowed {
+        if is_unfollowed || was_unfollowed || REFILL_ENDS.get(store, &feed.0).is_some() {
+            self.changed_feeds.insert(feed);
+            (self.idle_since, self.has_work) = (None, true);
+        }
+    }
+
+    /// Starts to empty the unfollowed `feed`, unless that has begun or the store lacks it.
+    pub fn start_sweep(&mut self, store: &mut Store, feed: TangleId) {
+        if store.contains_tangle(&feed) && !SWEEPS.get(store, &feed.0).is_some_and(|sweep| sweep.is_unfollowed) {
+            SWEEPS.put(store, &feed.0, &Sweep { end_index: 0, is_unfollowed: true });
             self.changed_feeds.insert(feed);
             (self.idle_since, self.has_work) = (None, true);
         }
@@ -112,6 +124,7 @@ impl Eviction {
 
     pub fn handle_deletion(&mut self, store: &mut Store, feed: &TangleId) {
         SWEEPS.delete(store, &feed.0);
+        REFILL_ENDS.delete(store, &feed.0);
     }
 
     /// Makes the ascending entries `indexes`, one of which is `post`, the last of the fetched ones to be evicted.
@@ -233,31 +246,45 @@ impl Eviction {
 
 /// Evicts more of an unfollowed feed, or requests more of one that is followed again. Returns false at the end.
 fn advance_changed_feed(context: &mut Context, feed: TangleId, relays: &mut Relays) -> Result<Poll<bool>> {
+    if (relays.get_state)(context, &feed) != FeedState::Unfollowed {
+        return advance_refill(context.get_store_mut(), feed).map(Poll::Ready);
+    }
     let Some(Sweep { end_index, is_unfollowed: true }) = SWEEPS.get(context.get_store(), &feed.0) else {
         return Ok(Poll::Ready(false));
     };
     let entry_count = context.get_store().get_committed_log(&feed).len();
-    let next_index = match (relays.get_state)(context, &feed) {
-        FeedState::Unfollowed if end_index >= entry_count => {
-            let is_committed = context.get_store().get_uncommitted_count(&feed) <= entry_count;
-            return Ok(if is_committed { Poll::Ready(false) } else { Poll::Pending });
-        }
-        FeedState::Unfollowed => {
-            let next_index = entry_count.min(end_index + STEP_ENTRY_COUNT);
-            let Some(indexes) = select_entries(context, relays, feed, &Vec::from_iter(end_index..next_index))? else {
-                return Ok(Poll::Pending);
-            };
-            context.get_store_mut().evict_all_content(&feed, &indexes)?;
-            next_index
-        }
-        _ => {
-            let next_index = end_index.saturating_sub(STEP_ENTRY_COUNT);
-            context.get_store_mut().request_bodies(&feed, &Vec::from_iter(next_index..end_index))?;
-            next_index
-        }
+    if end_index >= entry_count {
+        let is_committed = context.get_store().get_uncommitted_count(&feed) <= entry_count;
+        return Ok(if is_committed { Poll::Ready(false) } else { Poll::Pending });
+    }
+    let next_index = entry_count.min(end_index + STEP_ENTRY_COUNT);
+    let Some(indexes) = select_entries(context, relays, feed, &Vec::from_iter(end_index..next_index))? else {
+        return Ok(Poll::Pending);
     };
-    SWEEPS.put(context.get_store_mut(), &feed.0, &Sweep { end_index: next_index, is_unfollowed: next_index > 0 });
+    let marker = (&REFILL_ENDS.build_key(&feed.0)[..], &encode_record(&entry_count)[..]);
+    context.get_store_mut().evict_all_content(&feed, &indexes, marker)?;
+    SWEEPS.put(context.get_store_mut(), &feed.0, &Sweep { end_index: next_index, is_unfollowed: true });
     Ok(Poll::Ready(true))
+}
+
+/// Requests more of the texts that an unfollow has evicted from the followed `feed`. Returns false at the end.
+fn advance_refill(store: &mut Store, feed: TangleId) -> Result<bool> {
+    let sweep = SWEEPS.get(store, &feed.0).unwrap_or_default();
+    let Some(end_index) = REFILL_ENDS.get(store, &feed.0).max(sweep.is_unfollowed.then_some(sweep.end_index)) else {
+        return Ok(false);
+    };
+    let next_index = end_index.saturating_sub(STEP_ENTRY_COUNT);
+    store.request_bodies(&feed, &Vec::from_iter(next_index..end_index))?;
+    match next_index {
+        0 => REFILL_ENDS.delete(store, &feed.0),
+        _ => REFILL_ENDS.put(store, &feed.0, &next_index),
+    }
+    SWEEPS.put(
+        store,
+        &feed.0,
+        &Sweep { end_index: sweep.end_index.min(next_index), is_unfollowed: sweep.is_unfollowed && next_index > 0 },
+    );
+    Ok(true)
 }
 
 /// Like [`Store::evict_content`], for the entries that [`select_entries`] returns.

@@ -46,7 +46,7 @@ impl<T: Serialize + DeserializeOwned> Table<T> {
         entries.filter_map(|(key, value)| Some((*key.last_chunk()?, decode_record(self.0, value)?))).collect()
     }
 
-    fn build_key(&self, name: &[u8; 32]) -> Vec<u8> {
+    pub fn build_key(&self, name: &[u8; 32]) -> Vec<u8> {
         [self.0.as_bytes(), name].concat()
     }
 }

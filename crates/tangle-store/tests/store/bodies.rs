@@ -86,7 +86,7 @@ fn a_new_header_does_not_repeat_the_scan_of_the_tombstones_of_fetched_bodies() {
     ingest_posts(&mut store, feed.id, feed.get_posts(..end_index));
     // A fulfilled demand leaves a tombstone, as that of an attachment does.
     let indexes = Vec::from_iter(SETUP_COUNT as u32..end_index as u32);
-    store.evict_all_content(&feed.id, &indexes).unwrap();
+    store.evict_all_content(&feed.id, &indexes, (b"evicted", b"")).unwrap();
     store.run_until_idle().unwrap();
     assert_eq!(store.request_bodies(&feed.id, &indexes).unwrap(), indexes);
     store.run_until_idle().unwrap();
@@ -116,7 +116,7 @@ fn a_failed_read_during_a_pending_demand_hides_no_newer_missing_body() {
     let mut store = open_store(&disk);
     ingest_posts(&mut store, feed.id, feed.get_posts(..=SETUP_COUNT));
     ingest_posts(&mut store, feed.id, feed.get_posts(SETUP_COUNT + 1..).iter().map(Post::without_body).collect());
-    store.evict_all_content(&feed.id, &[evicted_index]).unwrap();
+    store.evict_all_content(&feed.id, &[evicted_index], (b"evicted", b"")).unwrap();
     store.run_until_idle().unwrap();
     store.close().unwrap();
     let mut store =

@@ -144,7 +144,7 @@ fn open_full_store(disk: &Arc<MemoryDisk>, [evicted, kept]: &[Feed; 2]) -> Store
         disk.set_capacity(Some(disk.get_used_bytes()));
         assert!(matches!(store.run_until_idle(), Err(StoreError::WriteFailed { .. })));
     }
-    store.evict_all_content(&evicted.id, &Vec::from_iter(0..evicted.posts.len() as u32)).unwrap();
+    store.evict_all_content(&evicted.id, &Vec::from_iter(0..evicted.posts.len() as u32), (b"evicted", b"")).unwrap();
     store
 }
 
@@ -169,6 +169,7 @@ fn eviction_on_a_full_disk_makes_room_for_a_failed_commit_and_survives_a_crash_a
         let posts = read_all_posts(&mut store, feeds[0].id);
         assert!(posts.iter().map(|post| post.id()).eq(feeds[0].posts.iter().map(|post| post.id())));
         assert!(!store.get_open_report().is_damaged && !store.is_erasing());
+        assert!(store.get_value(b"evicted").is_some() || posts.iter().all(|post| !post.body().is_detached()));
         if is_committed {
             assert!(posts[SETUP_COUNT..].iter().all(|post| post.body().is_detached()));
             assert_eq!(read_all_posts(&mut store, feeds[1].id), feeds[1].get_posts(..));

@@ -145,9 +145,7 @@ impl DeviceNode {
             self.sign_short_revocations(now);
         }
         while let Some(tangle) = self.feed_list.poll_changed_tangle() {
-            // Without relays, this device may have the only other copy. A feed that was left is deleted instead.
-            let is_unfollowed =
-                self.gateway.network.is_some() && !self.is_tangle_followed(&tangle) && !self.feed_list.is_left(&tangle);
+            let is_unfollowed = self.is_feed_evictable(&tangle);
             self.eviction.handle_following_change(self.context.get_store_mut(), tangle, is_unfollowed);
             self.invites.handle_following_change(&mut self.context, tangle);
             self.access.notices.schedule_if_unchecked(&self.context, tangle, now.monotonic);
@@ -163,6 +161,12 @@ impl DeviceNode {
             self.update_subscription(tangle);
             self.context.record_change();
         }
+    }
+
+    /// Tells whether the texts of `feed` are to be evicted because it is unfollowed.
+    fn is_feed_evictable(&self, feed: &TangleId) -> bool {
+        // Without relays, this device may have the only other copy. A feed that was left is deleted instead.
+        self.gateway.network.is_some() && !self.is_tangle_followed(feed) && !self.feed_list.is_left(feed)
     }
 
     /// Starts or stops syncing `tangle`, after a change to any of the reasons for it.
@@ -187,6 +191,10 @@ impl DeviceNode {
             is_needed.then_some(Purpose::Temporary)
         };
         if purpose.is_none() {
+            if self.feed_list.unfollowed.contains(&tangle) && self.is_feed_evictable(&tangle) {
+                // The store may have lacked the feed when it was unfollowed.
+                self.eviction.start_sweep(self.context.get_store_mut(), tangle);
+            }
             self.eviction.resume_sweep(self.context.get_store(), tangle);
         }
         self.subscriptions.set_purpose(tangle, purpose);

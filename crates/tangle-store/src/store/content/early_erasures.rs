@@ -28,6 +28,8 @@ struct EarlyErasure {
     erasure: Erasure,
     /// The entry's index with its blob of [`Table::Erased`], unless it has parts.
     blob: Option<(u32, Bytes)>,
+    /// The owner's key and value that tell of the eviction.
+    marker: (Vec<u8>, Vec<u8>),
     /// The commit that has the same records.
     commit_number: u64,
 }
@@ -74,11 +76,17 @@ impl Store {
     }
 
     /// Must follow `erase_entries` for `states`.
-    pub(super) fn queue_early_erasures(&mut self, tangle: &TangleId, states: &[EntryState]) {
+    pub(super) fn queue_early_erasures(
+        &mut self,
+        tangle: &TangleId,
+        states: &[EntryState],
+        (key, value): (&[u8], &[u8]),
+    ) {
         for state in states {
             let (tangle, commit_number) = (self.begin_write(tangle), self.commits.get_open_number());
             let (erasure, blob) = (get_erasure(state), encode_erased_blob(state));
-            self.early_erasures.queue.push_back(EarlyErasure { tangle, erasure, blob, commit_number });
+            let marker = (key.to_vec(), value.to_vec());
+            self.early_erasures.queue.push_back(EarlyErasure { tangle, erasure, blob, marker, commit_number });
         }
     }
 
@@ -97,9 +105,10 @@ impl Store {
         let (epoch, table) = (self.index.get_epoch(tangle), Table::Erased);
         let operation = (!blobs.is_empty()).then_some(Operation::Blobs { tangle, epoch, table, indexes, blobs });
         let value_changes = erasures.iter().map(|next| (build_erasure_key(tangle, next.erasure), Some(Vec::new())));
+        let marker = erasures.last().map(|last| (last.marker.0.clone(), Some(last.marker.1.clone())));
         Some(CommitTask {
             operations: Vec::from_iter(operation),
-            value_changes: value_changes.collect(),
+            value_changes: value_changes.chain(marker).collect(),
             frees_space: true,
         })
     }

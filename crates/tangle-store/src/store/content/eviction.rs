@@ -70,8 +70,9 @@ impl Store {
 
     /// Like [`evict_content`](Self::evict_content) without a target, but also evicts short texts, the texts of posts
     /// with files, and those of edits. It is for a feed whose deletions no longer arrive. It also frees space while a
-    /// commit fails.
-    pub fn evict_all_content(&mut self, tangle: &TangleId, indexes: &[u32]) -> Result<()> {
+    /// commit fails, ahead of the values in that commit. `marker` is a key and a value that it puts, and that are durable
+    /// no later than any of the evictions.
+    pub fn evict_all_content(&mut self, tangle: &TangleId, indexes: &[u32], marker: (&[u8], &[u8])) -> Result<()> {
         self.check_capacity(true)?;
         if self.is_damaged(tangle) {
             return Err(StoreError::Damaged { tangle: *tangle });
@@ -83,7 +84,8 @@ impl Store {
             is_shared && state.has_erasable_bytes() && !state.is_withheld && state.demand.is_none()
         });
         self.erase_entries(tangle, &states);
-        self.queue_early_erasures(tangle, &states);
+        self.put_value(marker.0, marker.1.to_vec());
+        self.queue_early_erasures(tangle, &states, marker);
         Ok(())
     }
 
