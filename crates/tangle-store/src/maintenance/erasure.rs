@@ -104,6 +104,41 @@ pub(crate) fn erase_in_place(reader: &TangleReader, erasures: &[Erasure]) -> io:
     Ok(Erased { tables, slots })
 }
 
+/// Returns the slots of each of `erasures`, which are of bodies or of all parts of a post.
+pub(crate) fn list_erasure_slots(reader: &TangleReader, erasures: &[Erasure]) -> io::Result<Vec<Vec<(LogFile, Slot)>>> {
+    let (mut slots, mut inline_positions) = (vec![Vec::new(); erasures.len()], BTreeMap::new());
+    for (position, &erasure) in erasures.iter().enumerate() {
+        match erasure {
+            Erasure::Parts { post } | Erasure::OnDemandParts { post } => {
+                for row in Table::Parts(post).scan_rows::<Blob>(&reader.tree.pin_version(), reader.number, 0) {
+                    slots[position].push(row.map(|(_, blob)| (blob.file, blob.slot))?);
+                }
+            }
+            Erasure::Body { index } => match reader.find_blob(Table::Bodies, index)? {
+                Some(blob) => slots[position].push((blob.file, blob.slot)),
+                None => _ = inline_positions.insert(index, position),
+            },
+        }
+    }
+    let Some((&first_index, &last_index)) = inline_positions.keys().next().zip(inline_positions.keys().last()) else {
+        return Ok(slots);
+    };
+    reader.visit_records(first_index..last_index + 1, ReadMode::Metadata, |extent, record| {
+        let Some((record, (_, entries))) = record.as_ref().zip(record.as_ref().and_then(split_metadata)) else {
+            return Ok(true);
+        };
+        let mut decoder = EntryDecoder::new(entries);
+        for index in extent.get_range() {
+            let Some(entry) = decoder.decode_entry(index) else { break };
+            if let (Entry::Content(entry), Some(&position)) = (entry, inline_positions.get(&index)) {
+                slots[position].extend(record.slots.get(entry.slot_index).map(|slot| (record.location.file, *slot)));
+            }
+        }
+        Ok(true)
+    })?;
+    Ok(slots)
+}
+
 fn find_slot(extent: &Extent, record: &Record, index: u32) -> Option<(LogFile, Slot)> {
     let mut decoder = EntryDecoder::new(split_metadata(record)?.1);
     (extent.first_index..index).try_for_each(|index| decoder.decode_entry(index).map(drop))?;

@@ -11,17 +11,21 @@ use tangle_core::TangleId;
 
 use super::erasure::{build_erasure_key, encode_erased_blob, get_erasure};
 use super::state::EntryState;
-use crate::Store;
 use crate::index::schema::Table;
 use crate::job::{CommitOutcome, CommitTask};
-use crate::log::record::TangleNumber;
-use crate::maintenance::erasure::{Erasure, erase_in_place};
+use crate::log::record::{LogFile, Slot, TangleNumber};
+use crate::maintenance::erasure::{Erasure, erase_in_place, list_erasure_slots};
 use crate::operation::Operation;
 use crate::store::maintenance::{MaintenanceTask, create_task};
 use crate::store::reclamation::create_reserve;
+use crate::{Result, Store};
 
 /// The records of this many erasures fit into the space of the reserve file.
 const MAX_FRAME_ERASURES: usize = 32;
+/// An upper estimate of what one erasure adds to a frame.
+const ERASURE_RECORD_BYTES: u32 = 160;
+/// The usual block size of a file system, which frees only whole blocks.
+const BLOCK_BYTES: u32 = 4096;
 
 struct EarlyErasure {
     tangle: TangleNumber,
@@ -30,6 +34,8 @@ struct EarlyErasure {
     blob: Option<(u32, Bytes)>,
     /// The owner's key and value that tell of the eviction.
     marker: (Vec<u8>, Vec<u8>),
+    /// A frame has only whole groups, because the block between two parts of one would not be freed.
+    is_group_start: bool,
     /// The commit that has the same records.
     commit_number: u64,
 }
@@ -75,18 +81,47 @@ impl Store {
             && self.early_erasures.stage == Stage::Queued
     }
 
-    /// Must follow `erase_entries` for `states`.
+    /// Splits `states` into groups whose bytes are adjacent on the disk, and returns those that free more space than their
+    /// records take. The others would use up the reserve file's space, so they await the usual commit.
+    pub(super) fn group_early_erasures<'a>(
+        &mut self,
+        tangle: &TangleId,
+        states: &'a [EntryState],
+    ) -> Result<Vec<&'a [EntryState]>> {
+        let erasures = Vec::from_iter(states.iter().map(get_erasure));
+        let slots = self.read_content(tangle, move |reader| list_erasure_slots(reader, &erasures))?;
+        let runs = slots.chunk_by(|left, right| {
+            left.last().zip(right.first()).is_some_and(|(left, right)| is_adjacent(left, right))
+        });
+        let (mut groups, mut start) = (Vec::new(), 0);
+        for group in runs.flat_map(|run| run.chunks(MAX_FRAME_ERASURES)) {
+            if count_freed_bytes(&group.concat()) > group.len() as u32 * ERASURE_RECORD_BYTES {
+                groups.push(&states[start..start + group.len()]);
+            }
+            start += group.len();
+        }
+        Ok(groups)
+    }
+
+    /// Must follow `erase_entries` for the states in `groups`.
     pub(super) fn queue_early_erasures(
         &mut self,
         tangle: &TangleId,
-        states: &[EntryState],
+        groups: &[&[EntryState]],
         (key, value): (&[u8], &[u8]),
     ) {
-        for state in states {
+        for (position, state) in groups.iter().flat_map(|group| group.iter().enumerate()) {
             let (tangle, commit_number) = (self.begin_write(tangle), self.commits.get_open_number());
             let (erasure, blob) = (get_erasure(state), encode_erased_blob(state));
-            let marker = (key.to_vec(), value.to_vec());
-            self.early_erasures.queue.push_back(EarlyErasure { tangle, erasure, blob, marker, commit_number });
+            let (marker, is_group_start) = ((key.to_vec(), value.to_vec()), position == 0);
+            self.early_erasures.queue.push_back(EarlyErasure {
+                tangle,
+                erasure,
+                blob,
+                marker,
+                is_group_start,
+                commit_number,
+            });
         }
     }
 
@@ -99,7 +134,8 @@ impl Store {
     pub(in crate::store) fn start_early_commit(&mut self) -> Option<CommitTask> {
         let tangle = self.find_early_tangle().filter(|_| self.early_erasures.stage == Stage::Queued)?;
         let EarlyErasures { queue, stage } = &mut self.early_erasures;
-        let erasures = Vec::from_iter(queue.iter().take(MAX_FRAME_ERASURES).take_while(|next| next.tangle == tangle));
+        let count = (1..=MAX_FRAME_ERASURES).rfind(|&count| queue.get(count).is_none_or(|next| next.is_group_start))?;
+        let erasures = Vec::from_iter(queue.iter().take(count).take_while(|next| next.tangle == tangle));
         *stage = Stage::Writing(erasures.len());
         let (indexes, blobs): (Vec<_>, Vec<_>) = erasures.iter().filter_map(|erasure| erasure.blob.clone()).unzip();
         let (epoch, table) = (self.index.get_epoch(tangle), Table::Erased);
@@ -138,4 +174,17 @@ impl Store {
             result
         }))
     }
+}
+
+fn is_adjacent((left_file, left): &(LogFile, Slot), (right_file, right): &(LogFile, Slot)) -> bool {
+    left_file == right_file && left.offset + left.length == right.offset
+}
+
+/// Returns the size of the whole blocks that the ranges of adjacent `slots` cover.
+fn count_freed_bytes(slots: &[(LogFile, Slot)]) -> u32 {
+    let count_blocks = |range: &[(LogFile, Slot)]| {
+        let (first, last) = (range[0].1, range[range.len() - 1].1);
+        ((last.offset + last.length) / BLOCK_BYTES).saturating_sub(first.offset.div_ceil(BLOCK_BYTES))
+    };
+    slots.chunk_by(is_adjacent).map(count_blocks).fold(0, u32::saturating_add).saturating_mul(BLOCK_BYTES)
 }

@@ -83,9 +83,10 @@ impl Store {
             let is_shared = state.root.is_none_or(|root| !root.is_addressed && root.common_bytes > 0);
             is_shared && state.has_erasable_bytes() && !state.is_withheld && state.demand.is_none()
         });
+        let groups = self.group_early_erasures(tangle, &states)?;
         self.erase_entries(tangle, &states);
         self.put_value(marker.0, marker.1.to_vec());
-        self.queue_early_erasures(tangle, &states, marker);
+        self.queue_early_erasures(tangle, &groups, marker);
         Ok(())
     }
 
