@@ -111,3 +111,31 @@ In the history of `check`, `chaos` and the tests, one limit was relaxed: 00fba8b
 ## Can the checks fail?
 
 See [planted-bugs.md](planted-bugs.md).
+
+## The run at 6b66349
+
+At 6b66349, 67 of the seeds 9,000,000 to 9,099,999 fail in the release profile. Few of the failures have been traced to their
+cause, so some may be faults of a check. The run has not been repeated since the fixes that followed it.
+
+| Failure | Count | Example seed |
+| --- | ---: | ---: |
+| A file still has an erased body after 60 s | 13 | 9059177 |
+| The seed reaches the limit of a million steps | 12 | 9013869 |
+| `unsaved_count` is too low after damage to the device's store | 9 | 9008186 |
+| An event is missing, repeats, or is not of a message | 9 | 9044379 |
+| An own post stays unsaved | 6 | 9010183 |
+| Posts stay unsaved over a narrow link | 3 | 9054267 |
+| A request to join has no answer | 3 | 9017106 |
+| A device or relay lacks a body that a home has | 3 | 9070025 |
+| Posts or followed feeds do not converge | 3 | 9099698 |
+| A relay with a damaged store serves an erased body | 1 | 9028871 |
+| Damage costs a device a further post | 1 | 9093811 |
+| `is_current` lacks a post that two homes had | 1 | 9089078 |
+| A revocation does not reach the homes past a full quota | 1 | 9015648 |
+| A shown post disappears from a device that left the feed and joined again at once | 1 | 9016567 |
+| A busy store refuses a workload's call | 1 | 9065775 |
+
+Only the dev profile checks that no node's thread waits for the disk. Two of its seeds 9,100,000 to 9,101,499 fail: a device
+waits while it answers requests to join (9101001), and a relay's index keeps an erased body (9100359).
+
+Seeds 0 to 999 find each of the 19 planted bugs, and pass without them.

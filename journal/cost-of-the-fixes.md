@@ -1,0 +1,22 @@
+# What the fixes since 7edd28b cost
+
+Three alternating runs of each commit on an otherwise idle machine: median (range).
+
+```sh
+tangle-lab bench city --json --round-trip-ms 40 --duration-s 15
+tangle-lab bench ingest --json --core-counts 1,8 --post-count 150000
+```
+
+| | 7edd28b | c1b6b82 |
+| --- | --- | --- |
+| City: reconnect p99, ms | 129.6 (129.6 to 132.6) | 127.8 (127.4 to 136.8) |
+| City: shown p99, ms | 83.7 (78.5 to 86.5) | 81.9 (79.3 to 84.6) |
+| City: deliveries for each CPU-second of a relay | 7,474 (7,385 to 8,640) | 7,616 (7,232 to 7,885) |
+| City: the devices' CPU time, s | 54.2 (51.1 to 54.4) | 54.6 (53.8 to 56.0) |
+| City: a device's peak RSS, MB | 31.9 (31.9 to 32.1) | 34.2 (34.1 to 34.2) |
+| City: a relay's peak RSS, MB | 62.2 (61.2 to 65.4) | 69.0 (67.4 to 71.4) |
+| Zipf ingest: CPU time for each post, µs | 27.6 (27.0 to 28.1) | 28.3 (28.1 to 29.1) |
+| Zipf ingest on 8 cores, thousand posts/s | 122 (112 to 122) | 104 (94 to 118) |
+
+An earlier ingest run on a busy host gave 34.1 and 38.8 µs, and 84 and 81 thousand posts/s, with ranges of up to a factor of two.
+Each bug's file has the costs in availability and traffic.
