@@ -10,6 +10,7 @@
 
 **Cost.** A cascade removes a member whose only other grant is concurrent with the subject's and by a retired device or admin.
 
-**What remains.** By reading, three issuers whose grants are partly ordered can still spare a member in turn.
+**What remained.** Ordered grants could still spare a member: [late_cascade_spares_doubly_added_member](bug-late-cascade-spares-doubly-added-member.md).
+By reading, a continued cascade can still do so with three issuers.
 
 **Test.** `tests/cases/cascades_spare_doubly_added_member.py`, which its finder saw fail before the fix.

@@ -24,3 +24,6 @@ two `add_key` posts. So the new key is safe only if its `add_key` has the stolen
 key's `add_key` there too. An offline recovery has neither, and cannot sign for parents that it does not know. A second key that the
 first adds later lapses by R3. Publishing nothing until the phrase is typed again would protect the key, but leave the thief in
 control until then.
+
+**Independent check.** By a model that had not written the argument. It is sound under two premises: the verdicts of post format 1 stay,
+and the recovery key is never stored. A rule that lets only later keys revoke a recovered key might fix it, and would change verdicts.

@@ -83,13 +83,18 @@ impl Graph {
         let (mut reached, trusted) = self.list_issuer_grants(issuers);
         let (mut grants, mut subjects, mut derived) = (Vec::new(), HashSet::default(), HashSet::default());
         let mut earlier_admins = BTreeMap::new();
+        let get_log_index = |grant: u32| self.authority.get_grant_control(grant).log_index;
+        // A cascade against the revoked issuer of `other` may have spared the subject only because of `grant`, unless
+        // `grant` follows `other` and has only just arrived.
+        let is_independent_of = |other: u32, grant: u32| {
+            self.is_live(other)
+                && ((continuation.is_some() && self.is_in_past(get_log_index(other), get_log_index(grant)))
+                    || self.iterate_grant_proofs(other, invited_grants).all(|proof| self.is_live(proof)))
+        };
         for index in reached.iter().min().map_or(NONE, |first| *first)..self.authority.grants.len() {
             let grant = self.authority.get_grant(index);
             let control = self.authority.get_control(grant.control);
-            let invite = invited_grants.get(&control.log_index).map(|&invite| self.log.get_entry(invite).proofs);
-            let invite_proofs = invite.into_iter().flat_map(|proofs| [proofs.key_grant, proofs.role_grant]);
-            let mut proofs = [grant.proof, control.proofs.key_grant].into_iter().chain(invite_proofs);
-            let is_derived = proofs.any(|proof| reached.contains(&proof));
+            let is_derived = self.iterate_grant_proofs(index, invited_grants).any(|proof| reached.contains(&proof));
             if is_derived && grant.proof != NONE && control.log_index < self.len() && !trusted.contains(&index) {
                 derived.insert(index);
                 let is_examined = continuation.is_some_and(|(_, first_index)| control.log_index < first_index);
@@ -106,7 +111,7 @@ impl Graph {
                     self.iterate_role_grants(&identity).take_while(|&other| other < index).any(|other| {
                         self.authority.get_grant(other).get_role() >= Role::Admin
                             && !derived.contains(&other)
-                            && self.is_independent_of(other, index)
+                            && is_independent_of(other, index)
                     })
                 };
                 if !continuation.is_some_and(is_remaining_admin)
@@ -122,14 +127,13 @@ impl Graph {
         }
         grants.retain(|&grant| {
             let subject = self.authority.get_grant_subject(grant).get_identity();
-            let get_log_index = |grant: u32| self.authority.get_grant_control(grant).log_index;
             let had_role = |other: u32| {
                 Some(self.authority.get_grant(other).get_role()) >= self.get_role(&subject)
                     && !self.is_in_past(get_log_index(grant), get_log_index(other))
             };
             let is_independent = |other: u32| {
                 !derived.contains(&other)
-                    && self.is_independent_of(other, grant)
+                    && is_independent_of(other, grant)
                     && (continuation.is_some() || had_role(other))
             };
             self.authority.get_grant(grant).is_key || !self.iterate_role_grants(&subject).any(is_independent)
@@ -137,14 +141,12 @@ impl Graph {
         grants
     }
 
-    /// Tells whether the role grant `other` is live, and precedes `grant` or has a live issuer. A cascade against a revoked
-    /// issuer may have spared the subject only because of `grant`.
-    fn is_independent_of(&self, other: u32, grant: u32) -> bool {
-        let [other_control, control] = [other, grant].map(|grant| self.authority.get_grant_control(grant));
-        let proofs = [self.authority.get_grant(other).proof, other_control.proofs.key_grant];
-        self.is_live(other)
-            && (self.is_in_past(other_control.log_index, control.log_index)
-                || proofs.into_iter().all(|proof| proof == NONE || self.is_live(proof)))
+    /// Iterates over the grants that authorize `grant`, and those that authorize its invite.
+    fn iterate_grant_proofs(&self, grant: u32, invited_grants: &BTreeMap<u32, u32>) -> impl Iterator<Item = u32> {
+        let (proof, control) = (self.authority.get_grant(grant).proof, self.authority.get_grant_control(grant));
+        let invite = invited_grants.get(&control.log_index).map(|&invite| self.log.get_entry(invite).proofs);
+        let invite_proofs = invite.into_iter().flat_map(|proofs| [proofs.key_grant, proofs.role_grant]);
+        [proof, control.proofs.key_grant].into_iter().chain(invite_proofs).filter(|&proof| proof != NONE)
     }
 
     /// Returns whether the identity has ever been an admin or the owner, so that grants may depend on it.
