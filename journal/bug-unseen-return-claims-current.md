@@ -5,7 +5,7 @@
 - **Cause:** The third home doubted a pair only if it had lost both at about the same time, or the earlier one was silent.
 - **Fix:** A relay that falls silent is doubted together with each absent one.
 - **Test:** `an_absent_home_that_runs_only_behind_a_partition_hides_no_post`.
-- **Cost:** If a home's machine goes silent while another home is absent, and returns with an empty disk, their feeds wait until the absent one returns, is suspended or is removed.
+- **Cost:** If a home's machine goes silent while another home is absent, and returns with an empty disk, their feeds wait until the absent one returns, is suspended or is removed. With three relays, a suspension does not end it ([suspended_home_and_new_disk_block_currentness](bug-suspended-home-and-new-disk-block-currentness.md)).
 
 ## Open
 

@@ -79,3 +79,19 @@ valid, so the forgery must descend from the new key's post.
 
 In a new network of three relays whose third had never started, the other two saved and served posts, but called no feed
 current. Two empty relays cannot tell that from the loss of both disks. `tangle network bootstrap` now tells them.
+
+## The runs at 6b66349
+
+| 20 runs at the default size: seeds 901 to 920, at 6b66349 | Count |
+| --- | --- |
+| Runs that pass | 18 |
+| Runs in which a feed was not current 35 s after healing, with one relay absent, one wiped and one removed (seed 907) | 1 |
+| Runs in which a device took 11 s to converge, because it left a silent connection late (seed 901) | 1 |
+| Violations of any other check, in 30 million assertions | 0 |
+| Accepted publishes; of those, seen saved (of a batch, only the last post is polled) | 221,956; 171,392 |
+| Shown posts that no export had, so that the reference rules could not check them | 73 |
+| Last observed change after healing, in 100 intervals: median; maximum | 2.8 s; 11 s |
+
+Each run had an 8-core VM and the release profile, at load averages of 12 to 68. Another failure was one
+of seed 411, on d82e1bb with the relay of 4eabe3c: a removed member got three posts during a partition, from a device that had
+been offline since before the removal.
