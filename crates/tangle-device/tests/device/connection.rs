@@ -213,3 +213,21 @@ fn a_device_leaves_a_working_gateway_within_12_hours_if_another_answers() {
     });
     assert!(has_moved);
 }
+
+/// The transport adds 8 bytes a feed, handshake included, which makes 64.
+#[test]
+fn reconnecting_2000_unchanged_feeds_costs_at_most_56_bytes_of_frames_a_feed() {
+    const FEED_COUNT: u64 = 2000;
+    let mut world = World::start();
+    let phone = world.add_person();
+    (0..FEED_COUNT).for_each(|_| _ = world.create_feed(phone));
+    world.wait_until_settled(phone);
+    world.set_online(phone, false);
+    world.network.run_for(Duration::from_secs(1));
+    world.network.take_traffic();
+    world.set_online(phone, true);
+    world.wait_until(phone, |node| node.is_current());
+    let byte_count = world.network.take_traffic().count_crossing_bytes(&[phone]);
+    eprintln!("{} bytes a feed", byte_count as f64 / FEED_COUNT as f64);
+    assert!(byte_count <= 56 * FEED_COUNT, "{byte_count} bytes");
+}

@@ -151,7 +151,7 @@ fn a_truncated_or_damaged_export_changes_nothing() -> Result<()> {
 }
 
 #[test]
-fn reconnecting_2000_unchanged_feeds_costs_at_most_64_bytes_a_feed() -> Result<()> {
+fn reconnecting_2000_unchanged_feeds_costs_64_bytes_a_feed_and_repeated_first_flights() -> Result<()> {
     const FEED_COUNT: u64 = 2000;
     let harness = create_harness()?;
     let network = harness.start_network(3)?;
@@ -170,6 +170,9 @@ fn reconnecting_2000_unchanged_feeds_costs_at_most_64_bytes_a_feed() -> Result<(
     phone.api.set_online(true)?;
     let byte_count = wait_for_current_byte_count()? - status.bytes_sent - status.bytes_received;
     eprintln!("{} bytes a feed, handshake included", byte_count as f64 / FEED_COUNT as f64);
-    assert!(byte_count <= 64 * FEED_COUNT, "{byte_count} bytes");
+    // If the relay answers a few milliseconds late, the first flight is repeated on QUIC, on TCP and to another relay.
+    // `tangle-device` checks the exact cost on a virtual clock.
+    let repeated_byte_count = 3 * tangle_net::limits::MAX_EARLY_BYTES as u64;
+    assert!(byte_count <= 64 * FEED_COUNT + repeated_byte_count, "{byte_count} bytes");
     Ok(())
 }
