@@ -8,7 +8,9 @@
 if QUIC's answer is 5 ms later than TCP's, and dials a second relay after 60 ms. Both are intended, and depend on the scheduler. With a
 relay paused for 150 ms, 7edd28b also sent 26 kB more. That the two failures were the first race is inferred from their size.
 
-**Replacement.** The margin is now checked on a virtual clock: 56 bytes of frames a feed, where the cost is 55.3. The process test allows
-three more first flights. So it notices a growth of the transport's own overhead only from 25 bytes a feed.
+**Replacement.** The first reconnect is checked on a virtual clock: 56 bytes of frames a feed, where the cost is 55.3. The process test
+keeps its 64 bytes on the wire, for the cheapest of ten reconnects. It no longer notices transport overhead that only some reconnects have.
+
+**Rejected.** A first replacement allowed three more first flights. An independent check found that it would accept them on every reconnect.
 
 **Failed attempt.** A network of one relay saves no post, so it cannot run this workload.

@@ -151,8 +151,9 @@ fn a_truncated_or_damaged_export_changes_nothing() -> Result<()> {
 }
 
 #[test]
-fn reconnecting_2000_unchanged_feeds_costs_64_bytes_a_feed_and_repeated_first_flights() -> Result<()> {
+fn reconnecting_2000_unchanged_feeds_costs_at_most_64_bytes_a_feed() -> Result<()> {
     const FEED_COUNT: u64 = 2000;
+    const RECONNECT_COUNT: usize = 10;
     let harness = create_harness()?;
     let network = harness.start_network(3)?;
     let phone = harness.start_person("Wu Lin", Some(&network))?;
@@ -165,14 +166,17 @@ fn reconnecting_2000_unchanged_feeds_costs_64_bytes_a_feed_and_repeated_first_fl
         })
     };
     wait_for_current_byte_count()?;
-    phone.api.set_online(false)?;
-    let status = phone.api.get_status()?;
-    phone.api.set_online(true)?;
-    let byte_count = wait_for_current_byte_count()? - status.bytes_sent - status.bytes_received;
-    eprintln!("{} bytes a feed, handshake included", byte_count as f64 / FEED_COUNT as f64);
+    let mut byte_counts = Vec::new();
+    for _ in 0..RECONNECT_COUNT {
+        phone.api.set_online(false)?;
+        let status = phone.api.get_status()?;
+        phone.api.set_online(true)?;
+        byte_counts.push(wait_for_current_byte_count()? - status.bytes_sent - status.bytes_received);
+    }
+    byte_counts.sort_unstable();
+    eprintln!("{} bytes a feed, handshake included", byte_counts[0] as f64 / FEED_COUNT as f64);
     // If the relay answers a few milliseconds late, the first flight is repeated on QUIC, on TCP and to another relay.
-    // `tangle-device` checks the exact cost on a virtual clock.
-    let repeated_byte_count = 3 * tangle_net::limits::MAX_EARLY_BYTES as u64;
-    assert!(byte_count <= 64 * FEED_COUNT + repeated_byte_count, "{byte_count} bytes");
+    // That only adds bytes, so the smallest count is the cost without a race. `tangle-device` checks a single reconnect.
+    assert!(byte_counts[0] <= 64 * FEED_COUNT, "{byte_counts:?} bytes");
     Ok(())
 }
