@@ -13,6 +13,7 @@ incomplete backup.
 
 **Limit.** A digit damaged to one from 3 to 9 gives exactly the file of a later version, whose other files this version cannot judge.
 That store is refused and left unchanged, as `newer_store_is_refused_untouched` requires. It is 2 of the file's 120 bits.
+[A later fix](bug-damaged-format-digit-blocks-store.md) removed this limit.
 
 **Cost.** One more directory listing and one more read of 15 bytes for each open. A damaged file costs a read of the segments.
 

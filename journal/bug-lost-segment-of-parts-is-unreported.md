@@ -5,8 +5,8 @@
 **Cause.** An open that misses a file rebuilds the index, and reported damage only for the gaps in logs. Parts leave none.
 
 **Fix.** The open reports each case in which the index names a file that is missing or truncated. A first attempt did so for the catalog's
-files too, and failed the crash tests: the catalog still lists the sources of the compaction that wrote it. So if the index is lost
-together with such a segment, only a relay's scrub or a read finds the absent parts.
+files too, and failed the crash tests: the catalog still lists the sources of the compaction that wrote it. A segment that is
+lost together with the index has [its own fix](bug-lost-index-hides-lost-segment.md).
 
 **Test.** `a_lost_segment_that_has_only_parts_is_reported`.
 

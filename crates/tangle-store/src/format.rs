@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use crate::disk::{Disk, FileName, Overwrite, read_if_intact};
-use crate::index::catalog::{Catalog, write_catalog};
+use crate::index::catalog::{Catalog, CompactionFiles, write_catalog};
 use crate::index::schema::Header;
 use crate::limits::FORMAT_VERSION;
 use crate::log::frame::LogPosition;
@@ -15,8 +15,15 @@ use crate::{Result, StoreError};
 
 const FORMAT_PREFIX: &str = "tangle-store ";
 
-fn encode_format_file(version: u32) -> Vec<u8> {
+fn encode_version_line(version: u32) -> Vec<u8> {
     format!("{FORMAT_PREFIX}{version}\n").into_bytes()
+}
+
+/// From version 3 on, the number of newlines repeats `version`, so that no damaged byte gives a later version's file.
+/// Programs of earlier versions ignore trailing whitespace.
+fn encode_format_file(version: u32) -> Vec<u8> {
+    let empty_line_count = if version < 3 { 0 } else { version as usize - 1 };
+    [encode_version_line(version), vec![b'\n'; empty_line_count]].concat()
 }
 
 pub(crate) fn write_format_file(disk: &dyn Disk, version: u32) -> io::Result<()> {
@@ -24,9 +31,17 @@ pub(crate) fn write_format_file(disk: &dyn Disk, version: u32) -> io::Result<()>
     disk.sync_directory()
 }
 
-/// Returns the version in an intact line, or else the digit at the version's offset.
+/// Returns `FORMAT_VERSION` if `contents` differs from its file in at most one byte, or else the version in an intact line,
+/// or else the digit at the version's offset.
 fn parse_version(contents: &[u8]) -> Option<u32> {
-    let version = str::from_utf8(contents).ok().and_then(|text| text.strip_suffix('\n')?.strip_prefix(FORMAT_PREFIX));
+    let expected = encode_format_file(FORMAT_VERSION);
+    if contents.len() == expected.len()
+        && contents.iter().zip(&expected).filter(|(left, right)| left != right).count() <= 1
+    {
+        return Some(FORMAT_VERSION);
+    }
+    let version =
+        str::from_utf8(contents).ok().and_then(|text| text.trim_end_matches('\n').strip_prefix(FORMAT_PREFIX));
     let version = version.and_then(|text| text.parse().ok());
     version.or_else(|| char::from(*contents.get(FORMAT_PREFIX.len())?).to_digit(10)).filter(|version| *version > 0)
 }
@@ -53,7 +68,8 @@ pub(crate) fn read_format_version(disk: &dyn Disk) -> Result<u32> {
 
 /// Tells whether the `format` file of a store of version 2 or later differs from what was written.
 pub(crate) fn is_format_file_damaged(disk: &dyn Disk) -> io::Result<bool> {
-    Ok(![2, FORMAT_VERSION].map(encode_format_file).contains(&disk.read_to_end(FileName::Format, 0)?))
+    let intact_files = [encode_format_file(2), encode_version_line(FORMAT_VERSION), encode_format_file(FORMAT_VERSION)];
+    Ok(!intact_files.contains(&disk.read_to_end(FileName::Format, 0)?))
 }
 
 /// Creates a store on an empty disk, and migrates an older one. Returns whether the disk was empty.
@@ -66,28 +82,30 @@ pub(crate) fn prepare_store(disk: &Arc<dyn Disk>) -> Result<bool> {
         write_catalog(
             &**disk,
             &Header { marker: disk.generate_marker(), end, ..Header::default() },
+            &CompactionFiles::default(),
             std::iter::empty(),
         )?;
         write_format_file(&**disk, FORMAT_VERSION)?;
         return Ok(true);
     }
-    match read_format_version(&**disk)? {
-        1 => migrate_store(disk)?,
+    if read_format_version(&**disk)? == 1 {
+        return migrate_store(disk).map(|()| false);
+    }
+    let contents = disk.read_to_end(FileName::Format, 0)?;
+    if contents == encode_format_file(2) {
         // Version 3 only adds records, which a program of version 2 would discard. One byte in place needs no free space.
-        2 if !is_format_file_damaged(&**disk)? => {
-            let digit = Overwrite::Byte { offset: FORMAT_PREFIX.len() as u64, value: b'3' };
-            disk.overwrite_durably(FileName::Format, &[digit])?;
-            disk.sync_directory()?;
-        }
-        _ => {
-            if is_format_file_damaged(&**disk)? {
-                // The store also opens with the damaged file, so a full disk is no reason to fail.
-                let result = write_format_file(&**disk, FORMAT_VERSION);
-                tracing::error!(file = %FileName::Format, ?result, "a file is damaged; writing it again");
-            }
-            // An interrupted process may have left the name of any file unsynced, this one's too.
-            disk.sync_directory()?;
+        let digit = Overwrite::Byte { offset: FORMAT_PREFIX.len() as u64, value: b'3' };
+        disk.overwrite_durably(FileName::Format, &[digit])?;
+    }
+    if contents != encode_format_file(FORMAT_VERSION) {
+        let is_damaged = is_format_file_damaged(&**disk)?;
+        // The store also opens with the present file, so a full disk is no reason to fail.
+        let result = write_format_file(&**disk, FORMAT_VERSION);
+        if is_damaged {
+            tracing::error!(file = %FileName::Format, ?result, "a file is damaged; writing it again");
         }
     }
+    // An interrupted process may have left the name of any file unsynced, this one's too.
+    disk.sync_directory()?;
     Ok(false)
 }

@@ -50,6 +50,8 @@ pub enum FileName {
     Manifest(TreeName),
     /// Sorted rows of an index.
     Run(TreeName, u32),
+    /// An empty file that states that the log has reached this segment.
+    LastSegment(u32),
 }
 
 /// A rebuildable index.
@@ -79,6 +81,7 @@ impl FileName {
             Some(("index", "manifest")) => Self::Manifest(TreeName::Index),
             Some(("index", copy)) => Self::Snapshot(copy.parse().ok()?),
             Some((number, "log")) => Self::Segment(number.parse().ok()?),
+            Some((number, "last")) => Self::LastSegment(number.parse().ok()?),
             _ => return None,
         };
         (parsed.to_string() == name).then_some(parsed)
@@ -92,6 +95,7 @@ impl fmt::Display for FileName {
             Self::Snapshot(copy) => write!(formatter, "index.{copy}"),
             Self::Segment(number) => write!(formatter, "{number:08}.log"),
             Self::Pack(number) => write!(formatter, "{number:08}.pack"),
+            Self::LastSegment(number) => write!(formatter, "{number:08}.last"),
             Self::Catalog => formatter.write_str("catalog"),
             Self::Reserve => formatter.write_str("reserve"),
             Self::Manifest(TreeName::Index) => formatter.write_str("index.manifest"),

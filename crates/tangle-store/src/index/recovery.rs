@@ -11,6 +11,7 @@ use super::schema::{Extent, Header, Loss, get_space};
 use crate::disk::{Disk, FileName, TreeName};
 use crate::limits::INDEX_VERSION;
 use crate::log::frame::LogPosition;
+use crate::log::last_segment::find_recorded_segment;
 use crate::log::record::{LogFile, Marker, TangleNumber};
 use crate::log::scanner::RecordScanner;
 use crate::log::writer::LogTail;
@@ -51,7 +52,7 @@ impl Recovery {
         };
         let is_loaded = recovery.load_resident_rows(files)?;
         let is_incomplete = |(file, usage): &(_, &super::FileUsage)| recovery.lengths.get(*file) < Some(&usage.length);
-        let incomplete_file = recovery.index.header.files.iter().find(is_incomplete).map(|(file, _)| *file);
+        let mut incomplete_file = recovery.index.header.files.iter().find(is_incomplete).map(|(file, _)| *file);
         recovery.is_rebuilt = !is_loaded || incomplete_file.is_some();
         if recovery.is_rebuilt {
             let marker = find_marker(&**disk, &recovery.lengths)?;
@@ -61,13 +62,18 @@ impl Recovery {
                 let end = LogPosition { segment: 1, offset: 0 };
                 let header = catalog.header.clone().unwrap_or(Header { marker, end, ..Header::default() });
                 recovery.index = Index::new(recovery.index.tree, header);
+                incomplete_file = catalog.find_incomplete_file(&recovery.lengths);
                 recovery.load_catalog(&**disk, catalog)?;
-            } else if let Some(file) = incomplete_file {
+            }
+            if let Some(file) = incomplete_file {
                 // A file that has only bodies or parts leaves no gap in any log.
                 recovery.report_damage(format!("{file} is missing or truncated"));
             }
         }
         recovery.replay_log(&**disk)?;
+        if let Some(recorded_segment) = find_recorded_segment(files) {
+            recovery.check_last_segment(recorded_segment);
+        }
         if recovery.report.is_damaged {
             recovery.restore_tangle_ids(&UnsyncedValues::load(&**disk)?);
             recovery.remove_unusable_tangles();

@@ -47,6 +47,16 @@ impl Recovery {
         Ok(())
     }
 
+    /// Reports a loss if the replayed log does not reach the segment `recorded_segment`, and continues the log after it.
+    pub(super) fn check_last_segment(&mut self, recorded_segment: u32) {
+        let end_segment = self.index.header.end.segment;
+        if recorded_segment > end_segment || recorded_segment == end_segment && self.tail == LogTail::Absent {
+            self.report_damage(format!("{} is missing", FileName::Segment(recorded_segment)));
+            self.index.header.end = LogPosition { segment: recorded_segment.saturating_add(1), offset: 0 };
+            self.tail = LogTail::Absent;
+        }
+    }
+
     fn replay_segment(&mut self, disk: &dyn Disk, start: LogPosition, length: u32, is_last: bool) -> io::Result<()> {
         let file = LogFile::Segment(start.segment);
         let mut scanner = RecordScanner::new(file, self.index.header.marker, start.offset..length);

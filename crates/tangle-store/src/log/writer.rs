@@ -3,6 +3,7 @@
 use std::io;
 
 use super::frame::{FrameBuilder, LogPosition};
+use super::last_segment::record_last_segment;
 use super::record::{Marker, Record, RecordKind};
 use crate::StoreOptions;
 use crate::disk::{Disk, FileName};
@@ -192,6 +193,7 @@ impl LogWriter {
     fn start_segment(&mut self, disk: &dyn Disk, segment: u32) -> io::Result<()> {
         disk.create_file(FileName::Segment(segment))?;
         disk.sync_directory()?;
+        record_last_segment(disk, segment);
         self.position = LogPosition { segment, offset: 0 };
         self.segment = Segment::Open;
         Ok(())

@@ -9,7 +9,7 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use super::pack::PackWriter;
-use crate::index::catalog::{scan_resident_rows, write_catalog};
+use crate::index::catalog::{CompactionFiles, scan_resident_rows, write_catalog};
 use crate::index::change::{Change, Effect};
 use crate::index::schema::*;
 use crate::limits::{MAX_MAINTENANCE_STEP_BYTES, TARGET_RECORD_BYTES};
@@ -280,7 +280,8 @@ impl Compaction {
             Ok((key, encode_value(&indexed).into()))
         });
         self.has_started_catalog = true;
-        write_catalog(disk, header, rows)?;
+        let pack = Some((self.pack.get_file(), self.pack.file.get_length() as u32)).filter(|(_, length)| *length > 0);
+        write_catalog(disk, header, &CompactionFiles { sources: self.sources.clone(), pack }, rows)?;
         self.catalog_bytes = disk.get_length(LogFile::Catalog.get_name())?;
         Ok(())
     }

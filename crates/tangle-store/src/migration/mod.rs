@@ -13,11 +13,11 @@ use self::version_1::{Contents, RecordKind};
 use crate::disk::{Disk, DiskReader, FileName};
 use crate::entry::{ContentEntry, ContentFields, Entry, Hint, UNKNOWN_HINT, get_hint};
 use crate::format::{read_format_version, write_format_file};
-use crate::index::catalog::write_catalog;
+use crate::index::catalog::{CompactionFiles, write_catalog};
 use crate::index::schema::{Header, IndexedTangle, Loss, VALUE_PREFIX, build_tangle_key};
 use crate::limits::FORMAT_VERSION;
 use crate::log::frame::LogPosition;
-use crate::log::record::TangleNumber;
+use crate::log::record::{LogFile, TangleNumber};
 use crate::log::sequences::UNTRACKED;
 use crate::maintenance::pack::PackWriter;
 use crate::serialization::{encode_value, take_value};
@@ -82,7 +82,7 @@ fn copy_contents(disk: &Arc<dyn Disk>, contents: Contents) -> io::Result<()> {
         contents.values.into_iter().map(|(key, value)| ([VALUE_PREFIX].into_iter().chain(key).collect(), value.into())),
     );
     let end = LogPosition { segment: first_segment, offset: 0 };
-    let header = Header {
+    let mut header = Header {
         marker,
         first_segment,
         end,
@@ -92,7 +92,12 @@ fn copy_contents(disk: &Arc<dyn Disk>, contents: Contents) -> io::Result<()> {
         loss: Some(Loss { position: end, is_damaged: migration.is_damaged, torn_bytes }),
         ..Header::default()
     };
-    write_catalog(&**disk, &header, rows.into_iter().map(Ok))
+    for name in disk.list_files()? {
+        if let FileName::Pack(number) = name {
+            header.files.entry(LogFile::Pack(number)).or_default().length = disk.get_length(name)? as u32;
+        }
+    }
+    write_catalog(&**disk, &header, &CompactionFiles::default(), rows.into_iter().map(Ok))
 }
 
 struct Migration {

@@ -14,6 +14,7 @@ use crate::index::catalog::Catalog;
 use crate::index::recovery::Recovery;
 use crate::index::schema::IndexedTangle;
 use crate::limits::ROW_VERSION;
+use crate::log::last_segment::{find_recorded_segment, record_last_segment};
 use crate::log::writer::{LogTail, LogWriter};
 use crate::migration::is_migrated_file;
 use crate::tree::Tree;
@@ -40,6 +41,9 @@ impl Store {
         if tail != LogTail::Absent {
             // An interrupted process may have left its last frame in the page cache.
             disk.sync_file(FileName::Segment(header.end.segment))?;
+            if find_recorded_segment(&files) < Some(header.end.segment) {
+                record_last_segment(&*disk, header.end.segment);
+            }
         }
         let is_migrated = |name: &FileName| is_migrated_file(*name, header.first_segment);
         files.iter().copied().filter(is_migrated).try_for_each(|name| disk.remove_file(name))?;
@@ -96,13 +100,15 @@ impl Store {
         store.maintenance.is_flush_requested = is_rebuilt && !was_empty;
         store.maintenance.reclamation.is_selection_due |=
             is_rebuilt || store.index.header.files.values().any(|usage| usage.is_compaction_forced);
-        let is_catalog_damaged = catalog_bytes <= MAX_CHECKED_CATALOG_BYTES
-            && !Catalog::read_file(&*store.disk, store.index.header.marker)?.is_intact;
+        let catalog = (catalog_bytes <= MAX_CHECKED_CATALOG_BYTES)
+            .then(|| Catalog::read_file(&*store.disk, store.index.header.marker))
+            .transpose()?;
+        let is_catalog_damaged = catalog.as_ref().is_some_and(|catalog| !catalog.is_intact);
         if is_catalog_damaged {
             tracing::error!(file = %FileName::Catalog, "a file is missing or damaged; writing it again");
             store.counters.damage_count += 1;
         }
-        if is_catalog_damaged || !problems.is_empty() {
+        if is_catalog_damaged || !problems.is_empty() || catalog.is_some_and(|catalog| catalog.needs_upgrade()) {
             store.maintenance.reclamation.request_catalog();
         }
         store.load_row_spaces()?;

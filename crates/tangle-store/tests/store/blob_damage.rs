@@ -199,3 +199,37 @@ fn a_lost_segment_that_has_only_parts_is_reported() {
     assert_eq!(read_all_posts(&mut store, feed.id).len(), feed.posts.len());
     assert!(!store.has_all_parts(&feed.id, PARTS_INDEX).unwrap());
 }
+
+#[test]
+fn each_segment_or_pack_that_is_lost_together_with_the_index_is_reported() {
+    let Fixture { feed, parts, .. } = Fixture::new();
+    let options = StoreOptions { segment_bytes: 100_000, ..StoreOptions::for_relay() };
+    let (intact_disk, mut checked_files) = (create_disk(), std::collections::BTreeSet::new());
+    let mut store = Store::open(intact_disk.clone(), options.clone()).unwrap();
+    ingest_posts(&mut store, feed.id, feed.get_posts(..));
+    for (index, slice) in parts.slices.chunks(1).enumerate() {
+        store.put_parts(&feed.id, PARTS_INDEX, slice, SOURCE).unwrap();
+        if index % 3 == 2 {
+            // The value is garbage in the log, so its segment is compacted.
+            store.put_value(b"key", vec![index as u8; 300_000]);
+        }
+        store.run_until_idle().unwrap();
+        assert!(!Store::open(copy_without_index(&intact_disk), options.clone()).unwrap().get_open_report().is_damaged);
+        let is_log_file = |name: &FileName| matches!(name, FileName::Segment(_) | FileName::Pack(_));
+        for name in intact_disk.list_files().unwrap().into_iter().filter(is_log_file) {
+            let disk = copy_without_index(&intact_disk);
+            disk.remove_file(name).unwrap();
+            assert!(!check_store(disk.clone()).unwrap().problems.is_empty(), "{name} after slice {index}");
+            let mut store = Store::open(disk.clone(), options.clone()).unwrap();
+            assert!(store.get_open_report().is_damaged, "{name} after slice {index}");
+            store.put_value(b"has_lost_data", Vec::new());
+            ingest_posts(&mut store, feed.id, feed.get_posts(..));
+            store.close().unwrap();
+            let mut store = Store::open(disk, options.clone()).unwrap();
+            assert!(!store.get_open_report().is_damaged, "{name} after slice {index} is reported again");
+            assert_eq!(read_all_posts(&mut store, feed.id).len(), feed.posts.len());
+            checked_files.insert(name);
+        }
+    }
+    assert!(checked_files.contains(&FileName::Pack(2)), "{checked_files:?}");
+}

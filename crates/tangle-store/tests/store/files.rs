@@ -135,5 +135,24 @@ fn opening_raises_version_2_and_a_check_does_not() {
     assert_eq!(tangle_store::check_store(disk.clone()).unwrap().problems, [""; 0]);
     assert_eq!(disk.read_to_end(FileName::Format, 0).unwrap(), b"tangle-store 2\n");
     assert_eq!(read_all_posts(&mut open_store(&disk), feed.id), feed.get_posts(..));
-    assert_eq!(disk.read_to_end(FileName::Format, 0).unwrap(), b"tangle-store 3\n");
+    assert_eq!(disk.read_to_end(FileName::Format, 0).unwrap(), b"tangle-store 3\n\n\n");
+}
+
+#[test]
+fn no_damaged_byte_of_the_format_file_reads_as_a_later_version() {
+    let (disk, feed) = (create_disk(), Feed::new(1, 1, 10));
+    ingest_posts(&mut open_store(&disk), feed.id, feed.get_posts(..));
+    let intact = disk.read_to_end(FileName::Format, 0).unwrap();
+    let changes = (0..intact.len()).flat_map(|offset| (0..=u8::MAX).map(move |value| (offset, value)));
+    for (offset, value) in changes.filter(|(offset, value)| intact[*offset] != *value) {
+        disk.write_at(FileName::Format, offset as u64, &[value]).unwrap();
+        assert_eq!(read_all_posts(&mut open_store(&disk), feed.id), feed.get_posts(..));
+        assert_eq!(disk.read_to_end(FileName::Format, 0).unwrap(), intact);
+    }
+    for (version, newline_count) in [(4, 1), (4, 4), (30, 1), (30, 30)] {
+        let contents = format!("tangle-store {version}{}", "\n".repeat(newline_count));
+        disk.replace_file(FileName::Format, contents.as_bytes()).unwrap();
+        let result = Store::open(disk.clone(), StoreOptions::for_device());
+        assert!(matches!(result, Err(StoreError::UnsupportedVersion { found, .. }) if found == version));
+    }
 }

@@ -107,14 +107,14 @@ fn damaged_format_file_costs_nothing_in_either_format() {
         for (offset, bit) in (0..intact.len()).flat_map(|offset| (0..8).map(move |bit| (offset, bit))) {
             let mut damaged = intact.clone();
             damaged[offset] ^= 1 << bit;
-            // A later version's digit cannot be told from that version's file.
-            variants.extend((!(b'4'..=b'9').contains(&damaged[13])).then_some(damaged));
+            // Before version 3, nothing in the file repeats the digit.
+            variants.extend((intact[13] == b'3' || !(b'4'..=b'9').contains(&damaged[13])).then_some(damaged));
         }
         for contents in variants {
             let disk = Arc::new(intact_disk.copy_contents());
             disk.replace_file(FileName::Format, &contents).unwrap();
             check_contents(&disk);
-            assert_eq!(disk.read_to_end(FileName::Format, 0).unwrap(), b"tangle-store 3\n");
+            assert_eq!(disk.read_to_end(FileName::Format, 0).unwrap(), b"tangle-store 3\n\n\n");
         }
     }
 }

@@ -28,7 +28,7 @@ impl World {
         machine.repair_disk();
         let get_weight = |name: &FileName| match name {
             FileName::Segment(_) | FileName::Pack(_) => 6,
-            FileName::Format | FileName::Reserve => 0,
+            FileName::Format | FileName::Reserve | FileName::LastSegment(_) => 0,
             _ => 1,
         };
         let Ok(&name) = machine.disk.list_files()?.choose_weighted(&mut self.rng, get_weight) else { return Ok(()) };
