@@ -72,6 +72,10 @@ pub struct StatusDetails {
     pub is_copying_mailboxes: bool,
     /// The unreachable relays that may have the only copy of something saved in one of this relay's tangles.
     pub irreplaceable_relays: Vec<PublicKey>,
+    /// Whether a tangle with deleted posts has a target whose release cannot confirm retained copies.
+    pub has_unverified_retained_copies: bool,
+    /// The part of `under_replicated_count` that lacks only the retained copies that such a target cannot exchange.
+    pub awaiting_upgrade_count: u64,
 }
 
 /// A second process that runs with the key of a relay.

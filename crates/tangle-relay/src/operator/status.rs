@@ -42,6 +42,10 @@ pub struct NetworkStatus {
     pub may_have_unreachable_tangles: bool,
     /// Whether every answering relay in service is ready and every tangle has its copies.
     pub is_fully_replicated: bool,
+    /// Whether relays of an earlier release store feeds with deleted posts, so that no disk may be replaced.
+    pub has_unverified_retained_copies: bool,
+    /// Whether `is_fully_replicated` is false only for the retained copies that those relays cannot exchange.
+    pub is_awaiting_upgrade: bool,
     /// The processes that run with the key of another one.
     pub duplicates: BTreeSet<DuplicateRelay>,
     pub relays: Vec<RelayReport>,
@@ -86,14 +90,19 @@ impl NetworkStatus {
         let kept_keys: BTreeSet<_> = relays.iter().filter(is_store_complete).map(|report| report.relay.key).collect();
         let may_have_unreachable_tangles =
             reachable_count < relays.len() && can_hold_all_copies(roster, |relay| !kept_keys.contains(&relay.key));
-        let is_fully_replicated =
-            under_replicated_count == 0 && !may_have_unreachable_tangles && relays.iter().all(is_settled);
+        let are_counts_valid = !may_have_unreachable_tangles && relays.iter().all(is_settled);
+        let is_fully_replicated = under_replicated_count == 0 && are_counts_valid;
+        let lacks_only_upgrade = |status: &RelayStatus| {
+            (status.under_replicated_count, status.pending_repair_count) == (status.details.awaiting_upgrade_count, 0)
+        };
         Self {
             roster_version: roster.version,
             reachable_count,
             under_replicated_count,
             may_have_unreachable_tangles,
             is_fully_replicated,
+            has_unverified_retained_copies: statuses().any(|status| status.details.has_unverified_retained_copies),
+            is_awaiting_upgrade: under_replicated_count > 0 && are_counts_valid && statuses().all(lacks_only_upgrade),
             duplicates: statuses().flat_map(|status| &status.duplicates).cloned().collect(),
             relays,
         }

@@ -35,6 +35,7 @@ mod status;
 mod tangles;
 mod targets;
 mod transfers;
+mod upgrade;
 mod witness;
 
 use std::collections::BTreeMap;
@@ -61,6 +62,7 @@ use self::scan::{Scan, Scope};
 use self::schedule::Schedule;
 use self::tangles::{LocalCopy, TangleTable};
 use self::transfers::{TransferKind, Transfers};
+use self::upgrade::UpgradeBaseline;
 use self::witness::Observations;
 use crate::context::Context;
 use crate::home::HOME_SOURCE;
@@ -80,6 +82,7 @@ pub(crate) struct Replication {
     observations: Observations,
     reads: ReadTable,
     retained: RetainedCopies,
+    upgrade_baseline: UpgradeBaseline,
     /// The tangles whose posts from a lost relay await their commit. No other reachable home may have those.
     ingest_barriers: BTreeMap<TangleId, SubmissionId>,
     scan: Scan,
@@ -110,6 +113,7 @@ impl Replication {
             observations: Observations::default(),
             reads: ReadTable::default(),
             retained: RetainedCopies::load(store),
+            upgrade_baseline: UpgradeBaseline::load(store, mesh),
             ingest_barriers: BTreeMap::new(),
             scan: Scan::default(),
             schedule: Schedule::default(),
@@ -222,6 +226,7 @@ impl Replication {
                     self.former_homes.merge_removed_relays(context.engine.get_store_mut(), mesh, removed_relays);
                 }
                 self.record_claim(mesh, relay, &claim);
+                self.detect_refill(context.engine.get_store_mut(), relay);
             }
             RepairMessage::Claim { roster_version, claim } => {
                 if roster_version == local_version && self.peers[relay.to_index()].has_inventory() {

@@ -106,7 +106,7 @@ pub(super) struct RetainedCopies {
 }
 
 /// Tells whether `relay` is connected and of a release that takes retained copies.
-fn accepts_retained_copies(mesh: &Mesh, relay: RelayId) -> bool {
+pub(super) fn accepts_retained_copies(mesh: &Mesh, relay: RelayId) -> bool {
     mesh.get_connection(relay).is_some_and(|connection| connection.features.contains(Features::RETAINED_COPIES))
 }
 
@@ -118,7 +118,7 @@ impl RetainedCopies {
     }
 
     /// Tells whether `relay` has stored or refused what is retained here, apart from the latest deletions. A relay of an
-    /// earlier release refuses all of it.
+    /// earlier release refuses all of it, and `upgrade` decides whether it counts.
     pub fn is_counted(&self, (mesh, now): (&Mesh, Duration), tangle: &TangleId, relay: RelayId) -> bool {
         let is_counted = |transfer: &Transfer| transfer.is_confirmed() || now < transfer.counted_end_time;
         self.tangles.get(tangle).is_none_or(|retained| {

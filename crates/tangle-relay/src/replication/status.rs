@@ -6,6 +6,7 @@ use tangle_core::{PublicKey, TangleId};
 use tangle_sync::{Engine, Readiness};
 
 use super::Replication;
+use super::retained::accepts_retained_copies;
 use super::tangles::{LocalCopy, Replica};
 use crate::limits::{INVENTORY_TIMEOUT, MAX_COUNTED_COPY_LAG, MAX_DIAL_DELAY};
 use crate::mesh::Mesh;
@@ -71,6 +72,9 @@ impl Replication {
             mesh.is_available(relay) && (relay == RelayId::LOCAL || is_offered)
         };
         let compared: Vec<bool> = (0..).map(RelayId).zip(&self.peers).map(is_compared).collect();
+        let is_outdated =
+            |&relay: &RelayId| mesh.get_connection(relay).is_some() && !accepts_retained_copies(mesh, relay);
+        let outdated_relays = Vec::from_iter(mesh.list_peers().filter(is_outdated));
         let is_lagging = |replica: &Replica| {
             let channel = replica.channel.filter(|&channel| !engine.is_delivered(channel));
             let offsets = channel.and_then(|channel| engine.get_stream_offsets(channel));
@@ -89,8 +93,15 @@ impl Replication {
             if matches!(state.copy, LocalCopy::Empty | LocalCopy::HandedOff) {
                 continue;
             }
-            let is_home = mesh.get_homes(&tangle.0, &mut state.homes).contains(&RelayId::LOCAL);
-            status.substitute_count += u64::from(!is_home);
+            let homes = mesh.get_homes(&tangle.0, &mut state.homes);
+            status.substitute_count += u64::from(!homes.contains(&RelayId::LOCAL));
+            let is_outdated = |relay: &&RelayId| outdated_relays.contains(relay);
+            let mut outdated_targets = state.targets.relays.iter().filter(is_outdated).peekable();
+            let has_unverified_copies =
+                outdated_targets.peek().is_some() && engine.get_store().may_have_withheld_entries(tangle);
+            let needs_upgrade = has_unverified_copies
+                && !(self.upgrade_baseline.is_unchanged(mesh) && outdated_targets.all(|relay| homes.contains(relay)));
+            status.details.has_unverified_retained_copies |= has_unverified_copies;
             if status.substitute_count == 1 && !mesh.is_in_service(RelayId::LOCAL) {
                 tracing::debug!(%tangle, ?state, channels = ?engine.list_channels(tangle), "the drain awaits a handoff");
             }
@@ -105,7 +116,9 @@ impl Replication {
                 };
                 is_complete && compared.get(relay.to_index()) == Some(&true)
             });
-            if holders.clone().count() < expected_count {
+            let lacks_holders = holders.clone().count() < expected_count;
+            if lacks_holders || needs_upgrade {
+                status.details.awaiting_upgrade_count += u64::from(!lacks_holders);
                 status.under_replicated_count += 1;
                 status.primary_under_replicated_count +=
                     u64::from(holders.next().is_none_or(|&first| first == RelayId::LOCAL));

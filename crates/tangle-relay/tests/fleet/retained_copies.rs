@@ -8,7 +8,7 @@ use rand::SeedableRng;
 use tangle_core::{EncryptedAttachments, KeyLevel, NewAttachment, PostId, Role, SecretKey, TangleId};
 use tangle_device::view::{AttachmentId, PostChange, TextState, encode_message};
 use tangle_device::{AccessChange, DeviceNode, NodeOptions, PublishRequest};
-use tangle_relay::{RelayNode, RelayOptions};
+use tangle_relay::{RelayNode, RelayOptions, RelayStatus};
 use tangle_store::{Disk, MemoryDisk, Store, StoreOptions};
 use tangle_sync::{Event, Features, Io, Node, Time};
 use tangle_virtual::{HostId, Stop};
@@ -347,9 +347,30 @@ impl Node for UpgradedRelay {
     }
 }
 
-/// The known issue `old_relay_counts_without_retained_copy`.
+impl Fixture {
+    /// Restarts relay 0 as the only upgraded one, and returns its settled status.
+    fn restart_upgraded_relay(&mut self) -> RelayStatus {
+        self.fleet.kill_relay(0);
+        self.fleet.start_wrapped_relay(0, UpgradedRelay);
+        self.read_upgraded_status()
+    }
+
+    fn read_upgraded_status(&mut self) -> RelayStatus {
+        self.fleet.network.run_for(2 * CONVERGENCE_TIMEOUT);
+        self.fleet.network.get_node::<UpgradedRelay>(self.fleet.hosts[0]).0.get_status()
+    }
+
+    #[track_caller]
+    fn assert_counted_copies_exist(&mut self) {
+        let (status, holders) = (self.read_upgraded_status(), self.list_holders());
+        assert!(
+            status.under_replicated_count > 0 || holders == [0, 1, 2],
+            "three copies are counted, and only the relays {holders:?} have the retained text"
+        );
+    }
+}
+
 #[test]
-#[should_panic(expected = "three copies are counted, and only the relays [0] have the retained text")]
 fn a_relay_of_an_earlier_release_with_a_new_disk_counts_only_with_the_retained_copy() {
     let mut fixture = Fixture::start(3, false);
     fixture.change_post(fixture.author, PostChange::Delete);
@@ -357,11 +378,50 @@ fn a_relay_of_an_earlier_release_with_a_new_disk_counts_only_with_the_retained_c
     (1..3).for_each(|index| fixture.fleet.wipe_relay(index));
     fixture.fleet.start_wrapped_relay(0, UpgradedRelay);
     (1..3).for_each(|index| fixture.fleet.start_relay(index));
+    fixture.assert_counted_copies_exist();
+    assert_eq!(fixture.restart_upgraded_relay().details.awaiting_upgrade_count, 1);
+
+    fixture.fleet.kill_relay(0);
+    fixture.fleet.start_relay(0);
+    fixture.wait_until_replicated();
+    assert_eq!(fixture.list_holders(), [0, 1, 2]);
+}
+
+#[test]
+fn relays_of_an_earlier_release_count_until_a_disk_or_the_roster_changes() {
+    for is_roster_changed in [false, true] {
+        let mut fixture = Fixture::start(3, false);
+        fixture.change_post(fixture.author, PostChange::Delete);
+        let status = fixture.restart_upgraded_relay();
+        assert_eq!((status.under_replicated_count, status.details.has_unverified_retained_copies), (0, true));
+        if is_roster_changed {
+            fixture.fleet.kill_relay(0);
+            fixture.fleet.start_relay(0);
+            fixture.fleet.drain_relay(2);
+            fixture.fleet.network.run_for(CONVERGENCE_TIMEOUT);
+        } else {
+            fixture.fleet.wipe_relay(0);
+        }
+        let status = fixture.restart_upgraded_relay();
+        assert_eq!((status.under_replicated_count, status.details.awaiting_upgrade_count), (1, 1));
+    }
+}
+
+/// The known issue `old_relay_counts_without_retained_copy`.
+#[test]
+#[should_panic(expected = "three copies are counted, and only the relays [0] have the retained text")]
+fn a_disk_that_was_replaced_before_the_first_upgrade_counts_only_with_the_retained_copy() {
+    let mut fixture = Fixture::start(3, false);
+    fixture.change_post(fixture.author, PostChange::Delete);
+    fixture.restart_upgraded_relay();
+    (1..3).for_each(|index| fixture.fleet.wipe_relay(index));
+    (1..3).for_each(|index| fixture.fleet.start_relay(index));
     fixture.fleet.network.run_for(2 * CONVERGENCE_TIMEOUT);
-    let status = fixture.fleet.network.get_node::<UpgradedRelay>(fixture.fleet.hosts[0]).0.get_status();
-    let holders = fixture.list_holders();
-    assert!(
-        status.under_replicated_count > 0 || holders == [0, 1, 2],
-        "three copies are counted, and only the relays {holders:?} have the retained text"
-    );
+    // Up to here, relay 0 stands for the earlier release too, which stores no such value.
+    fixture.fleet.network.call_node(fixture.fleet.hosts[0], |node: &mut UpgradedRelay, _, _| {
+        node.0.get_store_mut().delete_value(b"relay/upgrade_baseline");
+    });
+    fixture.fleet.network.run_for(CONVERGENCE_TIMEOUT);
+    fixture.restart_upgraded_relay();
+    fixture.assert_counted_copies_exist();
 }

@@ -105,6 +105,10 @@ fn describe_remaining_work(status: &NetworkStatus, report: &RelayReport) -> Opti
                 .to_owned()
         }
         None if status.is_fully_replicated => return None,
+        None if status.is_awaiting_upgrade => {
+            "The relay is unreachable, and its copies of deleted posts cannot be restored until all others are upgraded."
+                .to_owned()
+        }
         None => format!("The relay is unreachable, and {} feeds are short of copies.", status.under_replicated_count),
     })
 }

@@ -42,7 +42,10 @@ pub fn show_status(directory: &mut NetworkDirectory, wait: Option<Duration>, con
         _ if status.reachable_count == 0 => Err(OperatorError::Unreachable.into()),
         Some(timeout) if !status.is_fully_replicated => Err(create_error(
             format!("the network is not fully replicated after {}", humantime::format_duration(timeout)),
-            "keep all other relays running, and restore those that are unreachable or not ready",
+            match status.is_awaiting_upgrade {
+                true => "upgrade the remaining relays one at a time, with their disks",
+                false => "keep all other relays running, and restore those that are unreachable or not ready",
+            },
         )),
         _ => Ok(()),
     }
@@ -113,6 +116,14 @@ fn describe_verdict(status: &NetworkStatus) -> &'static str {
             "No post can be saved. Start or add a relay, or cancel a removal with `tangle network remove-relay --cancel`."
         }
         (true, _) if saving_count == QUORUM_COUNT => "Keep all relays running: saving a post needs two.",
+        _ if status.is_awaiting_upgrade => {
+            "Deleted posts may lack their retained copies until all relays are upgraded. Upgrade the next relay, and \
+             replace no disk."
+        }
+        (true, _) if status.has_unverified_retained_copies => {
+            "One relay may restart. Replace no disk and remove no relay until all are upgraded: the earlier release \
+             cannot confirm its copies of deleted posts."
+        }
         (true, _) if has_absent_relay => {
             "One more relay may go down; the feeds that it shares with an unreachable one are then saved, but may not be current."
         }
