@@ -121,6 +121,9 @@ impl Index {
                 if value.is_some() && key.starts_with(ERASURE_PREFIX) {
                     self.force_removal_of_stale_posts();
                 }
+                if key.starts_with(LOST_POSTS_PREFIX) {
+                    self.add_stale_posts(location.file, 0);
+                }
                 if let Some(sequence) = key.strip_prefix(LATE_ARRIVAL_PREFIX).and_then(|suffix| suffix.first_chunk()) {
                     self.header.last_sequence = self.header.last_sequence.max(u64::from_be_bytes(*sequence));
                 }

@@ -26,6 +26,8 @@ pub(crate) struct Recovery {
     /// The length of each segment and pack on the disk.
     pub lengths: BTreeMap<LogFile, u32>,
     pub is_rebuilt: bool,
+    /// Whether the last replayed frame has posts. Damage to it would count as a torn write.
+    pub has_unconfirmed_posts: bool,
     /// Descriptions of everything that was found damaged, including what redundancy made up for.
     pub problems: Vec<String>,
     /// Replayed records with a slot that is damaged or erased.
@@ -47,6 +49,7 @@ impl Recovery {
             tail: LogTail::Absent,
             lengths,
             is_rebuilt: false,
+            has_unconfirmed_posts: false,
             problems: Vec::new(),
             suspect_extents: Vec::new(),
         };

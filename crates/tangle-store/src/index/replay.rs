@@ -101,6 +101,8 @@ impl Recovery {
                     ));
                     self.index.header.files.entry(file).or_default().is_compaction_forced = true;
                 }
+                self.has_unconfirmed_posts =
+                    record.has_posts() || self.has_unconfirmed_posts && record.flags & STARTS_FRAME == 0;
                 let is_suspect = record.is_corrected || !record.has_intact_slots();
                 self.suspect_extents.extend(Extent::from_record(&record).filter(|_| is_suspect));
                 self.index.apply_change(Change::from_record(&record));

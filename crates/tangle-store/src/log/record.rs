@@ -173,6 +173,10 @@ pub(crate) struct Record {
 }
 
 impl Record {
+    pub fn has_posts(&self) -> bool {
+        matches!(self.kind, RecordKind::Entries { .. } | RecordKind::Held { .. })
+    }
+
     /// Returns the header at the start of `bytes`, the offset of the slot table and the length of the head, unchecked.
     fn decode_header(bytes: &[u8]) -> Option<(RecordHeader, usize, usize)> {
         let mut rest = bytes.get(FLAGS_OFFSET..)?;

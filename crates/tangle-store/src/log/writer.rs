@@ -4,7 +4,7 @@ use std::io;
 
 use super::frame::{FrameBuilder, LogPosition};
 use super::last_segment::record_last_segment;
-use super::record::{Marker, Record, RecordKind};
+use super::record::{Marker, Record};
 use crate::StoreOptions;
 use crate::disk::{Disk, FileName};
 
@@ -107,10 +107,8 @@ impl LogWriter {
         if let Ok(records) = &result
             && self.confirmation != Confirmation::Disabled
         {
-            let has_posts =
-                |record: &Record| matches!(record.kind, RecordKind::Entries { .. } | RecordKind::Held { .. });
             self.confirmation =
-                if records.iter().any(has_posts) { Confirmation::Needed } else { Confirmation::Unneeded };
+                if records.iter().any(Record::has_posts) { Confirmation::Needed } else { Confirmation::Unneeded };
         }
         // A failed write has overwritten the previous frame's confirmation.
         if self.confirmation == Confirmation::Needed && !self.has_dirty_tail && self.segment == Segment::Open {

@@ -28,6 +28,9 @@ pub(super) struct LostPosts {
     /// The length of `sequences` in the stored value.
     #[serde(skip)]
     stored_sequence_count: usize,
+    /// The length of `incomplete_posts` in the stored value.
+    #[serde(skip)]
+    stored_incomplete_count: usize,
 }
 
 /// The start of a post's ID, or of its signature if the ID may be damaged.
@@ -114,6 +117,11 @@ impl LostPosts {
         })
     }
 
+    fn record_stored_counts(&mut self) {
+        (self.stored_sequence_count, self.stored_incomplete_count) =
+            (self.sequences.len(), self.incomplete_posts.len());
+    }
+
     /// Offers `posts` to the incomplete posts as their lost references. Returns whether any of those changed.
     fn complete_posts(&mut self, tangle: TangleId, posts: &[VerifiedPost]) -> bool {
         let mut has_changed =
@@ -164,7 +172,7 @@ impl Store {
             let number = TangleNumber(u32::from_be_bytes(*key.last_chunk()?));
             let (mut lost, tangle): (LostPosts, _) = (postcard::from_bytes(value).ok()?, self.find_tangle_id(number)?);
             lost.completed_posts = lost.incomplete_posts.values().filter_map(|post| post.build_post(tangle)).collect();
-            lost.stored_sequence_count = lost.sequences.len();
+            lost.record_stored_counts();
             Some((number, lost))
         };
         self.lost_posts = self.list_values(LOST_POSTS_PREFIX).into_iter().filter_map(decode_value).collect();
@@ -220,7 +228,9 @@ impl Store {
     }
 
     pub(super) fn forget_lost_posts(&mut self, tangle: TangleNumber) {
-        self.lost_posts.remove(&tangle);
+        if self.lost_posts.remove(&tangle).is_some_and(|lost| lost.stored_incomplete_count > 0) {
+            self.request_stale_value_removal();
+        }
         self.delete_value(&build_key(tangle));
     }
 
@@ -229,8 +239,12 @@ impl Store {
         if lost.incomplete_posts.is_empty() && lost.sequences.is_empty() {
             return self.forget_lost_posts(tangle);
         }
-        lost.stored_sequence_count = lost.sequences.len();
+        let has_removed_post = lost.incomplete_posts.len() < lost.stored_incomplete_count;
+        lost.record_stored_counts();
         let value = encode_value(lost);
         self.put_value(&build_key(tangle), value);
+        if has_removed_post {
+            self.request_stale_value_removal();
+        }
     }
 }

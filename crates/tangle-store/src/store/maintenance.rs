@@ -6,7 +6,8 @@ use std::io;
 use super::Store;
 use super::reclamation::Reclamation;
 use super::repair::Repair;
-use crate::disk::{Disk, FileName};
+use super::stale_values::StaleValueRemoval;
+use crate::disk::{Disk, FileName, TreeName};
 use crate::index::catalog::Catalog;
 use crate::job::Task;
 use crate::maintenance::scrub::{MAX_SCRUB_STEP_TANGLES, ScrubCursor, scrub_records};
@@ -45,10 +46,11 @@ pub(super) struct Maintenance {
     pub awaited_commit: u64,
     /// Whether a compaction gets the next step, if a merge of rows wants it too.
     prefers_compaction: bool,
-    /// The obsolete segments and packs that could not be removed. No erasure completes while they exist.
+    /// The obsolete segments, packs and index runs that could not be removed. No erasure completes while they exist.
     pub unremoved_files: Vec<FileName>,
     pub reclamation: Reclamation,
     pub repair: Repair,
+    pub stale_value_removal: StaleValueRemoval,
     scrub_cursor: ScrubCursor,
     scrub_state: ScrubState,
 }
@@ -100,6 +102,7 @@ impl Store {
         } else if self.maintenance.backoff_commit_count > 0 {
             return None;
         }
+        self.advance_stale_value_removal();
         let max_bytes = self.maintenance.get_max_task_bytes();
         let task = (self.start_blob_corrections().or_else(|| self.start_release()))
             .or_else(|| self.start_erasure())
@@ -263,7 +266,7 @@ impl Store {
 fn remove_files(disk: &dyn Disk, mut names: Vec<FileName>) -> Vec<FileName> {
     names.retain(|&name| {
         let is_left = disk.remove_file(name).is_err_and(|error| error.kind() != io::ErrorKind::NotFound);
-        is_left && matches!(name, FileName::Segment(_) | FileName::Pack(_))
+        is_left && matches!(name, FileName::Segment(_) | FileName::Pack(_) | FileName::Run(TreeName::Index, _))
     });
     names
 }

@@ -25,7 +25,8 @@ mod repair;
 mod revocations;
 mod root_copies;
 mod rows;
-pub(crate) mod steps;
+pub(crate) mod stale_values;
+mod steps;
 mod unprocessed;
 mod values;
 

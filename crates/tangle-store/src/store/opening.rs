@@ -35,7 +35,8 @@ impl Store {
         let (was_empty, files) = (prepare_store(&disk)?, disk.list_files()?);
         let recovery = Recovery::read_disk(&disk, &files, &options)?;
         let mut unused_files = recovery.list_unused_files();
-        let Recovery { index, report, tail, is_rebuilt, problems, suspect_extents, .. } = recovery;
+        let Recovery { index, report, tail, is_rebuilt, has_unconfirmed_posts, problems, suspect_extents, .. } =
+            recovery;
         problems.iter().for_each(|problem| tracing::error!(problem, "found damage in the store"));
         let header = &index.header;
         if tail != LogTail::Absent {
@@ -97,7 +98,8 @@ impl Store {
         };
         let catalog_bytes = store.disk.get_length(FileName::Catalog).unwrap_or(0);
         store.maintenance.reclamation = Reclamation::new(&files, unused_files, catalog_bytes);
-        store.maintenance.is_flush_requested = is_rebuilt && !was_empty;
+        store.maintenance.is_flush_requested =
+            is_rebuilt && !was_empty || has_unconfirmed_posts && store.options.confirms_commits;
         store.maintenance.reclamation.is_selection_due |=
             is_rebuilt || store.index.header.files.values().any(|usage| usage.is_compaction_forced);
         let catalog = (catalog_bytes <= MAX_CHECKED_CATALOG_BYTES)

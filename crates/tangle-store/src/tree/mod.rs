@@ -66,6 +66,8 @@ pub(crate) struct Tree {
     frozen_spaces: Arc<SpaceSet>,
     flushed_spaces: Option<Arc<SpaceSet>>,
     next_run: u32,
+    /// All runs are merged while the oldest has a lower number.
+    min_oldest_run: u32,
     /// Unfinished merges. Each has newer runs than the one before it, and goes first.
     merges: Vec<Merge>,
     /// Lowered when a merge fills the disk.
@@ -116,6 +118,7 @@ impl Tree {
             frozen_spaces: Arc::default(),
             flushed_spaces: None,
             next_run,
+            min_oldest_run: 0,
             merges: Vec::new(),
             max_merge_bytes: u64::MAX,
             garbage_bytes: 0,
@@ -173,6 +176,15 @@ impl Tree {
     /// Returns whether a flush would let a merge free much space.
     pub fn needs_flush_to_reclaim(&self) -> bool {
         self.has_unfrozen_removal && self.has_much_garbage()
+    }
+
+    /// Has `start_merge` merge all runs, which drops the rows that flushed ones have replaced.
+    pub fn request_full_merge(&mut self) {
+        self.min_oldest_run = self.next_run;
+    }
+
+    pub fn is_full_merge_pending(&self) -> bool {
+        self.version.runs.last().is_some_and(|run| run.number < self.min_oldest_run)
     }
 
     fn has_much_garbage(&self) -> bool {
@@ -240,7 +252,8 @@ impl Tree {
     pub fn start_merge(&mut self, max_bytes: u64) -> Option<MergeTask> {
         let live_spaces = self.flushed_spaces.clone()?;
         let max_bytes = max_bytes.min(self.max_merge_bytes);
-        let reclaimed_bytes = (self.has_much_garbage() && !self.has_frozen_rows()).then(|| self.get_disk_bytes());
+        let is_full_merge_due = self.has_much_garbage() || self.is_full_merge_pending();
+        let reclaimed_bytes = (is_full_merge_due && !self.has_frozen_rows()).then(|| self.get_disk_bytes());
         let totals = (1..).zip(self.iterate_run_totals()).take_while(|(_, (_, total))| *total <= max_bytes);
         let due = totals.filter(|(_, (bytes, total))| *total >= 2 * bytes || Some(*total) == reclaimed_bytes).last();
         let merge = match due {

@@ -13,6 +13,7 @@ mod loading;
 mod migration;
 mod own_posts;
 mod releases;
+mod repairs;
 mod rows;
 mod space;
 mod support;

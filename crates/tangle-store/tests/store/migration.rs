@@ -1,16 +1,21 @@
-//! Stores of format 1.
+//! Stores of earlier formats.
 
 use std::sync::Arc;
 
 use tangle_store::{
-    Arrival, Disk, FileDisk, FileName, MemoryDisk, Store, StoreError, StoreOptions, back_up_store, check_store,
+    Arrival, Audience, Disk, FileDisk, FileName, MemoryDisk, Store, StoreError, StoreOptions, back_up_store,
+    check_store,
 };
 
 use crate::support::*;
 
 /// The fixture has a snapshot, a log after it, held posts, a dropped tangle and values. It is never rewritten.
 fn load_fixture() -> Arc<MemoryDisk> {
-    let fixture = FileDisk::open_read_only(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/version-1")).unwrap();
+    load_named_fixture("version-1")
+}
+
+fn load_named_fixture(name: &str) -> Arc<MemoryDisk> {
+    let fixture = FileDisk::open_read_only(format!("{}/tests/fixtures/{name}", env!("CARGO_MANIFEST_DIR"))).unwrap();
     let disk = create_disk();
     read_files(&fixture).into_iter().for_each(|(name, contents)| disk.replace_file(name, &contents).unwrap());
     disk.sync_directory().unwrap();
@@ -129,4 +134,28 @@ fn store_of_format_2_is_not_migrated_when_its_format_file_names_version_1() {
     let report = check_store(disk.clone()).unwrap();
     assert_eq!(read_all_posts(&mut open_store(&disk), feed.id), feed.get_posts(..));
     assert_eq!(report.problems, ["format is damaged"]);
+}
+
+/// The fixture's device has restored two posts offline, and has neither post's file. It had retained the second one's text.
+#[test]
+fn a_restore_of_format_2_fetches_the_retained_file() {
+    let mut store = open_store(&load_named_fixture("version-2-restores"));
+    let tangles = store.list_tangles();
+    let feed = tangles.into_iter().find(|tangle| store.may_have_withheld_entries(tangle)).unwrap();
+    let mut requests_retained_file = Vec::new();
+    for (index, post) in (0..).zip(read_all_posts(&mut store, feed)) {
+        let root = post.body().get_parts_root();
+        let Some(file_id) = root.and_then(|root| Some(root.get_group(root.get_on_demand_indexes().next()?))) else {
+            continue;
+        };
+        let home = (Audience::Carrier(None), None);
+        assert!(store.read_slices(&feed, (index, vec![file_id]), usize::MAX, home).unwrap().slices.is_empty());
+        store.run_until_idle().unwrap();
+        let missing = store.list_missing_bodies(&feed, u32::MAX, 100).unwrap();
+        requests_retained_file.push(
+            missing.iter().any(|body| body.index == index && body.is_restored_here)
+                && store.list_missing_slices(&feed, index).unwrap().contains(&file_id),
+        );
+    }
+    assert_eq!(requests_retained_file, [true, true]);
 }

@@ -22,6 +22,7 @@ mod eviction;
 mod expiry;
 mod inherited_periods;
 mod late_arrivals;
+mod legacy_restores;
 mod markers;
 mod part_check;
 mod parts;

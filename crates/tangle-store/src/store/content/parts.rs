@@ -254,6 +254,8 @@ impl Store {
         ids.retain(|&id| contains_slice(&state.slice_ids, &root, id));
         if root.is_addressed && self.own_identity.is_some() && ids.len() < requested_count {
             self.events.push_back(StoreEvent::PartsRequested { tangle: *tangle, index });
+        } else if audience == Audience::Carrier(None) && ids.len() < requested_count {
+            self.resume_legacy_restore(tangle, &mut state)?;
         }
         let (post, stored_ids) = (PostWithParts { index, id, root }, ids.clone());
         let found = self.read_content(tangle, move |reader| reader.read_slices(&post, &stored_ids, max_bytes))?;

@@ -166,6 +166,7 @@ impl TangleReader {
             state.demand = demand.map(|blob| postcard::from_bytes(&blob.unwrap_or_default()).unwrap_or_default());
             state.has_late_edit_demand =
                 state.demand.take_if(|demand| state.is_withheld && *demand == Demand::for_late_edit()).is_some();
+            state.upgrade_restore_demand();
             let has_files = state.root.is_some_and(|root| !root.get_on_demand_indexes().is_empty());
             if state.demand.is_some() && (state.is_withheld || has_files) {
                 state.release = self.read_release(state)?;
