@@ -58,16 +58,27 @@ impl Composer<'_> {
 
     /// Composes as many `revoke` posts as the limit on subjects requires.
     pub fn compose_removals(&mut self, feed: &Graph, identities: &[IdentityId]) -> Result<Composition, ComposeError> {
-        if identities.len() > 1 && identities.contains(&self.identity_log.tangle()) {
+        self.compose_revocations(feed, &Vec::from_iter(identities.iter().map(|identity| (*identity, None))))
+    }
+
+    /// Like [`Composer::compose_removals`], but each of `subjects` keeps its grants up to the role beside it.
+    pub fn compose_revocations(
+        &mut self,
+        feed: &Graph,
+        subjects: &[(IdentityId, Option<Role>)],
+    ) -> Result<Composition, ComposeError> {
+        if subjects.len() > 1 && subjects.iter().any(|(identity, _)| *identity == self.identity_log.tangle()) {
             return Err(crate::Rejection::SelfRevocationWithOthers.into());
         }
-        let draft_removal =
-            |chunk: &[IdentityId]| (Kind::Revoke { identities: chunk.to_vec(), kept_role: None }, Bytes::new());
-        self.compose_sequence(
-            feed,
-            identities.chunks(MAX_SUBJECTS).map(draft_removal).collect(),
-            RequiredAncestors::default(),
-        )
+        let mut identities_by_kept_role = BTreeMap::<_, Vec<_>>::new();
+        for &(identity, kept_role) in subjects {
+            identities_by_kept_role.entry(kept_role).or_default().push(identity);
+        }
+        let drafts = identities_by_kept_role.iter().flat_map(|(&kept_role, identities)| {
+            let chunks = identities.chunks(MAX_SUBJECTS);
+            chunks.map(move |chunk| (Kind::Revoke { identities: chunk.to_vec(), kept_role }, Bytes::new()))
+        });
+        self.compose_sequence(feed, drafts.collect(), RequiredAncestors::default())
     }
 }
 

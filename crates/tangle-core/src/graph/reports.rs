@@ -17,13 +17,25 @@ pub enum Issuers<'a> {
     Admins { identities: &'a [IdentityId], revocation: Option<u32> },
 }
 
+impl Issuers<'_> {
+    fn has_identity(&self, other: &IdentityId) -> bool {
+        match self {
+            Self::Keys { identity, .. } => identity == other,
+            Self::Admins { identities, .. } => identities.contains(other),
+        }
+    }
+}
+
+/// A live grant that derives from [`Issuers`], with the lower role that its subject has without such grants.
+type DerivedGrant = (u32, Option<Role>);
+
 impl Graph {
     /// In an identity log, returns the other live keys that `keys` added, directly or transitively. It omits
     /// `trusted_key` and what that one added.
     pub fn list_keys_added_by(&self, keys: &[PublicKey], trusted_key: &PublicKey) -> Vec<KeyInfo> {
         let issuers = Issuers::Keys { identity: self.tangle, keys, trusted_key: *trusted_key };
-        let grants = self.list_derived_grants(issuers, &BTreeMap::new(), None);
-        grants.into_iter().map(|grant| self.describe_key(grant)).filter(|info| !keys.contains(&info.key)).collect()
+        let grants = self.list_derived_grants(&[issuers], &BTreeMap::new(), None);
+        grants.into_iter().map(|(grant, _)| self.describe_key(grant)).filter(|info| !keys.contains(&info.key)).collect()
     }
 
     /// Returns the other members with a live grant that `issuers` issued, directly or through the admins that they added.
@@ -32,27 +44,33 @@ impl Graph {
     ///
     /// `invited_grants` maps the entries of grants to those of the invites that they answer. Such a grant also counts as
     /// issued by the invite's author.
+    pub fn list_added_members(&self, issuers: Issuers, invited_grants: &BTreeMap<u32, u32>) -> Vec<Member> {
+        let grants = self.list_derived_grants(&[issuers], invited_grants, None);
+        grants.into_iter().filter_map(|(grant, _)| self.describe_subject(grant)).collect()
+    }
+
+    /// Like [`Graph::list_added_members`], for the earlier `cascades` of `revoker` and the grants from entry `first_index` on.
+    /// The search ends at each admin who stays. A grant under one of `cascades` spares nobody from another.
     ///
-    /// A `continuation` has the revoker of an earlier cascade and the index of the first entry that it has not examined.
-    /// Only grants from that index on are then reported, for members who have no other live grant, and the search ends at
-    /// each admin who stays.
-    pub fn list_added_members(
+    /// A member with another live grant is listed only if those grants promoted it, and has the role to keep beside it.
+    pub fn list_late_additions(
         &self,
-        issuers: Issuers,
+        cascades: &[Issuers],
         invited_grants: &BTreeMap<u32, u32>,
-        continuation: Option<(&IdentityId, u32)>,
-    ) -> Vec<Member> {
-        let excluded = match &issuers {
-            Issuers::Keys { identity, .. } => std::slice::from_ref(identity),
-            Issuers::Admins { identities, .. } => identities,
-        };
-        self.list_derived_grants(issuers, invited_grants, continuation)
-            .into_iter()
-            .filter(|&grant| !self.authority.get_grant(grant).is_key)
-            .map(|grant| self.authority.get_grant_subject(grant).get_identity())
-            .filter(|identity| !excluded.contains(identity))
-            .filter_map(|identity| Some(Member { identity, role: self.get_role(&identity)? }))
-            .collect()
+        revoker: &IdentityId,
+        first_index: u32,
+    ) -> Vec<(Member, Option<Role>)> {
+        let grants = self.list_derived_grants(cascades, invited_grants, Some((revoker, first_index)));
+        grants.into_iter().filter_map(|(grant, kept_role)| Some((self.describe_subject(grant)?, kept_role))).collect()
+    }
+
+    /// Returns the subject of `grant` with its present role, unless that is a key.
+    fn describe_subject(&self, grant: u32) -> Option<Member> {
+        if self.authority.get_grant(grant).is_key {
+            return None;
+        }
+        let identity = self.authority.get_grant_subject(grant).get_identity();
+        Some(Member { identity, role: self.get_role(&identity)? })
     }
 
     /// Returns the grants of `issuers`, and those of their trusted key.
@@ -73,43 +91,47 @@ impl Graph {
         }
     }
 
-    /// Returns one live grant for each subject that has one whose proofs, or whose invite's, lead to `issuers`.
+    /// Returns one live grant for each other subject that has one whose proofs, or whose invite's, lead to one of `issuers`.
+    /// `continuation` has the `revoker` and the `first_index` of [`Graph::list_late_additions`].
     fn list_derived_grants(
         &self,
-        issuers: Issuers,
+        issuers: &[Issuers],
         invited_grants: &BTreeMap<u32, u32>,
         continuation: Option<(&IdentityId, u32)>,
-    ) -> Vec<u32> {
-        let (mut reached, trusted) = self.list_issuer_grants(issuers);
+    ) -> Vec<DerivedGrant> {
+        let mut searches = Vec::from_iter(issuers.iter().map(|issuers| (issuers, self.list_issuer_grants(*issuers))));
         let (mut grants, mut subjects, mut derived) = (Vec::new(), HashSet::default(), HashSet::default());
         let mut earlier_admins = BTreeMap::new();
         let get_log_index = |grant: u32| self.authority.get_grant_control(grant).log_index;
+        let is_examined = |grant: u32| continuation.is_some_and(|(_, first_index)| get_log_index(grant) < first_index);
         // A cascade against the revoked issuer of `other` may have spared the subject only because of `grant`, unless
         // `grant` follows `other` and has only just arrived.
         let is_independent_of = |other: u32, grant: u32| {
-            self.is_live(other)
+            self.find_remaining_role(other).is_some()
                 && ((continuation.is_some() && self.is_in_past(get_log_index(other), get_log_index(grant)))
                     || self.iterate_grant_proofs(other, invited_grants).all(|proof| self.is_live(proof)))
         };
-        for index in reached.iter().min().map_or(NONE, |first| *first)..self.authority.grants.len() {
+        let first_grant = searches.iter().flat_map(|(_, (reached, _))| reached).min().map_or(NONE, |first| *first);
+        for index in first_grant..self.authority.grants.len() {
             let grant = self.authority.get_grant(index);
-            let control = self.authority.get_control(grant.control);
-            let is_derived = self.iterate_grant_proofs(index, invited_grants).any(|proof| reached.contains(&proof));
-            if is_derived && grant.proof != NONE && control.log_index < self.len() && !trusted.contains(&index) {
+            for (issuers, (reached, trusted)) in &mut searches {
+                let is_derived = self.iterate_grant_proofs(index, invited_grants).any(|proof| reached.contains(&proof));
+                if !is_derived || grant.proof == NONE || get_log_index(index) >= self.len() || trusted.contains(&index)
+                {
+                    continue;
+                }
                 derived.insert(index);
-                let is_examined = continuation.is_some_and(|(_, first_index)| control.log_index < first_index);
+                let identity = self.authority.get_grant_subject(index).get_identity();
                 let is_remaining_admin = |(revoker, _): (&IdentityId, u32)| {
                     !grant.is_key
                         && grant.get_role() >= Role::Admin
                         && self.is_live(index)
-                        && (is_examined
-                            || !self.may_remove(revoker, &self.authority.get_grant_subject(index).get_identity()))
+                        && (is_examined(index) || !self.may_remove(revoker, &identity))
                 };
                 // An admin uses the owner's newest grant as its proof, so its own grants would count as derived.
                 let is_earlier_admin = || {
-                    let identity = self.authority.get_grant_subject(index).get_identity();
                     self.iterate_role_grants(&identity).take_while(|&other| other < index).any(|other| {
-                        self.authority.get_grant(other).get_role() >= Role::Admin
+                        self.find_remaining_role(other) >= Some(Role::Admin)
                             && !derived.contains(&other)
                             && is_independent_of(other, index)
                     })
@@ -119,16 +141,17 @@ impl Graph {
                 {
                     reached.insert(index);
                 }
-                if !is_examined && !subjects.contains(&grant.subject) && self.is_live(index) {
+                let is_issuer = !grant.is_key && issuers.has_identity(&identity);
+                if !is_issuer && !is_examined(index) && !subjects.contains(&grant.subject) && self.is_live(index) {
                     subjects.insert(grant.subject);
                     grants.push(index);
                 }
             }
         }
-        grants.retain(|&grant| {
+        let select_grant = |grant: u32| {
             let subject = self.authority.get_grant_subject(grant).get_identity();
             let had_role = |other: u32| {
-                Some(self.authority.get_grant(other).get_role()) >= self.get_role(&subject)
+                self.find_remaining_role(other) >= self.get_role(&subject)
                     && !self.is_in_past(get_log_index(grant), get_log_index(other))
             };
             let is_independent = |other: u32| {
@@ -136,9 +159,29 @@ impl Graph {
                     && is_independent_of(other, grant)
                     && (continuation.is_some() || had_role(other))
             };
-            self.authority.get_grant(grant).is_key || !self.iterate_role_grants(&subject).any(is_independent)
-        });
-        grants
+            if self.authority.get_grant(grant).is_key || !self.iterate_role_grants(&subject).any(is_independent) {
+                return Some((grant, None));
+            }
+            let is_kept = |other: &u32| !derived.contains(other) || is_examined(*other);
+            let kept_grants = self.iterate_role_grants(&subject).filter(is_kept);
+            let kept_role = kept_grants.filter_map(|other| self.find_remaining_role(other)).max();
+            (continuation.is_some() && kept_role < self.get_role(&subject)).then_some((grant, kept_role))
+        };
+        grants.into_iter().filter_map(select_grant).collect()
+    }
+
+    /// Returns the role of `grant`, lowered by its subject's demotions. It is `None` if another revocation cancels `grant`.
+    fn find_remaining_role(&self, grant: u32) -> Option<Role> {
+        let (authority, details) = (&self.authority, self.authority.get_grant(grant));
+        let mut cancellers = authority.list_cancellers(grant, 0);
+        cancellers.retain(|canceller| authority.sets.contains(self.history, *canceller));
+        cancellers.into_iter().try_fold(details.get_role(), |role, canceller| {
+            let Kind::Revoke { kept_role, .. } = authority.get_post(canceller).kind() else { return None };
+            // The demotion of an issuer cancels its concurrent grants entirely, by R3.
+            let is_direct = authority.sets.contains(authority.get_control(canceller).history, details.control)
+                || self.is_live(details.proof);
+            kept_role.filter(|_| is_direct).map(|kept_role| kept_role.min(role))
+        })
     }
 
     /// Iterates over the grants that authorize `grant`, and those that authorize its invite.

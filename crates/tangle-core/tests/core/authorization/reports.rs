@@ -19,12 +19,15 @@ fn a_report_lists_what_a_key_added_transitively() {
     let members = [(admin.identity, Role::Admin), (writer.identity, Role::Writer)]
         .map(|(identity, role)| Member { identity, role });
     let issuers = Issuers::Keys { identity: owner.identity, keys: &[stolen.key()], trusted_key: owner.phone.key() };
-    assert_eq!(peer.feed.list_added_members(issuers, &Default::default(), None), members);
+    assert_eq!(peer.feed.list_added_members(issuers, &Default::default()), members);
     // The writer cannot remove the admin, so the search ends there.
-    assert_eq!(peer.feed.list_added_members(issuers, &Default::default(), Some((&writer.identity, 0))), members[..1]);
+    assert_eq!(
+        peer.feed.list_late_additions(&[issuers], &Default::default(), &writer.identity, 0),
+        [(members[0], None)]
+    );
     assert_eq!(peer.logs[&owner.identity].list_keys_added_by(&[stolen.key()], &added.key()), []);
     let issuers = Issuers::Admins { identities: &[admin.identity], revocation: None };
-    assert_eq!(peer.feed.list_added_members(issuers, &Default::default(), None), members[1..]);
+    assert_eq!(peer.feed.list_added_members(issuers, &Default::default()), members[1..]);
 }
 
 #[test]
@@ -39,7 +42,7 @@ fn a_report_omits_an_earlier_admin_whom_a_key_granted_again_and_its_additions() 
     let keys = [owner.laptop.key()];
     let issuers = Issuers::Keys { identity: owner.identity, keys: &keys, trusted_key: owner.phone.key() };
     let expected = [Member { identity: accomplice.identity, role: Role::Writer }];
-    assert_eq!(peer.feed.list_added_members(issuers, &Default::default(), None), expected);
+    assert_eq!(peer.feed.list_added_members(issuers, &Default::default()), expected);
 }
 
 #[test]

@@ -11,7 +11,8 @@ use tangle_core::{Graph, IdentityId, Issuers, Kind, PostId, PublicKey, Role, Tan
 use tangle_store::{Store, StoreError};
 use tangle_sync::{Reader, Time};
 
-use super::members::{list_added_members, select_removable};
+use super::Membership;
+use super::members::read_invited_grants;
 use crate::Result;
 use crate::node::values::Table;
 use crate::node::{Context, DeviceNode};
@@ -144,7 +145,8 @@ impl DeviceNode {
                 .unwrap_or_else(|error| matches!(error, StoreError::Loading { .. }))
     }
 
-    /// Removes the members that the entries of `feed` from `first_index` on have brought under a cascade.
+    /// Removes the members that the entries of `feed` from `first_index` on have brought under a cascade, and reverts
+    /// their promotions.
     fn remove_added_members(&mut self, now: Time, feed: TangleId, first_index: u32) -> Result<()> {
         let (context, mut keys_by_trusted_key) = (&mut self.context, BTreeMap::<_, Vec<_>>::new());
         if !context.identity.is_live_device() {
@@ -163,15 +165,17 @@ impl DeviceNode {
             });
             keys.chain(admins).collect()
         })?;
-        // An admin who stays would otherwise have everyone removed whom they add from now on.
-        let added = list_added_members(context, feed, &issuers, Some((&identity, first_index)))?;
-        let removed = context
-            .get_store_mut()
-            .read_uncommitted_graph(&feed, |graph| select_removable(graph, &identity, &added))?;
-        if !removed.is_empty() {
-            let identities = Vec::from_iter(removed.iter().map(|member| member.identity));
-            context.sign_posts(now, feed, None, |composer, graph| composer.compose_removals(graph, &identities))?;
-            self.access.changes.report_removals(&removed);
+        let invited_grants = read_invited_grants(context, feed)?;
+        let additions = context.get_store_mut().read_uncommitted_graph(&feed, |graph| {
+            let additions = graph.list_late_additions(&issuers, &invited_grants, &identity, first_index).into_iter();
+            Vec::from_iter(additions.filter(|(member, _)| graph.may_remove(&identity, &member.identity)))
+        })?;
+        if !additions.is_empty() {
+            let subjects = Vec::from_iter(additions.iter().map(|(member, kept_role)| (member.identity, *kept_role)));
+            context.sign_posts(now, feed, None, |composer, graph| composer.compose_revocations(graph, &subjects))?;
+            let removed = additions.iter().filter(|(_, kept_role)| kept_role.is_none());
+            let removed = removed.map(|(member, _)| Membership { feed, identity: member.identity, role: member.role });
+            self.access.changes.report_removals(&Vec::from_iter(removed));
         }
         Ok(())
     }

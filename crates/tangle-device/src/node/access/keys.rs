@@ -113,10 +113,10 @@ pub(super) fn list_added_members(
     keys: &[PublicKey],
 ) -> Result<Vec<Membership>> {
     let keys = select_device_keys(context, keys);
-    let issuers = [Issuers::Keys { identity: context.identity.id, keys: &keys, trusted_key: context.key }];
+    let issuers = Issuers::Keys { identity: context.identity.id, keys: &keys, trusted_key: context.key };
     let mut members = Vec::new();
     for feed in feed_list.followed.union(&feed_list.unfollowed).filter(|_| !keys.is_empty()) {
-        members.extend(members::list_added_members(context, *feed, &issuers, None)?);
+        members.extend(members::list_added_members(context, *feed, issuers)?);
     }
     Ok(members)
 }

@@ -120,35 +120,27 @@ pub(super) fn select_removable(graph: &Graph, revoker: &IdentityId, members: &[M
     members.iter().filter(|member| graph.may_remove(revoker, &member.identity)).cloned().collect()
 }
 
-/// Lists the members that each of `issuers` added to `feed`, by a grant or by an invite. See
-/// [`Graph::list_added_members`] for `continuation`.
-pub(super) fn list_added_members(
-    context: &mut Context,
-    feed: TangleId,
-    issuers: &[Issuers],
-    continuation: Option<(&IdentityId, u32)>,
-) -> Result<Vec<Membership>> {
-    let store = context.get_store_mut();
-    let invited_grants = match index_invited_grants(store, feed) {
-        Err(error) if error.is_loading() => return Err(error),
-        // An unreadable announcement must not prevent a revocation.
-        result => log_failure("read the invites of a feed", result).unwrap_or_default(),
-    };
-    let mut members = store.read_uncommitted_graph(&feed, |graph| {
-        Vec::from_iter(
-            issuers.iter().flat_map(|issuers| graph.list_added_members(*issuers, &invited_grants, continuation)),
-        )
-    })?;
-    let mut identities = BTreeSet::new();
-    members.retain(|member| identities.insert(member.identity));
+/// Lists the members that `issuers` added to `feed`, by a grant or by an invite.
+pub(super) fn list_added_members(context: &mut Context, feed: TangleId, issuers: Issuers) -> Result<Vec<Membership>> {
+    let invited_grants = read_invited_grants(context, feed)?;
+    let list_members = |graph: &Graph| graph.list_added_members(issuers, &invited_grants);
+    let members = context.get_store_mut().read_uncommitted_graph(&feed, list_members)?;
     Ok(members.into_iter().map(|member| Membership { feed, identity: member.identity, role: member.role }).collect())
+}
+
+/// Like [`index_invited_grants`], but an unreadable announcement does not prevent a revocation.
+pub(super) fn read_invited_grants(context: &mut Context, feed: TangleId) -> Result<BTreeMap<u32, u32>> {
+    match index_invited_grants(context.get_store_mut(), feed) {
+        Err(error) if error.is_loading() => Err(error),
+        result => Ok(log_failure("read the invites of a feed", result).unwrap_or_default()),
+    }
 }
 
 fn list_admin_additions(context: &mut Context, feed: TangleId, identities: &[IdentityId]) -> Result<Vec<Membership>> {
     if identities.is_empty() {
         return Ok(Vec::new());
     }
-    list_added_members(context, feed, &[Issuers::Admins { identities, revocation: None }], None)
+    list_added_members(context, feed, Issuers::Admins { identities, revocation: None })
 }
 
 /// Returns the union of `posts` and this device's copies of an identity log, ancestors first.

@@ -148,3 +148,83 @@ fn a_cascade_removes_whom_another_admin_admits_concurrently_with_the_subjects_in
         assert_eq!(world.get_node(owner).list_suspect_members(&feed).len(), usize::from(!is_cascading));
     }
 }
+
+/// ```text
+/// issuer: invite ─┬─ grant(newcomer) ── laptop: grant(accomplice, admin) ── accomplice: grant(newcomer) ─┬─ revoke(both)
+///                 └─ phone, offline: cascades against the issuer and the laptop ─────────────────────────┘
+/// ```
+#[test]
+fn a_late_grant_under_one_cascade_spares_no_member_from_another() {
+    let (mut world, phone, feed) = start_feed();
+    let [issuer, _] = [(); 2].map(|()| add_synced_member(&mut world, phone, feed, Role::Admin));
+    let laptop = add_synced_device(&mut world, phone);
+    let ticket = issue_invite(&mut world, issuer, feed, 1);
+    [issuer, phone, laptop].into_iter().for_each(|host| world.set_online(host, false));
+    let (keys, identities) = (vec![world.get_node(laptop).get_key()], vec![world.get_node(issuer).get_identity()]);
+    world.change_access(phone, AccessChange::Remove { feed, identities, is_cascading: true }).unwrap();
+    world.change_access(phone, AccessChange::RevokeKeys { keys, is_cascading: true }).unwrap();
+    let (newcomer, state) = add_newcomer(&mut world, &ticket);
+    assert_eq!(state, JOINED);
+    reconnect_device(&mut world, laptop);
+    let accomplice = add_synced_member(&mut world, laptop, feed, Role::Admin);
+    world.add_member(accomplice, feed, newcomer, Role::Writer);
+    world.network.run_for(TIMEOUT);
+    reconnect_device(&mut world, phone);
+    assert_eq!([accomplice, newcomer].map(|member| find_member_role(&mut world, phone, feed, member)), [None; 2]);
+}
+
+/// ```text
+/// grant(member) ─┬─ laptop: grant(member, a higher role) ──────────────┬─ revoke(member) that keeps the first role
+///                └─ phone, offline: merge that links revoke_key(laptop) ┘
+/// ```
+#[test]
+fn a_cascade_reverts_a_late_promotion_unless_a_live_admin_has_repeated_it() {
+    let (mut world, phone, feed) = start_feed();
+    let laptop = add_synced_device(&mut world, phone);
+    let [admin, members @ ..] = [Role::Admin, Role::Reader, Role::Writer, Role::Reader]
+        .map(|role| add_synced_member(&mut world, phone, feed, role));
+    world.set_online(phone, false);
+    let keys = vec![world.get_node(laptop).get_key()];
+    world.change_access(phone, AccessChange::RevokeKeys { keys, is_cascading: true }).unwrap();
+    for (member, role) in members.into_iter().zip([Role::Writer, Role::Admin, Role::Writer]) {
+        world.add_member(laptop, feed, member, role);
+    }
+    world.network.run_for(TIMEOUT);
+    world.add_member(admin, feed, members[2], Role::Writer);
+    let accomplice = add_synced_member(&mut world, members[1], feed, Role::Reader);
+    reconnect_device(&mut world, phone);
+    let roles = members.map(|member| find_member_role(&mut world, admin, feed, member));
+    assert_eq!(roles, [Role::Reader, Role::Writer, Role::Writer].map(Some));
+    assert_eq!(find_member_role(&mut world, admin, feed, accomplice), None);
+    let suspect = world.get_node(members[2]).get_identity();
+    assert_eq!(world.get_node(phone).list_suspect_members(&feed), [suspect]);
+    world.publish(members[1], feed, 1).unwrap();
+    world.wait_for_post_count(members[0], feed, 1);
+
+    world.add_member(admin, feed, members[0], Role::Writer);
+    world.network.run_for(TIMEOUT);
+    assert_eq!(find_member_role(&mut world, phone, feed, members[0]), Some(Role::Writer));
+}
+
+/// ```text
+/// grant(members) ── laptop: demotes the first, removes and grants the second ── phone: revoke(the second)
+/// ```
+#[test]
+fn a_cascade_spares_a_member_whom_its_subject_only_demoted() {
+    for is_late in [false, true] {
+        let (mut world, phone, feed) = start_feed();
+        let laptop = add_synced_device(&mut world, phone);
+        let members = [(); 2].map(|()| add_synced_member(&mut world, phone, feed, Role::Writer));
+        let change = AccessChange::RevokeKeys { keys: vec![world.get_node(laptop).get_key()], is_cascading: true };
+        world.set_online(phone, !is_late);
+        remove_member(&mut world, laptop, feed, members[1]);
+        members.into_iter().for_each(|member| world.add_member(laptop, feed, member, Role::Reader));
+        world.network.run_for(TIMEOUT);
+        world.change_access(phone, change).unwrap();
+        reconnect_device(&mut world, phone);
+        assert_eq!(members.map(|member| find_member_role(&mut world, phone, feed, member)), [Some(Role::Reader), None]);
+        let lapsed = world.get_node(phone).list_lapsed_members(feed).unwrap();
+        let expected = [(world.get_node(members[0]).get_identity(), Role::Writer)];
+        assert_eq!(Vec::from_iter(lapsed.iter().map(|grant| (grant.identity, grant.role))), expected);
+    }
+}
