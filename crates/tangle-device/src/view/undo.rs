@@ -1,6 +1,7 @@
 //! Lists the edits, deletions and hidings of revoked keys and admins, and undoes them by new changes.
 
 mod late_changes;
+mod repetitions;
 
 use std::collections::BTreeSet;
 
@@ -8,6 +9,7 @@ use tangle_core::{Change, Graph, IdentityId, Kind, PostId, TangleId, VerifiedPos
 use tangle_sync::Time;
 
 use self::late_changes::LateArrivals;
+use self::repetitions::Repetition;
 use super::ChangeDraft;
 use super::limits::CHANGE_REVIEW_PERIOD;
 use super::reader::FeedReader;
@@ -24,6 +26,9 @@ struct Replacement<'a> {
     other_changes: &'a [Change],
     selected_ids: &'a [PostId],
 }
+
+/// A new change, and what it repeats.
+type ReplacementDraft = (ChangeDraft, Option<Repetition>);
 
 /// Selects the changes of one feed to list.
 struct Review<'a> {
@@ -109,7 +114,9 @@ impl DeviceNode {
             report
                 .restored_posts
                 .extend((winner.kind.is_erasing() && !kind.is_erasing()).then_some((reader.feed, draft.target)));
-            Ok(Some(draft))
+            let original_id = previous.map(|change| reader.get_original_id(change)).transpose()?;
+            let undone_ids = selected_ids.to_vec();
+            Ok(Some((draft, original_id.map(|original_id| Repetition { original_id, undone_ids }))))
         })?;
         Ok(report)
     }
@@ -118,7 +125,8 @@ impl DeviceNode {
     /// Returns their number.
     pub fn confirm_changes(&mut self, now: Time, ids: &[PostId]) -> Result<usize> {
         self.replace_changes(now, ids, |reader, Replacement { target_index, winner, .. }| {
-            winner.kind.is_erasing().then(|| reader.draft_change(target_index, winner.kind, String::new())).transpose()
+            let draft = winner.kind.is_erasing().then(|| reader.draft_change(target_index, winner.kind, String::new()));
+            Ok(draft.transpose()?.map(|draft| (draft, None)))
         })
     }
 
@@ -127,18 +135,26 @@ impl DeviceNode {
         &mut self,
         now: Time,
         ids: &[PostId],
-        mut draft: impl FnMut(&mut FeedReader, Replacement) -> Result<Option<ChangeDraft>>,
+        mut draft: impl FnMut(&mut FeedReader, Replacement) -> Result<Option<ReplacementDraft>>,
     ) -> Result<usize> {
         let (mut unmatched_ids, mut drafts_by_feed) = (BTreeSet::from_iter(ids.iter().copied()), Vec::new());
+        let mut repetitions = Vec::new();
         for feed in self.list_feeds_with_posts() {
             let drafts = self.read_feed(feed, |reader| reader.draft_replacements(&mut unmatched_ids, &mut draft))?;
+            let (drafts, feed_repetitions): (Vec<_>, Vec<_>) = drafts.into_iter().unzip();
+            repetitions.extend(feed_repetitions);
             drafts_by_feed.extend((!drafts.is_empty()).then_some((feed, drafts)));
         }
         if let Some(id) = unmatched_ids.pop_first() {
             return Err(ViewError::UnknownChange { id }.into());
         }
-        let change_count = drafts_by_feed.iter().map(|(_, drafts)| drafts.len()).sum();
-        self.publish_changes(now, drafts_by_feed, None).map(|_| change_count)
+        let new_ids = self.publish_changes(now, drafts_by_feed, None)?;
+        for (id, repetition) in new_ids.iter().zip(repetitions) {
+            if let Some(repetition) = repetition {
+                repetition.save_record(self.get_store_mut(), id);
+            }
+        }
+        Ok(new_ids.len())
     }
 
     /// A thief can unfollow a feed, so it includes the unfollowed ones.
@@ -156,7 +172,9 @@ impl FeedReader<'_> {
         review: &Review,
     ) -> Result<Vec<RevokedChange>> {
         let Some(winner) = self.get_outcome(target_index)?.get_winner(value) else { return Ok(Vec::new()) };
-        if self.describe_revoked_change(target_index, winner, review)?.is_none() {
+        let mut candidates = [Some(winner), self.find_original(target_index, winner)?].into_iter().flatten();
+        let describe = |change| self.describe_revoked_change(target_index, change, review).transpose();
+        if candidates.find_map(describe).transpose()?.is_none() {
             return Ok(Vec::new());
         }
         match self.check_change(target_index, value, None) {
@@ -210,15 +228,23 @@ impl FeedReader<'_> {
     fn draft_replacements(
         &mut self,
         unmatched_ids: &mut BTreeSet<PostId>,
-        draft: &mut impl FnMut(&mut FeedReader, Replacement) -> Result<Option<ChangeDraft>>,
-    ) -> Result<Vec<ChangeDraft>> {
+        draft: &mut impl FnMut(&mut FeedReader, Replacement) -> Result<Option<ReplacementDraft>>,
+    ) -> Result<Vec<ReplacementDraft>> {
         let mut drafts = Vec::new();
         for target_index in self.list_changed_messages()? {
             let (changes, mut other_changes, mut selected) = (self.list_changes(target_index)?, Vec::new(), Vec::new());
             let ids =
                 self.read_graph(|graph| Vec::from_iter(changes.iter().map(|change| graph.get_id(change.index))))?;
+            let mut matched_ids = BTreeSet::from_iter(ids.iter().copied().filter(|id| unmatched_ids.remove(id)));
+            for id in &ids {
+                if let Some(repetition) = self.find_repetition(id)
+                    && matched_ids.contains(&repetition.original_id)
+                {
+                    matched_ids.extend(repetition.undone_ids.into_iter().chain([*id]));
+                }
+            }
             for (change, id) in changes.into_iter().zip(ids) {
-                if unmatched_ids.remove(&id) {
+                if matched_ids.contains(&id) {
                     selected.push((change.kind.get_value(), id))
                 } else {
                     other_changes.push(change)

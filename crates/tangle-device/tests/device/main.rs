@@ -31,3 +31,4 @@ mod revocations;
 mod shared_uplink;
 mod slow_links;
 mod stolen_keys;
+mod undo;

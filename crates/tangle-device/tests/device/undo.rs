@@ -1,0 +1,56 @@
+//! Undoing the changes of revoked keys in several steps.
+
+use tangle_device::view::{ChangeFilter, PostChange, TextState};
+use tangle_virtual::HostId;
+
+use crate::erasure::Fixture;
+use crate::support::TIMEOUT;
+
+/// Returns two revoked devices. Each of `changes` is by the device with the index beside it.
+fn start_with_revoked_changes(changes: Vec<(usize, PostChange)>) -> (Fixture, [HostId; 2]) {
+    let mut fixture = Fixture::start();
+    let stolen = [(); 2].map(|()| fixture.world.link_device(fixture.phone));
+    fixture.world.network.run_for(TIMEOUT);
+    changes.into_iter().for_each(|(index, change)| fixture.change_post(stolen[index], change));
+    stolen.into_iter().for_each(|host| _ = fixture.world.revoke_device(fixture.phone, host));
+    fixture.world.network.run_for(TIMEOUT);
+    (fixture, stolen)
+}
+
+fn create_edits(signer_indexes: &[usize]) -> Vec<(usize, PostChange)> {
+    signer_indexes.iter().map(|&index| (index, PostChange::Edit { text: format!("thief {index}") })).collect()
+}
+
+/// Undoes the changes of `signer` on `host`, and returns their number.
+fn undo_changes(fixture: &mut Fixture, host: HostId, signer: HostId) -> usize {
+    let filter = ChangeFilter { key: Some(fixture.world.get_node(signer).get_key()), ..Default::default() };
+    let changes = fixture.world.call(host, |node, now| node.list_revoked_changes(now, &filter)).unwrap();
+    let ids = Vec::from_iter(changes.iter().map(|change| change.id));
+    fixture.world.call(host, |node, now| node.undo_changes(now, &ids)).unwrap();
+    fixture.world.network.run_for(TIMEOUT);
+    ids.len()
+}
+
+#[test]
+fn an_undo_finds_the_change_that_an_earlier_undo_has_repeated() {
+    let deletions = vec![(0, PostChange::Delete), (1, PostChange::Restore)];
+    for changes in [create_edits(&[0, 1]), create_edits(&[1, 0, 1]), deletions] {
+        let (mut fixture @ Fixture { admin, phone, .. }, stolen) = start_with_revoked_changes(changes);
+        undo_changes(&mut fixture, phone, stolen[1]);
+        fixture.world.restart_device(phone, true);
+        fixture.world.network.run_for(TIMEOUT);
+        assert_eq!(undo_changes(&mut fixture, phone, stolen[1]), 0);
+        assert_eq!(undo_changes(&mut fixture, phone, stolen[0]), 1);
+        fixture.assert_state(&[admin, phone], TextState::Edited);
+        assert_eq!(stolen.map(|signer| undo_changes(&mut fixture, phone, signer)), [0; 2]);
+    }
+}
+
+/// An expected failure: journal/bug-undo-adopts-thiefs-edit.md.
+#[test]
+#[should_panic(expected = "the repeated edit is not listed")]
+fn other_device_misses_repeated_change() {
+    let (mut fixture @ Fixture { phone, laptop, .. }, stolen) = start_with_revoked_changes(create_edits(&[0, 1]));
+    assert_eq!(undo_changes(&mut fixture, phone, stolen[1]), 1);
+    assert_eq!(undo_changes(&mut fixture, laptop, stolen[0]), 1, "the repeated edit is not listed");
+}
