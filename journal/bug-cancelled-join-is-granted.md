@@ -19,5 +19,4 @@ feed is deleted only after the departure or the expiry.
 **Review.** A model that had not written the fix found that a departure removed the role of a person whose other device had
 followed and unfollowed the feed since. It now acts only while a current feed list says that the feed is left.
 
-**Open.** The request still takes a use (`tests/cases/cancelled_join_uses_up_invite.py`). Only admins can remove a message from
-the mailbox, and a cancellation message needs a new request type. It was not written.
+**Later.** A cancellation message now saves the use: [cancelled_join_uses_up_invite](bug-cancelled-join-uses-up-invite.md).

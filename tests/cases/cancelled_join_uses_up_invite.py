@@ -1,4 +1,3 @@
-# Expected failure: the second join is refused: .*used.up
 """A request to join that `feed leave` cancelled takes the invite's only use.
 
 Steps: with the admin offline, Zhao runs `feed join`, then `feed leave`. The admin syncs. Li uses the same invite.

@@ -26,6 +26,8 @@ pub const MAX_IDEMPOTENT_POSTS: usize = 100_000;
 pub const MAX_OPEN_INVITES: usize = 128;
 /// The most people that one feed invite admits.
 pub const MAX_INVITE_USES: u32 = 2000;
+/// The cancelled requests that an admin's device remembers for one invite. It discards further cancellations.
+pub const MAX_JOIN_CANCELLATIONS: usize = 2000;
 /// The most bytes of requests to join that wait for this device's answer. Further ones stay in their mailboxes.
 pub const MAX_JOIN_REQUEST_QUEUE_BYTES: usize = 32 << 20;
 /// The longest lifetime of a feed invite.

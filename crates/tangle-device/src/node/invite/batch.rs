@@ -47,7 +47,9 @@ pub(super) fn answer_batch(
     }
     let (mut admitted, mut answers, mut hashes) = (BTreeMap::new(), Vec::new(), Vec::new());
     for (index, queued) in requests.iter().enumerate() {
-        if let Some(verified) = verify_request(context, record, &keys, &queued.message)? {
+        if let Some(verified) = verify_request(context, record, &keys, &queued.message)?
+            && !verified.reply_key.is_some_and(|key| record.cancelled_keys.contains(&key))
+        {
             // The request's own copy of the log may predate the revocation of its key.
             let lacks_role = |graph: &Graph| graph.get_role(&verified.identity) < Some(record.terms.role);
             let is_looked_up = matches!(queued.dependency, Some(Dependency::IdentityLog(_)))

@@ -10,6 +10,7 @@ use tangle_store::Store;
 use tangle_sync::{ConnectionId, ControlMessage, Io, MailboxId, Time, send_control_message};
 
 use super::Connectivity;
+use super::cancellations::Cancellations;
 use super::mailbox::RepeatTimer;
 use super::message::{Answer, JoinRequest, NoticeSecret};
 use super::policy::list_departures;
@@ -76,6 +77,7 @@ pub(super) struct Joins {
     attempts: BTreeMap<TangleId, Attempt>,
     /// The refused joins that succeed if their role remains once the feed has caught up.
     granted_feeds: BTreeSet<TangleId>,
+    cancellations: Cancellations,
     next_timeout: Option<Duration>,
     /// Whether `attempts` has changed since the mailboxes were last updated.
     pub has_changed: bool,
@@ -95,6 +97,7 @@ impl Joins {
             joins,
             attempts,
             granted_feeds: BTreeSet::new(),
+            cancellations: Cancellations::load(store),
             next_timeout: None,
             has_changed: true,
             addresses: Vec::new(),
@@ -103,11 +106,12 @@ impl Joins {
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
-        self.next_timeout
+        self.next_timeout.into_iter().chain(self.cancellations.get_next_timeout()).min()
     }
 
     pub fn repeat_requests(&mut self) {
         self.attempts.values_mut().for_each(|attempt| attempt.repeat_timer = RepeatTimer::default());
+        self.cancellations.repeat_messages();
     }
 
     pub fn iterate_feeds(&self) -> impl Iterator<Item = &TangleId> {
@@ -146,12 +150,13 @@ impl Joins {
         let feed = ticket.offer.feed;
         // A pending request for another invite stays in its mailbox, so a refusal of this one must not unfollow the feed.
         let is_repeated = |join: &Join| join.outcome.is_none() && join.ticket.answer_key == ticket.answer_key;
-        let is_new_feed = !feed_list.is_followed(&feed)
-            || self.joins.get(&feed).is_some_and(|join| join.is_new_feed && is_repeated(join));
+        let repeated = self.joins.get(&feed).filter(|join| is_repeated(join));
+        let is_new_feed = !feed_list.is_followed(&feed) || repeated.is_some_and(|join| join.is_new_feed);
         let had_role = context.find_role(feed)? >= Some(ticket.offer.role);
         feed_list.follow(context, now, feed)?;
         self.attempts.insert(feed, Attempt::new(&ticket));
-        let reply_key = SecretKey::from_bytes(context.rng.random());
+        // One cancellation covers all requests with the same reply key.
+        let reply_key = repeated.map_or(SecretKey::from_bytes(context.rng.random()), |join| join.reply_key.clone());
         let join = Join { ticket, reply_key, is_new_feed, had_role, is_follow_confirmed: false, outcome: None };
         JOINS.put(context.get_store_mut(), feed.as_bytes(), &join);
         self.joins.insert(feed, join);
@@ -255,6 +260,7 @@ impl Joins {
             }
             self.set_outcome(context, feed, outcome);
         }
+        self.cancellations.flush(context, now, io, connectivity);
     }
 
     fn set_outcome(&mut self, context: &mut Context, feed: TangleId, outcome: Result<Role, JoinRefusal>) {
@@ -262,6 +268,7 @@ impl Joins {
             join.outcome = Some(outcome);
             if outcome == Err(JoinRefusal::Cancelled) {
                 self.cancelled_requests.push((feed, join.ticket.offer.rendezvous.expires_ms));
+                self.cancellations.cancel_request(context, join);
             }
             JOINS.put(context.get_store_mut(), feed.as_bytes(), join);
             self.attempts.remove(&feed);
@@ -360,9 +367,8 @@ impl Attempt {
 
     fn send_request(&mut self, context: &Context, io: &mut dyn Io, connectivity: &Connectivity, join: &Join) {
         let gateway = connectivity.gateway.get_trusted_connection();
-        let connections = gateway.into_iter().chain(connectivity.peers.list_live_connections());
         let connections: Vec<_> =
-            connections.filter(|connection| self.informed_connections.insert(*connection)).collect();
+            connectivity.iterate_connections().filter(|id| self.informed_connections.insert(*id)).collect();
         if connections.is_empty() {
             return;
         }

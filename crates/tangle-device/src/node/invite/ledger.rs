@@ -8,9 +8,11 @@ use tangle_store::Store;
 use tangle_sync::{MailboxId, Time};
 
 use super::body::{InviteBody, InviteId};
+use super::message::open_cancellation;
 use super::policy::is_author_revoked;
 use super::record::InviteRecord;
 use crate::error::log_failure;
+use crate::limits::MAX_JOIN_CANCELLATIONS;
 use crate::node::Context;
 use crate::node::values::Table;
 use crate::{InviteState, Result};
@@ -94,6 +96,16 @@ impl Ledger {
             self.save_record(context, id);
         }
         Ok(&self.records[&id])
+    }
+
+    /// Returns whether `message` is a cancellation of a request for the invite `id`, and is within the limit on those.
+    pub fn apply_cancellation(&mut self, id: InviteId, message: &[u8]) -> bool {
+        let Some(InviteRecord { keys: Some(keys), cancelled_keys, .. }) = self.records.get_mut(&id) else {
+            return false;
+        };
+        let Some(reply_key) = open_cancellation(keys, message) else { return false };
+        cancelled_keys.extend((cancelled_keys.len() < MAX_JOIN_CANCELLATIONS).then_some(reply_key));
+        cancelled_keys.contains(&reply_key)
     }
 
     pub fn delete_records(&mut self, store: &mut Store, is_obsolete: impl Fn(&InviteRecord) -> bool) {

@@ -20,9 +20,12 @@ use crate::node::values::encode_record;
 
 const PAIRING_DOMAIN: &str = "tangle v2 pairing message";
 const REQUEST_DOMAIN: &str = "tangle v2 join request";
+const CANCELLATION_DOMAIN: &str = "tangle v2 join cancellation";
 const ANSWER_DOMAIN: &str = "tangle v2 join answer";
 const ADMIN_KEYS_DOMAIN: &str = "tangle v2 invite admin keys";
 const LEGACY_REQUEST_TAG: u8 = 3;
+/// Every request is longer, so none costs a second decryption.
+const MAX_CANCELLATION_BYTES: usize = 200;
 
 /// Returns `None` if `recipient` is not a usable key. `secret` must be unknown to whoever may not read `value`.
 fn seal_value(domain: &str, recipient: &PublicKey, secret: &SecretKey, value: &impl Serialize) -> Option<Bytes> {
@@ -146,6 +149,20 @@ impl JoinRequest {
             && request.key.verify(&signed_bytes, &device_signature);
         is_signed.then_some(request)
     }
+}
+
+/// Returns the message that takes back the requests with `reply_key`, unless `answer_key` is unusable.
+pub(super) fn seal_cancellation(answer_key: &PublicKey, reply_key: &SecretKey) -> Option<Bytes> {
+    let signature = reply_key.sign(&encode_record(&(CANCELLATION_DOMAIN, answer_key)));
+    seal_value(CANCELLATION_DOMAIN, answer_key, reply_key, &(signature, reply_key.public_key()))
+}
+
+/// Returns the reply key of the requests that `envelope` takes back.
+pub(super) fn open_cancellation(keys: &AdminKeys, envelope: &[u8]) -> Option<PublicKey> {
+    let envelope = Some(envelope).filter(|envelope| envelope.len() <= MAX_CANCELLATION_BYTES)?;
+    let (signature, reply_key): (Signature, PublicKey) = open_value(CANCELLATION_DOMAIN, &keys.answer_key, envelope)?;
+    let signed_bytes = encode_record(&(CANCELLATION_DOMAIN, keys.answer_key.public_key()));
+    reply_key.verify(&signed_bytes, &signature).then_some(reply_key)
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,11 +7,12 @@
 //!
 //! Feed invites are posts of their feed: `ledger` reads them, `sharing` gives their
 //! keys to the admins, `answer` and `batch` handle requests, and `join` makes them.
-//! `departures` handles grants that arrive after the feed was left.
+//! `cancellations` cancels requests, and `departures` handles grants that arrive after the feed was left.
 
 mod answer;
 mod batch;
 mod body;
+mod cancellations;
 mod departures;
 mod join;
 mod ledger;
@@ -37,7 +38,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tangle_core::{Role, TangleId};
-use tangle_sync::{Io, MailboxId, Time};
+use tangle_sync::{ConnectionId, Io, MailboxId, Time};
 
 use self::answer::Answerer;
 use self::departures::Departures;
@@ -75,6 +76,11 @@ pub(super) struct Connectivity<'a> {
 }
 
 impl Connectivity<'_> {
+    /// Iterates over the connections that carry requests to join.
+    fn iterate_connections(&self) -> impl Iterator<Item = ConnectionId> {
+        self.gateway.get_trusted_connection().into_iter().chain(self.peers.list_live_connections())
+    }
+
     /// Tells whether waiting for a relay would bring no more of `tangle`.
     fn is_caught_up(&self, tangle: &TangleId) -> bool {
         self.subscriptions.is_synced(tangle) || !self.gateway.is_relay_expected()
@@ -215,7 +221,10 @@ impl Invites {
         message: &[u8],
     ) {
         if let Some(id) = self.ledger.find_by_mailbox(mailbox) {
-            return self.answerer.add_request(now, id, route, message);
+            if !self.ledger.apply_cancellation(id, message) {
+                self.answerer.add_request(now, id, route, message);
+            }
+            return;
         }
         self.joins.handle_message(context, mailbox, message);
         let result = self.device_invites.handle_message(context, now, connectivity, route, mailbox, message);

@@ -41,6 +41,9 @@ pub(super) struct InviteRecord {
     pub admitted: BTreeSet<IdentityId>,
     #[serde(skip)]
     pub scanned_count: u32,
+    /// The reply keys of the cancelled requests. The cancellations stay in the mailbox, so each run receives them again.
+    #[serde(skip)]
+    pub cancelled_keys: BTreeSet<PublicKey>,
 }
 
 impl InviteRecord {
@@ -64,6 +67,7 @@ impl InviteRecord {
             notice_time_ms: None,
             admitted: BTreeSet::new(),
             scanned_count: 0,
+            cancelled_keys: BTreeSet::new(),
         }
     }
 
