@@ -3,7 +3,7 @@
 
 Steps: the owner issues a single-use invite, which a second admin receives. With only relay 0 running, the owner admits one
 newcomer. With only the other relays running, another newcomer asks the admin. Then everything runs.
-Expected: one newcomer is a member.
+Expected: one newcomer has been admitted. With the bug both are, and the second is removed only after the partition.
 --control keeps all relays running.
 """
 
@@ -44,5 +44,5 @@ with Network(3) as network:
         if not node.process:
             node.start()
     wait_for_convergence(feed, [owner, admin], 60)
-    admitted_count = len(owner.call("GET", f"/feeds/{feed}/members")["members"]) - 2
+    admitted_count = owner.call("GET", f"/feeds/{feed}/invites")["invites"][0]["use_count"]
     require(admitted_count == 1, f"a single-use invite admitted {admitted_count} people")

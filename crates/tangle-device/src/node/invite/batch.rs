@@ -7,6 +7,7 @@ use tangle_sync::{ControlMessage, MailboxRemoval, Time};
 
 use super::answer::{Dependency, QueuedRequest};
 use super::body::{InviteBody, InviteId};
+use super::excess_uses::ANSWERED_INVITES;
 use super::ledger::Ledger;
 use super::mailbox::{Mailboxes, Route};
 use super::message::{AdminKeys, Answer, JoinRequest};
@@ -80,6 +81,7 @@ pub(super) fn answer_batch(
                 (record.post.and_then(|post| graph.get_index(&post)), InviteBody::Use(id).encode());
             composer.compose_grant_after(graph, identities, record.terms.role, &posts, body, announcement.as_slice())
         })?;
+        ANSWERED_INVITES.put(context.get_store_mut(), &id, &());
         ledger.refresh_record(context, id)?;
     }
     // Through the relays, the grant itself tells of an acceptance.

@@ -8,6 +8,7 @@ use tangle_store::Store;
 use tangle_sync::{MailboxId, Time};
 
 use super::body::{InviteBody, InviteId};
+use super::excess_uses::ANSWERED_INVITES;
 use super::message::open_cancellation;
 use super::policy::is_author_revoked;
 use super::record::InviteRecord;
@@ -111,6 +112,7 @@ impl Ledger {
     pub fn delete_records(&mut self, store: &mut Store, is_obsolete: impl Fn(&InviteRecord) -> bool) {
         for (id, record) in self.records.extract_if(.., |_, record| is_obsolete(record)) {
             RECORDS.delete(store, &id);
+            ANSWERED_INVITES.delete(store, &id);
             self.ids_by_feed.remove(&(record.feed, id));
         }
         self.ids_by_mailbox.retain(|_, id| self.records.contains_key(id));

@@ -8,12 +8,14 @@
 //! Feed invites are posts of their feed: `ledger` reads them, `sharing` gives their
 //! keys to the admins, `answer` and `batch` handle requests, and `join` makes them.
 //! `cancellations` cancels requests, and `departures` handles grants that arrive after the feed was left.
+//! `excess_uses` revokes the grants that turn out to exceed an invite's uses.
 
 mod answer;
 mod batch;
 mod body;
 mod cancellations;
 mod departures;
+mod excess_uses;
 mod join;
 mod ledger;
 mod lookups;
@@ -42,6 +44,7 @@ use tangle_sync::{ConnectionId, Io, MailboxId, Time};
 
 use self::answer::Answerer;
 use self::departures::Departures;
+use self::excess_uses::ExcessChecks;
 use self::join::Joins;
 use self::ledger::Ledger;
 use self::lookups::Lookups;
@@ -102,6 +105,7 @@ pub(super) struct Invites {
     ledger: Ledger,
     sharing: KeySharing,
     answerer: Answerer,
+    excess_checks: ExcessChecks,
     joins: Joins,
     pub departures: Departures,
     mailboxes: Mailboxes,
@@ -119,6 +123,7 @@ impl Invites {
             ledger,
             sharing,
             answerer: Answerer::default(),
+            excess_checks: ExcessChecks::load(context.get_store()),
             joins: Joins::load(context.get_store()),
             departures: Departures::load(context.get_store()),
             mailboxes: Mailboxes::default(),
@@ -171,6 +176,7 @@ impl Invites {
 
     /// Acts on committed control posts of `feed` from other devices.
     pub fn handle_control_posts(&mut self, context: &mut Context, feed: TangleId) -> Result<()> {
+        self.excess_checks.schedule_feed(context.get_store(), &self.ledger, feed);
         self.joins.handle_control_posts(context, feed)
     }
 
@@ -259,6 +265,7 @@ impl Invites {
             }
         }
         self.answerer.flush(context, now, connectivity, &mut self.ledger, &mut self.mailboxes, &mut self.lookups);
+        self.excess_checks.flush(context, now, connectivity, &mut self.ledger);
         self.sharing.flush(context, now, connectivity, &mut self.ledger);
         self.joins.flush(context, now, io, connectivity, feed_list);
         self.record_cancelled_requests(context);

@@ -129,33 +129,6 @@ fn connected_admins_admit_one_of_several_simultaneous_requests_for_the_last_use(
 }
 
 #[test]
-fn two_offline_admins_that_both_admit_the_last_use_keep_both_members() {
-    // invite ─┬─ grant by the issuer
-    //         └─ grant by the other admin
-    let (mut world, issuer, feed) = start_feed();
-    let admins = [issuer, add_synced_member(&mut world, issuer, feed, Role::Admin)];
-    let ticket = issue_invite(&mut world, issuer, feed, 1);
-    admins.into_iter().for_each(|admin| world.set_online(admin, false));
-    for admin in admins {
-        let newcomer = world.add_person();
-        world.set_online(newcomer, false);
-        world.call(newcomer, |node, now| node.start_join(now, &ticket)).unwrap();
-        let event = tangle_sync::Event::Discovered { address: crate::support::get_address(admin) };
-        world.network.call_node(newcomer, |node: &mut tangle_device::DeviceNode, now, io| {
-            tangle_sync::Node::handle_event(node, now, event, io)
-        });
-        world.network.run_for(TIMEOUT);
-        assert_eq!(get_join_state(&mut world, newcomer), JOINED);
-    }
-    admins.into_iter().for_each(|admin| reconnect_device(&mut world, admin));
-    for admin in admins {
-        let invite = world.call(admin, |node, now| node.list_feed_invites(now, feed)).unwrap().remove(0);
-        assert_eq!((invite.use_count, invite.max_use_count, invite.state), (2, 1, InviteState::UsedUp));
-        assert_eq!(world.get_node(admin).list_members(feed).unwrap().len(), 4);
-    }
-}
-
-#[test]
 fn an_issuer_that_is_restored_from_before_its_invite_answers_it() {
     let (mut world, phone, feed) = start_feed();
     let key = SecretKey::from_bytes(world.draw_seed());

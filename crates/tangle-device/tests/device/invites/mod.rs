@@ -4,6 +4,7 @@ mod admins;
 mod cascades;
 mod clocks;
 mod departures;
+mod excess_uses;
 mod history;
 mod limits;
 mod migration;

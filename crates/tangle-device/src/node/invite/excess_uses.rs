@@ -1,0 +1,112 @@
+//! The grants with which this device has exceeded an invite's uses, because it lacked another device's grants.
+//!
+//! The display order decides which uses count. Only the signer of an excess grant revokes it, since a second `revoke`
+//! could cancel a grant that followed the first.
+
+use std::collections::BTreeSet;
+
+use tangle_core::{Graph, IdentityId, Kind, PublicKey, Role, TangleId};
+use tangle_store::Store;
+use tangle_sync::Time;
+
+use super::Connectivity;
+use super::body::InviteId;
+use super::ledger::Ledger;
+use super::policy::is_author_revoked;
+use super::record::InviteRecord;
+use super::uses::find_used_invite;
+use crate::Result;
+use crate::error::log_failure;
+use crate::node::Context;
+use crate::node::values::Table;
+
+/// The invites for which this device has signed a grant. The excess members of earlier releases have no entry, and stay.
+pub(super) const ANSWERED_INVITES: Table<()> = Table::new("answered-invite/1/");
+
+/// The answered invites whose feeds have new control posts.
+pub(super) struct ExcessChecks(BTreeSet<InviteId>);
+
+impl ExcessChecks {
+    pub fn load(store: &Store) -> Self {
+        Self(ANSWERED_INVITES.list(store).into_iter().map(|(id, ())| id).collect())
+    }
+
+    pub fn schedule_feed(&mut self, store: &Store, ledger: &Ledger, feed: TangleId) {
+        let ids = ledger.iterate_feed_records(feed).map(|(id, _)| id);
+        self.0.extend(ids.filter(|id| ANSWERED_INVITES.get(store, id).is_some()));
+    }
+
+    /// A removal beats a concurrent grant, so each check waits until its feed is current.
+    pub fn flush(&mut self, context: &mut Context, now: Time, connectivity: &Connectivity, ledger: &mut Ledger) {
+        self.0.retain(|&id| {
+            let Some(record) = ledger.get_record(&id) else { return false };
+            if !connectivity.subscriptions.is_current(&record.feed) {
+                return true;
+            }
+            // The flush after the load repeats a parked step.
+            let result = Store::try_step(context, |context| revoke_excess_uses(context, now, ledger, id));
+            result.map(|result| log_failure("revoke the excess uses of an invite", result)).is_none()
+        });
+    }
+}
+
+fn revoke_excess_uses(context: &mut Context, now: Time, ledger: &mut Ledger, id: InviteId) -> Result<()> {
+    let (record, signer) = (ledger.refresh_record(context, id)?, (context.identity.id, context.key));
+    if record.count_uses() <= record.terms.max_use_count || !context.identity.is_live_device() {
+        return Ok(());
+    }
+    let list_subjects = |graph: &Graph| list_excess_uses(graph, record, signer);
+    let subjects = context.get_store_mut().read_uncommitted_graph(&record.feed, list_subjects)?;
+    if !subjects.is_empty() {
+        context.sign_posts(now, record.feed, None, |composer, graph| composer.compose_revocations(graph, &subjects))?;
+    }
+    Ok(())
+}
+
+/// Lists the people whom `signer` admitted beyond the limit of `record`, each with the role that their other grants give.
+fn list_excess_uses(
+    graph: &Graph,
+    record: &InviteRecord,
+    signer: (IdentityId, PublicKey),
+) -> Vec<(IdentityId, Option<Role>)> {
+    let (id, terms) = (record.compute_id(), &record.terms);
+    let uses = list_first_uses(graph, id);
+    let is_live = |identity: &IdentityId, index: u32| graph.list_role_cancellers(identity, index).is_empty();
+    let max_use_count = terms.max_use_count.saturating_sub(terms.migrated_use_count.unwrap_or(0)) as usize;
+    let mut subjects = Vec::new();
+    for (position, &(index, identity)) in uses.iter().enumerate().skip(max_use_count) {
+        if graph.get_author(index) != signer || !is_live(&identity, index) || !graph.may_remove(&signer.0, &identity) {
+            continue;
+        }
+        // A concurrent grant can be backdated, so it counts only if its signer could remove `identity` directly.
+        let earlier_uses = uses[..position].iter().filter(|&&(other_index, other_identity)| {
+            graph.is_in_past_of_any(other_index, &[index])
+                || is_live(&other_identity, other_index)
+                    && !is_author_revoked(graph, other_index, None)
+                    && graph.may_remove(&graph.get_author(other_index).0, &identity)
+        });
+        let find_other_role = |other_index: u32| {
+            let post = graph.get_control_post(other_index).filter(|post| find_used_invite(post) != Some(id))?;
+            let Kind::Grant { role, .. } = post.kind() else { return None };
+            is_live(&identity, other_index).then_some(*role)
+        };
+        let kept_role = graph.list_role_changes(&identity).into_iter().filter_map(find_other_role).max();
+        if kept_role < Some(terms.role) && earlier_uses.count() >= max_use_count {
+            subjects.push((identity, kept_role));
+        }
+    }
+    subjects
+}
+
+/// Lists each person who has used the invite `id` after the entry of their first grant, in display order.
+fn list_first_uses(graph: &Graph, id: InviteId) -> Vec<(u32, IdentityId)> {
+    let (mut uses, mut listed) = (Vec::new(), BTreeSet::new());
+    for post in graph.iterate_control_posts(0..graph.len()).filter(|post| find_used_invite(post) == Some(id)) {
+        if let (Kind::Grant { identities, .. }, Some(index)) = (post.kind(), graph.get_index(&post.id())) {
+            uses.extend(identities.iter().map(|identity| (index, *identity)));
+        }
+    }
+    uses.sort_by(|(left, _), (right, _)| graph.compare_display_order(*left, *right));
+    uses.retain(|(_, identity)| listed.insert(*identity));
+    uses
+}

@@ -1,0 +1,66 @@
+//! Admins who cannot reach each other, and both admit an invite's last use.
+//!
+//! ```text
+//! invite ─┬─ first admin: grant(first newcomer) ───┬─ second admin: revoke(second newcomer)
+//!         └─ second admin: grant(second newcomer) ─┘
+//! ```
+
+use tangle_device::InviteState;
+
+use super::*;
+
+/// Returns the feed, its owner and another admin, and the person whom each has admitted. All four are offline. The second
+/// of these people had `previous_role` before.
+fn exceed_invite(previous_role: Option<Role>) -> (World, TangleId, [HostId; 2], [HostId; 2]) {
+    let (mut world, issuer, feed) = start_feed();
+    let admins = [issuer, add_synced_member(&mut world, issuer, feed, Role::Admin)];
+    let newcomers = [(); 2].map(|()| world.add_person());
+    if let Some(role) = previous_role {
+        world.add_member(issuer, feed, newcomers[1], role);
+    }
+    let ticket = issue_invite(&mut world, issuer, feed, 1);
+    admins.into_iter().chain(newcomers).for_each(|host| world.set_online(host, false));
+    for (admin, newcomer) in admins.into_iter().zip(newcomers) {
+        world.call(newcomer, |node, now| node.start_join(now, &ticket)).unwrap();
+        let event = tangle_sync::Event::Discovered { address: crate::support::get_address(admin) };
+        world.network.call_node(newcomer, |node: &mut tangle_device::DeviceNode, now, io| {
+            tangle_sync::Node::handle_event(node, now, event, io)
+        });
+        world.network.run_for(TIMEOUT);
+        assert_eq!(get_join_state(&mut world, newcomer), JOINED);
+    }
+    (world, feed, admins, newcomers)
+}
+
+#[test]
+fn the_signer_of_the_later_grant_takes_it_back_after_a_restart_and_only_once() {
+    for previous_role in [None, Some(Role::Reader)] {
+        let (mut world, feed, admins, newcomers) = exceed_invite(previous_role);
+        world.restart_device(admins[1], true);
+        world.network.run_for(TIMEOUT);
+        reconnect_device(&mut world, admins[0]);
+        for admin in admins {
+            let invite = world.call(admin, |node, now| node.list_feed_invites(now, feed)).unwrap().remove(0);
+            assert_eq!((invite.use_count, invite.max_use_count, invite.state), (2, 1, InviteState::UsedUp));
+            let roles = newcomers.map(|newcomer| find_role(&mut world, admin, feed, newcomer));
+            assert_eq!(roles, [Some(Role::Writer), previous_role]);
+        }
+        world.add_member(admins[0], feed, newcomers[1], Role::Writer);
+        world.network.run_for(TIMEOUT);
+        assert_eq!(find_role(&mut world, admins[1], feed, newcomers[1]), Some(Role::Writer));
+    }
+}
+
+#[test]
+fn an_excess_use_stays_if_an_admin_has_granted_it_by_name_or_removed_the_other_person() {
+    for is_granted_by_name in [true, false] {
+        let (mut world, feed, admins, newcomers) = exceed_invite(None);
+        match is_granted_by_name {
+            true => world.add_member(admins[0], feed, newcomers[1], Role::Writer),
+            false => remove_member(&mut world, admins[0], feed, newcomers[0]),
+        }
+        admins.into_iter().for_each(|admin| reconnect_device(&mut world, admin));
+        let roles = newcomers.map(|newcomer| find_role(&mut world, admins[1], feed, newcomer));
+        assert_eq!(roles, [is_granted_by_name.then_some(Role::Writer), Some(Role::Writer)]);
+    }
+}
