@@ -18,3 +18,4 @@ had_role(other)`, crates/tangle-core/src/graph/reports.rs:133). The second casca
 **Test.** `tests/cases/late_cascade_spares_doubly_added_member.py`.
 
 **Cost.** As in 7edd28b, the command removes a member whom a retired device added and the subject granted again.
+[cascade_removes_retired_devices_members](bug-cascade-removes-retired-devices-members.md) has since ended that.

@@ -34,7 +34,7 @@ impl Graph {
     /// `trusted_key` and what that one added.
     pub fn list_keys_added_by(&self, keys: &[PublicKey], trusted_key: &PublicKey) -> Vec<KeyInfo> {
         let issuers = Issuers::Keys { identity: self.tangle, keys, trusted_key: *trusted_key };
-        let grants = self.list_derived_grants(&[issuers], &BTreeMap::new(), None);
+        let (grants, _) = self.list_derived_grants(&[issuers], &BTreeMap::new(), &HashSet::default(), None);
         grants.into_iter().map(|(grant, _)| self.describe_key(grant)).filter(|info| !keys.contains(&info.key)).collect()
     }
 
@@ -44,8 +44,16 @@ impl Graph {
     ///
     /// `invited_grants` maps the entries of grants to those of the invites that they answer. Such a grant also counts as
     /// issued by the invite's author.
-    pub fn list_added_members(&self, issuers: Issuers, invited_grants: &BTreeMap<u32, u32>) -> Vec<Member> {
-        let grants = self.list_derived_grants(&[issuers], invited_grants, None);
+    ///
+    /// `cascades` are the issuers of the earlier cascades. What a revoked issuer granted under those spares nobody.
+    pub fn list_added_members(
+        &self,
+        issuers: Issuers,
+        cascades: &[Issuers],
+        invited_grants: &BTreeMap<u32, u32>,
+    ) -> Vec<Member> {
+        let (_, cascaded) = self.list_derived_grants(cascades, invited_grants, &HashSet::default(), None);
+        let (grants, _) = self.list_derived_grants(&[issuers], invited_grants, &cascaded, None);
         grants.into_iter().filter_map(|(grant, _)| self.describe_subject(grant)).collect()
     }
 
@@ -60,7 +68,8 @@ impl Graph {
         revoker: &IdentityId,
         first_index: u32,
     ) -> Vec<(Member, Option<Role>)> {
-        let grants = self.list_derived_grants(cascades, invited_grants, Some((revoker, first_index)));
+        let (grants, _) =
+            self.list_derived_grants(cascades, invited_grants, &HashSet::default(), Some((revoker, first_index)));
         grants.into_iter().filter_map(|(grant, kept_role)| Some((self.describe_subject(grant)?, kept_role))).collect()
     }
 
@@ -92,23 +101,26 @@ impl Graph {
     }
 
     /// Returns one live grant for each other subject that has one whose proofs, or whose invite's, lead to one of `issuers`.
+    /// Also returns all grants that lead there. `cascaded` is that result for earlier cascades.
+    ///
     /// `continuation` has the `revoker` and the `first_index` of [`Graph::list_late_additions`].
     fn list_derived_grants(
         &self,
         issuers: &[Issuers],
         invited_grants: &BTreeMap<u32, u32>,
+        cascaded: &HashSet<u32>,
         continuation: Option<(&IdentityId, u32)>,
-    ) -> Vec<DerivedGrant> {
+    ) -> (Vec<DerivedGrant>, HashSet<u32>) {
         let mut searches = Vec::from_iter(issuers.iter().map(|issuers| (issuers, self.list_issuer_grants(*issuers))));
         let (mut grants, mut subjects, mut derived) = (Vec::new(), HashSet::default(), HashSet::default());
         let mut earlier_admins = BTreeMap::new();
         let get_log_index = |grant: u32| self.authority.get_grant_control(grant).log_index;
         let is_examined = |grant: u32| continuation.is_some_and(|(_, first_index)| get_log_index(grant) < first_index);
-        // A cascade against the revoked issuer of `other` may have spared the subject only because of `grant`, unless
-        // `grant` follows `other` and has only just arrived.
+        // A cascade against the revoked issuer of `other` may have spared the subject only because of `grant`. If `grant`
+        // follows `other`, only a continued cascade does that.
         let is_independent_of = |other: u32, grant: u32| {
             self.find_remaining_role(other).is_some()
-                && ((continuation.is_some() && self.is_in_past(get_log_index(other), get_log_index(grant)))
+                && ((!cascaded.contains(&other) && self.is_in_past(get_log_index(other), get_log_index(grant)))
                     || self.iterate_grant_proofs(other, invited_grants).all(|proof| self.is_live(proof)))
         };
         let first_grant = searches.iter().flat_map(|(_, (reached, _))| reached).min().map_or(NONE, |first| *first);
@@ -167,7 +179,7 @@ impl Graph {
             let kept_role = kept_grants.filter_map(|other| self.find_remaining_role(other)).max();
             (continuation.is_some() && kept_role < self.get_role(&subject)).then_some((grant, kept_role))
         };
-        grants.into_iter().filter_map(select_grant).collect()
+        (grants.into_iter().filter_map(select_grant).collect(), derived)
     }
 
     /// Returns the role of `grant`, lowered by its subject's demotions. It is `None` if another revocation cancels `grant`.

@@ -19,7 +19,7 @@ fn a_report_lists_what_a_key_added_transitively() {
     let members = [(admin.identity, Role::Admin), (writer.identity, Role::Writer)]
         .map(|(identity, role)| Member { identity, role });
     let issuers = Issuers::Keys { identity: owner.identity, keys: &[stolen.key()], trusted_key: owner.phone.key() };
-    assert_eq!(peer.feed.list_added_members(issuers, &Default::default()), members);
+    assert_eq!(peer.feed.list_added_members(issuers, &[], &Default::default()), members);
     // The writer cannot remove the admin, so the search ends there.
     assert_eq!(
         peer.feed.list_late_additions(&[issuers], &Default::default(), &writer.identity, 0),
@@ -27,7 +27,7 @@ fn a_report_lists_what_a_key_added_transitively() {
     );
     assert_eq!(peer.logs[&owner.identity].list_keys_added_by(&[stolen.key()], &added.key()), []);
     let issuers = Issuers::Admins { identities: &[admin.identity], revocation: None };
-    assert_eq!(peer.feed.list_added_members(issuers, &Default::default()), members[1..]);
+    assert_eq!(peer.feed.list_added_members(issuers, &[], &Default::default()), members[1..]);
 }
 
 #[test]
@@ -42,7 +42,7 @@ fn a_report_omits_an_earlier_admin_whom_a_key_granted_again_and_its_additions() 
     let keys = [owner.laptop.key()];
     let issuers = Issuers::Keys { identity: owner.identity, keys: &keys, trusted_key: owner.phone.key() };
     let expected = [Member { identity: accomplice.identity, role: Role::Writer }];
-    assert_eq!(peer.feed.list_added_members(issuers, &Default::default()), expected);
+    assert_eq!(peer.feed.list_added_members(issuers, &[], &Default::default()), expected);
 }
 
 #[test]
@@ -116,4 +116,20 @@ fn a_key_notice_is_due_until_one_has_the_revocation_in_its_past() {
         (list_due(&peer, &linked.identity), list_due(&peer, &unlinked.identity)),
         (vec![], vec![revocations[1]])
     );
+}
+
+#[test]
+fn a_retired_keys_earlier_grant_spares_a_member_unless_that_key_had_a_cascade() {
+    let (mut peer, owner) = Peer::new(1);
+    let retired = peer.add_key(&owner.phone, KeyLevel::Standard, Vec::new());
+    let (admin, _) = peer.add_member(&retired, Role::Admin);
+    peer.revoke_key(&owner.phone, &retired);
+    peer.post(&owner.phone, Kind::KeyNotice).unwrap();
+    peer.grant_role(&owner.laptop, admin.identity, Role::Admin).unwrap();
+    peer.add_member(&admin.phone, Role::Writer);
+
+    let (keys, trusted_key) = ([[owner.laptop.key()], [retired.key()]], owner.phone.key());
+    let [issuers, cascade] = keys.each_ref().map(|keys| Issuers::Keys { identity: owner.identity, keys, trusted_key });
+    assert_eq!(peer.feed.list_added_members(issuers, &[], &Default::default()), []);
+    assert_eq!(peer.feed.list_added_members(issuers, &[cascade], &Default::default()).len(), 2);
 }

@@ -51,6 +51,33 @@ impl PendingCascades {
     }
 }
 
+/// The cascades of this device that cover one feed.
+pub(super) struct StoredCascades {
+    identity: IdentityId,
+    keys_by_trusted_key: BTreeMap<PublicKey, Vec<PublicKey>>,
+    admin_cascades: Vec<(PostId, Vec<IdentityId>)>,
+}
+
+impl StoredCascades {
+    pub fn load(context: &Context, feed: &TangleId) -> Self {
+        let mut keys_by_trusted_key = BTreeMap::<_, Vec<_>>::new();
+        for (key, trusted_key) in KEY_CASCADES.list(context.get_store()) {
+            keys_by_trusted_key.entry(trusted_key).or_default().push(PublicKey(key));
+        }
+        let admin_cascades = ADMIN_CASCADES.get(context.get_store(), &feed.0).unwrap_or_default();
+        Self { identity: context.identity.id, keys_by_trusted_key, admin_cascades }
+    }
+
+    pub fn list_issuers(&self, graph: &Graph) -> Vec<Issuers<'_>> {
+        let keys = self.keys_by_trusted_key.iter();
+        let keys = keys.map(|(&trusted_key, keys)| Issuers::Keys { identity: self.identity, keys, trusted_key });
+        let admins = self.admin_cascades.iter().filter_map(|(revocation, identities)| {
+            Some(Issuers::Admins { identities, revocation: Some(graph.get_index(revocation)?) })
+        });
+        keys.chain(admins).collect()
+    }
+}
+
 pub(super) fn record_key_cascade(context: &mut Context, keys: &[PublicKey]) {
     let trusted_key = context.key;
     keys.iter().for_each(|key| KEY_CASCADES.put(context.get_store_mut(), &key.0, &trusted_key));
@@ -148,25 +175,14 @@ impl DeviceNode {
     /// Removes the members that the entries of `feed` from `first_index` on have brought under a cascade, and reverts
     /// their promotions.
     fn remove_added_members(&mut self, now: Time, feed: TangleId, first_index: u32) -> Result<()> {
-        let (context, mut keys_by_trusted_key) = (&mut self.context, BTreeMap::<_, Vec<_>>::new());
+        let context = &mut self.context;
         if !context.identity.is_live_device() {
             return Ok(());
         }
-        for (key, trusted_key) in KEY_CASCADES.list(context.get_store()) {
-            keys_by_trusted_key.entry(trusted_key).or_default().push(PublicKey(key));
-        }
-        let admin_cascades = ADMIN_CASCADES.get(context.get_store(), &feed.0).unwrap_or_default();
-        let identity = context.identity.id;
-        let issuers: Vec<_> = context.get_store_mut().read_uncommitted_graph(&feed, |graph| {
-            let keys =
-                keys_by_trusted_key.iter().map(|(&trusted_key, keys)| Issuers::Keys { identity, keys, trusted_key });
-            let admins = admin_cascades.iter().filter_map(|(revocation, identities)| {
-                Some(Issuers::Admins { identities, revocation: Some(graph.get_index(revocation)?) })
-            });
-            keys.chain(admins).collect()
-        })?;
+        let (identity, cascades) = (context.identity.id, StoredCascades::load(context, &feed));
         let invited_grants = read_invited_grants(context, feed)?;
         let additions = context.get_store_mut().read_uncommitted_graph(&feed, |graph| {
+            let issuers = cascades.list_issuers(graph);
             let additions = graph.list_late_additions(&issuers, &invited_grants, &identity, first_index).into_iter();
             Vec::from_iter(additions.filter(|(member, _)| graph.may_remove(&identity, &member.identity)))
         })?;

@@ -123,7 +123,9 @@ pub(super) fn select_removable(graph: &Graph, revoker: &IdentityId, members: &[M
 /// Lists the members that `issuers` added to `feed`, by a grant or by an invite.
 pub(super) fn list_added_members(context: &mut Context, feed: TangleId, issuers: Issuers) -> Result<Vec<Membership>> {
     let invited_grants = read_invited_grants(context, feed)?;
-    let list_members = |graph: &Graph| graph.list_added_members(issuers, &invited_grants);
+    let cascades = cascades::StoredCascades::load(context, &feed);
+    let list_members =
+        |graph: &Graph| graph.list_added_members(issuers, &cascades.list_issuers(graph), &invited_grants);
     let members = context.get_store_mut().read_uncommitted_graph(&feed, list_members)?;
     Ok(members.into_iter().map(|member| Membership { feed, identity: member.identity, role: member.role }).collect())
 }
