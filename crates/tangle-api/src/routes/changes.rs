@@ -35,7 +35,7 @@ pub async fn list_revoked_changes(
         identity: person.map(|person| parse_id("person", &person)).transpose()?,
         since_ms: query.since,
     };
-    let unsynced_feeds = format_ids(&caller.device.sync_unfollowed_feeds(feed).await?);
+    let unsynced_feeds = format_ids(&caller.device.sync_feeds_for_undo(feed).await?);
     let list_changes = move |node: &mut tangle_device::DeviceNode, now| {
         let total_count = node.list_revoked_changes(now, &ChangeFilter { since_ms: Some(0), ..filter })?.len();
         Ok((if total_count > 0 { node.list_revoked_changes(now, &filter)? } else { Vec::new() }, total_count))

@@ -25,7 +25,7 @@ pub struct RevokedChangeList {
     /// The further changes that an earlier `since` would list.
     #[serde(default)]
     pub earlier_change_count: u64,
-    /// The unfollowed feeds that could not be synced, and may have further changes.
+    /// The feeds that could not be synced, and may have further changes.
     #[serde(default)]
     pub unsynced_feeds: Vec<String>,
 }

@@ -40,12 +40,14 @@ impl Device {
             .await
     }
 
-    /// Syncs the unfollowed feeds, or only `feed` if it is one, so that their changes can be listed and undone. Returns those
-    /// that the relays have not sent.
-    pub async fn sync_unfollowed_feeds(&self, feed: Option<TangleId>) -> Result<Vec<TangleId>> {
+    /// Syncs the followed and unfollowed feeds, or only `feed`, so that their changes can be listed and undone. Returns those
+    /// that the relays have not sent. It omits the followed ones if the device uses no relays.
+    pub async fn sync_feeds_for_undo(&self, feed: Option<TangleId>) -> Result<Vec<TangleId>> {
         let feeds = self.call(move |node, now| node.look_up_unfollowed_feeds(now, feed)).await?;
-        let list_unsynced =
-            move |node: &DeviceNode| Vec::from_iter(feeds.iter().copied().filter(|feed| !node.is_tangle_synced(feed)));
+        let list_unsynced = move |node: &DeviceNode| {
+            let followed = node.iterate_unsynced_feeds().filter(|other| feed.is_none_or(|feed| feed == *other));
+            Vec::from_iter(feeds.iter().copied().filter(|feed| !node.is_tangle_synced(feed)).chain(followed))
+        };
         let list_remaining = list_unsynced.clone();
         let check_feeds = move |node: &mut DeviceNode| {
             Ok((!node.is_catch_up_expected() || list_unsynced(node).is_empty()).then_some(()))

@@ -139,7 +139,7 @@ fn check_completion(UndoResult { list, reversal }: &UndoResult) -> anyhow::Resul
         }
     }
     if !list.unsynced_feeds.is_empty() {
-        let feeds = format_count(list.unsynced_feeds.len() as u64, "unfollowed feed");
+        let feeds = format_count(list.unsynced_feeds.len() as u64, "feed");
         problems.push(format!("{feeds} could not be synced, and may have further changes"));
     }
     match problems.is_empty() {

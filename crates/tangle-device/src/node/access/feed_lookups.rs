@@ -39,6 +39,16 @@ impl DeviceNode {
         Ok(feeds)
     }
 
+    /// If the device uses relays, iterates over the followed feeds that those have neither sent nor refused.
+    pub(crate) fn iterate_unsynced_feeds(&self) -> impl Iterator<Item = TangleId> {
+        self.feed_list.followed.iter().copied().filter(|feed| {
+            self.uses_relays()
+                && !self.context.identity.is_revoked()
+                && !self.subscriptions.is_synced(feed)
+                && self.subscriptions.get_refusal(feed).is_none()
+        })
+    }
+
     pub(super) fn end_feed_lookups(&mut self, now: Time) {
         let ended = self.access.feed_lookups.end_times.extract_if(.., |_, end_time| *end_time <= now.monotonic);
         Vec::from_iter(ended).into_iter().for_each(|(feed, _)| self.update_subscription(feed));
