@@ -13,8 +13,4 @@ The original then removed the member a second time.
 
 **Test.** `tests/cases/late_original_removal_cancels_regrant.py`, which its finder saw fail before the fix.
 
-## Still open: delayed_removal_cancels_grant_after_copy
-
-Above those sizes the cause remains, and the Rust test of that name is an expected failure. It takes a role away, where the bug that
-the copy fixes left a removed member reading for days. Signing only the short `revoke` would end it, except for a copy that replaces a
-refused one. That has not been tried.
+Above those sizes the cause remained: [delayed_removal_cancels_grant_after_copy](bug-delayed-removal-cancels-grant-after-copy.md).

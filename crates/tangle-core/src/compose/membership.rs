@@ -44,6 +44,17 @@ impl Composer<'_> {
         members: &[Member],
         subject_posts: &[VerifiedPost],
     ) -> Result<Composition, ComposeError> {
+        self.compose_grants_with(feed, members, subject_posts, true)
+    }
+
+    /// Like [`Composer::compose_grants`], which it equals if `has_demotions`. Otherwise it omits the `revoke` posts.
+    pub fn compose_grants_with(
+        &mut self,
+        feed: &Graph,
+        members: &[Member],
+        subject_posts: &[VerifiedPost],
+        has_demotions: bool,
+    ) -> Result<Composition, ComposeError> {
         let mut drafts = Vec::new();
         for role in [Role::Owner, Role::Admin, Role::Writer, Role::Reader] {
             let identities: Vec<_> =
@@ -52,6 +63,7 @@ impl Composer<'_> {
                 identities.chunks(MAX_SUBJECTS).flat_map(|chunk| draft_grant(feed, chunk.to_vec(), role, Bytes::new())),
             );
         }
+        drafts.retain(|(kind, _)| has_demotions || !kind.is_revocation());
         let subject_logs = build_identity_logs(members.iter().map(|member| &member.identity), subject_posts);
         self.compose_sequence(feed, drafts, RequiredAncestors { identity_logs: &subject_logs, ..Default::default() })
     }

@@ -28,11 +28,49 @@ impl Graph {
         match &header.kind {
             Kind::RevokeKey { .. } => self.copy_key_revocation(&mut signer, &self.list_batch_keys(header))?,
             Kind::Revoke { identities, kept_role } => {
-                self.copy_removal(&mut signer, identities, *kept_role, &|other| other < index && is_included(other))?
+                // The copy would cancel a later grant.
+                let identities = identities.iter().copied().filter(|other| self.get_role(other) == *kept_role);
+                self.copy_removal(&mut signer, identities.collect(), *kept_role, &|other| {
+                    other < index && is_included(other)
+                })?
             }
             _ => {}
         }
         Ok(signer.composition)
+    }
+
+    /// Composes the copies of the `revoke` posts of `original`, which `secret_key` signed and this feed lacks, to be inserted
+    /// in their place. Returns `None` unless it removes or demotes other people, and each such post has a valid, new copy.
+    pub fn compose_short_removals(
+        &self,
+        original: &Composition,
+        secret_key: &SecretKey,
+    ) -> Result<Option<Composition>, ComposeError> {
+        let mut signer = None;
+        for post in &original.posts {
+            let Kind::Revoke { identities, kept_role } = post.kind() else { continue };
+            if identities.contains(&post.identity()) {
+                return Ok(None);
+            }
+            let signer = signer.get_or_insert_with(|| self.create_copy_signer(post.header(), secret_key));
+            let id_count = signer.composition.ids.len();
+            self.copy_removal(signer, identities.clone(), *kept_role, &|_| true)?;
+            // A removal that is repeated within one millisecond would have the same copy.
+            if signer.composition.ids[id_count..].last().is_none_or(|id| self.get_index(id).is_some()) {
+                return Ok(None);
+            }
+        }
+        let Some(Signer { key_proof, mut composition, .. }) = signer else { return Ok(None) };
+        // The feed lacks the proof of a key that has never posted in it.
+        let (mut required_ids, mut proof_posts) = (BTreeSet::from([key_proof]), Vec::new());
+        for post in original.posts.iter().rev() {
+            if required_ids.contains(&post.id()) {
+                required_ids.extend(&post.header().parents);
+                proof_posts.push(post.clone());
+            }
+        }
+        composition.posts.splice(..0, proof_posts.into_iter().rev());
+        Ok(Some(composition))
     }
 
     /// Composes an empty `merge` with the proofs of the `key_notice` entry `index`, which `secret_key` signed. Its past has
@@ -86,15 +124,12 @@ impl Graph {
     fn copy_removal(
         &self,
         signer: &mut Signer,
-        identities: &[IdentityId],
+        mut identities: Vec<IdentityId>,
         kept_role: Option<Role>,
         is_included: &dyn Fn(u32) -> bool,
     ) -> Result<(), ComposeError> {
         let mut parents = Vec::from_iter(signer.role_proof.and_then(|proof| self.get_index(&proof)));
         let is_revocation = |other: &u32| self.get_control_post(*other).is_some_and(|post| post.kind().is_revocation());
-        // The copy would cancel a later grant.
-        let mut identities =
-            Vec::from_iter(identities.iter().copied().filter(|other| self.get_role(other) == kept_role));
         identities.retain(|identity| {
             let mut changes = self.list_role_changes(identity).into_iter().filter(|&other| is_included(other));
             let Some(first_grant) = changes.next() else { return false };

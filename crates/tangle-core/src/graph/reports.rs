@@ -13,7 +13,7 @@ use crate::{IdentityId, Kind, PostId, PublicKey, Role};
 pub enum Issuers<'a> {
     /// These keys of `identity` and the keys that they added, except `trusted_key` and those that it added.
     Keys { identity: IdentityId, keys: &'a [PublicKey], trusted_key: PublicKey },
-    /// These people, under all of their grants, or under those in the causal past of the entry `revocation`.
+    /// These people, under all of their grants, or under those that the entry `revocation` follows or cancels.
     Admins { identities: &'a [IdentityId], revocation: Option<u32> },
 }
 
@@ -91,8 +91,12 @@ impl Graph {
             ),
             Issuers::Admins { identities, revocation } => {
                 let is_selected = |&grant: &u32| {
-                    revocation
-                        .is_none_or(|index| self.is_in_past(self.authority.get_grant_control(grant).log_index, index))
+                    let cancels_grant = |index| {
+                        let mut cancellers = self.authority.list_cancellers(grant, 0).into_iter();
+                        cancellers.any(|canceller| self.authority.get_control(canceller).log_index == index)
+                    };
+                    let grant_index = self.authority.get_grant_control(grant).log_index;
+                    revocation.is_none_or(|index| self.is_in_past(grant_index, index) || cancels_grant(index))
                 };
                 let grants = identities.iter().flat_map(|admin| self.iterate_role_grants(admin));
                 (grants.filter(is_selected).collect(), Vec::new())

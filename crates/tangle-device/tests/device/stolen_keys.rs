@@ -70,37 +70,90 @@ fn revocations_in_a_feed_pass_a_flood_and_cancel_nothing_else() {
     assert!(matches!(warnings[..], [AccessWarning::PendingKeyRevocation { .. }]), "{warnings:?}");
 }
 
-#[test]
-fn a_removal_passes_a_flood_in_the_past_of_its_subjects_post() {
-    let mut world = World::start();
-    let ([phone, stolen, admin, _], feed) = flood_owner(&mut world);
-    world.set_online(admin, false);
-    transfer_flood(&mut world, stolen, admin);
-    world.publish(admin, feed, 1).unwrap();
-    world.sync_directly(admin, phone).unwrap();
-    world.remove_member(phone, feed, admin);
+/// Lets `member` post after the flood, and has the phone remove it and connect.
+fn remove_flooded_member(world: &mut World, [phone, stolen, member]: [HostId; 3], feed: TangleId) {
+    world.set_online(member, false);
+    transfer_flood(world, stolen, member);
+    world.publish(member, feed, 1).unwrap();
+    world.sync_directly(member, phone).unwrap();
+    world.remove_member(phone, feed, member);
     world.set_online(phone, true);
     world.network.run_for(TIMEOUT);
     assert_eq!(world.read_at_relays(feed, |graph| graph.list_members().len()), [2; 3]);
 }
 
-/// An expected failure: journal/bug-late-original-removal-cancels-regrant.md.
+/// Has `admin` make `member` a writer, and returns the role that `observer` then finds.
+fn grant_writer_role(world: &mut World, [observer, admin, member]: [HostId; 3], feed: TangleId) -> Option<Role> {
+    world.add_member(admin, feed, member, Role::Writer);
+    world.network.run_for(TIMEOUT);
+    let identity = world.get_node(member).get_identity();
+    assert_eq!(world.read_at_relays(feed, |graph| graph.get_role(&identity)), [Some(Role::Writer); 3]);
+    world.find_role(observer, feed, identity)
+}
+
 #[test]
-#[should_panic(expected = "the new grant is cancelled")]
-fn delayed_removal_cancels_grant_after_copy() {
-    // grants <- the flood <- revoke(writer)
-    //    ^----- its copy <- grant(writer)
+fn a_removal_passes_a_flood_in_the_past_of_its_subjects_post() {
+    let mut world = World::start();
+    let ([phone, stolen, admin, _], feed) = flood_owner(&mut world);
+    remove_flooded_member(&mut world, [phone, stolen, admin], feed);
+}
+
+#[test]
+fn a_grant_stays_after_a_removal_or_demotion_that_passed_a_flood() {
+    // grants <- the flood
+    //    ^----- revoke(writer) <- grant(writer)
     let mut world = World::start();
     let ([phone, _, admin, writer], feed) = flood_owner(&mut world);
     world.set_online(phone, true);
-    world.remove_member(phone, feed, writer);
-    world.wait_until(writer, |node| node.get_role(feed).unwrap().is_none());
+    let identity = world.get_node(writer).get_identity();
+    for kept_role in [None, Some(Role::Reader), None] {
+        match kept_role {
+            None => _ = world.remove_member(phone, feed, writer),
+            Some(role) => world.add_member(phone, feed, writer, role),
+        }
+        world.network.run_for(TIMEOUT);
+        assert_eq!(world.find_role(admin, feed, identity), kept_role);
+        assert_eq!(grant_writer_role(&mut world, [phone, admin, writer], feed), Some(Role::Writer));
+        assert_eq!(world.get_status(phone).access_warnings, []);
+    }
+}
+
+/// An expected failure: journal/bug-delayed-removal-cancels-grant-after-copy.md.
+#[test]
+#[should_panic(expected = "the new grant is cancelled")]
+fn delayed_removal_cancels_grant_after_copy() {
+    // grants <- the flood <- the writer's post <- revoke(writer)
+    //    ^----- its copy <- grant(writer)
+    let mut world = World::start();
+    let ([phone, stolen, admin, writer], feed) = flood_owner(&mut world);
+    remove_flooded_member(&mut world, [phone, stolen, writer], feed);
+    assert!(grant_writer_role(&mut world, [phone, admin, writer], feed).is_some(), "the new grant is cancelled");
+}
+
+#[test]
+fn a_device_with_a_long_identity_log_removes_members_by_its_first_posts_in_a_feed() {
+    let mut world = World::start();
+    let (phone, writer, feed) = world.create_shared_feed(Role::Writer);
+    let laptop = world.link_device(phone);
+    world.wait_until_settled(laptop);
     world.network.run_for(TIMEOUT);
-    world.add_member(admin, feed, writer, Role::Writer);
+    let (owner, secret_key) = (world.get_node(laptop).get_identity(), world.get_secret_key(laptop));
+    sign_directly(&mut world, laptop, &secret_key, owner, |composer, _| {
+        let compose_post =
+            |byte| composer.compose_identity_post(Kind::IdentityMerge, vec![byte; 130_000].into()).unwrap().posts;
+        Composition { tangle: owner, posts: (170..240).flat_map(compose_post).collect(), ids: Vec::new() }
+    });
     world.network.run_for(TIMEOUT);
     let identity = world.get_node(writer).get_identity();
-    let members = world.get_node(phone).list_members(feed).unwrap();
-    assert!(members.iter().any(|member| member.identity == identity), "the new grant is cancelled");
+    assert!(world.remove_member(laptop, feed, writer));
+    assert_eq!(world.read_at_relays(feed, |graph| (graph.get_role(&identity), graph.len() < 70)), [(None, true); 3]);
+    for _ in 0..2 {
+        world.add_member(phone, feed, writer, Role::Writer);
+        world.network.run_for(TIMEOUT);
+        world.call(laptop, |node, now| node.revoke_members(now, feed, vec![identity])).unwrap();
+        world.network.run_for(TIMEOUT);
+        assert_eq!(world.find_role(phone, feed, identity), None);
+    }
 }
 
 /// Returns a stolen `manage` device, and one that was recovered without a network and is about to connect.

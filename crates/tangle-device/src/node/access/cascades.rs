@@ -11,8 +11,8 @@ use tangle_core::{Graph, IdentityId, Issuers, Kind, PostId, PublicKey, Role, Tan
 use tangle_store::{Store, StoreError};
 use tangle_sync::{Reader, Time};
 
-use super::Membership;
 use super::members::read_invited_grants;
+use super::{Membership, compose_revocations};
 use crate::Result;
 use crate::node::values::Table;
 use crate::node::{Context, DeviceNode};
@@ -188,7 +188,8 @@ impl DeviceNode {
         })?;
         if !additions.is_empty() {
             let subjects = Vec::from_iter(additions.iter().map(|(member, kept_role)| (member.identity, *kept_role)));
-            context.sign_posts(now, feed, None, |composer, graph| composer.compose_revocations(graph, &subjects))?;
+            let revocations = compose_revocations(context, now, (&self.subscriptions, feed), &subjects)?;
+            context.insert_composition(revocations)?;
             let removed = additions.iter().filter(|(_, kept_role)| kept_role.is_none());
             let removed = removed.map(|(member, _)| Membership { feed, identity: member.identity, role: member.role });
             self.access.changes.report_removals(&Vec::from_iter(removed));

@@ -8,10 +8,11 @@ use tangle_core::{Composition, Issuers, KeyLevel, Kind, PostId, PublicKey, Secre
 use tangle_sync::Time;
 
 use super::members::{self, select_removable};
-use super::{AccessReport, Membership, cascades};
+use super::{AccessReport, Membership, cascades, compose_revocations};
 use crate::error::{AccessError, log_failure};
 use crate::node::Context;
 use crate::node::feed_list::FeedList;
+use crate::node::subscriptions::Subscriptions;
 use crate::profile::ProfileRecord;
 use crate::{KeyInfo, Result};
 
@@ -41,6 +42,7 @@ pub(super) fn revoke_keys(
     context: &mut Context,
     now: Time,
     feed_list: &FeedList,
+    subscriptions: &Subscriptions,
     keys: &[PublicKey],
     is_cascading: bool,
 ) -> Result<AccessReport> {
@@ -58,10 +60,8 @@ pub(super) fn revoke_keys(
     for members in added_members.chunk_by(|first, second| first.feed == second.feed).filter(|_| is_cascading) {
         let (feed, store) = (members[0].feed, context.get_store_mut());
         let members = store.read_uncommitted_graph(&feed, |graph| select_removable(graph, &identity, members))?;
-        let identities: Vec<_> = members.iter().map(|member| member.identity).collect();
-        removals.push(
-            context.compose_posts(now, feed, None, |composer, graph| composer.compose_removals(graph, &identities))?,
-        );
+        let subjects = Vec::from_iter(members.iter().map(|member| (member.identity, None)));
+        removals.push(compose_revocations(context, now, (subscriptions, feed), &subjects)?);
         removed_members.extend(members);
     }
     let id =

@@ -5,12 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use tangle_core::{Graph, IdentityId, Issuers, LapseCause, LapsedGrant, Role, TangleId, VerifiedPost};
 use tangle_sync::Time;
 
+use super::short_revocation::{compose_revocations, shorten_removals};
 use super::{AccessReport, Membership, cascades};
 use crate::error::{AccessError, log_failure};
 use crate::limits::MAX_REQUEST_IDENTITIES;
 use crate::node::Context;
 use crate::node::feed_list::FeedList;
 use crate::node::invite::index_invited_grants;
+use crate::node::subscriptions::Subscriptions;
 use crate::{Contact, Member, Result};
 
 /// The grants link all that this device knows of each identity log, so the log of a bare ID must be here already.
@@ -18,6 +20,7 @@ pub(super) fn grant_roles(
     context: &mut Context,
     now: Time,
     (feed_list, feed): (&FeedList, TangleId),
+    subscriptions: &Subscriptions,
     grants: Vec<(Contact, Role)>,
 ) -> Result<AccessReport> {
     check_admin(context, feed)?;
@@ -36,15 +39,24 @@ pub(super) fn grant_roles(
         Vec::from_iter(lowered.filter(|identity| graph.get_role(identity) == Some(Role::Admin)))
     })?;
     let added_members = list_admin_additions(context, feed, &demoted_admins)?;
-    let ids =
-        context.sign_posts(now, feed, None, |composer, graph| composer.compose_grants(graph, &members, &posts))?;
+    let mut grants =
+        context.compose_posts(now, feed, None, |composer, graph| composer.compose_grants(graph, &members, &posts))?;
+    if let Some(demotions) = shorten_removals(context, subscriptions, &grants)? {
+        // Unlike the short grants, these have all known revocations in their past.
+        grants = context.compose_posts(now, feed, None, |composer, graph| {
+            composer.compose_grants_with(graph, &members, &posts, false)
+        })?;
+        context.insert_composition(demotions)?;
+        context.get_store_mut().admit_step();
+    }
+    let ids = context.insert_composition(grants)?;
     Ok(AccessReport { added_members, ..AccessReport::new(ids[0]) })
 }
 
 pub(super) fn remove_members(
     context: &mut Context,
     now: Time,
-    feed: TangleId,
+    (subscriptions, feed): (&Subscriptions, TangleId),
     identities: &[IdentityId],
     is_cascading: bool,
 ) -> Result<AccessReport> {
@@ -57,8 +69,9 @@ pub(super) fn remove_members(
         if is_cascading { select_removable(graph, &own_identity, &added_members) } else { Vec::new() }
     })?;
     let subjects = identities.iter().copied().chain(removed_members.iter().map(|member| member.identity));
-    let subjects = Vec::from_iter(BTreeSet::from_iter(subjects));
-    let ids = context.sign_posts(now, feed, None, |composer, graph| composer.compose_removals(graph, &subjects))?;
+    let subjects = Vec::from_iter(BTreeSet::from_iter(subjects.map(|identity| (identity, None))));
+    let removals = compose_revocations(context, now, (subscriptions, feed), &subjects)?;
+    let ids = context.insert_composition(removals)?;
     if is_cascading && !admins.is_empty() {
         cascades::record_admin_cascade(context, feed, ids[0], admins);
     }
@@ -70,13 +83,14 @@ pub(super) fn restore_members(
     context: &mut Context,
     now: Time,
     (feed_list, feed): (&FeedList, TangleId),
+    subscriptions: &Subscriptions,
     members: Vec<Member>,
 ) -> Result<Option<AccessReport>> {
     if members.is_empty() {
         return Ok(None);
     }
     let grants = members.iter().map(|member| (Contact { identity: member.identity, posts: Vec::new() }, member.role));
-    let report = grant_roles(context, now, (feed_list, feed), grants.collect())?;
+    let report = grant_roles(context, now, (feed_list, feed), subscriptions, grants.collect())?;
     Ok(Some(AccessReport { restored_members: members, ..report }))
 }
 

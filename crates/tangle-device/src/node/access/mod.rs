@@ -26,6 +26,7 @@ use tangle_sync::Time;
 
 pub(super) use self::members::check_grantable;
 pub(crate) use self::members::check_identity_count;
+pub(super) use self::short_revocation::compose_revocations;
 pub use self::types::*;
 use super::feed_list::FeedList;
 use super::{Context, DeviceNode};
@@ -265,29 +266,35 @@ impl DeviceNode {
     }
 
     fn sign_access_change(&mut self, now: Time, change: AccessChange) -> Result<Option<AccessReport>> {
-        let Self { context, feed_list, .. } = self;
+        let Self { context, feed_list, subscriptions, .. } = self;
         match change {
             AccessChange::Grant { feed, contacts, role } => {
                 let grants = contacts.into_iter().map(|contact| (contact, role)).collect();
-                members::grant_roles(context, now, (feed_list, feed), grants).map(Some)
+                members::grant_roles(context, now, (feed_list, feed), subscriptions, grants).map(Some)
             }
             AccessChange::Remove { feed, identities, is_cascading } => {
-                members::remove_members(context, now, feed, &identities, is_cascading).map(Some)
+                members::remove_members(context, now, (subscriptions, feed), &identities, is_cascading).map(Some)
             }
             AccessChange::Leave { feed } => {
                 let report = match context.find_role(feed)? {
                     None => None,
                     Some(Role::Owner) => return Err(AccessError::OwnerCannotLeave.into()),
-                    Some(_) => Some(members::remove_members(context, now, feed, &[context.identity.id], false)?),
+                    Some(_) => Some(members::remove_members(
+                        context,
+                        now,
+                        (subscriptions, feed),
+                        &[context.identity.id],
+                        false,
+                    )?),
                 };
                 feed_list.leave(context, now, feed).map(|()| report)
             }
             AccessChange::Restore { feed, identities, max_role } => {
                 let members = members::select_restored_members(context, feed, &identities, max_role)?;
-                members::restore_members(context, now, (feed_list, feed), members)
+                members::restore_members(context, now, (feed_list, feed), subscriptions, members)
             }
             AccessChange::RevokeKeys { keys, is_cascading } => {
-                keys::revoke_keys(context, now, feed_list, &keys, is_cascading).map(Some)
+                keys::revoke_keys(context, now, feed_list, subscriptions, &keys, is_cascading).map(Some)
             }
         }
     }

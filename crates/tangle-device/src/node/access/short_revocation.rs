@@ -1,13 +1,15 @@
 //! The copies of this device's revocations that have a short causal past.
 //!
 //! A thief who syncs directly with the owner's device can put more into the past of a revocation than any relay admits
-//! in a day. The copy has none of that, so the homes take it at once.
+//! in a day. The copy has none of that, so the homes take it at once. The copy of a removal replaces the original, which would
+//! cancel a grant that follows only the copy.
 
-use tangle_core::{Graph, Kind, PostId, TangleId};
+use tangle_core::{Composition, Graph, IdentityId, Kind, PostId, Role, TangleId};
 use tangle_sync::{EngineEvent, RefusalCode, Time};
 
 use super::delivery::ShortPost;
 use crate::Result;
+use crate::node::subscriptions::Subscriptions;
 use crate::node::values::Table;
 use crate::node::{Context, DeviceNode, LOCAL_SOURCE};
 
@@ -15,14 +17,45 @@ use crate::node::{Context, DeviceNode, LOCAL_SOURCE};
 /// identity posts in revocation uploads.
 const MIN_TANGLE_BYTES: u64 = 8 << 20;
 /// The stored size of a feed from which its own posts can exceed the daily quota for revocation uploads. Below it, they cause no
-/// copy of a `revoke`, because the original cancels a grant that follows only the copy.
+/// copy of a `revoke`, because a removed member can read only the past of its removal.
 const MIN_REMOVAL_FEED_BYTES: u64 = 512 << 20;
 /// The copies of `revoke_key` posts, by ID.
 const KEY_REVOCATION_COPIES: Table<()> = Table::new("short-key-revocation/1/");
 
+/// Returns the copies that replace the `revoke` posts of `original`, if a quota can hold up their past.
+pub(in crate::node) fn shorten_removals(
+    context: &mut Context,
+    subscriptions: &Subscriptions,
+    original: &Composition,
+) -> Result<Option<Composition>> {
+    let feed = original.tangle;
+    let has_long_backlog = context.get_store().get_stored_bytes(&feed) >= MIN_REMOVAL_FEED_BYTES
+        && !subscriptions.is_delivered(&context.engine, &feed);
+    if !has_long_backlog && !is_long(context, &context.identity.id) {
+        return Ok(None);
+    }
+    let (store, secret_key) = (context.engine.get_store_mut(), &context.secret_key);
+    let copies = store.read_uncommitted_graph(&feed, |graph| graph.compose_short_removals(original, secret_key))??;
+    copies.iter().try_for_each(|copies| store.prepare_insertion(feed, &copies.posts))?;
+    Ok(copies)
+}
+
+/// Composes the `revoke` posts of `subjects`, each of whom keeps the role beside it, on a short past if necessary.
+pub(in crate::node) fn compose_revocations(
+    context: &mut Context,
+    now: Time,
+    (subscriptions, feed): (&Subscriptions, TangleId),
+    subjects: &[(IdentityId, Option<Role>)],
+) -> Result<Composition> {
+    let original =
+        context.compose_posts(now, feed, None, |composer, graph| composer.compose_revocations(graph, subjects))?;
+    Ok(shorten_removals(context, subscriptions, &original)?.unwrap_or(original))
+}
+
 impl DeviceNode {
     /// Copies the revocations that this device has just signed, if the relays may lack much of their pasts.
     ///
+    /// The copy of a removal from [`shorten_removals`] is that same post, which is thereby delivered first.
     /// An own revocation that is downloaded again gets no copy, which would cancel the grants that followed it.
     pub(in crate::node) fn sign_short_revocations(&mut self, now: Time) {
         for (tangle, id) in std::mem::take(&mut self.context.signed_revocations) {

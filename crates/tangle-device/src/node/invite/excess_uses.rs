@@ -18,6 +18,7 @@ use super::uses::find_used_invite;
 use crate::Result;
 use crate::error::log_failure;
 use crate::node::Context;
+use crate::node::access::compose_revocations;
 use crate::node::values::Table;
 
 /// The invites for which this device has signed a grant. The excess members of earlier releases have no entry, and stay.
@@ -44,13 +45,19 @@ impl ExcessChecks {
                 return true;
             }
             // The flush after the load repeats a parked step.
-            let result = Store::try_step(context, |context| revoke_excess_uses(context, now, ledger, id));
+            let result = Store::try_step(context, |context| revoke_excess_uses(context, now, connectivity, ledger, id));
             result.map(|result| log_failure("revoke the excess uses of an invite", result)).is_none()
         });
     }
 }
 
-fn revoke_excess_uses(context: &mut Context, now: Time, ledger: &mut Ledger, id: InviteId) -> Result<()> {
+fn revoke_excess_uses(
+    context: &mut Context,
+    now: Time,
+    connectivity: &Connectivity,
+    ledger: &mut Ledger,
+    id: InviteId,
+) -> Result<()> {
     let (record, signer) = (ledger.refresh_record(context, id)?, (context.identity.id, context.key));
     if record.count_uses() <= record.terms.max_use_count || !context.identity.is_live_device() {
         return Ok(());
@@ -58,7 +65,8 @@ fn revoke_excess_uses(context: &mut Context, now: Time, ledger: &mut Ledger, id:
     let list_subjects = |graph: &Graph| list_excess_uses(graph, record, signer);
     let subjects = context.get_store_mut().read_uncommitted_graph(&record.feed, list_subjects)?;
     if !subjects.is_empty() {
-        context.sign_posts(now, record.feed, None, |composer, graph| composer.compose_revocations(graph, &subjects))?;
+        let revocations = compose_revocations(context, now, (connectivity.subscriptions, record.feed), &subjects)?;
+        context.insert_composition(revocations)?;
     }
     Ok(())
 }
