@@ -27,3 +27,11 @@ control until then.
 
 **Independent check.** By a model that had not written the argument. It is sound under two premises: the verdicts of post format 1 stay,
 and the recovery key is never stored. A rule that lets only later keys revoke a recovered key might fix it, and would change verdicts.
+
+**Further options,** all rejected by reasoning and not built:
+
+| Option | Why it fails |
+| --- | --- |
+| The phrase also adds a spare key, which is published only after the first is revoked | Its `add_key` lacks the thief's revocation too, so the thief revokes it in turn |
+| Relays refuse a revoked key's `revoke_key` | An honest device's offline revocation has the same bytes. A direct sync or an accomplice's link delivers it anyway, and peers would then differ |
+| The daemon keeps the recovery key until a relay answers | `init` is another process, and that wait can last weeks. A second theft would then take the identity for good |

@@ -11,5 +11,5 @@ the same rules.
 
 **Test.** `tests/cases/upgrade_ignores_pending_join.py`.
 
-**Cost.** As under version 0.1, no device signs such a request, so a holder of the old code can name any identity. A
-refusal reaches the newcomer only after their upgrade.
+**Cost.** As under version 0.1, no device signs such a request, so a holder of the old code can name any identity
+([old_invite_admits_unsigned_request](bug-old-invite-admits-unsigned-request.md)). A refusal reaches the newcomer only after their upgrade.

@@ -11,9 +11,37 @@ use super::ticket::{FeedOffer, FeedTicket, Rendezvous};
 use super::*;
 use crate::JoinRefusal;
 
+/// Passes `message` in `mailbox` to `invites`, and returns what they send after the commit.
+fn deliver_message(invites: &mut Invites, context: &mut Context, mailbox: &MailboxId, message: &[u8]) -> RecordingIo {
+    let (now, mut io) = (Time::default(), RecordingIo::default());
+    let (gateway, peers) = (Gateway::load(context, false), Peers::load(context, Vec::new()));
+    let connectivity = Connectivity { gateway: &gateway, subscriptions: &Subscriptions::default(), peers: &peers };
+    let mut feed_list = FeedList::load(context.get_store());
+    feed_list.refresh(context).unwrap();
+    invites.handle_message(context, now, &connectivity, Route::Peer(CONNECTION), mailbox, message);
+    invites.flush(context, now, &mut io, &connectivity, &mut feed_list);
+    assert!(io.frames.is_empty(), "the answer precedes its commit");
+    context.commit_for_test();
+    invites.flush(context, now, &mut io, &connectivity, &mut feed_list);
+    io
+}
+
+/// Announces an invite for one use, and returns its ticket.
+fn announce_invite(context: &mut Context, migrated_use_count: Option<u32>) -> FeedTicket {
+    let rendezvous = Rendezvous { secret: [7; 16], expires_ms: 1000, network: None, addresses: Vec::new() };
+    let (feed, answer_key) = (context.identity.personal_feed.unwrap(), SecretKey::from_bytes([9; 32]));
+    let offer = FeedOffer { rendezvous, feed, feed_name: String::new(), role: Role::Writer };
+    let ticket = FeedTicket { offer, answer_key: answer_key.public_key() };
+    let mut record = InviteRecord::from_ticket(context, ticket.clone(), answer_key, 1);
+    record.terms.migrated_use_count = migrated_use_count;
+    Invites::load(context).ledger.announce_invite(context, Time::default(), record).unwrap();
+    context.commit_for_test();
+    ticket
+}
+
 /// Passes the request of a new identity to `invites`, and returns the answer and the role that it got.
 fn request_role(invites: &mut Invites, context: &mut Context, ticket: &FeedTicket, seed: u8) -> (Answer, Option<Role>) {
-    let (requester, now, io) = (Context::create_for_test(seed), Time::default(), &mut RecordingIo::default());
+    let requester = Context::create_for_test(seed);
     let request = JoinRequest {
         feed: ticket.offer.feed,
         key: requester.key,
@@ -23,15 +51,7 @@ fn request_role(invites: &mut Invites, context: &mut Context, ticket: &FeedTicke
         reply_key: requester.key,
     };
     let message = request.seal_message(ticket, &requester.secret_key).unwrap();
-    let (gateway, peers) = (Gateway::load(context, false), Peers::load(context, Vec::new()));
-    let connectivity = Connectivity { gateway: &gateway, subscriptions: &Subscriptions::default(), peers: &peers };
-    let mut feed_list = FeedList::load(context.get_store());
-    feed_list.refresh(context).unwrap();
-    invites.handle_message(context, now, &connectivity, Route::Peer(CONNECTION), &ticket.answer_key.0, &message);
-    invites.flush(context, now, io, &connectivity, &mut feed_list);
-    assert!(io.frames.is_empty(), "the answer precedes its commit");
-    context.commit_for_test();
-    invites.flush(context, now, io, &connectivity, &mut feed_list);
+    let io = deliver_message(invites, context, &ticket.answer_key.0, &message);
     let Ok(Frame::Control(ControlMessage::MailboxMessage { message, .. })) = Frame::decode(CONNECTION, &io.frames[0])
     else {
         panic!("the frame is no mailbox message");
@@ -44,15 +64,32 @@ fn request_role(invites: &mut Invites, context: &mut Context, ticket: &FeedTicke
 #[test]
 fn an_invite_admits_up_to_its_use_count_across_reloads() {
     let context = &mut Context::create_for_test(1);
-    let rendezvous = Rendezvous { secret: [7; 16], expires_ms: 1000, network: None, addresses: Vec::new() };
-    let (feed, answer_key) = (context.identity.personal_feed.unwrap(), SecretKey::from_bytes([9; 32]));
-    let offer = FeedOffer { rendezvous, feed, feed_name: String::new(), role: Role::Writer };
-    let ticket = FeedTicket { offer, answer_key: answer_key.public_key() };
-    let record = InviteRecord::from_ticket(context, ticket.clone(), answer_key, 1);
-    Invites::load(context).ledger.announce_invite(context, Time::default(), record).unwrap();
-    context.commit_for_test();
+    let ticket = announce_invite(context, None);
     let acceptances = [2, 2].map(|seed| (seed, (Answer::Accepted, Some(Role::Writer))));
     for (seed, expected) in acceptances.into_iter().chain(once((3, (JoinRefusal::UsedUp.into(), None)))) {
         assert_eq!(request_role(&mut Invites::load(context), context, &ticket, seed), expected);
     }
+}
+
+/// Returns the role that a request in the format of version 0.1 gets for an identity whose keys do not sign it.
+fn request_role_unsigned(migrated_use_count: Option<u32>) -> Option<Role> {
+    let (context, other) = (&mut Context::create_for_test(1), Context::create_for_test(2).identity);
+    let FeedOffer { rendezvous, feed, .. } = announce_invite(context, migrated_use_count).offer;
+    let content = crate::node::values::encode_record(&(3_u8, other.id, &other.encoded_log));
+    let code = blake3::keyed_hash(&blake3::derive_key("tangle v1 invite authentication", &rendezvous.secret), &content);
+    let message = [&content[..], code.as_bytes()].concat();
+    deliver_message(&mut Invites::load(context), context, &rendezvous.get_request_mailbox(), &message);
+    context.get_store_mut().read_graph(&feed, |graph| graph.get_role(&other.id)).unwrap()
+}
+
+#[test]
+fn a_new_invite_admits_no_unsigned_request() {
+    assert_eq!(request_role_unsigned(None), None);
+}
+
+/// An expected failure: journal/bug-old-invite-admits-unsigned-request.md.
+#[test]
+#[should_panic(expected = "an identity that did not ask has a role")]
+fn old_invite_admits_unsigned_request() {
+    assert_eq!(request_role_unsigned(Some(0)), None, "an identity that did not ask has a role");
 }
