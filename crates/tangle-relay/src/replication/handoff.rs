@@ -1,10 +1,15 @@
 //! Dropping a copy that belongs elsewhere, once three other relays have acknowledged all of it as durable.
+//!
+//! The copy goes over one-way channels, so that a busy tangle's handoff ends. Recipients request no bytes that their changes
+//! ban. If they have changes, the sender therefore fetches their posts once, after the delivery, and then delivers again,
+//! with the retained copies that result.
 
 use tangle_core::TangleId;
 
 use super::Replication;
 use super::message::{OfferKind, RepairMessage};
-use super::tangles::{LocalCopy, TangleState};
+use super::retained::{RetainedMessage, accepts_retained_copies};
+use super::tangles::{ChangeFetch, Direction, LocalCopy, TangleState};
 use crate::context::Context;
 use crate::limits::{HANDOFF_DELAY, QUORUM_COUNT};
 use crate::mesh::{Mesh, Targets};
@@ -42,31 +47,58 @@ impl Replication {
         let Some(recipients) = self.tangles.get_or_add_state(tangle).list_recipients(context.mesh, tangle) else {
             return;
         };
+        let is_writable = context.mesh.is_available(RelayId::LOCAL);
+        let change_fetch = self.tangles.get_or_add_state(tangle).change_fetch.filter(|_| is_writable);
         for &relay in &recipients {
             let state = self.tangles.get_or_add_state(tangle);
             if state.get_channel(relay).is_none() && context.now.monotonic >= state.retry_time {
-                context.send_repair_message(relay, RepairMessage::Handoff(*tangle));
+                if change_fetch != Some(ChangeFetch::Running) {
+                    context.send_repair_message(relay, RepairMessage::Handoff(*tangle));
+                }
                 self.open_directed_channel(context, tangle, relay, (None, true));
             }
         }
         let state = self.tangles.get_or_add_state(tangle);
+        let is_fetched = |relay: &RelayId| {
+            let replica = state.find_replica(*relay).filter(|replica| replica.channel.is_some());
+            replica.is_some_and(|replica| replica.is_synced || replica.direction == Direction::Outbound)
+        };
+        if is_writable && !recipients.iter().all(is_fetched) {
+            return;
+        }
+        if change_fetch == Some(ChangeFetch::Running) {
+            state.change_fetch = Some(ChangeFetch::Finished);
+            return self.close_all_channels(context, tangle);
+        }
         let is_confirmed = |relay: &RelayId| {
             let channel = state.get_channel(*relay).filter(|&channel| context.engine.has_delivered_content(channel));
             channel
                 .and_then(|channel| context.engine.get_stream_offsets(channel))
                 .is_some_and(|found| found.has_sent_log)
         };
-        if !recipients.iter().all(is_confirmed) || !self.retained.hand_off(context, tangle, &recipients) {
+        if !recipients.iter().all(is_confirmed) {
+            return;
+        }
+        if change_fetch == Some(ChangeFetch::Needed) {
+            state.change_fetch = Some(ChangeFetch::Running);
+            return self.close_all_channels(context, tangle);
+        }
+        if !self.retained.hand_off(context, tangle, &recipients) {
             return;
         }
         tracing::debug!(%tangle, "handed off a copy");
         context.counters.handoff_count += 1;
         state.forget_currentness();
         state.copy = LocalCopy::HandedOff;
+        self.close_all_channels(context, tangle);
+        self.drop_handed_off_copy(context, tangle);
+    }
+
+    fn close_all_channels(&mut self, context: &mut Context, tangle: &TangleId) {
+        let state = self.tangles.get_or_add_state(tangle);
         for channel in state.peers.iter().filter_map(|peer| peer.channel).collect::<Vec<_>>() {
             self.close_channel(context, tangle, channel);
         }
-        self.drop_handed_off_copy(context, tangle);
     }
 
     /// The store refuses while a post of the tangle awaits its commit, which then makes the copy count as stored again.
@@ -79,19 +111,35 @@ impl Replication {
             state.copy = LocalCopy::Stored;
         } else if !context.engine.has_channels(tangle) && context.engine.get_store_mut().drop_tangle(tangle).is_ok() {
             self.retained.handle_local_loss(context, tangle, &state.targets.relays);
-            (state.copy, state.targets) = (LocalCopy::Empty, Targets::default());
+            (state.copy, state.change_fetch, state.targets) = (LocalCopy::Empty, None, Targets::default());
         }
     }
 
     /// Views differ when a single connection is cut. A home declines a handoff that it would only undo.
     pub(super) fn handle_handoff(&mut self, context: &mut Context, relay: RelayId, tangle: &TangleId) {
         self.peers[relay.to_index()].announced_handoff = Some(*tangle);
+        report_changes(context, relay, tangle);
         self.update_targets(context, tangle);
         if let Some(state) = self.tangles.find_state_mut(tangle)
             && state.targets.relays.contains(&relay)
             && context.mesh.get_homes(&tangle.0, &mut state.homes).contains(&RelayId::LOCAL)
         {
             context.send_repair_message(relay, RepairMessage::Retain(*tangle));
+        }
+    }
+
+    /// Follows a commit, which may have brought the first change while a handoff to this relay runs.
+    pub(super) fn report_changes_to_handoffs(&mut self, context: &mut Context, tangle: &TangleId) {
+        for peer in self.tangles.find_state(tangle).into_iter().flat_map(|state| &state.peers) {
+            if peer.direction == Direction::Inbound && peer.channel.is_some_and(|channel| !channel.is_opener) {
+                report_changes(context, peer.relay, tangle);
+            }
+        }
+    }
+
+    pub(super) fn handle_recipient_changes(&mut self, tangle: &TangleId) {
+        if let Some(state) = self.tangles.find_state_mut(tangle) {
+            state.change_fetch.get_or_insert(ChangeFetch::Needed);
         }
     }
 
@@ -110,5 +158,11 @@ impl Replication {
             state.copy = LocalCopy::Stored;
             self.schedule.mark_due_in_background(tangle);
         }
+    }
+}
+
+fn report_changes(context: &mut Context, relay: RelayId, tangle: &TangleId) {
+    if accepts_retained_copies(context.mesh, relay) && context.engine.get_store().may_have_changes(tangle) {
+        context.send_repair_message(relay, RepairMessage::Retained(RetainedMessage::HasChanges(*tangle)));
     }
 }

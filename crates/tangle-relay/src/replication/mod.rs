@@ -57,7 +57,7 @@ use self::message::{Currentness, Vote};
 use self::outbox::Outbox;
 use self::peers::PeerState;
 use self::reads::ReadTable;
-use self::retained::RetainedCopies;
+use self::retained::{RetainedCopies, RetainedMessage};
 use self::scan::{Scan, Scope};
 use self::schedule::Schedule;
 use self::tangles::{LocalCopy, TangleTable};
@@ -259,6 +259,7 @@ impl Replication {
                 }
             }
             RepairMessage::Absences(reports) => self.record_absences(context.mesh, relay, reports),
+            RepairMessage::Retained(RetainedMessage::HasChanges(tangle)) => self.handle_recipient_changes(&tangle),
             RepairMessage::Retained(message) => {
                 self.retained.handle_message(context, relay, message).inspect(|tangle| self.schedule.mark_due(tangle));
             }
@@ -282,6 +283,7 @@ impl Replication {
                     self.open_active_channels(context, tangle, Some(range.start));
                 }
                 self.offer_commit(context, tangle);
+                self.report_changes_to_handoffs(context, tangle);
             }
             StoreEvent::BodiesCommitted { tangle, .. } | StoreEvent::PartsCommitted { tangle, .. } => {
                 self.offer_content(context, tangle);

@@ -7,7 +7,7 @@ use tangle_sync::Readiness;
 
 use super::Replication;
 use super::message::OfferKind;
-use super::tangles::{Direction, LocalCopy, Replica, TangleState};
+use super::tangles::{ChangeFetch, Direction, LocalCopy, Replica, TangleState};
 use super::transfers::TransferKind;
 use crate::context::Context;
 use crate::limits::{HANDOFF_DELAY, REPLICA_IDLE_TIMEOUT, REPLICA_RETRY_DELAY, SYNCING_TIMEOUT};
@@ -37,6 +37,12 @@ impl Replication {
         tracing::trace!(%tangle, ?need, state = ?self.tangles.find_state(tangle), epoch = ?self.epoch, "reconciling");
         self.close_obsolete_channels(context, tangle, need == Need::Handoff);
         let state = self.tangles.get_or_add_state(tangle);
+        // The copy may now get bytes from others than the recipients.
+        if state.change_fetch.is_some()
+            && (need == Need::Serving || state.list_recipients(context.mesh, tangle).is_none())
+        {
+            state.change_fetch = Some(ChangeFetch::Needed);
+        }
         let has_slot = match need {
             // Large files must not keep the slots from the posts of other tangles.
             Need::Repair if state.peers.iter().any(Replica::needs_transfer) => {

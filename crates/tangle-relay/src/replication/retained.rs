@@ -40,6 +40,8 @@ pub(crate) enum RetainedMessage {
     },
     /// The sender has dropped its copy of the tangle or lost any of it, so its earlier answers are void.
     Lost(TangleId),
+    /// The sender takes the tangle in a handoff, and has changes of its posts. It requests no bytes that those ban.
+    HasChanges(TangleId),
     #[serde(other)]
     Unknown,
 }
@@ -190,7 +192,7 @@ impl RetainedCopies {
                 let transfer = self.tangles.get_mut(&tangle).and_then(|retained| retained.transfers.remove(&relay));
                 self.due_tangles.extend(transfer.map(|_| tangle));
             }
-            RetainedMessage::Unknown => {}
+            RetainedMessage::HasChanges(_) | RetainedMessage::Unknown => {}
         }
         None
     }

@@ -61,10 +61,20 @@ pub(super) enum LocalCopy {
     HandedOff,
 }
 
+/// The step of a handoff that fetches the recipients' changes, which may ban bytes that only this relay has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum ChangeFetch {
+    Needed,
+    Running,
+    Finished,
+}
+
 #[derive(Debug)]
 pub(super) struct TangleState {
     pub homes: CachedHomes,
     pub copy: LocalCopy,
+    /// `None` until a recipient reports that it has changes.
+    pub change_fetch: Option<ChangeFetch>,
     /// The targets at the last commit or scan.
     pub targets: Targets,
     /// The targets that may lack posts: they have not yet confirmed an offer.
@@ -94,6 +104,7 @@ impl Default for TangleState {
         Self {
             homes: CachedHomes::default(),
             copy: LocalCopy::Empty,
+            change_fetch: None,
             targets: Targets::default(),
             unconfirmed: RelaySet::new(),
             indexed_relays: RelaySet::new(),

@@ -425,3 +425,22 @@ fn a_disk_that_was_replaced_before_the_first_upgrade_counts_only_with_the_retain
     fixture.restart_upgraded_relay();
     fixture.assert_counted_copies_exist();
 }
+
+#[test]
+fn a_handoff_keeps_a_post_whose_deletion_only_the_recipients_have() {
+    let mut fixture = Fixture::start(7, true);
+    let homes = fixture.list_homes();
+    homes.iter().for_each(|&index| fixture.fleet.kill_relay(index));
+    // Otherwise both devices would upload the text to the new homes before the deletion.
+    for host in [fixture.owner, fixture.author] {
+        fixture.fleet.call_device(host, |node, now| node.set_online(now, false));
+    }
+    homes.iter().for_each(|&index| fixture.fleet.drain_relay(index));
+    fixture.change_post(fixture.author, PostChange::Delete);
+    fixture.fleet.call_device(fixture.author, |node, now| node.set_online(now, true));
+    fixture.fleet.wait_until_saved(fixture.author);
+    fixture.fleet.call_device(fixture.owner, |node, now| node.set_online(now, true));
+    homes.iter().for_each(|&index| fixture.fleet.start_relay(index));
+    fixture.fleet.wait_until(|fleet| homes.iter().all(|&index| fleet.get_status(index).tangle_count == 0));
+    fixture.assert_restorable();
+}

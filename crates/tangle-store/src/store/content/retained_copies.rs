@@ -120,6 +120,11 @@ impl Store {
             || self.retention.changed_entries.0.as_ref().is_some_and(|entries| entries.contains_key(tangle))
     }
 
+    /// Returns false, without any read, if `tangle` has no committed edit, deletion or other change.
+    pub fn may_have_changes(&self, tangle: &TangleId) -> bool {
+        self.get_indexed(tangle).is_some_and(|indexed| indexed.merge_end_index > 0)
+    }
+
     /// Returns false, without any read, if no committed entry of `tangle` has been withheld.
     pub fn may_have_withheld_entries(&self, tangle: &TangleId) -> bool {
         self.get_indexed(tangle).is_some_and(|indexed| indexed.withheld_end_index > 0)
