@@ -10,8 +10,7 @@ that same time.
 
 **What narrows it.** A home can be cut off too, and a confirmation counts only the reachable ones. The report of a revocation now names
 the others, so that the owner knows where the key still works; the device computes the homes from its roster for that
-(`a_confirmed_revocation_names_the_home_that_lacks_it`). That shortens no exposure. A running home without a majority could withhold
-new members-only posts, as a starting relay does. That would stop the delivery on the smaller side of every partition, and was not tried.
+(`a_confirmed_revocation_names_the_home_that_lacks_it`). That shortens no exposure.
 
 **Test.** `tests/cases/partitioned_peer_serves_revoked_key.py`, an expected failure.
 
@@ -19,3 +18,25 @@ new members-only posts, as a starting relay does. That would stop the delivery o
 needs that member to sync directly. It does not cover the rest of the bug: a home that is cut off, and a provisional relay. Relays need
 not work for weeks offline, so a home without a majority could withhold new members-only posts, as a starting relay does. That costs
 availability and was not tried. Approved for members only.
+
+## An attempt for a home that is cut off
+
+A prototype restarted the withholding of a starting relay whenever half of the relays were silent. It was run once on the virtual network, with
+one of three relays cut off, and was not kept. The readers connected 20 s after the cut, and a member then posted.
+
+| Reader of that post | Result |
+| --- | --- |
+| The revoked device, through the relay | No post in 60 s |
+| An honest device, through the relay | No post in 60 s |
+| The revoked device, in a direct sync with that member | Gets the post |
+
+So this is no impossibility: it stops a thief who reaches only the relay. The relay receives the same bytes when nobody was revoked, or
+when the other relays have crashed. It would therefore end all members-only delivery on the smaller side of every partition, and on the last relay
+of an outage. A time limit on that would limit the protection equally.
+
+By reading, the prototype also left two gaps. A channel that is already live bypasses the withholding. And a revocation is confirmed when the
+other side finds the home unreachable, after 2 s in that run, which can precede the home's own detection. Closing that needs leases that each
+confirmation waits for. Neither was built.
+
+**A provisional relay** is covered by the argument for members. It exists only to forward posts while no other relay is reachable, so
+withholding in that state would remove it.
