@@ -1,12 +1,14 @@
 //! Key notices, reports and recovery.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use tangle_core::{KeyLevel, Kind, Role, TangleId};
-use tangle_device::{AccessChange, Member};
+use tangle_core::{KeyLevel, Kind, Role, SecretKey, TangleId};
+use tangle_device::{AccessChange, AccessWarning, DeviceNode, EnrollmentNode, Member, RecoveryRequest};
+use tangle_store::MemoryDisk;
 use tangle_virtual::HostId;
 
-use crate::support::{TIMEOUT, World};
+use crate::support::{TIMEOUT, World, open_store};
 
 fn count_notices(world: &mut World, host: HostId, feed: TangleId) -> usize {
     let graph = world.get_node(host).get_store_mut().read_uncommitted_graph(&feed, tangle_core::Graph::clone).unwrap();
@@ -131,4 +133,24 @@ fn a_recovery_without_a_network_revokes_the_earlier_keys_when_it_learns_of_them(
     world.network.run_for(Duration::from_secs(10));
     assert_eq!([phone, kept, recovered].map(|host| world.get_status(host).is_revoked), [true, false, false]);
     assert_eq!(count_notices(&mut world, kept, feed), 1);
+}
+
+#[test]
+fn a_recovery_that_ends_before_it_adds_its_key_is_reported_as_incomplete() {
+    let (_, phrase) = World::start().add_person_with(None);
+    let (now, key, mut keyless_count) = (Default::default(), SecretKey::from_bytes([7; 32]), 0);
+    for call_count in 0.. {
+        let (disk, request) = (Arc::new(MemoryDisk::new()), RecoveryRequest::new(phrase.clone(), None));
+        let mut node = EnrollmentNode::start_recovery(now, open_store(&disk), key.clone(), request, [1; 32]).unwrap();
+        disk.set_failing_calls(disk.get_call_count() + call_count..u64::MAX);
+        if node.take_result().unwrap().unwrap().into_device(now, Default::default()).is_ok() {
+            break;
+        }
+        let store = open_store(&Arc::new(disk.copy_contents()));
+        if let Ok(node) = DeviceNode::open(store, key.clone(), Default::default()) {
+            keyless_count += usize::from(node.list_keys().is_empty());
+            assert!(node.get_status().access_warnings.contains(&AccessWarning::IncompleteRecovery), "{call_count}");
+        }
+    }
+    assert!(keyless_count > 0);
 }

@@ -199,7 +199,8 @@ async fn revoke_device(session: &Session, key: &str, is_cascading: bool) -> anyh
         }
         text
     })?;
-    print_revoked_changes(session, "key", &revocation.key).await?;
+    // A cascade also revokes other keys and admins.
+    print_revoked_changes(session, (!is_cascading).then_some(("key", &revocation.key))).await?;
     print_access_warnings(session).await?;
     let remaining_counts =
         revocation.added_members.iter().map(|feed| feed.members.len() - feed.removed_identities.len());

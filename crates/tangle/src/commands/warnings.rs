@@ -27,18 +27,19 @@ pub async fn print_access_warnings(session: &Session) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Mentions the edits, deletions and hidings that `tangle undo` lists with `--OPTION VALUE`.
-pub async fn print_revoked_changes(session: &Session, option: &str, value: &str) -> anyhow::Result<()> {
+/// Mentions the edits, deletions and hidings that `tangle undo` lists, with the option and value in `filter`.
+pub async fn print_revoked_changes(session: &Session, filter: Option<(&str, &str)>) -> anyhow::Result<()> {
     if session.output.is_json {
         return Ok(());
     }
-    let list: RevokedChangeList =
-        session.client.get(&format!("/v1/revoked-changes?{option}={}", encode_component(value))).await?;
+    let (query, arguments) = filter.map_or_else(Default::default, |(option, value)| {
+        (format!("?{option}={}", encode_component(value)), format!(" --{option} {}", quote_argument(value)))
+    });
+    let list: RevokedChangeList = session.client.get(&format!("/v1/revoked-changes{query}")).await?;
     if !list.changes.is_empty() {
         session.output.print_note(&format!(
-            "A revocation does not undo edits, deletions and hidings. To review {}: tangle undo --{option} {}",
+            "A revocation does not undo edits, deletions and hidings. To review {}: tangle undo{arguments}",
             format_count(list.changes.len() as u64, "recent one"),
-            quote_argument(value)
         ));
     }
     Ok(())

@@ -58,6 +58,12 @@ impl Recovery {
         }
     }
 
+    /// Stores that the recovery key has revoked nothing yet, until [`Self::revoke_earlier_keys`] replaces that.
+    pub fn mark_incomplete(&mut self, context: &mut Context) {
+        self.has_missed_manage_key = true;
+        self.store_state(context);
+    }
+
     /// Revokes every live key but `kept_keys`. `is_log_current` tells whether the identity log is that of its homes.
     pub fn revoke_earlier_keys(
         &mut self,

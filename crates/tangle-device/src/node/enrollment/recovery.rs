@@ -148,7 +148,8 @@ impl RecoveryPlan {
         let Self { phrase, posts, is_log_current, network, roster, kept_keys } = self;
         let recovery_key = phrase.derive_recovery_key();
         let mut node = DeviceNode::initialize_or_replace(store, secret_key, posts, network, roster, options)?;
-        // A long log fills the write queue. After a crash here the new key is not live, so the recovery can be repeated.
+        // A long log fills the write queue. After a crash here the new key is not live, so the recovery must be repeated.
+        node.access.recovery.mark_incomplete(&mut node.context);
         node.commit_blocking(now)?;
         node.context.keyring.set_recovery_key(Some(recovery_key.clone()));
         node.access.recovery.revoke_earlier_keys(&mut node.context, now, &recovery_key, &kept_keys, is_log_current)?;

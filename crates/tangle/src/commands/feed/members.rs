@@ -68,7 +68,7 @@ pub async fn revoke_members(session: &Session, args: RevokeArgs) -> anyhow::Resu
         false => format!("Signed the removal of {members} from {feed}. It is not in effect at the relays yet."),
     };
     print_change(session, &args.feed, &change, summary).await?;
-    print_revoked_changes(session, "feed", &args.feed).await?;
+    print_revoked_changes(session, Some(("feed", &args.feed))).await?;
     check_cascade(args.cascade, change.added_members.len() - change.removed_identities.len())
 }
 
