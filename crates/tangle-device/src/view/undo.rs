@@ -98,7 +98,7 @@ impl DeviceNode {
         report.value_count = self.replace_changes(now, ids, |reader, replacement| {
             let Replacement { target_index, winner, other_changes, selected_ids } = replacement;
             let value = winner.kind.get_value();
-            let previous = reader.read_graph(|graph| select_winner(graph, other_changes, value))?;
+            let previous = reader.select_previous_change(winner, other_changes)?;
             let kind = previous.map_or(value.get_initial_kind(), |change| change.kind);
             let text_index = previous.map_or(target_index, |change| change.index);
             let text = match kind {
@@ -212,6 +212,20 @@ impl FeedReader<'_> {
         }
         description.author_name = self.get_name(&description.identity)?;
         Ok(Some(description))
+    }
+
+    /// Returns the one of `other_changes` that takes effect when `winner` is undone. Undoing an erasure also undoes the
+    /// concurrent ones of revoked signers, since repeating one of those would let the text expire.
+    fn select_previous_change(&mut self, winner: Change, other_changes: &[Change]) -> Result<Option<Change>> {
+        let mut changes = Vec::new();
+        for &change in other_changes {
+            let is_undone = winner.kind.is_erasing()
+                && change.kind == winner.kind
+                && self.is_signer_revoked(change)?
+                && !self.read_graph(|graph| graph.is_in_past(change.index, winner.index))?;
+            changes.extend((!is_undone).then_some(change));
+        }
+        self.read_graph(|graph| select_winner(graph, &changes, winner.kind.get_value()))
     }
 
     /// Tells whether the key of `change`, or its admin role, has been revoked.

@@ -54,3 +54,23 @@ fn other_device_misses_repeated_change() {
     assert_eq!(undo_changes(&mut fixture, phone, stolen[1]), 1);
     assert_eq!(undo_changes(&mut fixture, laptop, stolen[0]), 1, "the repeated edit is not listed");
 }
+
+/// ```text
+/// post ─┬─ first stolen device: delete ──┬─ phone: restore
+///       └─ second stolen device: delete ─┘
+/// ```
+#[test]
+fn undoing_each_keys_concurrent_deletion_restores_the_post_in_either_order() {
+    for order in [[0, 1], [1, 0]] {
+        let mut fixture @ Fixture { admin, phone, .. } = Fixture::start();
+        let stolen = [(); 2].map(|()| fixture.world.link_device(phone));
+        fixture.world.network.run_for(TIMEOUT);
+        fixture.world.set_online(stolen[0], false);
+        stolen.into_iter().for_each(|host| fixture.change_post(host, PostChange::Delete));
+        fixture.world.set_online(stolen[0], true);
+        fixture.world.network.run_for(TIMEOUT);
+        stolen.into_iter().for_each(|host| _ = fixture.world.revoke_device(phone, host));
+        order.into_iter().for_each(|index| _ = undo_changes(&mut fixture, phone, stolen[index]));
+        fixture.assert_state(&[admin, phone], TextState::Edited);
+    }
+}
