@@ -78,6 +78,7 @@ fn check_files(disk: &Arc<dyn Disk>, files: &[FileName], depth: CheckDepth) -> R
         let reader = TangleReader {
             erasures: index.list_durable_erasures(number),
             own_identity: index.get_own_identity(),
+            may_have_evicted_texts: index.get_own_identity().is_some(),
             ..reader
         };
         let (id, (intact_count, is_intact), count) =

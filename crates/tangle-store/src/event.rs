@@ -37,7 +37,8 @@ pub enum StoreEvent {
     PartsCommitted { tangle: TangleId, index: u32, source: Source, concerns_readers: bool },
     /// A relay or a direct peer has asked for addressed parts of entry `index` that the store lacks.
     PartsRequested { tangle: TangleId, index: u32 },
-    /// The committed entries `indexes`, which ascend, have begun to lack their bodies or some parts.
+    /// The committed entries `indexes`, which ascend, have begun to lack their bodies or some parts. After a rebuild of
+    /// the index, they are only the first and the last of the entries that may lack any.
     BodiesNeeded { tangle: TangleId, indexes: Vec<u32> },
     /// Damage may have destroyed retained bytes of `tangle`. No demand names those, so their holders must offer them again.
     RetainedBytesLost { tangle: TangleId },

@@ -36,6 +36,8 @@ pub(crate) struct TangleReader {
     pub blob_listings: BlobListings,
     /// `None` on a relay.
     pub own_identity: Option<IdentityId>,
+    /// Whether the common part of a message or an edit may be absent without being lost.
+    pub may_have_evicted_texts: bool,
     /// Receives the damaged blobs that reads find.
     pub faults: SharedBlobFaults,
 }
@@ -65,6 +67,7 @@ impl TangleReader {
             pending_blobs: None,
             blob_listings: Default::default(),
             own_identity: None,
+            may_have_evicted_texts: false,
             faults: Default::default(),
         })
     }

@@ -95,11 +95,10 @@ impl Eviction {
     }
 
     pub fn handle_following_change(&mut self, store: &mut Store, feed: TangleId, is_unfollowed: bool) {
-        let was_unfollowed = SWEEPS.get(store, &feed.0).is_some_and(|sweep| sweep.is_unfollowed);
         if is_unfollowed {
             self.start_sweep(store, feed);
         }
-        if is_unfollowed || was_unfollowed || REFILL_ENDS.get(store, &feed.0).is_some() {
+        if is_unfollowed || may_have_evicted_texts(store, &feed) {
             self.changed_feeds.insert(feed);
             (self.idle_since, self.has_work) = (None, true);
         }
@@ -242,6 +241,11 @@ impl Eviction {
         SWEEPS.put(context.get_store_mut(), &feed.0, &Sweep { end_index, is_unfollowed: false });
         Ok(true)
     }
+}
+
+/// Tells whether an unfollow may have evicted texts of `feed` that no follow has requested since.
+pub(super) fn may_have_evicted_texts(store: &Store, feed: &TangleId) -> bool {
+    SWEEPS.get(store, &feed.0).is_some_and(|sweep| sweep.is_unfollowed) || REFILL_ENDS.get(store, &feed.0).is_some()
 }
 
 /// Evicts more of an unfollowed feed, or requests more of one that is followed again. Returns false at the end.

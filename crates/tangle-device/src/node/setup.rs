@@ -133,6 +133,7 @@ impl DeviceNode {
         let unprocessed_ranges = store.track_control_posts();
         let record = load_device_record(&mut store, secret_key.public_key())?;
         store.set_own_identity(&record.identity);
+        store.set_eviction_filter(super::eviction::may_have_evicted_texts);
         super::retention::load_retention(&mut store);
         store.set_own_key(&secret_key.public_key());
         if let Err(StoreError::Damaged { .. } | StoreError::DamagedGraph { .. }) =

@@ -127,6 +127,14 @@ impl Catalog {
             .find_map(|(file, _)| if compaction.sources.contains(&file) { incomplete_pack } else { Some(file) })
     }
 
+    /// Returns false only if a recovery from this catalog certainly does not read `file`.
+    pub fn may_need_file(&self, file: LogFile) -> bool {
+        let contents = self.header.as_ref().zip(self.compaction.as_ref()).filter(|_| self.is_intact);
+        contents.is_none_or(|(header, compaction)| {
+            header.files.contains_key(&file) || compaction.pack.is_some_and(|(pack, _)| pack == file)
+        })
+    }
+
     /// Tells whether the catalog lists files without stating which of them its compaction has replaced.
     pub fn needs_upgrade(&self) -> bool {
         self.compaction.is_none() && self.header.as_ref().is_some_and(|header| !header.files.is_empty())

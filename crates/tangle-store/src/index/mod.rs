@@ -37,6 +37,8 @@ pub(crate) struct Index {
     pub tree: Tree,
     /// Must be cleared when blob rows change other than by `put_row`.
     pub blob_listings: BlobListings,
+    /// The files whose stale records this process has tried to zero in place, and that have got no others since.
+    pub zeroed_files: BTreeSet<LogFile>,
     /// The position from which a restart would replay the log.
     pub flushed_end: LogPosition,
     /// The growth of the log since the last freeze.
@@ -59,6 +61,7 @@ impl Index {
             held_bytes: 0,
             tree,
             blob_listings: BlobListings::default(),
+            zeroed_files: BTreeSet::new(),
             unfrozen_bytes: 0,
             frozen_header: None,
             dirty_tangles: BTreeSet::new(),
@@ -218,6 +221,7 @@ impl Index {
     /// Counts `byte_count` bytes of former posts in `file` as garbage.
     pub fn add_stale_posts(&mut self, file: LogFile, byte_count: u32) {
         self.add_garbage(file, byte_count);
+        self.zeroed_files.remove(&file);
         self.header.files.entry(file).and_modify(|usage| usage.has_stale_posts = true);
     }
 

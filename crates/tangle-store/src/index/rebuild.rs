@@ -33,7 +33,11 @@ impl Index {
         self.tree.finish_successor(rebuilt.tree, result.is_ok());
         self.blob_listings = Default::default();
         result?;
-        self.tangles.values_mut().for_each(|indexed| indexed.complete_ranges = Default::default());
+        for (number, indexed) in &mut self.tangles {
+            // The rebuilt tree lists fulfilled demands and unreadable bodies, which earlier scans have not seen.
+            (indexed.complete_ranges, indexed.missing_end_index) = Default::default();
+            self.dirty_tangles.extend(indexed.has_detached_entries.then_some(*number));
+        }
         (self.frozen_header, self.flushed_end) = (None, rebuilt.header.end);
         for (file, rebuilt_usage) in rebuilt.header.files {
             let usage = self.header.files.entry(file).or_default();
@@ -41,6 +45,24 @@ impl Index {
             usage.has_stale_posts |= rebuilt_usage.has_stale_posts;
         }
         Ok(rebuilt.tangles.into_iter().filter(|(_, indexed)| indexed.has_gap).map(|(number, _)| number).collect())
+    }
+
+    /// Lists the tangles with rows in [`Table::Missing`], each with the lowest and the highest log index of those.
+    pub fn list_missing_bounds(&self) -> io::Result<Vec<(TangleNumber, Vec<u32>)>> {
+        let (tree, mut tangles) = (self.tree.get_reader().pin_version(), Vec::new());
+        for (&number, indexed) in self.tangles.iter().filter(|(_, indexed)| indexed.has_detached_entries) {
+            let mut indexes = Vec::new();
+            for row in Table::Missing.scan_rows::<u32>(&tree, number, 0) {
+                let (key, epoch) = row?;
+                if !key < indexed.truncations.get_limit(epoch) {
+                    indexes.truncate(1);
+                    indexes.push(!key);
+                }
+            }
+            indexes.reverse();
+            tangles.extend((!indexes.is_empty()).then_some((number, indexes)));
+        }
+        Ok(tangles)
     }
 
     /// Fills the empty tree, and sets each file's usage and each tangle's `has_gap`.

@@ -6,11 +6,13 @@ use std::io;
 use serde::{Deserialize, Serialize};
 use tangle_core::PostId;
 
-use crate::disk::Overwrite;
+use crate::disk::{Disk, Overwrite};
 use crate::entry::{Entry, EntryDecoder};
-use crate::index::schema::{Blob, Extent, Table, decode_row, get_space};
+use crate::index::change::{Change, Effect};
+use crate::index::schema::{Blob, Extent, Header, IndexedTangle, Table, decode_row, get_space};
 use crate::log::reader::ReadMode;
 use crate::log::record::{LogFile, Record, Slot, TangleNumber};
+use crate::log::scanner::RecordScanner;
 use crate::reader::{TangleReader, split_metadata};
 use crate::tree::TreeReader;
 
@@ -102,6 +104,35 @@ pub(crate) fn erase_in_place(reader: &TangleReader, erasures: &[Erasure]) -> io:
     // Makes the removal of compacted files durable.
     disk.sync_directory()?;
     Ok(Erased { tables, slots })
+}
+
+/// Durably zeroes the slots of the records in `file` that are dropped, truncated or no longer held. No compaction may be
+/// in progress.
+pub(crate) fn erase_stale_records(
+    disk: &dyn Disk,
+    file: LogFile,
+    header: &Header,
+    tangles: &BTreeMap<TangleNumber, IndexedTangle>,
+) -> io::Result<()> {
+    let mut scanner = RecordScanner::new(file, header.marker, 0..header.files[&file].length);
+    let mut overwrites = Vec::new();
+    while let Some(record) = scanner.read_next_record(disk)? {
+        let is_stale = match Change::from_record(&record).effect {
+            Some(Effect::Entries(tangle, entries)) => {
+                tangles.get(&tangle).is_none_or(|indexed| !entries.extent.is_live(&indexed.truncations))
+            }
+            Some(Effect::Held(tangle)) => {
+                tangles.get(&tangle).is_none_or(|indexed| !indexed.held_records.contains(&record.location))
+            }
+            Some(Effect::Blobs(tangle, ..)) => !tangles.contains_key(&tangle),
+            _ => false,
+        };
+        if let Some((first, last)) = record.slots.first().zip(record.slots.last()).filter(|_| is_stale) {
+            let length = u64::from(last.offset + last.length - first.offset);
+            overwrites.extend((length > 0).then_some(Overwrite::Zeros { offset: first.offset.into(), length }));
+        }
+    }
+    disk.overwrite_durably(file.get_name(), &overwrites)
 }
 
 /// Returns the slots of each of `erasures`, which are of bodies or of all parts of a post.

@@ -87,7 +87,12 @@ impl Store {
             marker,
             scanners,
 
-            remaining_tangles: self.index.tangles.keys().filter_map(|number| self.create_reader(*number)).collect(),
+            remaining_tangles: self
+                .index
+                .tangles
+                .keys()
+                .filter_map(|number| self.create_checking_reader(*number))
+                .collect(),
             report: LogReport::default(),
         }
     }

@@ -7,6 +7,7 @@ use super::Store;
 use super::reclamation::Reclamation;
 use super::repair::Repair;
 use super::stale_values::StaleValueRemoval;
+use crate::StoreEvent;
 use crate::disk::{Disk, FileName, TreeName};
 use crate::index::catalog::Catalog;
 use crate::job::Task;
@@ -42,6 +43,8 @@ pub(super) struct Maintenance {
     pub is_flush_requested: bool,
     /// Commits that must end before maintenance is tried again.
     pub backoff_commit_count: u64,
+    /// Whether an erasure has failed in this backoff. Only then do erasures wait for `backoff_commit_count`.
+    pub has_erasure_failed: bool,
     /// The index is ahead of the log until this commit is durable, and must not be flushed.
     pub awaited_commit: u64,
     /// Whether a compaction gets the next step, if a merge of rows wants it too.
@@ -100,9 +103,11 @@ impl Store {
         } else if let Some(task) = self.start_repair_scan().or_else(|| self.start_early_erasure()) {
             return Some(task);
         } else if self.maintenance.backoff_commit_count > 0 {
-            return None;
+            // These need no free space. Each cancels the compaction, whose pack may then await its removal.
+            return self.start_stale_record_erasure().or_else(|| self.start_erasure()).or_else(|| self.start_removal());
         }
         self.advance_stale_value_removal();
+        self.maintenance.has_erasure_failed = false;
         let max_bytes = self.maintenance.get_max_task_bytes();
         let task = (self.start_blob_corrections().or_else(|| self.start_release()))
             .or_else(|| self.start_erasure())
@@ -188,8 +193,8 @@ impl Store {
         self.cancel_compaction();
         let (mut index, disk, max_bytes) =
             (self.index.start_rebuild(), self.disk.clone(), self.options.max_memtable_bytes);
-        let work = move || (index.rebuild_durably(&*disk, max_bytes), index);
-        create_task(work, |store, (result, index)| {
+        let work = move || (index.rebuild_durably(&*disk, max_bytes), index.list_missing_bounds(), index);
+        create_task(work, |store, (result, missing_bounds, index)| {
             let damaged_tangles = store.index.adopt_rebuilt(index, result)?;
             store.report_damaged_numbers(damaged_tangles);
             store.reapply_all_changes();
@@ -197,6 +202,10 @@ impl Store {
             store.list_tangles().iter().for_each(|tangle| store.report_retained_loss(tangle));
             store.maintenance.backoff_commit_count = 0;
             store.retire_compacted_files();
+            for (number, indexes) in missing_bounds? {
+                let event = store.find_tangle_id(number).map(|tangle| StoreEvent::BodiesNeeded { tangle, indexes });
+                store.events.extend(event);
+            }
             Ok(())
         })
     }
@@ -217,7 +226,7 @@ impl Store {
         let (cursor, disk, marker) = (self.maintenance.scrub_cursor, self.disk.clone(), self.index.header.marker);
         let numbers = self.index.tangles.range(cursor.tangle..).map(|(number, _)| *number);
         let readers: Vec<_> =
-            numbers.filter_map(|number| self.create_reader(number)).take(MAX_SCRUB_STEP_TANGLES).collect();
+            numbers.filter_map(|number| self.create_checking_reader(number)).take(MAX_SCRUB_STEP_TANGLES).collect();
         let last_tangle = self.index.tangles.last_key_value().map(|(number, _)| *number);
         let work = move || {
             let (cursor, damaged_tangles) = scrub_records(&readers, cursor);

@@ -105,6 +105,8 @@ pub struct Store {
     open_report: OpenReport,
     /// See [`Store::set_own_identity`].
     own_identity: Option<IdentityId>,
+    /// See [`Store::set_eviction_filter`].
+    eviction_filter: Option<fn(&Store, &TangleId) -> bool>,
     counters: StoreStatistics,
 }
 

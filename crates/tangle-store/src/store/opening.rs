@@ -15,6 +15,7 @@ use crate::index::recovery::Recovery;
 use crate::index::schema::IndexedTangle;
 use crate::limits::ROW_VERSION;
 use crate::log::last_segment::{find_recorded_segment, record_last_segment};
+use crate::log::record::{LogFile, Marker};
 use crate::log::writer::{LogTail, LogWriter};
 use crate::migration::is_migrated_file;
 use crate::tree::Tree;
@@ -49,6 +50,7 @@ impl Store {
         let is_migrated = |name: &FileName| is_migrated_file(*name, header.first_segment);
         files.iter().copied().filter(is_migrated).try_for_each(|name| disk.remove_file(name))?;
         unused_files.retain(|file| !is_migrated(&file.get_name()));
+        remove_unfinished_packs(&*disk, header.marker, &mut unused_files)?;
         create_reserve(&*disk, &options);
 
         let get_state = |(&number, indexed): (_, &IndexedTangle)| {
@@ -89,6 +91,7 @@ impl Store {
             revocation_scan: None,
             events: Default::default(),
             own_identity: index.get_own_identity(),
+            eviction_filter: None,
             open_report: OpenReport { was_empty, ..report },
             counters: StoreStatistics { damage_count: problems.len() as u64, ..StoreStatistics::default() },
             disk,
@@ -145,4 +148,18 @@ impl Store {
         self.sync_unsynced_values();
         Ok(self.unsynced.start_write(&self.disk).map_or(Ok(()), |write| write.run())?)
     }
+}
+
+/// Removes the packs among `unused_files` that the catalog does not need. One may have left no room for a new catalog.
+fn remove_unfinished_packs(disk: &dyn Disk, marker: Marker, unused_files: &mut Vec<LogFile>) -> Result<()> {
+    let is_pack = |file: &LogFile| matches!(file, LogFile::Pack(_));
+    if unused_files.iter().any(is_pack) {
+        // An interrupted process may have replaced the catalog without making that durable.
+        disk.sync_directory()?;
+        let catalog = Catalog::read_file(disk, marker)?;
+        unused_files.retain(|file| {
+            !is_pack(file) || catalog.may_need_file(*file) || disk.remove_file(file.get_name()).is_err()
+        });
+    }
+    Ok(())
 }

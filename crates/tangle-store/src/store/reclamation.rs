@@ -13,7 +13,7 @@ use crate::disk::{Disk, FileName};
 use crate::index::schema::{DROPPED_WITHHELD_PREFIX, FileUsage, get_space};
 use crate::log::record::{LogFile, TangleNumber};
 use crate::maintenance::compaction::{Compaction, CompactionError};
-use crate::maintenance::erasure::release_tangle;
+use crate::maintenance::erasure::{erase_stale_records, release_tangle};
 use crate::maintenance::selection::{is_sealing_due, select_sources};
 use crate::serialization::encode_value;
 
@@ -94,7 +94,8 @@ impl Store {
         }
     }
 
-    /// Returns whether the disk may have a copy of a body or part that the index does not refer to.
+    /// Returns whether the disk may have a copy of a body or part that the index does not refer to. After a failed task,
+    /// stale records do not count: `start_stale_record_erasure` zeroes them, and their compaction stays forced.
     pub(super) fn may_have_second_copies(&self) -> bool {
         let reclamation = &self.maintenance.reclamation;
         reclamation.is_compacting()
@@ -102,7 +103,28 @@ impl Store {
             || !reclamation.unused_files.is_empty()
             || !self.maintenance.unremoved_files.is_empty()
             || self.index.tree.has_retired_files()
-            || self.index.header.files.values().any(|usage| usage.is_compaction_forced)
+            || (self.maintenance.backoff_commit_count == 0
+                && self.index.header.files.values().any(|usage| usage.is_compaction_forced))
+    }
+
+    /// Yields the files whose stale records may have erased bytes.
+    pub(super) fn iterate_stale_files(&self) -> impl Iterator<Item = LogFile> {
+        let files = self.index.header.files.iter();
+        files.filter(|(_, usage)| usage.is_compaction_forced && usage.has_stale_posts).map(|(file, _)| *file)
+    }
+
+    /// Zeroes the stale records of one file whose forced compaction is delayed.
+    pub(super) fn start_stale_record_erasure(&mut self) -> Option<MaintenanceTask> {
+        // Recovery would take zeros in the last frame for a torn write, so the last segment is sealed first.
+        let last_segment = LogFile::Segment(self.index.header.end.segment);
+        let file =
+            self.iterate_stale_files().find(|file| *file != last_segment && !self.index.zeroed_files.contains(file))?;
+        // Its index may still refer to these records, so it would take the zeros for damage.
+        self.cancel_compaction();
+        self.index.zeroed_files.insert(file);
+        let (disk, header, tangles) = (self.disk.clone(), self.index.header.clone(), self.index.tangles.clone());
+        let work = move || erase_stale_records(&*disk, file, &header, &tangles);
+        Some(create_task(work, |_, result| result))
     }
 
     /// Makes the release of the dropped `tangle` remove its records at once if they may have retained bytes, which no
@@ -159,7 +181,8 @@ impl Store {
         if is_writable && is_sealing_due(header, min_garbage_bytes, options) {
             self.commits.request_sealing(header.end.segment);
         }
-        let sources = select_sources(header, max_bytes, options);
+        // Unused files delay erasures, so the catalog that releases them does not wait for room for a pack.
+        let sources = select_sources(header, max_bytes, options).filter(|_| reclamation.unused_files.is_empty());
         let Some(sources) = sources.or(reclamation.is_catalog_requested.then(Vec::new)) else { return };
         let sources: Vec<_> = sources.into_iter().map(|file| (file, header.files[&file].length)).collect();
         reclamation.last_pack_number += 1;

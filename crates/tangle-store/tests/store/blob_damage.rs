@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tangle_core::{ClearBody, ExtraParts, Post, PostParts};
 use tangle_store::{
-    Disk, FileName, MemoryDisk, Store, StoreError, StoreEvent, StoreOptions, back_up_store, check_store,
+    Disk, FileName, MemoryDisk, Store, StoreError, StoreEvent, StoreOptions, TreeName, back_up_store, check_store,
 };
 
 use crate::support::*;
@@ -232,4 +232,39 @@ fn each_segment_or_pack_that_is_lost_together_with_the_index_is_reported() {
         }
     }
     assert!(checked_files.contains(&FileName::Pack(2)), "{checked_files:?}");
+}
+
+#[test]
+fn a_part_that_is_damaged_before_or_after_a_background_rebuild_is_fetched() {
+    let fixture = Fixture::new();
+    let (mut store, other_feed) = (fixture.open_store(), Feed::new(2, 1500, 100));
+    ingest_posts(&mut store, other_feed.id, other_feed.get_posts(..).iter().map(Post::without_body).collect());
+    store.close().unwrap();
+    let (name, mut rebuild_count) = (find_largest_index_run(&fixture.disk), 0);
+    for offset in (0..fixture.disk.get_length(name).unwrap()).step_by(4000) {
+        for is_damaged_first in [false, true] {
+            let disk = Arc::new(fixture.disk.copy_contents());
+            disk.corrupt_byte(name, offset).unwrap();
+            let mut store = Store::open(disk.clone(), StoreOptions::for_relay()).unwrap();
+            // The first scan records that no entry lacks bytes, and the second one finds the damaged block.
+            let mut is_readable = |feed| store.list_missing_bodies(feed, u32::MAX, usize::MAX).is_ok();
+            if !is_readable(&fixture.feed.id) || is_readable(&other_feed.id) {
+                continue;
+            }
+            rebuild_count += 1;
+            if !is_damaged_first {
+                store.run_until_idle().unwrap();
+            }
+            corrupt_bytes(&disk, LAST_PART_START);
+            let expected_event = StoreEvent::BodiesNeeded { tangle: fixture.feed.id, indexes: vec![PARTS_INDEX] };
+            assert!(run_scrub(&mut store).contains(&expected_event), "is_damaged_first {is_damaged_first}");
+            assert_eq!(fixture.list_missing_indexes(&mut store), [PARTS_INDEX]);
+        }
+    }
+    assert!(rebuild_count > 0, "no rebuild ran in an open store");
+}
+
+fn find_largest_index_run(disk: &MemoryDisk) -> FileName {
+    let runs = disk.list_files().unwrap().into_iter().filter(|name| matches!(name, FileName::Run(TreeName::Index, _)));
+    runs.max_by_key(|name| disk.get_length(*name).unwrap()).unwrap()
 }

@@ -10,6 +10,7 @@ mod held;
 mod index;
 mod ingest;
 mod loading;
+mod lost_parts;
 mod migration;
 mod own_posts;
 mod releases;

@@ -179,3 +179,68 @@ fn eviction_on_a_full_disk_makes_room_for_a_failed_commit_and_survives_a_crash_a
         }
     }
 }
+
+const ERASED_TEXT: &[u8] = b"a text that is erased while no compaction has room for its pack";
+
+/// Returns a store with room for commits only. It has three copies of the last post: in a dropped tangle, in a record of
+/// held posts, and in the log.
+fn open_store_with_stale_copies(disk: &Arc<MemoryDisk>) -> (Store, Feed) {
+    let (mut store, mut feed) = (open_store(disk), Feed::new(1, 1, 10));
+    feed.posts.push(feed.sign_content(vec![feed.posts[3].id()], ERASED_TEXT.to_vec()));
+    let large_feed = Feed::new(2, 5, 30_000);
+    ingest_posts(&mut store, large_feed.id, large_feed.get_posts(..));
+    ingest_posts(&mut store, feed.id, feed.get_posts(..));
+    store.drop_tangle(&feed.id).unwrap();
+    store.run_until_idle().unwrap();
+    ingest_posts(&mut store, feed.id, feed.get_posts(4..));
+    ingest_posts(&mut store, feed.id, feed.get_posts(..4));
+    disk.set_capacity(Some(disk.get_used_bytes() + 50_000));
+    (store, feed)
+}
+
+#[test]
+fn an_erasure_without_room_for_a_compaction_zeroes_all_copies_and_ends() {
+    let disk = create_disk();
+    let (mut store, feed) = open_store_with_stale_copies(&disk);
+    for _ in 0..2 {
+        store.erase_bodies(&feed.id, &[4]).unwrap();
+        store.run_until_idle().unwrap();
+        assert_eq!((find_bytes(&disk, ERASED_TEXT), store.is_erasing()), (None, false));
+        assert!(store.put_bodies(&feed.id, vec![(4, ERASED_TEXT.into())]).unwrap());
+        store.run_until_idle().unwrap();
+    }
+    assert!(disk.get_length(FileName::Segment(1)).is_ok());
+    disk.set_capacity(None);
+    for seconds in 0..5 {
+        store.advance_retention(std::time::Duration::from_secs(seconds));
+        store.run_until_idle().unwrap();
+    }
+    assert!(disk.get_length(FileName::Segment(1)).is_err());
+    assert_eq!((read_all_posts(&mut store, feed.id), store.get_statistics().damage_count), (feed.get_posts(..), 0));
+}
+
+#[test]
+fn an_erasure_without_room_for_a_compaction_survives_a_crash_at_any_call() {
+    for call_count in 0.. {
+        let disk = create_disk();
+        let (mut store, feed) = open_store_with_stale_copies(&disk);
+        store.erase_bodies(&feed.id, &[4]).unwrap();
+        let failing_call = disk.get_call_count() + call_count;
+        disk.set_failing_calls(failing_call..u64::MAX);
+        _ = store.run_until_idle();
+        let is_interrupted = disk.get_call_count() > failing_call;
+        disk.set_failing_calls(0..0);
+        disk.crash(call_count);
+        for disk in [copy_without_index(&disk), disk] {
+            assert_eq!(check_store(disk.clone()).unwrap().problems, [""; 0], "after {call_count} calls");
+            let mut store = open_store(&disk);
+            store.run_until_idle().unwrap();
+            let posts = read_all_posts(&mut store, feed.id);
+            assert_eq!((&posts[..4], store.get_statistics().damage_count), (&feed.get_posts(..4)[..], 0));
+            assert_eq!(posts[4].body().is_detached(), find_bytes(&disk, ERASED_TEXT).is_none(), "{call_count} calls");
+        }
+        if !is_interrupted {
+            break;
+        }
+    }
+}

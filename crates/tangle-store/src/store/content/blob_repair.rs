@@ -3,7 +3,7 @@
 use tangle_core::{SliceId, TangleId};
 
 use super::parts::{Audience, PostWithParts};
-use super::state::EntryState;
+use super::state::{Demand, EntryState};
 use crate::blob_faults::{BlobCorrection, LostBlob};
 use crate::index::schema::Table;
 use crate::job::Task;
@@ -65,8 +65,28 @@ impl Store {
         };
         let post = PostWithParts { index, id: post_id, root };
         let found = self.read_content(tangle, move |reader| reader.read_slices(&post, &[id], usize::MAX))?;
-        self.replace_lost_slices(tangle, &post, found.damaged_ids, false);
+        self.replace_lost_slices(tangle, &post, found.damaged_ids, None);
         Ok(())
+    }
+
+    /// Deletes the damaged slices of `post`, so that they can be stored again, and with a `demand` asks for them.
+    pub(super) fn replace_lost_slices(
+        &mut self,
+        tangle: &TangleId,
+        post: &PostWithParts,
+        damaged_ids: Vec<u32>,
+        demand: Option<Demand>,
+    ) {
+        if !damaged_ids.is_empty() {
+            tracing::error!(%tangle, post = %post.id, "a stored part is damaged; it must be fetched again");
+            self.counters.damage_count += 1;
+            self.delete_blobs(tangle, Table::Parts(post.id), damaged_ids);
+            self.report_retained_loss(tangle);
+        }
+        if let Some(demand) = demand {
+            self.put_demands(tangle, [(post.index, demand)]);
+            self.events.push_back(StoreEvent::BodiesNeeded { tangle: *tangle, indexes: vec![post.index] });
+        }
     }
 
     /// Follows the loss of any bodies or slices of `tangle`.

@@ -131,17 +131,26 @@ impl Store {
         let keys = list_with_prefix(&self.index.values, ERASURE_PREFIX).map(|(key, _)| key);
         let mut pending =
             keys.filter(|key| !self.commits.values.contains_key(*key)).filter_map(parse_erasure_key).peekable();
-        let number = pending.peek().filter(|_| !self.may_have_second_copies())?.0;
+        let is_backing_off = self.maintenance.backoff_commit_count > 0;
+        let is_delayed =
+            if is_backing_off { self.maintenance.has_erasure_failed } else { self.may_have_second_copies() };
+        let number = pending.peek().filter(|_| !is_delayed)?.0;
         let erasures: Vec<_> = pending
             .take_while(|(other, _)| *other == number)
             .take(MAX_STEP_ERASURES)
             .map(|(_, erasure)| erasure)
             .collect();
+        // After a failed task, a compaction may wait for free space indefinitely.
+        self.cancel_compaction();
+        if self.may_have_second_copies() {
+            return None;
+        }
         let reader = self.create_reader(number);
         let work =
             move || (reader.map_or(Ok(Erased::default()), |reader| erase_in_place(&reader, &erasures)), erasures);
         Some(create_task(work, move |store, (erased, erasures)| {
             store.index.tree.get_reader().get_disk().discard_prefetched_reads();
+            store.maintenance.has_erasure_failed = erased.is_err();
             let Erased { tables, slots } = erased?;
             slots.iter().for_each(|(file, slot)| store.index.add_garbage(*file, slot.length));
             if store.index.tangles.contains_key(&number) {

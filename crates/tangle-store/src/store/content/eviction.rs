@@ -90,6 +90,16 @@ impl Store {
         Ok(())
     }
 
+    /// `filter` tells whether [`evict_all_content`](Self::evict_all_content) may have taken texts of a tangle that have
+    /// not been requested since. In any other tangle, an absent common part is lost, and is fetched again.
+    pub fn set_eviction_filter(&mut self, filter: fn(&Store, &TangleId) -> bool) {
+        self.eviction_filter = Some(filter);
+    }
+
+    pub(super) fn may_have_evicted_texts(&self, tangle: &TangleId) -> bool {
+        self.eviction_filter.is_some_and(|filter| filter(self, tangle))
+    }
+
     /// Reads the messages and the edits with parts among the entries `indexes`.
     fn read_text_states(&mut self, tangle: &TangleId, indexes: &[u32]) -> Result<Vec<EntryState>> {
         let (messages, others): (Vec<u32>, Vec<u32>) = self.read_graph(tangle, |graph| {

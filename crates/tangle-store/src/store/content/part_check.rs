@@ -6,8 +6,18 @@ use tangle_core::{PartSlice, PartsRoot, Post, PostId, SliceId};
 
 use super::parts::PostWithParts;
 use super::state::{contains_slice, list_needed_slices};
+use crate::Store;
 use crate::index::schema::Table;
+use crate::log::record::TangleNumber;
 use crate::reader::TangleReader;
+
+impl Store {
+    /// Returns a reader whose checks tell lost parts from evicted ones.
+    pub(in crate::store) fn create_checking_reader(&self, number: TangleNumber) -> Option<TangleReader> {
+        let reader = self.create_reader(number)?;
+        Some(TangleReader { may_have_evicted_texts: self.may_have_evicted_texts(&reader.id), ..reader })
+    }
+}
 
 impl TangleReader {
     /// Reads the durable slice `id` of `post`, and corrects one damaged byte. Returns `None` if that fails.
@@ -38,9 +48,9 @@ impl TangleReader {
         mut may_continue: impl FnMut(usize) -> bool,
     ) -> io::Result<Option<SliceId>> {
         let (stored_ids, root) = (self.list_slices(&post.id)?, &post.root);
-        // A device may have evicted parts, but a relay has each one that it is not fetching or withholding.
-        if first_id == SliceId::COMMON && self.own_identity.is_none() {
-            let needed_ids = list_needed_slices(root, None, None);
+        // A store has each slice that it needs, unless it has evicted it, is fetching it or withholds it.
+        if first_id == SliceId::COMMON && (root.is_addressed || !self.may_have_evicted_texts) {
+            let needed_ids = list_needed_slices(root, self.own_identity, None);
             if let Some(absent_id) = needed_ids.into_iter().find(|&id| !contains_slice(&stored_ids, root, id))
                 && self.read_latest_blob(Table::Demands, post.index)?.is_none()
                 && !self.list_withheld(&[post.index])?.contains(&post.index)

@@ -74,6 +74,15 @@ pub(super) struct FoundSlices {
     visited_count: usize,
 }
 
+impl FoundSlices {
+    /// Returns the demand to put after this read of the entry with `state`.
+    fn select_demand(&self, state: &EntryState, lacks_needed_slice: bool) -> Option<Demand> {
+        // After damage a stored demand is put again, since it may be a fulfilled one that no fetch is working on.
+        let is_needed = !self.damaged_ids.is_empty() || (lacks_needed_slice && state.demand.is_none());
+        (is_needed && !state.is_withheld).then(|| state.demand.clone().unwrap_or_default())
+    }
+}
+
 impl TangleReader {
     /// Reads those of the slices `ids` that are stored, at least one and then up to `max_bytes`.
     pub(super) fn read_slices(
@@ -190,7 +199,7 @@ impl Store {
         })?;
         let finish = |(post, (found, is_missing)): (&PostWithParts, (FoundSlices, bool))| {
             let is_lost = !found.damaged_ids.is_empty() || found.is_any_absent;
-            self.replace_lost_slices(tangle, post, found.damaged_ids, is_lost && !is_missing);
+            self.replace_lost_slices(tangle, post, found.damaged_ids, (is_lost && !is_missing).then(Demand::default));
             found.slices
         };
         Ok(posts.iter().zip(found).map(finish).collect())
@@ -259,13 +268,8 @@ impl Store {
         }
         let (post, stored_ids) = (PostWithParts { index, id, root }, ids.clone());
         let found = self.read_content(tangle, move |reader| reader.read_slices(&post, &stored_ids, max_bytes))?;
-        let is_lost = !found.damaged_ids.is_empty() || !state.list_missing_slices(self.own_identity).is_empty();
-        self.replace_lost_slices(
-            tangle,
-            &post,
-            found.damaged_ids,
-            is_lost && state.demand.is_none() && !state.is_withheld,
-        );
+        let demand = found.select_demand(&state, !state.list_missing_slices(self.own_identity).is_empty());
+        self.replace_lost_slices(tangle, &post, found.damaged_ids, demand);
         let later_id = state.slice_ids.range(last_id.0.saturating_add(1)..).next().copied().map(SliceId);
         Ok(SliceAnswer { slices: found.slices, next_available: ids.get(found.visited_count).copied().or(later_id) })
     }
@@ -359,8 +363,7 @@ impl Store {
     }
 
     fn read_parts_of(&mut self, tangle: &TangleId, state: Option<EntryState>, range: Range<u32>) -> Result<Vec<Bytes>> {
-        let Some(EntryState { index, id, root: Some(root), demand, is_withheld, withheld_slice_ids, .. }) = state
-        else {
+        let Some(state @ EntryState { index, id, root: Some(root), .. }) = state else {
             return Ok(Vec::new());
         };
         if range == (0..1) && root.common_bytes == 0 {
@@ -373,32 +376,15 @@ impl Store {
                 range
                     .clone()
                     .map(|index| root.get_smallest_slice(index))
-                    .filter(|id| !withheld_slice_ids.contains(&id.0)),
+                    .filter(|id| !state.withheld_slice_ids.contains(&id.0)),
             ),
         );
         let found = self.read_content(tangle, move |reader| reader.read_slices(&post, &ids, usize::MAX))?;
-        let needs_demand = !found.damaged_ids.is_empty() && demand.is_none() && !is_withheld;
-        self.replace_lost_slices(tangle, &post, found.damaged_ids, needs_demand);
+        let lacks_needed_slice = found.is_any_absent
+            && (root.is_addressed || !self.may_have_evicted_texts(tangle))
+            && !state.list_missing_slices(self.own_identity).is_empty();
+        let demand = found.select_demand(&state, lacks_needed_slice);
+        self.replace_lost_slices(tangle, &post, found.damaged_ids, demand);
         Ok(found.slices.iter().zip(range).map_while(|(slice, index)| slice.get_part(index)).collect())
-    }
-
-    /// Deletes the damaged slices of `post`, so that they can be stored again, and with `needs_demand` asks for them.
-    pub(super) fn replace_lost_slices(
-        &mut self,
-        tangle: &TangleId,
-        post: &PostWithParts,
-        damaged_ids: Vec<u32>,
-        needs_demand: bool,
-    ) {
-        if !damaged_ids.is_empty() {
-            tracing::error!(%tangle, post = %post.id, "a stored part is damaged; it must be fetched again");
-            self.counters.damage_count += 1;
-            self.delete_blobs(tangle, Table::Parts(post.id), damaged_ids);
-            self.report_retained_loss(tangle);
-        }
-        if needs_demand {
-            self.put_demands(tangle, [(post.index, Demand::default())]);
-            self.events.push_back(StoreEvent::BodiesNeeded { tangle: *tangle, indexes: vec![post.index] });
-        }
     }
 }

@@ -166,7 +166,7 @@ impl Store {
             Some(root) => {
                 let post = PostWithParts { index, id: state.id, root };
                 let found = self.read_content(tangle, move |reader| reader.read_slices(&post, &ids, max_bytes))?;
-                self.replace_lost_slices(tangle, &post, found.damaged_ids, false);
+                self.replace_lost_slices(tangle, &post, found.damaged_ids, None);
                 found.slices.iter().map(|slice| slice.encoded().clone()).collect()
             }
             None => vec![state.body.bytes_or_empty().clone()],

@@ -169,7 +169,8 @@ impl Store {
     }
 
     fn needs_retry(&self) -> bool {
-        !self.bans.failed_tangles.is_empty() || (self.maintenance.backoff_commit_count > 0 && self.is_erasing())
+        let may_have_erased_bytes = || self.is_erasing() || self.iterate_stale_files().next().is_some();
+        !self.bans.failed_tangles.is_empty() || (self.maintenance.backoff_commit_count > 0 && may_have_erased_bytes())
     }
 
     /// Makes each of the changes at `indexes` part of a period.
