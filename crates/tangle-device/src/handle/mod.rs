@@ -14,7 +14,6 @@ mod platform;
 mod setup;
 #[cfg(unix)]
 mod transfer;
-#[cfg(unix)]
 mod unfollows;
 
 use std::net::SocketAddr;
@@ -259,12 +258,6 @@ impl Device {
     /// Gives the device a relay network, or new addresses for the one that it has.
     pub async fn set_network(&self, network: NetworkTicket) -> Result<()> {
         self.call_and_commit(|node, _| node.check_may_join_network().and_then(|()| node.set_network(network))).await
-    }
-
-    /// Stops following `feed` on all of the person's devices, and keeps the role.
-    #[cfg(not(unix))]
-    pub async fn unfollow_feed(&self, feed: TangleId) -> Result<()> {
-        self.call_and_commit(move |node, now| node.unfollow_feed(now, feed)).await
     }
 
     pub async fn set_display_name(&self, name: String) -> Result<PostId> {

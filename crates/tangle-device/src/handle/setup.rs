@@ -155,7 +155,6 @@ impl Device {
             Self::start(&data_directory, transport, DeviceNode::open(store, secret_key, node_options)?, &options)
         })
         .await?;
-        #[cfg(unix)]
         log_failure("repeat an unfollow", device.apply_unfollow_markers().await);
         Ok(device)
     }

@@ -2,13 +2,13 @@
 //!
 //! The store cannot commit then. An empty file needs no data block, so its name records the change until the store can.
 
-use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use tangle_core::TangleId;
 
 use super::Device;
 use super::driver::run_blocking;
+use super::platform::{create_empty_file, list_paths, remove_file_durably};
 use crate::error::DiskError;
 use crate::{Error, Result};
 
@@ -20,7 +20,7 @@ impl Device {
         match self.call_and_commit(move |node, now| node.unfollow_feed(now, feed)).await {
             Err(error @ Error::Disk(DiskError::WriteFailed { .. })) => {
                 let directory = self.get_data_directory().to_owned();
-                run_blocking(move || create_marker(&directory, feed).map_err(|_| error)).await?;
+                run_blocking(move || create_empty_file(&get_marker_path(&directory, feed)).map_err(|_| error)).await?;
                 self.remove_marker_after_commit(feed);
                 Ok(())
             }
@@ -48,7 +48,7 @@ impl Device {
         self.observe_changes(move |node| {
             let barrier = *barrier.get_or_insert_with(|| node.request_barrier());
             // A later follow returns only after this, so the marker cannot undo it.
-            node.is_barrier_reached(barrier) && remove_marker(&directory, feed).is_ok()
+            node.is_barrier_reached(barrier) && remove_file_durably(&get_marker_path(&directory, feed)).is_ok()
         });
     }
 }
@@ -57,20 +57,7 @@ fn get_marker_path(directory: &Path, feed: TangleId) -> PathBuf {
     directory.join(format!("{MARKER_PREFIX}{feed}"))
 }
 
-fn create_marker(directory: &Path, feed: TangleId) -> std::io::Result<()> {
-    File::create(get_marker_path(directory, feed))?;
-    File::open(directory)?.sync_all()
-}
-
-fn remove_marker(directory: &Path, feed: TangleId) -> std::io::Result<()> {
-    match std::fs::remove_file(get_marker_path(directory, feed)) {
-        Err(error) if error.kind() != std::io::ErrorKind::NotFound => Err(error),
-        _ => File::open(directory)?.sync_all(),
-    }
-}
-
 fn list_markers(directory: &Path) -> std::io::Result<Vec<TangleId>> {
-    let names =
-        std::fs::read_dir(directory)?.map(|entry| Ok(entry?.file_name())).collect::<std::io::Result<Vec<_>>>()?;
-    Ok(names.iter().filter_map(|name| name.to_str()?.strip_prefix(MARKER_PREFIX)?.parse().ok()).collect())
+    let parse_feed = |path: &PathBuf| path.file_name()?.to_str()?.strip_prefix(MARKER_PREFIX)?.parse().ok();
+    Ok(list_paths(directory)?.iter().filter_map(parse_feed).collect())
 }

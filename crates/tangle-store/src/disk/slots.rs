@@ -68,6 +68,10 @@ impl<P: SlotPool> SlotDisk<P> {
         Ok(disk)
     }
 
+    pub fn list_names(&self) -> Vec<String> {
+        self.lock_table().slots.keys().cloned().collect()
+    }
+
     pub fn read_named_file(&self, name: &str) -> io::Result<Vec<u8>> {
         read_slot(&self.pool, self.find_slot(name)?)
     }

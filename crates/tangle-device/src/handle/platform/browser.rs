@@ -2,7 +2,7 @@
 
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use send_wrapper::SendWrapper;
@@ -123,6 +123,18 @@ pub(crate) fn write_secret_file(path: &Path, data: &[u8]) -> io::Result<()> {
 
 pub(crate) fn remove_file(path: &Path) -> io::Result<()> {
     get_disk()?.remove_named_file(&path.to_string_lossy())
+}
+
+pub(crate) fn create_empty_file(path: &Path) -> io::Result<()> {
+    write_secret_file(path, &[])
+}
+
+pub(crate) fn remove_file_durably(path: &Path) -> io::Result<()> {
+    remove_file(path).or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+pub(crate) fn list_paths(_: &Path) -> io::Result<Vec<PathBuf>> {
+    Ok(get_disk()?.list_names().into_iter().map(PathBuf::from).collect())
 }
 
 pub(crate) fn list_reachable_addresses(listener: SocketAddr) -> Vec<String> {

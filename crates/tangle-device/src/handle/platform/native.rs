@@ -1,8 +1,10 @@
 //! A process with threads, sockets and a file system.
 
+use std::fs::File;
 pub(crate) use std::fs::{read_to_string, remove_file};
+use std::io;
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tangle_net::{NetError, NodeHandle, RunningNode, Transport};
@@ -21,6 +23,28 @@ pub(crate) fn is_directory(path: &Path) -> bool {
 
 pub(crate) fn open_disk(directory: &Path) -> Result<Arc<dyn Disk>, StoreError> {
     Ok(Arc::new(FileDisk::open(directory)?))
+}
+
+/// It is durable, and needs no data block.
+pub(crate) fn create_empty_file(path: &Path) -> io::Result<()> {
+    File::create(path)?;
+    sync_parent_directory(path)
+}
+
+/// Succeeds also if `path` does not exist.
+pub(crate) fn remove_file_durably(path: &Path) -> io::Result<()> {
+    match remove_file(path) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+        _ => sync_parent_directory(path),
+    }
+}
+
+fn sync_parent_directory(path: &Path) -> io::Result<()> {
+    File::open(path.with_file_name("."))?.sync_all()
+}
+
+pub(crate) fn list_paths(directory: &Path) -> io::Result<Vec<PathBuf>> {
+    std::fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect()
 }
 
 /// Returns the addresses at which others reach a listener: its own, or for a wildcard those of the interfaces.
