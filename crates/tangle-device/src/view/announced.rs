@@ -1,69 +1,164 @@
 //! Remembers which messages of a deleted feed have had their `post` event. If the feed is downloaded again, their second
 //! arrival is an update.
+//!
+//! A commit for each event would delay it, so the streams' progress is an unsynced value, which a power loss can revert.
+//! A deletion therefore also records the messages from before the start, and the next reader's cursor tells which of
+//! those it has had.
 
 use std::collections::BTreeMap;
 
 use tangle_core::{PostId, TangleId};
+use tangle_store::{Arrival, Store};
 
 use super::{EventKind, PostEvent};
+use crate::node::values::Table;
 use crate::{DeviceNode, Result};
 
-type IdPrefix = [u8; 8];
+/// By feed, the highest sequence number of an event that a stream has read. It is unsynced.
+const READ_SEQUENCES: Table<u64> = Table::new("read-events/1/");
+/// By deleted feed, the deletion's own sequence number, until a stream reads that feed.
+const UNREAD_DELETIONS: Table<u64> = Table::new("unread-deletions/1/");
+/// The entries of one read of the arrival index.
+const SCAN_ENTRY_COUNT: usize = 1024;
 
+/// A message's ID prefix, and the big-endian sequence number of its `post` event.
+type Record = [u8; 16];
+
+/// A search for the arrivals of one feed. It keeps its progress while a read waits for the disk.
 #[derive(Default)]
+struct ArrivalScan {
+    sequence: u64,
+    arrivals: Vec<Arrival>,
+}
+
 pub(crate) struct AnnouncedMessages {
-    /// By feed, the length of the log prefix that streams have read since the start.
-    read_counts: BTreeMap<TangleId, u32>,
+    /// The last sequence number at the start.
+    initial_sequence: u64,
+    unread_deletions: BTreeMap<TangleId, u64>,
+    scans: BTreeMap<TangleId, ArrivalScan>,
     /// The number of feeds that were deleted since the start.
     pub(super) deletion_count: u64,
 }
 
 impl AnnouncedMessages {
-    pub(super) fn record_read(&mut self, feed: TangleId, end_index: u32) {
-        let read_count = self.read_counts.entry(feed).or_default();
-        *read_count = end_index.max(*read_count);
+    pub fn load(store: &Store) -> Self {
+        let deletions = UNREAD_DELETIONS.list(store).into_iter();
+        Self {
+            initial_sequence: store.get_last_sequence(),
+            unread_deletions: deletions.map(|(feed, sequence)| (TangleId::from_bytes(feed), sequence)).collect(),
+            scans: BTreeMap::new(),
+            deletion_count: 0,
+        }
+    }
+
+    /// Takes a read of `feeds` from `cursor`. If it is the first since a deletion, the records that no stream has had are removed.
+    pub(super) fn remove_unread_records(&mut self, store: &mut Store, cursor: u64, feeds: Option<&[TangleId]>) {
+        let is_selected = |feed: &TangleId, _: &mut u64| feeds.is_none_or(|feeds| feeds.contains(feed));
+        for (feed, deletion_sequence) in self.unread_deletions.extract_if(.., is_selected) {
+            // A later cursor belongs to a stream that has skipped the history.
+            let reached_sequence = if cursor < deletion_sequence { cursor } else { 0 };
+            let read_sequence = READ_SEQUENCES.get_unsynced(store, &feed.0).unwrap_or(0).max(reached_sequence);
+            let records = get_records(store, &feed).iter().filter(|record| get_sequence(record) <= read_sequence);
+            let records = records.copied().collect();
+            put_records(store, &feed, records);
+            UNREAD_DELETIONS.delete(store, &feed.0);
+        }
+    }
+
+    /// Lists the arrivals of `feed`, at least up to `max_sequence`.
+    fn list_arrivals(&mut self, store: &mut Store, feed: TangleId, max_sequence: u64) -> Result<Vec<Arrival>> {
+        let mut scan = self.scans.remove(&feed).unwrap_or_default();
+        while scan.sequence < max_sequence {
+            let arrivals = match store.list_arrivals(scan.sequence, SCAN_ENTRY_COUNT).map_err(crate::Error::from) {
+                Err(error) if error.is_loading() => {
+                    self.scans.insert(feed, scan);
+                    return Err(error);
+                }
+                result => result?,
+            };
+            let Some(last) = arrivals.last() else { break };
+            scan.sequence = last.first_sequence + last.range.len() as u64 - 1;
+            scan.arrivals.extend(arrivals.into_iter().filter(|arrival| arrival.tangle == feed));
+        }
+        Ok(scan.arrivals)
     }
 }
 
 impl DeviceNode {
     /// Drops `feed` from the store, and in the same commit records the messages that a stream may have read.
     pub(crate) fn drop_feed(&mut self, feed: TangleId) -> Result<()> {
-        let (store, key) = (self.context.get_store_mut(), build_key(&feed));
-        let read_count = self.announced.read_counts.get(&feed).copied().unwrap_or(0);
-        let read_count = read_count.max(store.get_initial_entry_count(&feed));
-        let mut prefixes: Vec<IdPrefix> = store.read_graph(&feed, |graph| {
-            let indexes = (0..read_count.min(graph.len())).filter(|&index| graph.is_content(index));
-            indexes.map(|index| get_id_prefix(&graph.get_id(index))).collect()
+        let identity = self.get_identity();
+        let store = self.context.get_store_mut();
+        let max_sequence =
+            READ_SEQUENCES.get_unsynced(store, &feed.0).unwrap_or(0).max(self.announced.initial_sequence);
+        let arrivals = self.announced.list_arrivals(store, feed, max_sequence)?;
+        let messages = store.read_graph(&feed, |graph| {
+            let entries = arrivals.iter().flat_map(|arrival| arrival.range.clone().zip(arrival.first_sequence..));
+            let messages = entries.filter(|&(index, _)| index < graph.len() && graph.is_content(index));
+            Vec::from_iter(messages.map(|(index, sequence)| (graph.get_id(index), sequence)))
         })?;
+        let mut records = Vec::from_iter(messages.into_iter().filter_map(|(id, arrival_sequence)| {
+            let sequence = super::deferred::find_event_sequence(store, &id, arrival_sequence)?;
+            (sequence <= max_sequence).then(|| encode_record(&id, sequence))
+        }));
         store.drop_tangle(&feed)?;
-        if !prefixes.is_empty() {
-            prefixes.extend_from_slice(store.get_value(&key).unwrap_or_default().as_chunks().0);
-            prefixes.sort_unstable();
-            prefixes.dedup();
-            store.put_value(&key, prefixes.into_flattened());
+        if !records.is_empty() {
+            records.extend_from_slice(get_records(store, &feed));
+            records.sort_unstable();
+            records.dedup_by(|later, first| later[..8] == first[..8]);
+            put_records(store, &feed, records);
+            // An identity log has no events, so this only takes a sequence number.
+            for sequence in store.record_late_arrivals(&identity, &[0]) {
+                UNREAD_DELETIONS.put(store, &feed.0, &sequence);
+                self.announced.unread_deletions.insert(feed, sequence);
+            }
         }
         self.deferred_events.delete_feed(store, &feed);
-        self.announced.read_counts.remove(&feed);
         self.announced.deletion_count += 1;
         Ok(())
     }
 
-    /// Turns those `post` events into updates whose messages were announced before `feed` was deleted.
-    pub(super) fn convert_repeated_events(&self, feed: &TangleId, events: &mut [PostEvent]) {
-        let Some(value) = self.get_store().get_value(&build_key(feed)) else { return };
+    pub(super) fn record_read_events(&mut self, events: &[PostEvent]) {
+        let store = self.get_store_mut();
+        for (feed, sequence) in BTreeMap::from_iter(events.iter().map(|event| (event.post.feed, event.sequence))) {
+            if READ_SEQUENCES.get_unsynced(store, &feed.0) < Some(sequence) {
+                READ_SEQUENCES.put_unsynced(store, &feed.0, &sequence);
+            }
+        }
+    }
+
+    /// Turns those `post` events into updates whose messages had one up to `max_sequence`, before `feed` was deleted.
+    pub(super) fn convert_repeated_events(&self, feed: &TangleId, max_sequence: u64, events: &mut [PostEvent]) {
+        let records = get_records(self.get_store(), feed);
         for event in events.iter_mut().filter(|event| event.kind == EventKind::Post) {
-            if value.as_chunks().0.binary_search(&get_id_prefix(&event.post.id)).is_ok() {
+            let position = records.binary_search_by(|record| record[..8].cmp(&event.post.id.get_prefix()));
+            if position.is_ok_and(|position| get_sequence(&records[position]) <= max_sequence) {
                 event.kind = EventKind::Update;
             }
         }
     }
 }
 
-fn get_id_prefix(id: &PostId) -> IdPrefix {
-    id.0.as_chunks().0[0]
+fn encode_record(id: &PostId, sequence: u64) -> Record {
+    (u128::from(u64::from_be_bytes(id.get_prefix())) << 64 | u128::from(sequence)).to_be_bytes()
 }
 
-/// The value is the concatenation of the messages' ID prefixes, in ascending order.
+fn get_sequence(record: &Record) -> u64 {
+    u128::from_be_bytes(*record) as u64
+}
+
+fn get_records<'a>(store: &'a Store, feed: &TangleId) -> &'a [Record] {
+    store.get_value(&build_key(feed)).unwrap_or_default().as_chunks().0
+}
+
+/// `records` ascend.
+fn put_records(store: &mut Store, feed: &TangleId, records: Vec<Record>) {
+    match records.is_empty() {
+        true => store.delete_value(&build_key(feed)),
+        false => store.put_value(&build_key(feed), records.into_flattened()),
+    }
+}
+
 fn build_key(feed: &TangleId) -> Vec<u8> {
-    [b"view/announced/".as_slice(), &feed.0].concat()
+    [b"announced-messages/1/".as_slice(), &feed.0].concat()
 }

@@ -79,6 +79,11 @@ impl DeferredEvents {
     }
 }
 
+/// Returns the sequence number of the `post` event of the message `id`, or `None` while that is postponed.
+pub(super) fn find_event_sequence(store: &Store, id: &PostId, arrival_sequence: u64) -> Option<u64> {
+    DEFERRALS.get(store, &id.0).map_or(Some(arrival_sequence), |(_, sequence)| sequence)
+}
+
 impl DeviceNode {
     /// Removes the postponed ones from the `events` of one arrival, or puts them at their late arrival.
     pub(super) fn apply_deferrals(&mut self, feed: TangleId, events: &mut Vec<PostEvent>) -> Result<()> {

@@ -23,15 +23,27 @@ impl DeviceNode {
     /// Lists the next events after `after_sequence`, in `feeds` or else in all feeds. 0 is the start of the history.
     /// Call it within [`read_with_barrier`](Self::read_with_barrier), as [`Device::call`](crate::Device::call) does.
     pub fn list_events(&mut self, after_sequence: u64, feeds: Option<&[TangleId]>) -> Result<EventBatch> {
-        self.read_event_batch(after_sequence, feeds, after_sequence == 0)
+        self.read_event_batch(after_sequence, feeds, after_sequence)
     }
 
-    /// `is_new_reader` says that the reader has had no event of a feed that was deleted since.
+    /// The reader has had no event of a deleted feed above `max_deleted_sequence`.
     pub(super) fn read_event_batch(
         &mut self,
         after_sequence: u64,
         feeds: Option<&[TangleId]>,
-        is_new_reader: bool,
+        max_deleted_sequence: u64,
+    ) -> Result<EventBatch> {
+        self.announced.remove_unread_records(self.context.get_store_mut(), after_sequence, feeds);
+        let batch = self.collect_events(after_sequence, feeds, max_deleted_sequence)?;
+        self.record_read_events(&batch.events);
+        Ok(batch)
+    }
+
+    fn collect_events(
+        &mut self,
+        after_sequence: u64,
+        feeds: Option<&[TangleId]>,
+        max_deleted_sequence: u64,
     ) -> Result<EventBatch> {
         let mut batch = EventBatch { sequence: after_sequence, ..EventBatch::default() };
         let mut remaining_count = READ_CHUNK_POST_COUNT;
@@ -64,10 +76,7 @@ impl DeviceNode {
                     arrival.range.end = arrival.range.start + (sequence - arrival.first_sequence) as u32;
                 }
                 self.apply_deferrals(arrival.tangle, &mut events)?;
-                self.announced.record_read(arrival.tangle, arrival.range.end);
-                if !is_new_reader {
-                    self.convert_repeated_events(&arrival.tangle, &mut events);
-                }
+                self.convert_repeated_events(&arrival.tangle, max_deleted_sequence, &mut events);
                 batch.events.append(&mut events);
                 if let Some(sequence) = awaited_sequence.map(|sequence| sequence - 1) {
                     return Ok(EventBatch { sequence, has_more: false, awaited_feed: Some(arrival.tangle), ..batch });

@@ -30,8 +30,10 @@ struct Cursor {
     awaited_feed: Option<TangleId>,
     /// `batch` is withheld until this is reached.
     barrier: Option<BarrierId>,
-    /// The node's count of deleted feeds when this cursor read from the start of the history.
-    initial_deletion_count: Option<u64>,
+    /// The node's count of deleted feeds at the last read.
+    deletion_count: Option<u64>,
+    /// The value of `sequence` at the first read with that count.
+    max_deleted_sequence: u64,
 }
 
 impl Cursor {
@@ -44,11 +46,12 @@ impl Cursor {
             return self.barrier.take_if(|barrier| node.is_barrier_reached(*barrier)).is_some();
         }
         let deletion_count = Some(node.announced.deletion_count);
-        if self.sequence == 0 {
-            self.initial_deletion_count = deletion_count;
+        if std::mem::replace(&mut self.deletion_count, deletion_count) != deletion_count {
+            self.max_deleted_sequence = self.sequence;
         }
-        let is_new_reader = self.initial_deletion_count == deletion_count;
-        let read = |node: &mut DeviceNode| node.read_event_batch(self.sequence, self.feeds.as_deref(), is_new_reader);
+        let read = |node: &mut DeviceNode| {
+            node.read_event_batch(self.sequence, self.feeds.as_deref(), self.max_deleted_sequence)
+        };
         let Some(result) = tangle_store::Store::try_step(node, |node| node.read_with_barrier(read)) else {
             self.is_behind = false;
             return false;
@@ -79,7 +82,8 @@ impl PostStream {
         let cursor = Arc::new(Mutex::new(Cursor {
             awaited_feed: None,
             barrier: None,
-            initial_deletion_count: None,
+            deletion_count: None,
+            max_deleted_sequence: after_sequence,
             feeds,
             sequence: after_sequence,
             batch: None,

@@ -12,6 +12,7 @@ mod connection;
 mod damage;
 mod encryption;
 mod erasure;
+mod events;
 mod eviction;
 mod feed_list;
 mod full_disk;

@@ -73,12 +73,6 @@ impl Store {
             && !self.record_late_arrivals(tangle, &[index]).is_empty()
     }
 
-    /// Returns the length that the tangle's log had when the store was opened, or 0 if it was dropped since.
-    pub fn get_initial_entry_count(&self, tangle: &TangleId) -> u32 {
-        let number = self.tangles.get(tangle).and_then(|state| state.number);
-        number.and_then(|number| self.watched_entries.initial_counts.get(&number).copied()).unwrap_or(0)
-    }
-
     /// Makes the committed entries `indexes`, which ascend, late arrivals of the next commit. Returns their sequence
     /// numbers.
     pub fn record_late_arrivals(&mut self, tangle: &TangleId, indexes: &[u32]) -> Vec<u64> {

@@ -17,7 +17,10 @@ use crate::correctness::simulate::world::World;
 pub const WORKLOAD: Workload = Workload {
     name: "events",
     probability: 0.3,
-    after_action: |world| world.choose_host(Machine::is_awake_device).map_or(Ok(()), |host| read_events(world, host)),
+    after_action: |world| {
+        record_personal_feeds(world);
+        world.choose_host(Machine::is_awake_device).map_or(Ok(()), |host| read_events(world, host))
+    },
     check_convergence: check_completeness,
     ..Workload::DEFAULT
 };
@@ -26,31 +29,36 @@ pub const WORKLOAD: Workload = Workload {
 struct Client {
     cursor: u64,
     received_posts: History,
-    /// The posts that have had an update since the device deleted them.
-    redownloaded_posts: History,
 }
 
-/// By host and disk generation.
 #[derive(Default)]
-pub struct State(BTreeMap<(HostId, u32), Client>);
+pub struct State {
+    /// By host and disk generation.
+    clients: BTreeMap<(HostId, u32), Client>,
+    /// With the shared feeds, these are all feeds that get messages. A feed list is neither.
+    personal_feeds: History,
+}
+
+fn record_personal_feeds(world: &mut World) {
+    for host in world.list_hosts(Machine::is_awake_device) {
+        world.state.events.personal_feeds.extend(world.network.get_node::<DeviceNode>(host).get_status().personal_feed);
+    }
+}
 
 fn read_events(world: &mut World, host: HostId) -> Result<()> {
     let Machine { address, disk_generation, .. } = &world.machines[host.0];
-    let client = world.state.events.0.entry((host, *disk_generation)).or_default();
+    let client = world.state.events.clients.entry((host, *disk_generation)).or_default();
     // After an error, which an injected fault can cause, the client resumes later.
     while let Ok(batch) =
         world.network.call_node(host, |node: &mut DeviceNode, _, _| node.list_events(client.cursor, None))
     {
-        // A device that has restarted cannot know how far a client had read the feed that it deletes.
-        let updates = batch.events.iter().filter(|event| event.kind == EventKind::Update).map(|event| &event.post);
-        let updates = updates.filter(|post| world.ledger.has_deleted_post(host, &post.id));
-        client.redownloaded_posts.extend(updates.map(|post| post.id));
         for post in batch.events.iter().filter(|event| event.kind == EventKind::Post).map(|event| &event.post) {
             ensure!(client.received_posts.insert(post.id), "{address} repeats the event of post {}", post.id);
-            let is_message = world.feeds.iter().any(|(feed, _)| *feed == post.feed)
-                || !post.text.is_empty()
-                || post.state == tangle_device::view::TextState::AwaitingKey
-                    && !world.network.get_node::<DeviceNode>(host).is_feed_list(&post.feed);
+            let signed_post = world.ledger.model.get_valid_post(&post.id);
+            let is_message = signed_post
+                .is_some_and(|signed| *signed.kind() == Kind::Content && signed.tangle() == post.feed)
+                && (world.feeds.iter().any(|(feed, _)| *feed == post.feed)
+                    || world.state.events.personal_feeds.contains(&post.feed));
             ensure!(is_message, "{address} has an event for post {}, which is no message", post.id);
         }
         client.cursor = batch.sequence;
@@ -62,18 +70,16 @@ fn read_events(world: &mut World, host: HostId) -> Result<()> {
 }
 
 fn check_completeness(world: &mut World) -> Result<()> {
+    record_personal_feeds(world);
     for host in world.list_hosts(Machine::is_awake_device) {
         read_events(world, host)?;
         let Machine { address, disk_generation, .. } = &world.machines[host.0];
-        let Client { received_posts, redownloaded_posts, .. } = &world.state.events.0[&(host, *disk_generation)];
+        let Client { received_posts, .. } = &world.state.events.clients[&(host, *disk_generation)];
         for feed in world.network.get_node::<DeviceNode>(host).list_followed_feeds() {
             for id in world.ledger.get_ids(host, &feed).difference(received_posts) {
                 let is_message =
                     world.ledger.model.get_valid_post(id).is_some_and(|post| *post.kind() == Kind::Content);
-                ensure!(
-                    !is_message || redownloaded_posts.contains(id),
-                    "{address} has no event for post {id} of feed {feed}"
-                );
+                ensure!(!is_message, "{address} has no event for post {id} of feed {feed}");
             }
         }
     }

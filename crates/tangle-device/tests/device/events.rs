@@ -1,0 +1,119 @@
+//! The events of a feed that is deleted after leaving, and downloaded again.
+
+use tangle_core::{PostId, Role, TangleId};
+use tangle_device::view::EventKind::{self, Post, Update};
+use tangle_store::{Disk, FileName};
+use tangle_virtual::{HostId, Stop};
+
+use crate::support::*;
+
+struct Fixture {
+    world: World,
+    feed: TangleId,
+    owner: HostId,
+    member: HostId,
+    posts: Vec<PostId>,
+}
+
+impl Fixture {
+    fn start() -> Self {
+        let mut world = World::start();
+        let (owner, member, feed) = world.create_shared_feed(Role::Writer);
+        Self { world, feed, owner, member, posts: Vec::new() }
+    }
+
+    fn publish_message(&mut self) {
+        self.posts.extend(self.world.publish(self.owner, self.feed, 1).unwrap());
+        self.world.network.run_for(TIMEOUT);
+    }
+
+    /// Returns the kinds of the events of `posts` after `cursor`, and advances it.
+    fn read_events(&mut self, cursor: &mut u64) -> Vec<EventKind> {
+        let batch = self.world.call(self.member, |node, _| node.list_events(*cursor, None)).unwrap();
+        self.world.network.run_for(ROUND_TRIP);
+        *cursor = batch.sequence;
+        batch.events.iter().filter(|event| self.posts.contains(&event.post.id)).map(|event| event.kind).collect()
+    }
+
+    fn restart_member(&mut self, loses_unsynced_values: bool) {
+        self.world.network.stop_node(self.member, Stop::Kill);
+        if loses_unsynced_values {
+            self.world.devices[&self.member].1.remove_file(FileName::Unsynced).unwrap();
+        }
+        self.world.start_device(self.member, true);
+        self.world.network.run_for(TIMEOUT);
+    }
+
+    fn leave_feed(&mut self) {
+        self.world.call(self.member, |node, now| node.leave_feed(now, self.feed)).unwrap();
+        self.world.network.run_for(TIMEOUT);
+        assert!(!self.world.get_node(self.member).get_store().contains_tangle(&self.feed));
+    }
+
+    fn rejoin_feed(&mut self) {
+        self.world.add_member(self.owner, self.feed, self.member, Role::Writer);
+        self.world.network.run_for(TIMEOUT);
+    }
+}
+
+#[test]
+fn a_message_that_was_unread_at_a_restart_gets_its_post_event_after_a_rejoin() {
+    for (loses_unsynced_values, reads_before_rejoin) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut fixture, mut cursor) = (Fixture::start(), 0);
+        fixture.publish_message();
+        assert_eq!(fixture.read_events(&mut cursor), [Post]);
+        fixture.publish_message();
+        fixture.restart_member(loses_unsynced_values);
+        for expected_kinds in [[Update, Post], [Update, Update]] {
+            fixture.leave_feed();
+            if reads_before_rejoin {
+                assert_eq!(fixture.read_events(&mut cursor), []);
+            }
+            fixture.restart_member(loses_unsynced_values);
+            fixture.rejoin_feed();
+            assert_eq!(fixture.read_events(&mut cursor), expected_kinds);
+        }
+    }
+}
+
+#[test]
+fn a_stream_that_starts_after_the_deletion_gets_the_post_events_that_no_stream_had() {
+    let mut fixture = Fixture::start();
+    fixture.publish_message();
+    fixture.restart_member(false);
+    fixture.leave_feed();
+    let mut cursor = fixture.world.get_node(fixture.member).get_store().get_last_sequence();
+    fixture.rejoin_feed();
+    assert_eq!(fixture.read_events(&mut cursor), [Post]);
+}
+
+/// Returns a fixture whose feed is deleted, the cursor of a client that has read its message, and of one that has not.
+fn start_with_lagging_client() -> (Fixture, u64, u64) {
+    let (mut fixture, mut cursor) = (Fixture::start(), 0);
+    fixture.read_events(&mut cursor);
+    let lagging_cursor = cursor;
+    fixture.publish_message();
+    assert_eq!(fixture.read_events(&mut cursor), [Post]);
+    fixture.restart_member(false);
+    fixture.leave_feed();
+    (fixture, cursor, lagging_cursor)
+}
+
+#[test]
+fn only_the_client_that_missed_a_post_event_gets_it_after_a_rejoin() {
+    let (mut fixture, mut cursor, mut lagging_cursor) = start_with_lagging_client();
+    fixture.rejoin_feed();
+    assert_eq!(fixture.read_events(&mut lagging_cursor), [Post]);
+    assert_eq!(fixture.read_events(&mut cursor), [Update]);
+}
+
+/// An expected failure: journal/bug-rejoin-skips-post-events.md.
+#[test]
+#[should_panic(expected = "the lagging client has no `post` event")]
+fn lagging_second_client_misses_post_events() {
+    let (mut fixture, mut cursor, mut lagging_cursor) = start_with_lagging_client();
+    assert_eq!(fixture.read_events(&mut lagging_cursor), []);
+    fixture.rejoin_feed();
+    assert_eq!(fixture.read_events(&mut cursor), [Update]);
+    assert_eq!(fixture.read_events(&mut lagging_cursor), [Post], "the lagging client has no `post` event");
+}
