@@ -102,7 +102,7 @@ fn check_served_bytes(world: &mut World, host: HostId, entries: &[Entry]) -> Res
     Ok(())
 }
 
-/// Every home, and every device that is current, has the edits' texts that a home serves.
+/// Every home, and every follower that is current, has the edits' texts that a home serves.
 fn check_parts(world: &mut World) -> Result<()> {
     let changes = world.state.changes.changes.values().flat_map(|changes| changes.values());
     let edits = changes.filter(|change| matches!(change.change_type, ChangeType::Edit(_)));
@@ -113,7 +113,9 @@ fn check_parts(world: &mut World) -> Result<()> {
         }
         let history = world.ledger.model.list_control_posts();
         for host in world.list_hosts(Machine::is_awake_device) {
-            let is_current = world.network.get_node::<DeviceNode>(host).is_tangle_current(&tangle);
+            let node = world.network.get_node::<DeviceNode>(host);
+            // An unfollowed feed's texts are evicted, also while it is synced for an upload or an invite.
+            let is_current = node.is_tangle_current(&tangle) && node.is_feed_followed(&tangle);
             // Convergence decides who must have the header.
             let has_header = world.ledger.get_ids(host, &tangle).contains(&id);
             hosts
