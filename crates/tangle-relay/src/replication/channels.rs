@@ -191,6 +191,18 @@ impl Replication {
         self.remove_channel(tangle, channel);
     }
 
+    /// Closes the synced channels of the stale `tangle` if a voucher was ignored, so that new ones repeat it.
+    pub(super) fn renew_ignored_vouchers(&mut self, context: &mut Context, tangle: &TangleId) {
+        let state = self.tangles.get_or_add_state(tangle);
+        if self.epoch.accepts_vouchers() && std::mem::take(&mut state.has_ignored_voucher) {
+            let channels = state.peers.iter().filter(|peer| peer.is_synced).filter_map(|peer| peer.channel);
+            for channel in Vec::from_iter(channels) {
+                context.engine.close_channel(context.io, channel, CloseReason::Resync);
+                self.remove_channel(tangle, channel);
+            }
+        }
+    }
+
     /// Returns the relay of `channel` if that is a replica channel.
     pub(super) fn remove_channel(&mut self, tangle: &TangleId, channel: ChannelId) -> Option<RelayId> {
         self.reads.remove_read(tangle, channel);
@@ -211,6 +223,7 @@ impl Replication {
         if !replica.is_synced {
             replica.direction = Direction::Outbound;
         } else if status.is_current {
+            state.has_ignored_voucher = !self.epoch.accepts_vouchers();
             self.inherit_currentness(tangle);
         }
         self.renew_votes(context, relay, tangle);

@@ -90,6 +90,8 @@ impl Replication {
         if readiness == Readiness::Current && self.local.is_damaged(tangle) {
             self.local.set_damaged(context.engine.get_store_mut(), context.mesh, tangle, false);
             self.publish_health(context);
+        } else if readiness == Readiness::Stale {
+            self.renew_ignored_vouchers(context, tangle);
         }
         let state = self.tangles.get_or_add_state(tangle);
         let readiness = state.limit_syncing(readiness, context.now.monotonic);

@@ -85,6 +85,8 @@ pub(super) struct TangleState {
     /// The last epoch in which this relay was current, and in which it caught up with one that was; 0 for none.
     pub current_epoch: u64,
     pub inherited_epoch: u64,
+    /// Whether a replica channel has reported `is_current` while that did not count. A channel reports it only once.
+    pub has_ignored_voucher: bool,
     /// The lowest readiness of any channel or watcher. `Current` means that none waits.
     pub readiness: Readiness,
     /// Since when a device waits for the tangle to become current.
@@ -111,6 +113,7 @@ impl Default for TangleState {
             peers: Vec::new(),
             current_epoch: 0,
             inherited_epoch: 0,
+            has_ignored_voucher: false,
             readiness: Readiness::Current,
             waiting_time: None,
             watcher_count: 0,

@@ -128,3 +128,29 @@ fn a_relay_is_not_ready_while_all_other_relays_refuse_connections() {
     fleet.start_relay(1);
     fleet.wait_until(|fleet| fleet.get_node(0).find_problem().is_none());
 }
+
+/// The added relay ignores the homes' currentness until the draining relays have sent their inventories.
+#[test]
+fn an_added_relay_repairs_damage_from_its_voucher_delay_while_two_former_homes_drain() {
+    let mut fleet = Fleet::start(4);
+    let is_on_both = |index: &usize| fleet.rank_relays(&get_tangle(*index))[3] >= 2;
+    let posts = create_posts((0..).find(is_on_both).unwrap(), &[1]);
+    let (tangle, signature) = (posts[0].tangle(), posts[1].signature().0);
+    fleet.save_posts(&fleet.rank_relays(&tangle)[..3], posts);
+    (0..2).for_each(|index| fleet.drain_relay(index));
+    fleet.network.run_for(Duration::from_secs(10));
+    fleet.kill_relay(0);
+    let added = fleet.add_relay();
+    fleet.network.run_for(Duration::from_millis(500));
+    let bytes = fleet.disks[added].read_to_end(FileName::Segment(1), 0).unwrap();
+    let start = bytes.windows(64).position(|window| window == signature).unwrap() as u64;
+    (start..start + 64).for_each(|offset| fleet.disks[added].corrupt_byte(FileName::Segment(1), offset).unwrap());
+    fleet.network.call_node(fleet.hosts[added], |node: &mut RelayNode, _, _| {
+        drop(node.get_store_mut().read_payloads(&tangle, 0..2, usize::MAX))
+    });
+    fleet.network.run_for(Duration::from_millis(500));
+    assert_eq!(fleet.get_status(added).damage_count, 1);
+    fleet.start_relay(0);
+    fleet.wait_until(|fleet| fleet.get_status(added).is_store_complete);
+    fleet.wait_until_current(added, &tangle, 2);
+}
