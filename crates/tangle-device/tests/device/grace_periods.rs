@@ -101,3 +101,18 @@ fn a_backlog_that_is_interrupted_for_longer_than_the_period_arrives_whole() {
     world.network.run_for(6 * TIMEOUT);
     assert_eq!(world.count_relay_copies(feed, ids[999]), 1);
 }
+
+#[test]
+fn a_follower_who_is_granted_a_role_uploads_the_posts_that_the_home_has_omitted() {
+    let (mut world, feed, [owner, phone, _]) = start_feed();
+    let follower = world.add_person_with(Some(world.ticket.clone())).0;
+    world.call(follower, |node, now| node.follow_feed(now, feed)).unwrap();
+    world.network.run_for(TIMEOUT);
+    let post = world.publish(phone, feed, 1).unwrap()[0];
+    copy_feed(&mut world, feed, phone, follower);
+    world.network.run_for(TIMEOUT);
+    assert_eq!(world.count_relay_copies(feed, post), 0);
+    world.add_member(owner, feed, follower, Role::Writer);
+    world.network.run_for(TIMEOUT);
+    assert_eq!(world.count_relay_copies(feed, post), 1);
+}

@@ -2,14 +2,14 @@
 //!
 //! A refusal is not a verdict. The same posts are taken from a relay, or from a member with room in its quotas.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
 use tangle_core::limits::MAX_CLEAR_BODY_BYTES;
 use tangle_core::{Graph, IdentityId, KeyLevel, Kind, Post, PublicKey, ReadAccess, TangleId};
 use tangle_store::{Store, StoreError};
-use tangle_sync::{Reader, Refusal, RefusalCode, Time, Upload};
+use tangle_sync::{ChannelId, Engine, Reader, Refusal, RefusalCode, Time, Upload};
 
 use super::HOME_SOURCE;
 use super::daily_quota::{DailyQuotas, UploadSize};
@@ -66,6 +66,10 @@ pub(crate) struct Admission {
     grace_periods: GracePeriods,
     storage_quota: StorageQuota,
     daily_quotas: DailyQuotas,
+    /// By tangle and uploader, the channels on which posts were acknowledged but omitted.
+    omitting_channels: BTreeMap<(TangleId, IdentityId), BTreeSet<ChannelId>>,
+    /// Those whose uploaders have been granted a role since. They send the posts again only on new channels.
+    pub(super) outdated_channels: Vec<(TangleId, ChannelId)>,
 }
 
 impl Admission {
@@ -112,6 +116,12 @@ impl Admission {
         if has_key_revocation {
             self.storage_quota.release_revoked_keys(store, policy.1.identity_storage_bytes, tangle)?;
         }
+        for grant in &grants {
+            let Kind::Grant { identities, .. } = grant.kind() else { continue };
+            let channels =
+                identities.iter().filter_map(|identity| self.omitting_channels.remove(&(*tangle, *identity)));
+            self.outdated_channels.extend(channels.flatten().map(|channel| (*tangle, channel)));
+        }
         if grants.is_empty() { Ok(()) } else { self.grace_periods.handle_grant(store, policy, tangle, &grants) }
     }
 
@@ -120,7 +130,11 @@ impl Admission {
         self.grace_periods.handle_tick(store, policy);
     }
 
-    pub(super) fn remove_expired_state(&mut self, now: Duration) {
+    pub(super) fn remove_expired_state(&mut self, engine: &Engine, now: Duration) {
+        self.omitting_channels.retain(|_, channels| {
+            channels.retain(|channel| engine.get_tangle(*channel).is_some());
+            !channels.is_empty()
+        });
         self.storage_quota.trim_counters();
         self.daily_quotas.remove_full_buckets(now);
     }
@@ -186,6 +200,7 @@ impl Admission {
         let is_deferred = self.evidence.defer_posts(&uploader.key, upload);
         upload.posts.clear();
         if is_deferred || !has_own_posts {
+            self.omitting_channels.entry((*tangle, uploader.identity)).or_default().insert(upload.channel);
             return Ok(());
         }
         let reason = format!(

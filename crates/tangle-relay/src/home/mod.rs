@@ -21,7 +21,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tangle_store::{Source, Store, StoreEvent};
-use tangle_sync::{ConnectionId, send_relay_message};
+use tangle_sync::{CloseReason, ConnectionId, send_relay_message};
 
 pub(crate) use self::admission::Admission;
 use self::authentication::Authenticator;
@@ -175,6 +175,10 @@ impl Home {
         for identity in replication.take_caught_up_identities() {
             self.authenticator.answer_clients(context, replication, &identity);
         }
+        for (tangle, channel) in std::mem::take(&mut self.admission.outdated_channels) {
+            context.engine.close_channel(context.io, channel, CloseReason::Resync);
+            replication.handle_closed(context, &tangle, channel, &CloseReason::Resync);
+        }
         self.receipts.send_receipts(context, key);
     }
 
@@ -200,7 +204,7 @@ impl Home {
     }
 
     pub fn remove_expired_state(&mut self, context: &mut Context) {
-        self.admission.remove_expired_state(context.now.monotonic);
+        self.admission.remove_expired_state(context.engine, context.now.monotonic);
         self.mailboxes.remove_expired_messages(context);
         // A gateway with another view may have written a message to too few of its relays.
         self.mailboxes.scan.is_due = true;
