@@ -127,6 +127,11 @@ impl Subscriptions {
         self.get_progress(tangle) >= Progress::Synced
     }
 
+    /// Tells whether the last sync of `tangle` covered only what a device without access may read.
+    pub fn lacks_access(&self, tangle: &TangleId) -> bool {
+        self.tangles.get(tangle).is_some_and(|state| state.session.lacks_access)
+    }
+
     /// Tells whether `tangle` has a channel that is not synced yet, or awaits one that no refusal delays.
     pub fn is_syncing(&self, tangle: &TangleId) -> bool {
         let session = self.tangles.get(tangle).map(|state| &state.session);

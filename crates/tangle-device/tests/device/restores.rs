@@ -234,3 +234,28 @@ fn a_concurrent_restore_releases_nothing_after_a_revoked_keys_restore() {
     fixture.world.network.run_for(TIMEOUT);
     fixture.assert_state(&[admin, phone], TextState::Missing);
 }
+
+/// ```text
+/// post ─┬─ edit (laptop)
+///       ├─ revoke (admin)
+///       └─ deletion (phone) ── restore
+/// ```
+#[test]
+fn a_removed_members_restore_is_saved_without_an_edit_that_its_device_cannot_read() {
+    let mut world = World::start();
+    let (admin, phone, feed) = world.create_shared_feed(tangle_core::Role::Writer);
+    let laptop = world.link_device(phone);
+    let post = world.publish(phone, feed, 1).unwrap()[0];
+    world.network.run_for(TIMEOUT);
+    [admin, phone].into_iter().for_each(|host| world.set_online(host, false));
+    change_post(&mut world, laptop, (feed, post), PostChange::Edit { text: LATE_TEXT.into() });
+    world.set_online(laptop, false);
+    let identity = world.get_node(phone).get_identity();
+    world.call(admin, |node, now| node.revoke_members(now, feed, vec![identity])).unwrap();
+    world.set_online(admin, true);
+    change_post(&mut world, phone, (feed, post), PostChange::Delete);
+    change_post(&mut world, phone, (feed, post), PostChange::Restore);
+    world.set_online(admin, false);
+    world.set_online(phone, true);
+    world.wait_until(phone, |node| node.get_unsaved_count() == 0);
+}

@@ -177,6 +177,24 @@ fn a_removal_passes_its_authors_refused_posts() {
 }
 
 #[test]
+fn a_confirmed_removal_that_the_homes_have_lost_passes_the_quota_again() {
+    let mut world = World::start();
+    let (owner, member, feed) = world.create_shared_feed(Role::Writer);
+    let other_relays = world.list_other_relays(owner);
+    world.set_online(member, false);
+    world.limit_storage(STORAGE_LIMIT);
+    world.network.stop_node(other_relays[0], tangle_virtual::Stop::Kill);
+    world.publish_bytes(owner, feed, 120_000, false);
+    world.wait_until_refused(owner);
+    assert!(world.remove_member(owner, feed, member));
+    [world.find_gateway(owner), other_relays[1]].into_iter().for_each(|relay| world.wipe_relay(relay));
+    world.start_relay(other_relays[0], world.relay_disks[other_relays[0].0].clone());
+    world.limit_storage(STORAGE_LIMIT);
+    world.network.run_for(TIMEOUT);
+    assert_eq!(world.read_at_relays(feed, |graph| graph.list_members().len()), [1; 3]);
+}
+
+#[test]
 fn a_stolen_key_that_fills_the_storage_quota_stops_neither_the_owner_nor_a_recovery() {
     let mut world = World::start();
     let (phone, phrase) = world.add_person_with(Some(world.ticket.clone()));

@@ -149,9 +149,8 @@ impl DeviceNode {
         if let Some(tangle) = self.outbox.find_receipted_tangle(receipt).filter(|_| self.has_room_for_steps()) {
             let receipt = receipt.clone();
             self.run_step(now, tangle, "apply a receipt", move |node, now| {
-                let is_synced = |tangle: &TangleId| node.subscriptions.is_synced(tangle);
                 let first_index = node.outbox.get_range(&tangle).start;
-                if node.outbox.handle_receipt(&mut node.context, now, &receipt, coverage, is_synced)? {
+                if node.outbox.handle_receipt(&mut node.context, now, &receipt, coverage, &node.subscriptions)? {
                     node.context.record_change();
                     if node.gateway.progress.is_post_awaited(&tangle, first_index)
                         && !node.outbox.get_range(&tangle).contains(&first_index)
@@ -177,6 +176,7 @@ impl DeviceNode {
         self.handle_delivery_event(now, event);
         let Some(tangle) = self.subscriptions.handle_event(self.context.get_store(), now, event) else { return };
         self.peers.handle_gateway_channel_change(tangle);
+        self.repeat_last_revocation(now, event);
         match *event {
             EngineEvent::Synced { tangle, status, .. } => {
                 self.access.notices.handle_synced(&self.context, tangle);

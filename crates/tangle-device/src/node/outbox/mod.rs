@@ -23,6 +23,7 @@ use tangle_sync::{ChannelId, ConnectionId, ControlMessage, Io, Time, send_contro
 use self::posts::{TangleOutbox, UnsavedPost, list_own_posts};
 pub(super) use self::record::list_kept_receipts;
 use self::record::{BOUNDS, Bounds, ReceiptWriter};
+use super::subscriptions::Subscriptions;
 use super::{Context, DeviceNode, take_due_timer};
 use crate::limits::{READ_RETRY_INTERVAL, RECEIPT_RETRY_INTERVAL};
 use crate::{Error, OwnPostState, Result};
@@ -217,18 +218,19 @@ impl Outbox {
     }
 
     /// Applies a verified receipt of a relay of the roster. Returns whether it confirmed anything new.
-    pub fn handle_receipt(
+    pub(super) fn handle_receipt(
         &mut self,
         context: &mut Context,
         now: Time,
         receipt: &Receipt,
         coverage: Coverage,
-        is_synced: impl Fn(&TangleId) -> bool,
+        subscriptions: &Subscriptions,
     ) -> Result<bool> {
         let mut has_progressed = false;
         for id in &receipt.post_ids {
             let Some(&(tangle, index)) = self.locations.get(id) else { continue };
-            if coverage == Coverage::Headers && !restores::is_upload_exhausted(context, &tangle, index, &is_synced)? {
+            if coverage == Coverage::Headers && !restores::is_upload_exhausted(context, &tangle, index, subscriptions)?
+            {
                 continue;
             }
             // A start could not apply either kind again.

@@ -9,6 +9,7 @@ use super::Outbox;
 use super::posts::UnsavedPost;
 use crate::Result;
 use crate::node::Context;
+use crate::node::subscriptions::Subscriptions;
 
 impl Outbox {
     /// Adds the restores that the store lists for `tangle`.
@@ -29,13 +30,21 @@ impl Outbox {
 }
 
 /// Tells whether the device lacks bytes that a receipt for entry `index` covers, and has exchanged all others with its home.
+///
+/// A removed member's device does not learn of the edits outside its removal's past, which its restore covers too.
 pub(super) fn is_upload_exhausted(
     context: &mut Context,
     tangle: &TangleId,
     index: u32,
-    is_synced: impl Fn(&TangleId) -> bool,
+    subscriptions: &Subscriptions,
 ) -> Result<bool> {
-    Ok(is_synced(tangle)
-        && !context.engine.is_transferring_bodies(tangle)
-        && !context.get_store_mut().has_erasable_coverage(tangle, index)?)
+    if !subscriptions.is_synced(tangle) || context.engine.is_transferring_bodies(tangle) {
+        return Ok(false);
+    }
+    let may_lack_edits = subscriptions.lacks_access(tangle)
+        && subscriptions.is_delivered(&context.engine, tangle)
+        && subscriptions.get_refusal(tangle).is_none();
+    let store = context.get_store_mut();
+    Ok(!store.has_erasable_coverage(tangle, index)?
+        || may_lack_edits && store.list_erasable_coverage(tangle, index)?.iter().any(|&covered| covered != index))
 }

@@ -4,6 +4,7 @@
 //! homes that it reaches, and each must sign a receipt. If the tangle's uploads are refused or deferred, a second channel carries
 //! only the revocation's causal past, which passes the quotas. Copies with a short past go first.
 
+mod repeats;
 mod short_posts;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,6 +18,7 @@ use tangle_sync::{
     ChannelId, CloseReason, ConnectionId, ControlMessage, EngineEvent, Io, Salt, Time, send_control_message,
 };
 
+use self::repeats::RepeatedUploads;
 pub(super) use self::short_posts::ShortPost;
 use self::short_posts::list_short_posts;
 use super::notices::Notices;
@@ -75,6 +77,7 @@ pub(in crate::node) struct Deliveries {
     due_checks: BTreeSet<TangleId>,
     uploads: BTreeMap<TangleId, ChannelId>,
     obsolete_channels: Vec<ChannelId>,
+    repeats: RepeatedUploads,
     /// The tangle and the confirming relays of each post that has been confirmed in this flush.
     pub confirmations: Vec<(TangleId, BTreeSet<PublicKey>)>,
     retry_time: Option<Duration>,
@@ -228,6 +231,7 @@ impl Deliveries {
 
     /// Takes an event of a channel to the gateway.
     pub fn handle_channel_event(&mut self, event: &EngineEvent) {
+        self.repeats.handle_channel_event(event);
         let (EngineEvent::Refused { channel, tangle, .. } | EngineEvent::Closed { channel, tangle, .. }) = event else {
             return;
         };
@@ -289,6 +293,7 @@ impl Deliveries {
         for channel in self.obsolete_channels.drain(..) {
             context.engine.close_channel(io, channel, CloseReason::Finished);
         }
+        self.repeats.flush(&mut context.engine, io, gateway);
         let Some((connection, salt)) = gateway.filter(|_| !self.tangles.is_empty()) else {
             self.retry_time = None;
             return;
