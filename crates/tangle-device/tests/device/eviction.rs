@@ -212,3 +212,30 @@ fn a_feed_that_is_followed_again_is_current_only_with_its_texts() {
     world.wait_until(reader, |node| node.is_tangle_current(&feed) || node.is_current());
     assert_eq!(list_missing_ids(&mut world, reader, feed).len(), 0);
 }
+
+#[test]
+fn a_member_gets_the_texts_that_its_local_peers_have_evicted_from_their_author() {
+    let mut lan = crate::overlay::Lan::start(12);
+    let mut hosts = lan.list_hosts_by_key();
+    // The reader's channels go to lower keys, and the author has the highest.
+    let reader = hosts.remove(10);
+    hosts.reverse();
+    let feed = lan.create_feed(&[&hosts[..], &[reader]].concat());
+    let request = tangle_device::PublishRequest { bodies: vec![vec![b'x'; 2000].into(); 20], ..Default::default() };
+    lan.world.call(hosts[0], |node, now| node.publish(now, feed, request)).unwrap();
+    lan.announce_one_by_one(&hosts);
+    for &host in &hosts[1..] {
+        lan.world.call(host, |node, _| {
+            let indexes = Vec::from_iter(0..node.get_store().get_committed_log(&feed).len());
+            node.get_store_mut().evict_content(&feed, &indexes, u64::MAX).unwrap();
+        });
+    }
+    lan.world.network.run_for(ROUND_TRIP);
+    lan.world.network.enable_discovery(reader);
+    lan.world.wait_for_post_count(reader, feed, 20);
+    let count_missing = |node: &mut tangle_device::DeviceNode| {
+        node.get_store_mut().list_missing_bodies(&feed, u32::MAX, 100).unwrap().len()
+    };
+    assert!(count_missing(lan.world.get_node(reader)) >= 20);
+    lan.world.wait_until(reader, |node| count_missing(node) == 0);
+}

@@ -336,6 +336,26 @@ fn a_courier_brings_back_the_receipts_of_an_author_whom_it_never_meets() {
 }
 
 #[test]
+fn a_courier_reports_its_fetch_of_receipts_until_it_has_them_or_gives_up() {
+    for has_two_relays in [true, false] {
+        let mut world = World::start();
+        let ([author, courier], feed) = start_offline_members(&mut world);
+        world.publish(author, feed, 1).unwrap();
+        world.sync_directly(courier, author).unwrap();
+        world.network.run_for(TIMEOUT);
+        for relay in world.relays.clone().split_off(1 + usize::from(has_two_relays)) {
+            world.network.stop_node(relay, Stop::Kill);
+        }
+        world.restart_device(courier, true);
+        world.wait_until(courier, |node| node.is_tangle_synced(&feed) && !node.is_fetching_carried_receipts());
+        world.set_online(courier, false);
+        world.sync_directly(courier, author).unwrap();
+        world.network.run_for(TIMEOUT);
+        assert_eq!(world.get_status(author).unsaved_count, u64::from(!has_two_relays));
+    }
+}
+
+#[test]
 fn a_neighbor_with_an_uplink_makes_posts_saved_only_while_two_relays_run() {
     let mut world = World::start();
     let ([author, neighbor], feed) = start_offline_members(&mut world);

@@ -23,6 +23,8 @@ Examples:
 const MAILBOX_DELAY: Duration = Duration::from_secs(1);
 /// It covers the longest delay of a first request for a key, and that of its answer.
 const KEY_REPAIR_TIMEOUT: Duration = Duration::from_secs(15);
+/// Bounds the wait for the receipts of other people's posts, which the relays may never sign.
+const CARRIED_RECEIPT_TIMEOUT: Duration = Duration::from_secs(15);
 /// A sync on the local network ends after this long without progress. It covers discovery and the probes of 200 devices.
 const LOCAL_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Transferring this much counts as progress. Heartbeats take minutes to reach it.
@@ -117,6 +119,14 @@ async fn sync_with_relays(session: &Session, is_discovery_enabled: bool) -> anyh
     {
         let are_repaired = async |_: &Status| Ok(!device.call(|node, now| Ok(node.is_repairing_keys(now))).await?);
         session.get_relay_wait().wait_until(KEY_REPAIR_TIMEOUT, are_repaired).await?;
+        status = session.get_relay_wait().wait_until(Duration::MAX, is_done).await?;
+    }
+    if let Some(device) = session.device.as_ref().filter(|_| status.is_current && is_flushed(&status))
+        && device.call(|node, _| Ok(node.is_fetching_carried_receipts())).await?
+    {
+        let are_fetched =
+            async |_: &Status| Ok(!device.call(|node, _| Ok(node.is_fetching_carried_receipts())).await?);
+        session.get_relay_wait().wait_until(CARRIED_RECEIPT_TIMEOUT, are_fetched).await?;
         status = session.get_relay_wait().wait_until(Duration::MAX, is_done).await?;
     }
     if status.is_revoked {

@@ -13,6 +13,7 @@ use tangle_sync::{ConnectionId, ControlMessage, send_control_message};
 use super::Scope;
 use super::carried_receipts::{CarriedReceipts, REQUIRED_RECEIPT_COUNT};
 use crate::limits::{MAX_CARRIED_RECEIPT_IDS, MAX_NAMED_CARRIED_POSTS};
+use crate::node::DeviceNode;
 use crate::node::values::Table;
 
 /// The tangles with posts from peers that cannot get receipts themselves.
@@ -21,6 +22,8 @@ const CARRIED_TANGLES: Table<bool> = Table::new("carried-tangles/1/");
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 /// A tangle that this many requests have not settled waits for the next post or gateway connection.
 const MAX_REQUEST_COUNT: u32 = 8;
+/// The requests of a tangle that a sync waits for: one for its heads, and one by name.
+const AWAITED_REQUEST_COUNT: u32 = 2;
 /// A request by name includes the log's last block of this size, so its receipts replace the earlier ones for that block.
 const BLOCK_ENTRY_COUNT: u32 = 64;
 
@@ -150,6 +153,17 @@ impl Courier {
         self.queue.retain(|(other, _)| *other != tangle);
         self.named_tangles.remove(&tangle);
         self.request = None;
+    }
+}
+
+impl DeviceNode {
+    /// Tells whether the relays have yet to answer the first requests for the receipts that this device carries to its peers.
+    pub fn is_fetching_carried_receipts(&self) -> bool {
+        let Courier { queue, request, .. } = &self.peers.courier;
+        queue.iter().any(|(tangle, request_count)| {
+            let open_count = u32::from(request.as_ref().is_some_and(|request| request.tangle == *tangle));
+            self.subscriptions.is_synced(tangle) && *request_count < AWAITED_REQUEST_COUNT + open_count
+        })
     }
 }
 

@@ -2,6 +2,8 @@
 //!
 //! The device opens a temporary channel to the file's author and then to each other reader, and the channel's fetch does the
 //! rest. If it reaches the author only through other members, it asks the next one on that path to fetch the file.
+//!
+//! Without a relay, it also searches for the texts that the tree's peers lack, as after an eviction.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -27,11 +29,16 @@ const REPEAT_INTERVAL: Duration = Duration::from_secs(30);
 /// The most requests of one search. It keeps those of the newest posts.
 const MAX_REQUEST_COUNT: usize = 256;
 
-/// The search of one tangle. It is inactive without `requests`.
+/// The readers that are asked for missing texts besides the author. A text that nobody has makes every device search.
+const MAX_TEXT_READER_COUNT: usize = 8;
+
+/// The search of one tangle. It is inactive without `requests` and `missing_text`.
 #[derive(Default)]
 pub(super) struct FileSearch {
     /// By log index and the end of the requested parts. The store's demands may be from before a restart.
     requests: BTreeMap<(u32, u32), Request>,
+    /// The log index and the author's key of the newest entry that lacks its text.
+    missing_text: Option<(u32, PublicKey)>,
     has_loaded_demands: bool,
     start_time: Duration,
     progress_time: Duration,
@@ -74,8 +81,32 @@ impl FileSearch {
         Ok(())
     }
 
+    fn update_missing_text(&mut self, scope: &mut Scope, tangle: &TangleId) -> Result<(), StoreError> {
+        let (store, mut missing_text) = (scope.context.get_store_mut(), None);
+        if !scope.subscriptions.is_synced(tangle) && store.may_lack_bodies(tangle) {
+            let mut missing = store.list_missing_bodies(tangle, u32::MAX, self.requests.len() + 1)?.into_iter();
+            if let Some(index) = missing.find(|body| !body.lacks_only_on_demand_parts).map(|body| body.index) {
+                missing_text = store
+                    .read_graph(tangle, |graph| (index < graph.len()).then(|| (index, graph.get_author(index).1)))?;
+            }
+        }
+        let has_changed = std::mem::replace(&mut self.missing_text, missing_text) != missing_text;
+        if self.requests.is_empty() && missing_text.is_some() {
+            if has_changed {
+                self.answer_times.clear();
+            }
+            let engine = &scope.context.engine;
+            if has_changed || engine.list_channels(tangle).into_iter().any(|channel| engine.is_fetching_bodies(channel))
+            {
+                self.progress_time = scope.now.monotonic;
+            }
+        }
+        Ok(())
+    }
+
     fn is_author(&self, key: &PublicKey) -> bool {
-        self.requests.values().any(|request| request.post.is_some_and(|(_, author)| author == *key))
+        self.missing_text.is_some_and(|(_, author)| author == *key)
+            || self.requests.values().any(|request| request.post.is_some_and(|(_, author)| author == *key))
     }
 }
 
@@ -119,8 +150,9 @@ impl Peers {
         for tangle in Vec::from_iter(self.overlay.trees.keys().copied()) {
             let Some(search) = self.overlay.trees.get_mut(&tangle).map(|tree| &mut tree.file_search) else { continue };
             let result = search.update_requests(scope.context.get_store_mut(), &tangle);
+            let result = result.and_then(|()| search.update_missing_text(scope, &tangle));
             super::authentication::check_read("list the requested files", result);
-            if search.requests.is_empty() {
+            if search.requests.is_empty() && search.missing_text.is_none() {
                 search.sources.clear();
                 search.answer_times.clear();
             } else {
@@ -140,7 +172,12 @@ impl Peers {
             (std::mem::take(&mut search.sources), Vec::new(), false);
         for (&key, neighbor) in &mut self.overlay.neighbors.0 {
             let is_due = now >= search.progress_time + PROGRESS_TIMEOUT * if search.is_author(&key) { 1 } else { 2 };
-            let is_answered = search.answer_times.get(&key).is_some_and(|time| *time >= neighbor.probe_time);
+            let is_beyond_limit = search.requests.is_empty()
+                && search.answer_times.len() >= MAX_TEXT_READER_COUNT
+                && !search.is_author(&key)
+                && !previous_sources.contains(&key);
+            let is_answered =
+                is_beyond_limit || search.answer_times.get(&key).is_some_and(|time| *time >= neighbor.probe_time);
             if (is_answered && !live_peers.get(&key).is_some_and(|live| is_fetching(scope, live, &tangle)))
                 || !neighbor.common_tangles.contains_key(&tangle)
                 || !neighbor.check_reader(scope.context.get_store_mut(), &tangle)
