@@ -20,5 +20,8 @@ for each deletion.
 post's event. No answer is then right for both, and the device sends the update. If a power loss has also reverted the progress, it sends
 `post` to both.
 
+**Failed attempt.** At first the deletion did not commit the progress. The simulator then repeated an event after a power loss
+during the next read. That remains possible if an earlier power loss has reverted the progress before the deletion.
+
 **Rejected.** A commit before each event would add a sync to each delivery, and stop the streams on a full disk. State in the event ID
 would break the programs that read it as a number.

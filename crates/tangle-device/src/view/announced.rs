@@ -7,6 +7,7 @@
 
 use std::collections::BTreeMap;
 
+use serde::{Deserialize, Serialize};
 use tangle_core::{PostId, TangleId};
 use tangle_store::{Arrival, Store};
 
@@ -16,13 +17,21 @@ use crate::{DeviceNode, Result};
 
 /// By feed, the highest sequence number of an event that a stream has read. It is unsynced.
 const READ_SEQUENCES: Table<u64> = Table::new("read-events/1/");
-/// By deleted feed, the deletion's own sequence number, until a stream reads that feed.
-const UNREAD_DELETIONS: Table<u64> = Table::new("unread-deletions/1/");
+/// By deleted feed, until a stream reads that feed.
+const UNREAD_DELETIONS: Table<Deletion> = Table::new("unread-deletions/1/");
 /// The entries of one read of the arrival index.
 const SCAN_ENTRY_COUNT: usize = 1024;
 
 /// A message's ID prefix, and the big-endian sequence number of its `post` event.
 type Record = [u8; 16];
+
+#[derive(Serialize, Deserialize)]
+struct Deletion {
+    /// The deletion's own sequence number.
+    sequence: u64,
+    /// The records up to this sequence number are known to be read.
+    read_sequence: u64,
+}
 
 /// A search for the arrivals of one feed. It keeps its progress while a read waits for the disk.
 #[derive(Default)]
@@ -34,7 +43,7 @@ struct ArrivalScan {
 pub(crate) struct AnnouncedMessages {
     /// The last sequence number at the start.
     initial_sequence: u64,
-    unread_deletions: BTreeMap<TangleId, u64>,
+    unread_deletions: BTreeMap<TangleId, Deletion>,
     scans: BTreeMap<TangleId, ArrivalScan>,
     /// The number of feeds that were deleted since the start.
     pub(super) deletion_count: u64,
@@ -45,7 +54,7 @@ impl AnnouncedMessages {
         let deletions = UNREAD_DELETIONS.list(store).into_iter();
         Self {
             initial_sequence: store.get_last_sequence(),
-            unread_deletions: deletions.map(|(feed, sequence)| (TangleId::from_bytes(feed), sequence)).collect(),
+            unread_deletions: deletions.map(|(feed, deletion)| (TangleId::from_bytes(feed), deletion)).collect(),
             scans: BTreeMap::new(),
             deletion_count: 0,
         }
@@ -53,11 +62,11 @@ impl AnnouncedMessages {
 
     /// Takes a read of `feeds` from `cursor`. If it is the first since a deletion, the records that no stream has had are removed.
     pub(super) fn remove_unread_records(&mut self, store: &mut Store, cursor: u64, feeds: Option<&[TangleId]>) {
-        let is_selected = |feed: &TangleId, _: &mut u64| feeds.is_none_or(|feeds| feeds.contains(feed));
-        for (feed, deletion_sequence) in self.unread_deletions.extract_if(.., is_selected) {
+        let is_selected = |feed: &TangleId, _: &mut Deletion| feeds.is_none_or(|feeds| feeds.contains(feed));
+        for (feed, deletion) in self.unread_deletions.extract_if(.., is_selected) {
             // A later cursor belongs to a stream that has skipped the history.
-            let reached_sequence = if cursor < deletion_sequence { cursor } else { 0 };
-            let read_sequence = READ_SEQUENCES.get_unsynced(store, &feed.0).unwrap_or(0).max(reached_sequence);
+            let reached_sequence = if cursor < deletion.sequence { cursor } else { 0 };
+            let read_sequence = deletion.read_sequence.max(reached_sequence);
             let records = get_records(store, &feed).iter().filter(|record| get_sequence(record) <= read_sequence);
             let records = records.copied().collect();
             put_records(store, &feed, records);
@@ -89,8 +98,12 @@ impl DeviceNode {
     pub(crate) fn drop_feed(&mut self, feed: TangleId) -> Result<()> {
         let identity = self.get_identity();
         let store = self.context.get_store_mut();
-        let max_sequence =
-            READ_SEQUENCES.get_unsynced(store, &feed.0).unwrap_or(0).max(self.announced.initial_sequence);
+        let earlier_sequence = match self.announced.unread_deletions.get(&feed) {
+            Some(deletion) => Some(deletion.read_sequence),
+            None => get_records(store, &feed).iter().map(get_sequence).max(),
+        };
+        let read_sequence = READ_SEQUENCES.get_unsynced(store, &feed.0).max(earlier_sequence).unwrap_or(0);
+        let max_sequence = read_sequence.max(self.announced.initial_sequence);
         let arrivals = self.announced.list_arrivals(store, feed, max_sequence)?;
         let messages = store.read_graph(&feed, |graph| {
             let entries = arrivals.iter().flat_map(|arrival| arrival.range.clone().zip(arrival.first_sequence..));
@@ -109,8 +122,9 @@ impl DeviceNode {
             put_records(store, &feed, records);
             // An identity log has no events, so this only takes a sequence number.
             for sequence in store.record_late_arrivals(&identity, &[0]) {
-                UNREAD_DELETIONS.put(store, &feed.0, &sequence);
-                self.announced.unread_deletions.insert(feed, sequence);
+                let deletion = Deletion { sequence, read_sequence };
+                UNREAD_DELETIONS.put(store, &feed.0, &deletion);
+                self.announced.unread_deletions.insert(feed, deletion);
             }
         }
         self.deferred_events.delete_feed(store, &feed);

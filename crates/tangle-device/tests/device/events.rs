@@ -87,6 +87,18 @@ fn a_stream_that_starts_after_the_deletion_gets_the_post_events_that_no_stream_h
     assert_eq!(fixture.read_events(&mut cursor), [Post]);
 }
 
+#[test]
+fn a_power_loss_during_the_first_read_after_the_deletion_repeats_no_post_event() {
+    let (mut fixture, mut cursor) = (Fixture::start(), 0);
+    fixture.publish_message();
+    assert_eq!(fixture.read_events(&mut cursor), [Post]);
+    fixture.leave_feed();
+    cursor = fixture.world.get_node(fixture.member).list_events(cursor, None).unwrap().sequence;
+    fixture.restart_member(true);
+    fixture.rejoin_feed();
+    assert_eq!(fixture.read_events(&mut cursor), [Update]);
+}
+
 /// Returns a fixture whose feed is deleted, the cursor of a client that has read its message, and of one that has not.
 fn start_with_lagging_client() -> (Fixture, u64, u64) {
     let (mut fixture, mut cursor) = (Fixture::start(), 0);
