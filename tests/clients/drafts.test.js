@@ -125,7 +125,13 @@ test("a refused post blocks no other and can be discarded, and a deleted text le
   await device.callApi("DELETE", `/posts/${ids[0]}`);
   await page.getByText("Editing your post").waitFor({ state: "detached" });
   assert.equal(await input.inputValue(), "");
-  assert.deepEqual(await page.evaluate("Object.keys(localStorage)"), ["tangle.token"]);
+  assert.deepEqual(await page.evaluate("Object.keys(localStorage).sort()"), ["tangle.draftRevision", "tangle.token"]);
+  assert.match(await page.evaluate("localStorage['tangle.draftRevision']"), /^\d+$/);
+  const readSnapshot = `import("/js/database.js").then(({ openDatabase }) =>
+    openDatabase("tangle.drafts", "snapshots")("readonly", (store) => store.get("latest")))`;
+  const isSnapshotEmpty = async () =>
+    page.evaluate(`${readSnapshot}.then(({ records }) => !Object.keys(records).length)`);
+  await waitUntil("the snapshot has no record", async () => Boolean(await isSnapshotEmpty()));
 });
 
 test("a queued post is still offered after its feed is unfollowed", async (context) => {

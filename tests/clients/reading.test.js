@@ -52,6 +52,8 @@ test("a location is removed or refused, whatever the file's name", async (contex
     "DSC0001.HIF": "\0\0\0\x18ftypheix\0\0\0\0mif1heix",
     "raw.CR2": "II*\0\x10\0\0\0CR",
     "clip.bin": "\0\0\0\x10ftypmp42\0\0\0\0\0\0\0\x20moov\0\0\0\x18\xa9xyz",
+    "udta.mp4": "\0\0\0\x10ftypmp42\0\0\0\0\0\0\0\x08moov\0\0\0\x08mdat\0\0\0\x20udta\0\0\0\x18\xa9xyz",
+    "xmp.mp4": "\0\0\0\x10ftypmp42\0\0\0\0\0\0\0\x18uuidexif:GPSLatitude\0\0\0\x08moov\0\0\0\0mdat",
   };
   for (const [name, header] of Object.entries(undecodableFiles)) {
     await attachFile(page, name, Buffer.from(header + LOCATION, "latin1"));
@@ -59,6 +61,9 @@ test("a location is removed or refused, whatever the file's name", async (contex
     await page.getByText(`cannot remove the location from ${name}`).waitFor();
   }
   assert.equal((await device.callApi("GET", path)).post_count, 2);
+  const untaggedVideo = "\0\0\0\x10ftypmp42\0\0\0\0\0\0\0\x0cmdat\xa9xyz\0\0\0\x08moov";
+  await attachFile(page, "untagged.mp4", Buffer.from(untaggedVideo, "latin1"));
+  await publishPost(page, "Media data that resembles a tag");
 });
 
 test("a post stays unread until it has been on the screen", async (context) => {

@@ -1,6 +1,7 @@
 // What the daemon's page says about a revoked device, and about relays that refuse.
 
 /** @import { TestContext } from "node:test" */
+/** @import { Page } from "playwright-core" */
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { readFileSync, writeFileSync } from "node:fs";
@@ -8,7 +9,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { findFreePort } from "./browser-support.js";
 import { DESKTOP, clickButton, clickPostAction, closeDialogs, findPost, startBrowser } from "./page-support.js";
-import { BINARY, Harness } from "./support.js";
+import { BINARY, Harness, waitUntil } from "./support.js";
 
 /** @param {TestContext} context The owner has a phone and a laptop, and Li Na is a writer. */
 async function openPhone(context) {
@@ -80,6 +81,64 @@ test("keeping a revoked device's deletion confirms it", async (context) => {
   await page.getByText("Undo them").waitFor({ state: "detached" });
   assert.deepEqual((await phone.callApi("GET", "/revoked-changes")).changes, []);
   assert.equal((await phone.callApi("GET", postPath)).state, "deleted");
+});
+
+/** @type {(page: Page) => Promise<boolean>} */
+const hasStoredRewrite = (page) => page.evaluate("JSON.stringify(localStorage).includes('Rewritten')");
+
+for (const isQueued of [false, true]) {
+  test(`a ${isQueued ? "queued" : "typed"} edit returns when a thief's deletion is undone`, async (context) => {
+    const { laptop, postPath, page, revokeLaptop } = await openPhone(context);
+    await page.route(`**${postPath}`, (route) =>
+      route.request().method() === "PATCH" ? route.abort() : route.continue(),
+    );
+    await clickPostAction(page, "Original", "Edit");
+    await page.locator(".composer textarea").fill("Rewritten");
+    if (isQueued) await page.keyboard.press("Enter");
+    await laptop.callApi("DELETE", postPath);
+    await page.getByText(isQueued ? "Sending…" : "Editing your post").waitFor({ state: "detached" });
+    assert.equal(await page.getByText("Rewritten").count(), 0);
+    await revokeLaptop();
+    await page.getByText("The relays now have the revocation.").waitFor();
+    await page.reload();
+    await page.locator(".banners").getByRole("button", { name: "Undo them" }).click();
+    await clickButton(page, "Undo them");
+    await page.getByText("Unsent edit: Rewritten").waitFor();
+  });
+}
+
+for (const isOwnDeletion of [true, false]) {
+  test(`a typed edit is erased ${isOwnDeletion ? "by its device's deletion" : "after the retention period"}`, async (context) => {
+    const { phone, laptop, postPath, page } = await openPhone(context);
+    await clickPostAction(page, "Original", "Edit");
+    await page.locator(".composer textarea").fill("Rewritten");
+    await (isOwnDeletion ? phone : laptop).callApi("DELETE", postPath);
+    await page.getByText("Editing your post").waitFor({ state: "detached" });
+    if (!isOwnDeletion) {
+      assert.ok(await hasStoredRewrite(page));
+      await phone.callApi("PATCH", "/storage", { retention_s: 1 });
+    }
+    await waitUntil("local storage lacks the edit", async () => !(await hasStoredRewrite(page)));
+  });
+}
+
+test("an undo reports the edits that stay and the texts that are missing", async (context) => {
+  const { laptop, postPath, page, revokeLaptop } = await openPhone(context);
+  await laptop.callApi("PATCH", postPath, { text: "Forged" });
+  await findPost(page, "Forged").waitFor();
+  await revokeLaptop();
+  await page.getByText("The relays now have the revocation.").waitFor();
+  await closeDialogs(page);
+  await page.route("**/reversals", (route) => {
+    const remaining_ids = route.request().postDataJSON().ids;
+    return route.fulfill({
+      json: { change_count: 2, missing_text_count: 2, has_remaining_edits: true, remaining_ids },
+    });
+  });
+  await page.locator(".banners").getByRole("button", { name: "Undo them" }).click();
+  await clickButton(page, "Undo them");
+  const report = await page.getByRole("dialog", { name: "Not everything was undone" }).innerText();
+  assert.match(report, /Edits that stay in effect.*: 1\.[^]*Restored posts.*: 2\./);
 });
 
 test("every member's details warn of what a device wrote or edited before its revocation", async (context) => {

@@ -19,8 +19,11 @@ pub async fn explain_post(caller: Caller, Path(id): Path<String>) -> ApiResult<J
     let (tangle, id) = caller.resolve_post(id).await?;
     let explanation = caller.device.read_committed(move |node| node.explain_post(tangle, id)).await?;
     let has_revoked_key = caller.device.read_committed(move |node| node.has_revoked_key(tangle, id)).await?;
+    let is_deleted_by_this_device =
+        caller.device.read_committed(move |node| node.is_deleted_by_this_device(tangle, id)).await?;
     Ok(Json(Explanation {
         has_revoked_key,
+        is_deleted_by_this_device,
         id: id.to_string(),
         feed: tangle.to_string(),
         verdict: explanation.verdict.into(),

@@ -204,6 +204,9 @@ pub struct Explanation {
     /// Whether the key that signed the post, or its present text, has been revoked since.
     #[serde(default)]
     pub has_revoked_key: bool,
+    /// Whether the post is deleted, and this device's key signed that deletion.
+    #[serde(default)]
+    pub is_deleted_by_this_device: bool,
     /// The ancestors that a held post waits for.
     pub missing: Vec<String>,
 }

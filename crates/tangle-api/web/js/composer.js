@@ -48,6 +48,8 @@ export class Composer {
     class: "grow",
     rows: 1,
     dir: "auto",
+    // Otherwise the browser writes the text to its files for session restore.
+    autocomplete: "off",
     "aria-label": messages.writePost,
     oninput: () => this.#recordInput(),
     onkeydown: (event) => this.#handleKey(event),

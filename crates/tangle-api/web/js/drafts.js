@@ -2,6 +2,7 @@
 // post has a key of its own.
 
 /** @import { StoredFile } from "./file-store.js" */
+import { DRAFT_PREFIX, PENDING_PREFIX, deleteAllRecords, listKeys, readRecord, writeRecord } from "./draft-storage.js";
 import { deleteAllFiles, generateId } from "./file-store.js";
 import { LOCK_PREFIX } from "./locks.js";
 
@@ -11,6 +12,7 @@ import { LOCK_PREFIX } from "./locks.js";
  * @property {string} text
  * @property {string} editedText The text of the edit in `mode`.
  * @property {Record<string, string>} changedEdits The unsent rewrites by post ID, also outside `mode`.
+ * @property {Record<string, {text: string, deletionTime: number}>} retainedEdits Those of deleted posts, which are not shown.
  * @property {Mode} mode
  * @property {StoredFile[]} files
  * @property {boolean} keepsOriginals
@@ -26,20 +28,21 @@ import { LOCK_PREFIX } from "./locks.js";
  */
 /** @typedef {Mode & Pick<Draft, "text" | "files" | "keepsOriginals"> & QueueFields} PendingPost */
 
-const DRAFT_PREFIX = "tangle.draft.";
-const PENDING_PREFIX = "tangle.pending.";
-
 /** Dispatches `change` after any tab has changed a draft or a queued post. */
 export const draftEvents = new EventTarget();
 export const announceChange = () => draftEvents.dispatchEvent(new Event("change"));
 window.addEventListener("storage", ({ key }) => key?.startsWith(LOCK_PREFIX) || announceChange());
 
 /** @type {() => Draft} */
-const createDraft = () => ({ text: "", editedText: "", changedEdits: {}, mode: {}, files: [], keepsOriginals: false });
-/** @param {string} key */
-const readRecord = (key) => JSON.parse(localStorage.getItem(key) ?? "null");
-/** @param {string} prefix */
-const listKeys = (prefix) => Object.keys(localStorage).filter((key) => key.startsWith(prefix));
+const createDraft = () => ({
+  text: "",
+  editedText: "",
+  changedEdits: {},
+  retainedEdits: {},
+  mode: {},
+  files: [],
+  keepsOriginals: false,
+});
 
 export const listDraftFeedIds = () => listKeys(DRAFT_PREFIX).map((key) => key.slice(DRAFT_PREFIX.length));
 
@@ -52,9 +55,7 @@ export function getDraft(feedId) {
 export function updateDraft(feedId, change) {
   const draft = getDraft(feedId);
   change(draft);
-  const json = JSON.stringify(draft);
-  if (json === JSON.stringify(createDraft())) localStorage.removeItem(DRAFT_PREFIX + feedId);
-  else localStorage.setItem(DRAFT_PREFIX + feedId, json);
+  writeRecord(DRAFT_PREFIX + feedId, JSON.stringify(draft) === JSON.stringify(createDraft()) ? null : draft);
   announceChange();
 }
 
@@ -74,7 +75,7 @@ export function listPendingPosts() {
 /** @param {Omit<PendingPost, "key" | "order"> & {key?: string}} post */
 export function addPendingPost({ key = generateId(), ...post }) {
   const order = (listPendingPosts().at(-1)?.order ?? 0) + 1;
-  localStorage.setItem(PENDING_PREFIX + key, JSON.stringify({ mayBePublished: false, ...post, key, order }));
+  writeRecord(PENDING_PREFIX + key, { mayBePublished: false, ...post, key, order });
 }
 
 /** @type {(post: PendingPost) => PendingPost | null} Returns the present record, which another tab may have changed. */
@@ -85,13 +86,13 @@ export function reloadPendingPost({ key }) {
 /** @type {(post: PendingPost, fields: Pick<PendingPost, "refusal" | "mayBePublished">) => void} */
 export function updatePendingPost(post, fields) {
   const record = reloadPendingPost(post);
-  if (record) localStorage.setItem(PENDING_PREFIX + post.key, JSON.stringify({ ...record, ...fields }));
+  if (record) writeRecord(PENDING_PREFIX + post.key, { ...record, ...fields });
   announceChange();
 }
 
 /** @param {PendingPost} post Its files stay. */
 export function removePendingPost(post) {
-  localStorage.removeItem(PENDING_PREFIX + post.key);
+  writeRecord(PENDING_PREFIX + post.key, null);
   announceChange();
 }
 
@@ -108,7 +109,7 @@ export function migrateDraft(feedId, identity) {
 
 /** Deletes all drafts and queued posts, with their files. */
 export async function deleteAllDrafts() {
-  for (const key of [DRAFT_PREFIX, PENDING_PREFIX].flatMap(listKeys)) localStorage.removeItem(key);
+  const deletions = [deleteAllRecords(), deleteAllFiles()];
   announceChange();
-  await deleteAllFiles();
+  await Promise.all(deletions);
 }

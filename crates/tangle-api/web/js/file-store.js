@@ -1,41 +1,18 @@
 // The files of drafts and queued posts, in IndexedDB.
 
+import { openDatabase } from "./database.js";
 import { runExclusively } from "./locks.js";
 
 /** @typedef {{id: string, name: string, size?: number}} StoredFile */
 
 /** The device's limit for the files of one post together. */
 export const MAX_ATTACHMENT_BYTES = 100 << 20;
-const STORE_NAME = "files";
 /** A newer file may belong to a draft that another tab has just written. */
 const MIN_ORPHAN_AGE_MS = 60_000;
 
 /** @type {Map<string, File>} This tab's files, which it can send also if the browser refuses to store them. */
 const attachedFiles = new Map();
-const opening = indexedDB.open("tangle.attachments");
-opening.onupgradeneeded = () => opening.result.createObjectStore(STORE_NAME);
-const database = waitForResult(opening).catch(console.warn);
-
-/** @type {<T>(request: IDBRequest<T>) => Promise<T>} */
-function waitForResult(request) {
-  return new Promise((resolve, reject) => {
-    request.onsuccess = () => resolve(request.result);
-    request.onerror = () => reject(request.error);
-  });
-}
-
-/** @type {<T>(mode: IDBTransactionMode, createRequest: (store: IDBObjectStore) => IDBRequest<T>) => Promise<T | void>} */
-async function runTransaction(mode, createRequest) {
-  try {
-    const transaction = (await database)?.transaction(STORE_NAME, mode);
-    if (!transaction) return;
-    const request = createRequest(transaction.objectStore(STORE_NAME));
-    transaction.commit();
-    return await waitForResult(request);
-  } catch (error) {
-    console.warn(error);
-  }
-}
+const runTransaction = openDatabase("tangle.attachments", "files");
 
 /** Returns a unique ID that starts with the time. */
 export function generateId() {

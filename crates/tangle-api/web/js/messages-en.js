@@ -265,6 +265,11 @@ export const english = {
     `Recent changes to posts by ${name}, whose device or admin role was then revoked: ${count}.`,
   keepWarning: "The deleted and removed posts among them are erased for good after 7 days, unless set otherwise.",
   undoChanges: "Undo them",
+  undoIncomplete: "Not everything was undone",
+  remainingEdits: (/** @type {number} */ count) =>
+    `Edits that stay in effect, because this device lacks the earlier text: ${count}. Undo them again when the relays are reachable.`,
+  missingRestoredTexts: (/** @type {number} */ count) =>
+    `Restored posts whose text no reachable relay or device has: ${count}. This device keeps asking for it.`,
   undoWarning: "Undoing also shows the posts again that you deleted there yourself.",
   revocationSigned: "Revocation signed",
   revocationPending: "The device still works until the relays have the revocation. Keep this device online.",

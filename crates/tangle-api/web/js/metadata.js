@@ -12,7 +12,8 @@ const PHOTO_PREFIXES = [
 /** WebP, and the formats made of ISO boxes: HEIF, AVIF, CR3, JPEG XL and JPEG 2000. */
 const PHOTO_CONTAINER = /^RIFF.{4}WEBP|^.{4}(ftyp(.{4})*(he[iv][cxms]|m[is]f\d|avi[fs]|crx )|JXL |jP {2})/s;
 const VIDEO_CONTAINER = /^.{4}(ftyp|moov|mdat|wide)/s;
-const VIDEO_LOCATION = /\xa9xyz|loci\0|ISO6709/;
+/** The tags of QuickTime, 3GPP, Apple's metadata keys and XMP. */
+const VIDEO_LOCATION = /\xa9xyz|loci\0|ISO6709|GPSL(at|ong)itude/;
 
 export class UnreadablePhotoError extends Error {}
 
@@ -77,16 +78,22 @@ async function removeGifMetadata(file) {
   return new File([...blocks, new Uint8Array([TRAILER])], file.name, { type: "image/gif" });
 }
 
-/** @param {File} file An MP4 or QuickTime file, whose top-level box `moov` holds the location. */
+/** @param {File} file An MP4 or QuickTime file, of which only `mdat` is skipped: media data can match by chance. */
 async function hasVideoLocation(file) {
   const decoder = new TextDecoder("latin1");
+  /** @type {(start: number, end?: number) => Promise<boolean>} */
+  const hasLocationTag = async (start, end) =>
+    VIDEO_LOCATION.test(decoder.decode(await file.slice(start, end).arrayBuffer()));
+  let metadataOffset = 0;
   for (let offset = 0; offset + 16 <= file.size;) {
     const header = new DataView(await file.slice(offset, offset + 16).arrayBuffer());
     const length = header.getUint32(0) === 1 ? Number(header.getBigUint64(8)) : header.getUint32(0) || file.size;
-    if (decoder.decode(header).slice(4, 8) === "moov")
-      return VIDEO_LOCATION.test(decoder.decode(await file.slice(offset, offset + length).arrayBuffer()));
     if (length < 8) break;
+    if (decoder.decode(header).slice(4, 8) === "mdat") {
+      if (await hasLocationTag(metadataOffset, offset)) return true;
+      metadataOffset = Math.min(offset + length, file.size);
+    }
     offset += length;
   }
-  return false;
+  return hasLocationTag(metadataOffset);
 }

@@ -4,9 +4,9 @@
 /** @import { StoredFile } from "./file-store.js" */
 import { ApiError, callApi } from "./api.js";
 import { describeError } from "./dialog.js";
+import { snapshotRestoration } from "./draft-storage.js";
 import {
   announceChange,
-  discardEdit,
   draftEvents,
   getDraft,
   listDraftFeedIds,
@@ -14,13 +14,13 @@ import {
   migrateDraft,
   reloadPendingPost,
   removePendingPost,
-  updateDraft,
   updatePendingPost,
 } from "./drafts.js";
 import { MAX_ATTACHMENT_BYTES, deleteFiles, deleteOrphanedFiles, loadFile } from "./file-store.js";
 import { messages } from "./i18n.js";
 import { runExclusively } from "./locks.js";
 import { UnreadablePhotoError, removeMetadata } from "./metadata.js";
+import { refreshUnsentEdits } from "./unsent-edits.js";
 
 /** The 4xx statuses after which the same request can succeed. */
 const TRANSIENT_STATUSES = [401, 408, 429];
@@ -130,26 +130,14 @@ async function prepareFile(storedFile, keepsOriginal) {
   throw new UnusableFileError(isTooLarge ? messages.filesTooLarge : messages.missingFile(storedFile.name));
 }
 
-/** @type {(identity: string, feedIds: string[]) => Promise<void>} Sends what is queued, and drops the edits of deleted posts. */
+/** @type {(identity: string, feedIds: string[]) => Promise<void>} Sends what is queued, and withholds the edits of deleted posts. */
 export async function refreshOutbox(identity, feedIds) {
+  await snapshotRestoration;
   const draftFeedIds = listDraftFeedIds().filter((feedId) => feedIds.includes(feedId));
   for (const feedId of draftFeedIds) migrateDraft(feedId, identity);
   sendPendingPosts(identity);
-  /** @type {(postId: string) => Promise<string | undefined>} */
-  const fetchState = async (postId) => (await callApi("GET", `/posts/${postId}`).catch(() => null))?.state;
-  for (const feedId of draftFeedIds) {
-    const { mode, changedEdits } = getDraft(feedId);
-    for (const postId of new Set([mode.editedId ?? [], Object.keys(changedEdits)].flat())) {
-      const state = await fetchState(postId);
-      // An admin's removal does not take what the author has typed.
-      if (state === "deleted" || (state === "removed" && !(postId in getDraft(feedId).changedEdits)))
-        updateDraft(feedId, (draft) => discardEdit(draft, postId));
-    }
-  }
-  for (const post of listPendingPosts())
-    if (post.editedId && (await fetchState(post.editedId)) === "deleted") discardPendingPost(post);
+  await refreshUnsentEdits(draftFeedIds);
 }
 
-void deleteOrphanedFiles(() =>
-  [...listDraftFeedIds().map(getDraft), ...listPendingPosts()].flatMap(({ files }) => files),
-);
+const listUsedFiles = () => [...listDraftFeedIds().map(getDraft), ...listPendingPosts()].flatMap(({ files }) => files);
+void snapshotRestoration.then(() => deleteOrphanedFiles(listUsedFiles));

@@ -66,9 +66,18 @@ function renderKeepButton({ text, ids, hasErasures }) {
   );
 }
 
+/** @param {{missing_text_count: number, remaining_ids: string[]}} reversal */
+function reportIncompleteUndo({ missing_text_count, remaining_ids }) {
+  const problems = [
+    remaining_ids.length > 0 && html("p", {}, messages.remainingEdits(remaining_ids.length)),
+    missing_text_count > 0 && html("p", {}, messages.missingRestoredTexts(missing_text_count)),
+  ];
+  if (problems.some(Boolean)) openDialog(messages.undoIncomplete, ...problems);
+}
+
 /** @param {KeyChanges} changes */
 function renderChanges({ text, ids, isOwn }) {
-  const undoChanges = () => callApi("POST", "/reversals", { ids }).finally(expireSearches);
+  const undoChanges = () => callApi("POST", "/reversals", { ids }).then(reportIncompleteUndo).finally(expireSearches);
   const warning = isOwn ? `${text} ${messages.undoWarning}` : text;
   const confirmUndo = () => confirmAction(messages.undoChanges, warning, undoChanges);
   return [html("span", { class: "grow" }, text), renderButton(messages.undoChanges, confirmUndo)];

@@ -51,6 +51,18 @@ impl DeviceNode {
         })
     }
 
+    /// Tells whether this device's key signed the deletion that is in effect for the message `id`.
+    pub fn is_deleted_by_this_device(&mut self, feed: TangleId, id: PostId) -> Result<bool> {
+        self.read_feed(feed, |reader| {
+            let index = reader.read_graph(|graph| graph.get_index(&id).filter(|&index| graph.is_content(index)))?;
+            let Some(index) = index else { return Ok(false) };
+            let winner = reader.get_outcome(index)?.get_winner(ChangedValue::Deletion);
+            let Some(deletion) = winner.filter(|change| change.kind.is_erasing()) else { return Ok(false) };
+            let (_, key) = reader.read_graph(|graph| graph.get_author(deletion.index))?;
+            Ok(key == reader.context.key)
+        })
+    }
+
     /// Lists the valid post `id` with its nearest ancestors, descendants and concurrent posts, parents first.
     pub fn list_neighbors(&mut self, tangle: TangleId, id: PostId) -> Result<Vec<PostSummary>> {
         self.read_feed(tangle, |reader| {
