@@ -13,7 +13,7 @@ import sys
 import time
 from datetime import UTC, datetime
 
-from harness import Network, require, run_command, wait_for_convergence
+from harness import Network, run_command, wait_for_convergence, wait_until
 
 with Network(3) as network:
     owner, reader = network.create_person("Wu"), network.create_person("Carol")
@@ -42,5 +42,4 @@ with Network(3) as network:
         print("$ tangle undo --yes", *arguments)
         print(run_command("tangle", "undo", "--yes", *arguments, "--data-dir", owner.data_directory))
     wait_for_convergence(feed, [owner, reader], 30)
-    text = reader.call("GET", f"/posts/{post}")["text"]
-    require(text == "honest text", f"after undo --yes, members read {text!r}")
+    wait_until(lambda: reader.call("GET", f"/posts/{post}")["text"] == "honest text", "members read the honest text")
