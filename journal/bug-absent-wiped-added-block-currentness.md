@@ -6,4 +6,4 @@
 - **Fix:** A relay that ran throughout attests that.
 - **Test:** `tests/cases/absent_wiped_added_block_currentness.py`.
 - **Cost:** One message, under feature 12.
-- **Open:** A witness discards its observations once a majority is down, as with five relays. `a_restarted_home_refills_an_empty_one_after_a_majority_was_down` is the expected failure. Keeping them was not tried.
+- **Later:** [The same with a majority down](bug-unwitnessed-restart-blocks-currentness.md).

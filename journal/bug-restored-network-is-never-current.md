@@ -1,6 +1,6 @@
 # restored_network_is_never_current
 
-**Open.** Found by a model that tested the fixes of currentness.
+Found by a model that tested the fixes of currentness.
 
 **Promise.** Promise 5, and "Roster changes lose nothing": it holds while relays are added or restored from a backup.
 
@@ -13,8 +13,14 @@ docs/relays.md describes the distrust, but its remedy, `network status`, needs a
 **Cause.** crates/tangle-device/src/node/gateway/mod.rs:333 sets `has_older_roster`, and dispatch/gateway.rs:170 clears `is_current` for as
 long as the gateway's version is lower. The device never passes its roster on, and neither end logs or reports the difference.
 
-**Not attempted.** The device could pass its roster to the gateway, which needs a feature bit.
+**Fix.** The device sends its roster to the gateway; an earlier release ignores that. A relay with a confirmed roster that still lacks
+the newer one after 2.5 s passes it on as lost, under feature 18. `network status` then shows the lost relay and names the remedy.
 
-The commit that caused it stays, because it ends wrong answers, and this is a stall.
+**Wrong guess.** That adopting the roster would suffice. The restored relays had vouched for each other under the old roster, and would be
+current without the posts of the added relay. So they now count as incomplete, and wait for that relay or its removal.
 
-**Test.** `tests/cases/restored_network_is_never_current.py`, which is expected to fail.
+**Cost.** A roster that reached only a minority, and that a device carries to the majority, counts as lost too. Feeds with a home on the
+unreachable side then wait for it.
+
+**Tests.** `crates/tangle-relay/tests/fleet/lost_rosters.rs`, and the case. The case had required `network status --wait` to pass while the
+added relay was missing. It now requires the remedy in the status, applies it, and then requires a current device and that check.

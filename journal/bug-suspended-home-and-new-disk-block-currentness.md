@@ -1,6 +1,6 @@
 # suspended_home_and_new_disk_block_currentness
 
-**Open.** Found by a model that tested the fixes of currentness.
+Found by a model that tested the fixes of currentness.
 
 **Promise.** Promise 5: connected readers are current 10 s after the last fault. A suspended relay counts as a substitute
 (docs/relays.md), and journal/bug-unseen-return-claims-current.md says that the wait ends once the absent relay "is suspended".
@@ -18,6 +18,12 @@ another relay that has kept its disk as a witness. With three relays the only ot
 
 **Failed attempt.** Skipping a suspended partner in that clause of `handle_joint_loss` did not make the case pass, and was not traced further.
 
-The commit that caused it stays, because it ends wrong answers, and this is a stall.
+The case's relay was not suspended yet: an absence is long after 10 s at the earliest. The skip would also be unsafe, since the third of
+three relays cannot know that a suspension lasts while it reaches nobody.
 
-**Test.** `tests/cases/suspended_home_and_new_disk_block_currentness.py`, which is expected to fail.
+**Fix.** The empty relay counts as a witness if its [run file](bug-unseen-return-claims-current.md) shows that its lost store had not reached
+the absent one. As with four and five relays, the wait then ends once it has missed the absent one for `substitute_delay_seconds`.
+Until then, or without that file, `network status` names `remove-relay --force`.
+
+**Tests.** The case, and `a_suspension_among_three_relays_ends_the_wait_after_a_silent_home_gets_a_new_disk`.
+`a_suspended_home_that_returns_to_a_majority_hides_no_post` checks the other direction.

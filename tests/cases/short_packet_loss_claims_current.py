@@ -1,5 +1,5 @@
 # Requires: root nft
-# Variants: --kill-both
+# Variants: --kill-both --unseen-return
 """A home that misses a post through a short packet loss vouches for an empty disk, and a reader is current without it.
 
 Steps: three relays, each in a network namespace. Packets between home C and the other two are dropped for under a
@@ -9,6 +9,7 @@ Expected: the member is not current, since only A has the post. This is neither 
 see": no snapshot is restored, and A is never stopped.
 With the bug: `is_current: true` without the saved post. `--control` drops C's packets for 3 s, so that C notices.
 `--kill-both` kills A instead of cutting it off, and lets only the resets of the old connections reach C.
+`--unseen-return` is like `--kill-both`, but A has been down for 5 s, and starts only during the packet loss.
 """
 
 import json
@@ -22,6 +23,8 @@ from harness import Device, run_command
 from lan import CLONE_NEWNET, LIBC, Namespace, Relay, check_result, poll_until
 
 HOSTS = [f"10.50.{index}.2" for index in range(3)]
+HAS_UNSEEN_RETURN = "--unseen-return" in sys.argv
+KILLS_BOTH = "--kill-both" in sys.argv or HAS_UNSEEN_RETURN
 
 
 def start_device(name):
@@ -54,19 +57,25 @@ def run_attempt(index):
     reader.set_online(False)
     first = HOSTS.index(author.get_status()["relay_address"].split(":")[0])
     second, third = (first + 1) % 3, (first + 2) % 3
+    if HAS_UNSEEN_RETURN:
+        first, second = second, first
+        relays[first].kill()
+        time.sleep(5)
     isolate_relays(third)
+    if HAS_UNSEEN_RETURN:
+        relays[first].start()
     author.publish_post(feed, "saved", wait_saved=True)
     author.kill()
     time.sleep(3 * ("--control" in sys.argv))
     isolate_relays(first, third)
     relays[second].wipe()
-    if "--kill-both" in sys.argv:
+    if KILLS_BOTH:
         relays[first].kill()
         drop_packets(f"ip daddr {HOSTS[third]} tcp flags & rst == 0 drop; ")
         time.sleep(1)
         isolate_relays()
     relays[second].start()
-    if "--kill-both" not in sys.argv:
+    if not KILLS_BOTH:
         isolate_relays(first)
     reader.set_online(True)
     poll_until(lambda: reader.get_feed(feed)["is_current"], 10)
@@ -74,7 +83,7 @@ def run_attempt(index):
     print(f"is_current {state['is_current']} with {state['post_count']} of 1 saved posts")
     reader.kill()
     isolate_relays()
-    if "--kill-both" in sys.argv:
+    if KILLS_BOTH:
         relays[first].start()
     return state["is_current"] and not state["post_count"]
 
@@ -106,7 +115,7 @@ try:
         nodes[-1].start()
     relays = list(nodes)
     # The killed relay's kernel sometimes retransmits the post to the third home.
-    sys.exit(any(run_attempt(index) for index in range(2 if "--control" in sys.argv else 5)))
+    sys.exit(any(run_attempt(index) for index in range(2 if "--control" in sys.argv or HAS_UNSEEN_RETURN else 5)))
 finally:
     for node in nodes:
         node.kill()

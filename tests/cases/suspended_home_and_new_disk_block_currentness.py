@@ -1,7 +1,6 @@
-# Expected failure: the feed is not current after the disk's replacement
 """With three relays, the suspension of a dead one does not end the wait after a second one's machine is replaced.
 
-Steps: three idle relays with `substitute_delay_seconds = 3`. Relay 0 is killed, and is suspended 8 s later. Relay 1 goes
+Steps: three idle relays with `substitute_delay_seconds = 3`. Relay 0 is killed, and stays down. 8 s later relay 1 goes
 silent, as after a power failure, and returns 6 s later with an empty disk. Relay 2 runs throughout and has every post.
 Expected: relay 1 is refilled from relay 2, and the feed is current, since `is_current` does not cover a suspended relay.
 With the bug: the feed is never current. --control kills relay 1, so that its connections close and do not time out.

@@ -40,6 +40,7 @@ impl DeviceNode {
             relay_refusal: self
                 .gateway
                 .describe_revocation_wait()
+                .or_else(|| self.gateway.describe_older_roster())
                 .or_else(|| self.gateway.get_refusal().map(|refusal| refusal.reason.clone())),
             local_peer_count: self.peers.list_live_connections().count(),
             feed_count: self.feed_list.followed.len(),

@@ -198,6 +198,7 @@ impl Roles {
             RelayMessage::Unknown => {}
             RelayMessage::RosterVersion(version) => compare_roster_versions(context, peer_connection, version),
             RelayMessage::Roster(roster) => drop(self.offer_roster(context, roster)?),
+            RelayMessage::LostRoster(roster) => self.restore_roster(context, roster)?,
             RelayMessage::PeerHello { .. }
             | RelayMessage::IncarnationRequest
             | RelayMessage::Incarnation(_)
@@ -282,7 +283,12 @@ impl Roles {
                 MeshEvent::Connected(relay) => {
                     FleetClock::send_report(context, relay);
                     self.revoked_keys.send_summary(context, relay);
+                    let previous_count = self.replication.get_return_count();
                     self.replication.handle_connected(context, relay);
+                    let return_count = self.replication.get_return_count();
+                    if let Some(recorder) = self.return_recorder.as_ref().filter(|_| return_count > previous_count) {
+                        recorder(return_count);
+                    }
                     self.home.handle_connected(context, &self.replication, relay);
                     relay
                 }

@@ -6,6 +6,7 @@ mod monitor;
 mod provisional;
 mod read_monitor;
 mod revocation_wait;
+mod roster;
 mod status;
 
 use std::collections::BTreeSet;
@@ -75,6 +76,8 @@ struct Roles {
     roster_reservation: Option<(u64, Duration)>,
     /// Gets each roster version before the relay uses that roster.
     roster_recorder: Option<Box<dyn Fn(u64) + Send>>,
+    /// Gets each new count of returns before the relay handles a frame of the relay that has returned.
+    return_recorder: Option<Box<dyn Fn(u64) + Send>>,
     /// The operator's connections that get the status once their bootstrap is durable.
     bootstrap_connections: BTreeSet<ConnectionId>,
     /// The time of the last call; `None` before the first.
@@ -136,6 +139,7 @@ impl RelayNode {
             absences,
             roster_reservation: None,
             roster_recorder: None,
+            return_recorder: None,
             bootstrap_connections: BTreeSet::new(),
             call_time: None,
             tick_time: Duration::ZERO,
@@ -162,6 +166,15 @@ impl RelayNode {
     pub(crate) fn set_roster_recorder(&mut self, recorder: impl Fn(u64) + Send + 'static) {
         recorder(self.mesh.get_roster_version());
         self.roles.roster_recorder = Some(Box::new(recorder));
+    }
+
+    pub(crate) fn set_return_recorder(&mut self, recorder: impl Fn(u64) + Send + 'static) {
+        self.roles.return_recorder = Some(Box::new(recorder));
+    }
+
+    /// Returns how often this run has connected to a relay that it had reported as absent.
+    pub(crate) fn get_return_count(&self) -> u64 {
+        self.roles.replication.get_return_count()
     }
 
     pub fn get_roster(&self) -> &SignedRoster {
@@ -379,6 +392,7 @@ impl Roles {
         self.home.handle_tick(context, &mut self.replication);
         self.replication.handle_tick(context);
         self.advance_revocation_wait(context);
+        self.check_device_roster(context);
         if now >= self.write_retry_time && context.engine.get_store().get_write_error().is_some() {
             self.write_retry_time = now + STORE_RETRY_DELAY;
             context.engine.get_store_mut().retry_writes();
@@ -406,26 +420,5 @@ impl Roles {
         self.monitor.watch_writes(context.engine.get_store_mut(), context.now.monotonic);
         context.engine.flush(context.now, context.io);
         self.handle_engine_events(context)
-    }
-
-    fn offer_roster(&mut self, context: &mut Context, roster: SignedRoster) -> Result<bool, RosterError> {
-        let precedes_admission =
-            context.mesh.is_provisional() && roster.roster.find_relay(&self.key.public_key()).is_none();
-        let is_newer = roster.roster.version > context.mesh.get_roster_version()
-            || provisional::has_new_relay(context.mesh, context.engine.get_store(), &roster.roster);
-        if !is_newer || precedes_admission {
-            return Ok(false);
-        }
-        let verified = roster.verify(&context.mesh.get_roster().operator_key)?;
-        tracing::info!(version = verified.version, relay_count = verified.relays.len(), "adopted a new roster");
-        self.roster_recorder.iter().for_each(|recorder| recorder(verified.version));
-        write_value(context.engine.get_store_mut(), ROSTER_KEY, &roster);
-        provisional::record_replaced_roster(context.mesh, context.engine.get_store_mut(), &roster.roster);
-        self.replication.adopt_roster(context, roster);
-        self.handle_mesh_events(context);
-        self.roster_reservation = None;
-        self.home.handle_view_change();
-        self.gateway.handle_roster_change(context);
-        Ok(true)
     }
 }

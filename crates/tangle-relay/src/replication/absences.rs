@@ -35,6 +35,8 @@ struct AbsentRelay {
     reports: BTreeMap<RelayId, AbsenceReport>,
     /// The senders of `reports` that may be missing from `partners`.
     unchecked_reporters: BTreeSet<RelayId>,
+    /// The relays whose run files show that their lost stores had not reached this one since they reported it.
+    replaced_witnesses: BTreeSet<RelayId>,
     partners: CoveredPartners,
     has_unsaved_partners: bool,
     long_report_count: usize,
@@ -51,9 +53,10 @@ impl AbsentRelay {
     }
 
     fn is_suspended(&self, mesh: &Mesh) -> bool {
-        // Only another relay that has kept its disk can tell that the absent one did not run while this one was down.
+        // Only another relay that has kept its disk or run file can tell that the absent one did not run unseen.
         let is_witness = |(reporter, report): (&RelayId, &AbsenceReport)| {
-            *reporter != RelayId::LOCAL && report.progress.is_some() == self.partners.progress.is_some()
+            let has_kept_disk = report.progress.is_some() == self.partners.progress.is_some();
+            (*reporter != RelayId::LOCAL && has_kept_disk) || self.replaced_witnesses.contains(reporter)
         };
         2 * self.long_report_count > mesh.get_relay_count() && self.reports.iter().any(is_witness)
     }
@@ -116,8 +119,17 @@ impl Absences {
     /// Ends the covered pairs of the relay with `key`, which runs again.
     pub fn clear_partners(&mut self, key: &PublicKey) {
         if let Some(absent) = self.relays.get_mut(key) {
+            absent.replaced_witnesses.clear();
             absent.has_unsaved_partners |= !std::mem::take(&mut absent.partners.keys).is_empty();
             absent.unchecked_reporters = absent.reports.keys().copied().collect();
+        }
+    }
+
+    /// Counts `reporter`, which has a new store, as a witness of exactly the absences of `unreached_keys`.
+    pub fn set_replaced_witness(&mut self, reporter: RelayId, unreached_keys: &[PublicKey]) {
+        for (key, absent) in &mut self.relays {
+            absent.replaced_witnesses.remove(&reporter);
+            absent.replaced_witnesses.extend(unreached_keys.contains(key).then_some(reporter));
         }
     }
 

@@ -245,7 +245,11 @@ impl LocalClaim {
         let was_outdated = mesh.get_previous_roster_version() < Some(get_min_roster_version(store));
         for coverage in [&mut self.claim.complete, &mut self.claim.current] {
             // A relay with an empty disk starts with an old roster, and may have saved posts with the added relays.
-            let is_unknown = was_outdated || !coverage.is_vouched_for(previous.len());
+            // Its vouchers under the old roster have not vouched for those.
+            if was_outdated {
+                *coverage = Coverage::without_relays(mesh.list_peers());
+            }
+            let is_unknown = !coverage.is_vouched_for(previous.len());
             for relay in mesh.list_other_relays().filter(|&relay| mesh.is_listed(relay) != previous.contains(&relay)) {
                 coverage.set_unknown(relay, is_unknown && mesh.is_listed(relay));
             }

@@ -293,7 +293,7 @@ impl Replication {
         self.doubt_pairs(context, relay, &partners);
     }
 
-    fn doubt_pairs(&mut self, context: &Context, relay: RelayId, partners: &[RelayId]) {
+    pub(super) fn doubt_pairs(&mut self, context: &Context, relay: RelayId, partners: &[RelayId]) {
         if partners.is_empty() {
             return;
         }

@@ -35,7 +35,7 @@ impl Replication {
     }
 
     /// Tells whether `relay` is settled, provided that `is_sufficient` holds for what it has fetched. One that has sent no
-    /// claim counts as settled unless one of `homes` has lost posts: its partners stay selected without it.
+    /// claim counts as settled unless one of `homes` may lack posts: its partners stay selected without it.
     fn is_settled(
         &self,
         mesh: &Mesh,
@@ -48,7 +48,10 @@ impl Replication {
         let (claim, accepted) = match self.find_evidence(relay) {
             _ if relay == RelayId::LOCAL => (&self.local.claim, None),
             Some(evidence) => (&evidence.claim, evidence.accepted.as_ref()),
-            None => return !homes.iter().any(|&home| self.has_lost_posts(mesh, home)),
+            None => {
+                let has_gap = |home| self.find_refilled_coverage(home).is_some_and(|complete| !complete.has_no_gap());
+                return !homes.iter().any(|&home| self.has_lost_posts(mesh, home) || has_gap(home));
+            }
         };
         let has_fetched =
             |complete: &Coverage| complete.is_vouched_for(mesh.get_relay_count()) && is_sufficient(complete);
@@ -57,11 +60,16 @@ impl Replication {
 
     /// Tells whether `relay` is known to have a store that may lack posts that it has saved.
     fn has_lost_posts(&self, mesh: &Mesh, relay: RelayId) -> bool {
+        self.find_refilled_coverage(relay).is_some_and(|complete| !complete.is_vouched_for(mesh.get_relay_count()))
+    }
+
+    /// Returns the tangles for which `relay` claims a complete store, unless it is known to have lost no store.
+    fn find_refilled_coverage(&self, relay: RelayId) -> Option<&Coverage> {
         let claim = match relay {
             RelayId::LOCAL => Some(&self.local.claim),
             _ => self.find_evidence(relay).map(|evidence| &evidence.claim),
         };
-        claim.is_some_and(|claim| !claim.is_intact_addition() && !claim.complete.is_vouched_for(mesh.get_relay_count()))
+        claim.filter(|claim| !claim.is_intact_addition()).map(|claim| &claim.complete)
     }
 
     /// Classifies the copy of `tangle` that `relay` had as one of the former homes `homes`.

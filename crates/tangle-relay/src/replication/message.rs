@@ -60,8 +60,26 @@ pub(crate) enum RepairMessage {
     },
     /// A roster that may have the version of the receiver's and other relays.
     ForkedRoster(SignedRoster),
+    /// Precedes the first `InventoryRequest` of a connection, and follows the end of each absence.
+    Run(RunReport),
     #[serde(other)]
     Unknown,
+}
+
+/// A point in a run of a relay, as its run file records it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RunPosition {
+    pub id: String,
+    /// How often the run had connected to a relay that it had reported as absent.
+    pub return_count: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RunReport {
+    pub run: RunPosition,
+    /// What the run file last recorded of the store that the sender's present one has replaced. Without a run file,
+    /// it has an ID that no run has had.
+    pub lost_store: Option<RunPosition>,
 }
 
 /// Asks for an offer of every tangle that the sender should hold under `roster_version`, and then `InventoryEnd`.

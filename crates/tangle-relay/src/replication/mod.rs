@@ -20,6 +20,7 @@ mod former_pairs;
 mod handoff;
 mod history;
 mod inventory;
+mod lost_stores;
 mod message;
 mod outbox;
 mod peers;
@@ -52,7 +53,8 @@ use self::epoch::Epoch;
 use self::former_homes::FormerHomes;
 pub(crate) use self::former_homes::record_removed_relays;
 use self::history::DiskHistory;
-pub(crate) use self::message::{Ballot, RepairMessage};
+pub(crate) use self::lost_stores::{forget_lost_store, record_run_start};
+pub(crate) use self::message::{Ballot, RepairMessage, RunPosition};
 use self::message::{Currentness, Vote};
 use self::outbox::Outbox;
 use self::peers::PeerState;
@@ -80,6 +82,7 @@ pub(crate) struct Replication {
     former_homes: FormerHomes,
     absences: Absences,
     observations: Observations,
+    return_count: u64,
     reads: ReadTable,
     retained: RetainedCopies,
     upgrade_baseline: UpgradeBaseline,
@@ -111,6 +114,7 @@ impl Replication {
             former_homes: FormerHomes::default(),
             absences: Absences::load(store),
             observations: Observations::default(),
+            return_count: 0,
             reads: ReadTable::default(),
             retained: RetainedCopies::load(store),
             upgrade_baseline: UpgradeBaseline::load(store, mesh),
@@ -126,11 +130,11 @@ impl Replication {
 
     pub fn handle_connected(&mut self, context: &mut Context, relay: RelayId) {
         self.handle_joint_silence(context, relay);
+        self.send_run_report(context, relay);
         self.observations.record_return(relay);
         self.absences.clear_partners(&context.mesh.get_key(relay));
-        // The end of an absence must be sent before the two relays can save a post together.
         if self.absences.has_open_report(context.mesh, RelayId::LOCAL, relay) {
-            self.report_absences(context);
+            self.report_return(context);
         }
         let reports = self.absences.list_own_reports();
         if !reports.is_empty() {
@@ -160,6 +164,7 @@ impl Replication {
         if is_lagging {
             self.peers[relay.to_index()].lag_time = Some(context.now.monotonic);
         }
+        self.record_unfetched_pairs(context.mesh, relay, is_lagging);
         // A new connection starts with inventories.
         for tangle in self.peers[relay.to_index()].disconnect() {
             self.discard_offer(relay, &tangle, |_| true);
@@ -241,6 +246,7 @@ impl Replication {
                 }
             }
             RepairMessage::Progress(progress) => self.history.record_report(context.mesh.get_key(relay), progress),
+            RepairMessage::Run(report) => self.handle_run_report(context, relay, report),
             RepairMessage::RolledBack => self.handle_rollback(context, relay),
             RepairMessage::Handoff(tangle) => self.handle_handoff(context, relay, &tangle),
             RepairMessage::Retain(tangle) => self.handle_retain(relay, &tangle),

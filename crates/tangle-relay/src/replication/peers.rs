@@ -6,6 +6,7 @@ use std::time::Duration;
 use tangle_core::TangleId;
 
 use super::coverage::Coverage;
+use super::lost_stores::PeerRuns;
 use super::message::{StoreClaim, WitnessReport};
 use crate::message::Health;
 use crate::placement::RelayId;
@@ -61,6 +62,7 @@ pub(super) struct PeerState {
     /// The last report from the relay on the present connection, and the last one to it.
     pub witness_report: WitnessReport,
     pub sent_witness_report: WitnessReport,
+    pub runs: PeerRuns,
     /// When the last connection ended.
     pub loss_time: Option<Duration>,
     /// When posts from the relay last failed to arrive here.
@@ -135,7 +137,8 @@ impl PeerState {
     pub fn disconnect(&mut self) -> BTreeSet<TangleId> {
         // An inventory that was not fetched in full is no evidence.
         let evidence = self.evidence.take().filter(|_| self.missing_count == 0);
-        let next = Self { request_number: self.request_number, evidence, lag_time: self.lag_time, ..Self::default() };
+        let (request_number, runs) = (self.request_number, std::mem::take(&mut self.runs));
+        let next = Self { request_number, evidence, runs, lag_time: self.lag_time, ..Self::default() };
         std::mem::replace(self, next).content_tangles
     }
 }

@@ -67,6 +67,8 @@ impl RelayServer {
         let mut node = RelayNode::new(key, roster, get_feasible_options(config), store, rand::random())?;
         let recorder = run_file.clone();
         node.set_roster_recorder(move |version| recorder.save_roster_version(version));
+        let recorder = run_file.clone();
+        node.set_return_recorder(move |count| recorder.save_return_count(count));
 
         let (exit_sender, exit) = oneshot::channel();
         let transport = Transport::bind(TransportOptions {

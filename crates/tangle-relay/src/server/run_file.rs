@@ -5,6 +5,7 @@
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::Sender;
 use std::sync::{Arc, Mutex};
 
 use tangle_core::PublicKey;
@@ -13,7 +14,9 @@ use tangle_store::Store;
 
 use crate::RelayNode;
 use crate::limits::{ROSTER_SYNC_TIMEOUT, TICK_INTERVAL};
-use crate::replication::{mark_disk_as_replaced, require_roster_version};
+use crate::replication::{
+    RunPosition, forget_lost_store, mark_disk_as_replaced, record_run_start, require_roster_version,
+};
 use crate::revoked_keys::set_filter_complete;
 use crate::values::{read_value, write_value};
 
@@ -31,6 +34,8 @@ pub struct RunRecord {
     roster_version: u64,
     /// The public key of the relay that had this roster.
     relay_key: Option<PublicKey>,
+    /// See [`RunPosition::return_count`].
+    return_count: u64,
 }
 
 impl RunRecord {
@@ -40,12 +45,14 @@ impl RunRecord {
         let id = lines.next().unwrap_or_default().to_owned();
         let mut parse_number = || lines.next().and_then(|line| line.parse().ok()).unwrap_or(0);
         let (sequence, roster_version) = (parse_number(), parse_number());
-        Self { id, sequence, roster_version, relay_key: lines.next().and_then(|line| line.parse().ok()) }
+        let relay_key = lines.next().and_then(|line| line.parse().ok());
+        let return_count = lines.next().and_then(|line| line.parse().ok()).unwrap_or(0);
+        Self { id, sequence, roster_version, relay_key, return_count }
     }
 
     fn encode_text(&self) -> String {
-        let key_line = self.relay_key.map(|key| format!("{key}\n")).unwrap_or_default();
-        format!("{}\n{}\n{}\n{key_line}", self.id, self.sequence, self.roster_version)
+        let key = self.relay_key.map(|key| key.to_string()).unwrap_or_default();
+        format!("{}\n{}\n{}\n{key}\n{}\n", self.id, self.sequence, self.roster_version, self.return_count)
     }
 
     fn encode_id(&self) -> Vec<u8> {
@@ -54,6 +61,7 @@ impl RunRecord {
 
     pub fn update_progress(&mut self, node: &RelayNode) {
         self.sequence = node.get_store().get_last_sequence();
+        self.return_count = node.get_return_count();
         self.roster_version = self.roster_version.max(node.get_roster().roster.version);
     }
 }
@@ -61,14 +69,19 @@ impl RunRecord {
 /// Marks the disk as replaced if `store` is not the one that `last_run` describes, or lacks posts that it had then.
 /// Returns the record of the run with the unique `id`, which the caller must store after the next commit.
 pub fn record_run(store: &mut Store, last_run: &RunRecord, id: String) -> RunRecord {
-    let run = RunRecord { id, sequence: store.get_last_sequence(), ..last_run.clone() };
+    let run = RunRecord { id, sequence: store.get_last_sequence(), return_count: 0, ..last_run.clone() };
     let (known_ids, last_id) = (read_value::<[Vec<u8>; 2]>(store, RUN_FILE_KEY), last_run.encode_id());
     if known_ids.is_none() && last_id.is_empty() && store.get_open_report().was_empty {
         // No key of a new network is revoked. An added relay takes this back.
         set_filter_complete(store, true);
     }
     let is_same_store = known_ids.map_or(last_id.is_empty(), |ids| !last_id.is_empty() && ids.contains(&last_id));
-    if !is_same_store || run.sequence < last_run.sequence {
+    let is_replaced = !is_same_store || run.sequence < last_run.sequence;
+    // Without a run file, the last run is unknown, so it gets an ID that no relay has seen.
+    let lost_id = if last_id.is_empty() { format!("before {}", run.id) } else { last_run.id.clone() };
+    let lost_store = RunPosition { id: lost_id, return_count: last_run.return_count };
+    record_run_start(store, &run.id, (is_replaced || last_id.is_empty()).then_some(lost_store));
+    if is_replaced {
         tracing::info!(
             "the last run used another or a newer store; this one counts as replaced until it has caught up"
         );
@@ -102,6 +115,10 @@ impl RunFile {
             let path = path.display();
             tracing::warn!(%path, %error, "cannot record this run, so the store counts as replaced after each start");
             mark_disk_as_replaced(store);
+            if !store.get_open_report().was_empty {
+                // Each plain restart would otherwise count as an unseen run.
+                forget_lost_store(store);
+            }
         }
         Arc::new(Self { path: path.to_owned(), record: Mutex::new(record), has_failed: AtomicBool::new(false) })
     }
@@ -112,17 +129,18 @@ impl RunFile {
 
     /// Writes the numbers of `record` that are ahead of the file. After a failure, the next call tries again.
     ///
-    /// The lock is released before the sync, so that a slow sync delays no later write.
-    fn save_record(&self, record: RunRecord) {
+    /// The lock and `write_guard` are dropped before the sync, so that a slow sync delays no later write.
+    fn save_record(&self, record: RunRecord, write_guard: Option<Sender<()>>) {
         let mut saved = self.record.lock().expect("no holder of the lock panics");
         let (sequence, roster_version) =
             (record.sequence.max(saved.sequence), record.roster_version.max(saved.roster_version));
-        let record = RunRecord { sequence, roster_version, ..record };
+        let return_count = record.return_count.max(saved.return_count);
+        let record = RunRecord { sequence, roster_version, return_count, ..record };
         if !self.has_failed.swap(false, Ordering::Relaxed) && record == *saved {
             return;
         }
         let result = overwrite_record(&self.path, &record).inspect(|_| *saved = record);
-        drop(saved);
+        drop((saved, write_guard));
         if let Err(error) = result.and_then(|file| file.sync_data()) {
             self.has_failed.store(true, Ordering::Relaxed);
             tracing::debug!(path = %self.path.display(), %error, "cannot update the run file");
@@ -133,16 +151,26 @@ impl RunFile {
     pub fn save_roster_version(self: &Arc<Self>, roster_version: u64) {
         let (run_file, (sender, receiver)) = (self.clone(), std::sync::mpsc::channel::<()>());
         std::thread::spawn(move || {
-            run_file.save_record(RunRecord { roster_version, ..run_file.get_record() });
+            run_file.save_record(RunRecord { roster_version, ..run_file.get_record() }, None);
             drop(sender);
         });
         let _ = receiver.recv_timeout(ROSTER_SYNC_TIMEOUT);
     }
 
+    /// Returns once `return_count` is written, or after [`TICK_INTERVAL`]. The sync follows in the background, since
+    /// the other relays doubt a machine that falls silent.
+    pub fn save_return_count(self: &Arc<Self>, return_count: u64) {
+        let (run_file, (sender, receiver)) = (self.clone(), std::sync::mpsc::channel());
+        std::thread::spawn(move || {
+            run_file.save_record(RunRecord { return_count, ..run_file.get_record() }, Some(sender))
+        });
+        let _ = receiver.recv_timeout(TICK_INTERVAL);
+    }
+
     pub fn save_progress(&self, node: &RelayNode) {
         let mut record = self.get_record();
         record.update_progress(node);
-        self.save_record(record);
+        self.save_record(record, None);
     }
 
     /// Starts a thread that saves the progress of `node` once a tick, until the node stops.
@@ -155,7 +183,7 @@ impl RunFile {
                     record
                 });
                 let Ok(record) = result else { return };
-                self.save_record(record);
+                self.save_record(record, None);
                 std::thread::sleep(TICK_INTERVAL);
             }
         });

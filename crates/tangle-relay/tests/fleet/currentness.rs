@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::fleet::{CONVERGENCE_TIMEOUT, Fleet, create_posts, get_tangle};
+use crate::fleet::{CONVERGENCE_TIMEOUT, Fleet, create_posts, create_relay_info, get_tangle};
 
 /// Starts three relays that all hold tangle 0, with two posts.
 fn start_with_posts() -> Fleet {
@@ -123,4 +123,25 @@ fn two_substitutes_behind_a_partition_hide_no_saved_post() {
     fleet.network.run_for(CONVERGENCE_TIMEOUT);
     let feed = fleet.get_device(reader).get_feed(feeds[0]).unwrap();
     assert!(!feed.is_current || feed.post_count == 1, "the reader is current without the saved post");
+}
+
+/// The gateway and a second relay are half of the old roster, so they go on calling feeds current.
+#[test]
+fn a_device_in_use_leaves_a_removed_gateway_that_lacks_the_new_roster() {
+    let mut fleet = Fleet::start(3);
+    let (device, _) = fleet.start_author(1);
+    fleet.wait_until_device_is_current(device);
+    let address = fleet.get_device(device).get_status().relay_address;
+    let gateway = (0..3).find(|&index| Some(create_relay_info(index).address) == address).unwrap();
+    let (informed, removed_key) = ((gateway + 1) % 3, fleet.keys[gateway]);
+    let (informed_host, others) = (fleet.hosts[informed], [gateway, (gateway + 2) % 3].map(|index| fleet.hosts[index]));
+    fleet.network.cut_links(others.into_iter().flat_map(|other| [(informed_host, other), (other, informed_host)]));
+    fleet.change_roster_on(&[informed], |relays| relays.retain(|relay| relay.key != removed_key));
+    fleet.network.cut_links([(device, others[1])]);
+    let has_moved = (0..30).any(|_| {
+        fleet.network.request_flush(device);
+        fleet.network.run_for(Duration::from_secs(60));
+        fleet.get_device(device).get_status().relay_address != address
+    });
+    assert!(has_moved, "the device uses the removed relay after 30 minutes");
 }

@@ -7,6 +7,8 @@ mod currentness;
 mod devices;
 mod disks;
 mod fleet;
+mod lost_rosters;
+mod lost_stores;
 mod mailboxes;
 mod reads;
 mod removal;

@@ -28,6 +28,9 @@ impl Node for DeviceNode {
             }
             Event::Frame { connection, frame } => match Frame::decode(connection, &frame) {
                 frame if self.gateway.is_session(connection) => self.handle_gateway_frame(now, io, frame),
+                frame if self.gateway.is_roster_check(connection) => {
+                    self.gateway.handle_roster_check_frame(&mut self.context, now, frame)
+                }
                 frame => self.call_peers(now, io, |peers, scope| peers.handle_frame(scope, connection, frame)),
             },
             Event::Closed { connection, reason } => {

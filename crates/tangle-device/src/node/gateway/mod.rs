@@ -7,6 +7,7 @@ mod network;
 mod probe;
 mod progress;
 mod provisional;
+mod roster_check;
 mod timeouts;
 
 use std::collections::VecDeque;
@@ -23,6 +24,7 @@ pub(super) use self::dialer::Dialer;
 use self::disk_stall::DiskStallTimer;
 use self::probe::Probe;
 use self::progress::ProgressTracker;
+use self::roster_check::RosterCheck;
 use self::timeouts::{SMALL_FRAME_BYTES, Timeouts, Traffic};
 use super::{Context, take_due_timer};
 
@@ -60,6 +62,7 @@ pub(super) struct Gateway {
     pub roster: Option<SignedRoster>,
     dialer: Dialer,
     session: Option<Session>,
+    roster_check: RosterCheck,
     /// The connections of ended sessions, which the next flush closes.
     obsolete_connections: Vec<ConnectionId>,
     /// The latest refusal in place of a `Welcome`, until a relay sends one.
@@ -212,6 +215,7 @@ impl Gateway {
     /// Dials if there is no session, or if it should be replaced. `is_waiting` tells whether a feed or a receipt is due.
     pub fn flush(&mut self, context: &mut Context, now: Time, io: &mut dyn Io, is_waiting: bool) {
         self.obsolete_connections.drain(..).for_each(|connection| io.close(connection));
+        self.start_due_roster_check(context, now, io);
         self.dialer.skips_fallbacks = self.is_provisional() && self.roster.is_some();
         let is_waiting = is_waiting || !self.is_connected();
         let disk_stall = self.disk_stall_timer.measure_stall(context.get_store(), now.monotonic);
@@ -272,7 +276,7 @@ impl Gateway {
         self.dialer.stop(io);
     }
 
-    /// Returns whether `connection` was the session or an attempt at one.
+    /// Returns whether `connection` was the session, an attempt at one or the roster check.
     pub fn handle_closed(
         &mut self,
         context: &mut Context,
@@ -280,6 +284,9 @@ impl Gateway {
         connection: ConnectionId,
         reason: &DisconnectReason,
     ) -> bool {
+        if self.roster_check.connection.take_if(|check| *check == connection).is_some() {
+            return true;
+        }
         if self.is_session(connection) && !self.is_established() {
             self.take_session(context, now.monotonic);
         }
@@ -334,10 +341,13 @@ impl Gateway {
             }
             ControlMessage::ProvisionalCertificate(certificate) => self.handle_certificate(context, now, &certificate),
             ControlMessage::Roster(roster)
-                if self.roster.as_ref().is_some_and(|own| roster.roster.version < own.roster.version)
+                if let Some(own) = self.roster.as_ref().filter(|own| roster.roster.version < own.roster.version)
                     && session.is_trusted =>
             {
-                session.has_older_roster = true;
+                if !std::mem::replace(&mut session.has_older_roster, true) {
+                    // After a restore of the whole network, only devices have this roster.
+                    send_control_message(io, session.connection, &ControlMessage::Roster(own.clone()));
+                }
             }
             ControlMessage::Roster(roster) => match self.adopt_roster(context, roster) {
                 // A channel reports `is_current` only once.
@@ -407,6 +417,7 @@ impl Gateway {
     fn take_session(&mut self, context: &mut Context, last_input_time: Duration) -> Option<Session> {
         let session = self.session.take()?;
         self.obsolete_connections.push(session.connection);
+        self.obsolete_connections.extend(self.roster_check.connection.take());
         context.engine.remove_connection(session.connection);
         if session.is_established {
             self.last_input_time = last_input_time;

@@ -27,6 +27,11 @@ impl Gateway {
         self.roster.as_ref().is_some_and(|signed| signed.roster.find_relay(key).is_some())
     }
 
+    /// Tells why no feed is current, if the gateway's roster is the reason.
+    pub fn describe_older_roster(&self) -> Option<String> {
+        self.has_older_roster().then(|| "the relay lacks this device's newer roster, so no feed is current".to_owned())
+    }
+
     /// Returns the network's ticket, with the roster's addresses in place of any that it no longer lists.
     pub fn get_network_ticket(&self) -> Option<NetworkTicket> {
         let mut ticket = self.network.clone()?;

@@ -211,9 +211,7 @@ fn a_home_does_not_vouch_for_two_others_whose_last_frames_it_lost() {
     }
 }
 
-/// An expected failure: journal/bug-unseen-return-claims-current.md.
 #[test]
-#[should_panic(expected = "is current without a post")]
 fn an_absent_home_that_runs_only_during_a_short_cut_hides_no_post() {
     use Action::{Cut, Save, Start, Stop, WaitMs, Wipe};
     run_actions(5, &[Stop(0), WaitMs(4000), Wipe(4), Cut(25), Save, Start(0), Save, Stop(0), Wipe(3), Cut(0)]).unwrap();
@@ -301,4 +299,12 @@ fn relays_with_two_rosters_of_one_version_are_not_current_until_the_next_version
         let home = fleet.rank_relays(tangle)[0];
         fleet.wait_until_current(home, tangle, 2);
     }
+}
+
+#[test]
+fn a_home_that_missed_a_post_and_an_addition_hides_no_post() {
+    use Action::{Add, Save, Start, Stop, WaitMs, Wipe};
+    let setup = [Stop(0), Save, Stop(1), Stop(2), Start(0)];
+    let faults = [Stop(0), Wipe(1), Add].map(|action| [action, Save, WaitMs(4000)]);
+    run_actions(5, &[&setup[..], faults.as_flattened()].concat()).unwrap();
 }

@@ -47,9 +47,21 @@ fn an_added_relay_on_a_new_machine_does_not_count_as_intact() {
     assert!(world.check_liveness().unwrap_err().contains("are not current"));
 }
 
-/// An expected failure: journal/bug-absent-wiped-added-block-currentness.md.
 #[test]
-#[should_panic(expected = "assertion failed: becomes_current")]
 fn a_restarted_home_refills_an_empty_one_after_a_majority_was_down() {
     assert!(becomes_current(&[ABSENCE, &[Stop(2), Wipe(1), Start(2)]]));
+}
+
+#[test]
+fn no_witness_covers_a_home_that_ran_unseen_while_a_majority_was_down() {
+    for keeps_run_file in [false, true] {
+        let mut world = World::start(5);
+        let unseen_run = [Stop(2), Stop(1), WaitMs(4000), Cut(0b11000), Start(0), Start(1), Save, Stop(0), Stop(1)];
+        perform_actions(&mut world, &[ABSENCE, &unseen_run].concat()).unwrap();
+        if !keeps_run_file {
+            world.fleet.run_records.insert(1, Default::default());
+        }
+        perform_actions(&mut world, &[Cut(0), Wipe(1), Start(2), WaitMs(20_000)]).unwrap();
+        assert!(world.check_liveness().unwrap_err().contains("are not current"));
+    }
 }

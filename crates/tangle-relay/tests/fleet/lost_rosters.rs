@@ -1,0 +1,71 @@
+//! A roster that the reachable relays have lost, and a device has kept.
+
+use tangle_core::TangleId;
+use tangle_virtual::HostId;
+
+use crate::fleet::{CONVERGENCE_TIMEOUT, Fleet};
+
+/// Adds a fourth relay, which saves a post of the returned feed. The first three then start on new machines, while the
+/// fourth is down and the post's author is offline. The returned reader is offline, and has the second roster.
+fn lose_roster() -> (Fleet, HostId, TangleId) {
+    let mut fleet = Fleet::start(3);
+    let added = fleet.add_relay();
+    fleet.network.run_for(CONVERGENCE_TIMEOUT);
+    let (author, feeds) = fleet.start_author(8);
+    let feed = *feeds.iter().find(|feed| fleet.rank_relays(feed)[..3].contains(&added)).unwrap();
+    let reader = fleet.start_follower(&[feed]);
+    fleet.wait_until_device_is_current(reader);
+    fleet.set_online(reader, false);
+    fleet.publish_post(author, feed, 10);
+    fleet.network.run_for(CONVERGENCE_TIMEOUT);
+    fleet.set_online(author, false);
+    fleet.kill_relay(added);
+    (0..3).for_each(|index| fleet.wipe_relay(index));
+    (0..3).for_each(|index| fleet.start_relay(index));
+    fleet.network.run_for(CONVERGENCE_TIMEOUT);
+    (fleet, reader, feed)
+}
+
+#[test]
+fn a_device_returns_a_lost_roster_and_waits_for_the_added_relay() {
+    let (mut fleet, reader, feed) = lose_roster();
+    fleet.set_online(reader, true);
+    let is_current = |fleet: &mut Fleet, device| fleet.get_device(device).get_feed(feed).unwrap().is_current;
+    fleet.assert_during(CONVERGENCE_TIMEOUT, |fleet| !is_current(fleet, reader));
+    assert!((0..3).all(|index| fleet.get_node(index).get_roster().roster.version == 2));
+    let new_reader = fleet.start_follower(&[feed]);
+    fleet.assert_during(CONVERGENCE_TIMEOUT, |fleet| !is_current(fleet, reader) && !is_current(fleet, new_reader));
+    assert_eq!(fleet.get_status(0).details.irreplaceable_relays, [fleet.keys[3]]);
+
+    fleet.start_relay(3);
+    fleet.wait_until(|fleet| is_current(fleet, reader));
+    assert_eq!(fleet.count_shown_posts(reader, &[feed]), 1);
+}
+
+#[test]
+fn a_device_that_returned_a_lost_roster_is_current_once_the_added_relay_is_removed() {
+    let (mut fleet, reader, _) = lose_roster();
+    fleet.set_online(reader, true);
+    fleet.wait_until(|fleet| (0..3).all(|index| fleet.get_node(index).get_roster().roster.version == 2));
+    fleet.network.run_for(CONVERGENCE_TIMEOUT);
+    fleet.remove_relay(3);
+    fleet.wait_until_device_is_current(reader);
+}
+
+#[test]
+fn a_relay_that_has_missed_a_roster_does_not_take_it_for_a_lost_one() {
+    let mut fleet = Fleet::start(3);
+    let (device, _) = fleet.start_author(1);
+    fleet.partition_relays(&[0]);
+    fleet.change_roster_on(&[1, 2], |_| {});
+    fleet.network.run_for(CONVERGENCE_TIMEOUT);
+    fleet.network.heal_links();
+    fleet.network.partition_hosts(&[device, fleet.hosts[0]]);
+    fleet.wait_until(|fleet| {
+        fleet.get_device(device).get_status().relay_refusal.is_some_and(|text| text.contains("roster"))
+    });
+    fleet.network.run_for(CONVERGENCE_TIMEOUT);
+    fleet.network.heal_links();
+    fleet.assert_during(CONVERGENCE_TIMEOUT, |fleet| fleet.get_status(0).is_store_complete);
+    fleet.wait_until_device_is_current(device);
+}

@@ -1,0 +1,129 @@
+//! A home that loses its store while another one is absent: what the third concludes from the run file.
+
+use std::time::Duration;
+
+use crate::fleet::{Fleet, create_posts, get_tangle};
+
+/// Longer than the connection timeout and the window of a joint loss.
+const FAULT_INTERVAL: Duration = Duration::from_secs(8);
+
+fn wait_for_suspension(fleet: &mut Fleet) {
+    fleet.network.run_for(tangle_relay::RelayOptions::default().substitute_delay + 2 * FAULT_INTERVAL);
+}
+
+/// Relays with run files, and the indexes of the homes of tangle 0.
+struct Fixture {
+    fleet: Fleet,
+    absent: usize,
+    wiped: usize,
+    third: usize,
+}
+
+impl Fixture {
+    /// All homes have two posts.
+    fn start(relay_count: usize) -> Self {
+        let mut fleet = Fleet::create(relay_count);
+        fleet.run_records.extend((0..relay_count).map(|index| (index, Default::default())));
+        fleet.start_relays();
+        let [absent, wiped, third, ..] = fleet.rank_relays(&get_tangle(0))[..] else { unreachable!() };
+        fleet.save_posts(&[absent, wiped, third], create_posts(0, &[1]));
+        fleet.wait_until_current(third, &get_tangle(0), 2);
+        Self { fleet, absent, wiped, third }
+    }
+
+    /// Saves a post on `absent` and `wiped`, stops the former, empties the latter's disk, and ends the partition.
+    fn assert_unseen_save_is_awaited(self, keeps_run_file: bool) {
+        let (Self { mut fleet, absent, wiped, third }, tangle) = (self, get_tangle(0));
+        fleet.insert_posts(wiped, create_posts(0, &[1, 2]));
+        fleet.wait_until(|fleet| [wiped, absent].iter().all(|&home| fleet.get_post_count(home, &tangle) == 3));
+        fleet.kill_relay(absent);
+        fleet.wipe_relay(wiped);
+        if !keeps_run_file {
+            fleet.run_records.insert(wiped, Default::default());
+        }
+        fleet.network.heal_links();
+        fleet.start_relay(wiped);
+        // A read needs the vote of `wiped`, which follows its run report.
+        fleet.wait_until(|fleet| fleet.get_node(wiped).get_linked_relay_count() == fleet.hosts.len() - 1);
+        fleet.network.run_for(Duration::from_millis(100));
+        fleet.assert_never_current(&[wiped, third], &tangle);
+        // With more relays, those that have missed `absent` throughout are a majority, and suspend it.
+        if fleet.hosts.len() == 3 {
+            wait_for_suspension(&mut fleet);
+            fleet.assert_never_current(&[wiped, third], &tangle);
+        }
+        assert_eq!(fleet.get_status(third).details.irreplaceable_relays, [fleet.keys[absent]]);
+        fleet.start_relay(absent);
+        fleet.wait_until_current(third, &tangle, 3);
+    }
+}
+
+#[test]
+fn an_unseen_run_before_a_new_disk_or_machine_hides_no_post() {
+    for keeps_run_file in [true, false] {
+        let mut fixture = Fixture::start(5);
+        let Fixture { ref mut fleet, absent, wiped, .. } = fixture;
+        fleet.partition_relays(&[absent]);
+        fleet.network.run_for(FAULT_INTERVAL);
+        fleet.kill_relay(wiped);
+        fleet.network.run_for(FAULT_INTERVAL);
+        fleet.network.heal_links();
+        fleet.partition_relays(&[absent, wiped]);
+        fleet.start_relay(wiped);
+        fleet.network.run_for(FAULT_INTERVAL);
+        fixture.assert_unseen_save_is_awaited(keeps_run_file);
+    }
+}
+
+#[test]
+fn a_return_during_a_cut_that_does_not_time_out_hides_no_post() {
+    for keeps_run_file in [true, false] {
+        let mut fixture = Fixture::start(3);
+        let Fixture { ref mut fleet, absent, third, .. } = fixture;
+        fleet.kill_relay(absent);
+        fleet.network.run_for(FAULT_INTERVAL);
+        fleet.partition_relays(&[third]);
+        fleet.start_relay(absent);
+        fixture.assert_unseen_save_is_awaited(keeps_run_file);
+    }
+}
+
+#[test]
+fn a_new_disk_and_a_restart_after_it_do_not_block_currentness() {
+    let (Fixture { mut fleet, absent, wiped, third }, tangle) = (Fixture::start(3), get_tangle(0));
+    fleet.kill_relay(absent);
+    fleet.network.run_for(FAULT_INTERVAL);
+    fleet.wipe_relay(wiped);
+    fleet.start_relay(wiped);
+    fleet.wait_until_current(wiped, &tangle, 2);
+    fleet.kill_relay(wiped);
+    fleet.network.run_for(FAULT_INTERVAL);
+    fleet.start_relay(wiped);
+    fleet.wait_until_current(third, &tangle, 2);
+    fleet.assert_during(FAULT_INTERVAL, |fleet| fleet.is_current(third, &tangle));
+}
+
+#[test]
+fn a_suspension_among_three_relays_ends_the_wait_after_a_silent_home_gets_a_new_disk() {
+    let Fixture { mut fleet, absent, wiped, .. } = Fixture::start(3);
+    fleet.kill_relay(absent);
+    fleet.network.run_for(FAULT_INTERVAL);
+    fleet.network.set_paused(fleet.hosts[wiped], true);
+    fleet.network.run_for(FAULT_INTERVAL);
+    fleet.wipe_relay(wiped);
+    fleet.start_relay(wiped);
+    wait_for_suspension(&mut fleet);
+    fleet.wait_until_current(wiped, &get_tangle(0), 2);
+}
+
+#[test]
+fn a_suspended_home_that_returns_to_a_majority_hides_no_post() {
+    let mut fixture = Fixture::start(3);
+    let Fixture { ref mut fleet, absent, third, .. } = fixture;
+    fleet.kill_relay(absent);
+    wait_for_suspension(fleet);
+    fleet.partition_relays(&[third]);
+    fleet.network.run_for(FAULT_INTERVAL);
+    fleet.start_relay(absent);
+    fixture.assert_unseen_save_is_awaited(true);
+}
