@@ -277,7 +277,7 @@ impl Replication {
 
     /// The same holds for two relays that stop together while posts from either may not have arrived here, and for
     /// a relay that is lost while it may have had a connection to a silent one. A silent relay may also meet an absent
-    /// one that starts behind the partition.
+    /// one that starts behind the partition, or have met one that returned before the silence was noticed.
     pub(super) fn handle_joint_loss(&mut self, context: &Context, relay: RelayId) {
         let (mesh, now) = (&*context.mesh, context.now.monotonic);
         self.peers[relay.to_index()].loss_time = Some(now);
@@ -285,6 +285,7 @@ impl Replication {
         let has_lagged = |relay: RelayId| is_recent(self.peers[relay.to_index()].lag_time) || mesh.is_silent(relay);
         let is_partner = |&other: &RelayId| {
             let may_have_met = is_recent(self.peers[other.to_index()].loss_time)
+                || (has_lagged(relay) && is_recent(self.peers[other.to_index()].connect_time))
                 || (mesh.is_silent(relay) && mesh.get_connection(other).is_none())
                 || (mesh.is_silent(other) && !self.absences.has_reported(mesh, relay, other));
             other != relay && may_have_met && (has_lagged(relay) || has_lagged(other))

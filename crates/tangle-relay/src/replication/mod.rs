@@ -130,6 +130,7 @@ impl Replication {
 
     pub fn handle_connected(&mut self, context: &mut Context, relay: RelayId) {
         self.handle_joint_silence(context, relay);
+        self.peers[relay.to_index()].connect_time = Some(context.now.monotonic);
         self.send_run_report(context, relay);
         self.observations.record_return(relay);
         self.absences.clear_partners(&context.mesh.get_key(relay));

@@ -63,6 +63,8 @@ pub(super) struct PeerState {
     pub witness_report: WitnessReport,
     pub sent_witness_report: WitnessReport,
     pub runs: PeerRuns,
+    /// When the present connection began.
+    pub connect_time: Option<Duration>,
     /// When the last connection ended.
     pub loss_time: Option<Duration>,
     /// When posts from the relay last failed to arrive here.

@@ -89,6 +89,25 @@ fn a_return_during_a_cut_that_does_not_time_out_hides_no_post() {
 }
 
 #[test]
+fn a_home_that_returns_empty_before_its_partner_times_out_hides_no_post() {
+    let (Fixture { mut fleet, absent, wiped, third }, tangle) = (Fixture::start(5), get_tangle(0));
+    fleet.kill_relay(wiped);
+    fleet.network.run_for(FAULT_INTERVAL);
+    fleet.partition_relays(&[absent, wiped]);
+    fleet.start_relay(wiped);
+    fleet.insert_posts(wiped, create_posts(0, &[1, 2]));
+    fleet.wait_until(|fleet| [wiped, absent].iter().all(|&home| fleet.get_post_count(home, &tangle) == 3));
+    fleet.wipe_relay(wiped);
+    fleet.network.heal_links();
+    fleet.partition_relays(&[absent]);
+    fleet.start_relay(wiped);
+    fleet.network.run_for(FAULT_INTERVAL);
+    fleet.assert_never_current(&[wiped, third], &tangle);
+    fleet.network.heal_links();
+    fleet.wait_until_current(third, &tangle, 3);
+}
+
+#[test]
 fn a_new_disk_and_a_restart_after_it_do_not_block_currentness() {
     let (Fixture { mut fleet, absent, wiped, third }, tangle) = (Fixture::start(3), get_tangle(0));
     fleet.kill_relay(absent);
