@@ -19,4 +19,5 @@ not been built. A stolen provisional relay's 30 days and the irreplaceable opera
 **Narrowed since.** A device asks a random other relay for its roster a minute after it chose its gateway, and then hourly. After a failure
 it asks again after 2 minutes, then 4, and so on. The check sets no timer, so an idle device sleeps as before, and a reconnect costs nothing more.
 At 2 million connections it adds at most 560 handshakes a second, and one for each new gateway. The test is
-`a_device_in_use_leaves_a_removed_gateway_that_lacks_the_new_roster`. A command that runs for under a minute without a daemon never checks.
+`a_device_in_use_leaves_a_removed_gateway_that_lacks_the_new_roster`. A command that runs for under a minute without a daemon never checks,
+nor does a device in the background.

@@ -1,6 +1,6 @@
 //! Asks a second relay for its roster, since a gateway that was removed from it need not say so.
 //!
-//! The check sets no timer: it runs when it is due and something else has woken the device.
+//! The check sets no timer: it runs when it is due and something else has woken the device in the foreground.
 
 use std::time::Duration;
 
@@ -37,7 +37,7 @@ impl Gateway {
         if check.gateway_key.replace(session.key) != Some(session.key) {
             (check.start_time, check.delay) = (now.monotonic, FIRST_CHECK_DELAY);
         }
-        if now.monotonic < check.start_time + check.delay {
+        if self.is_background || now.monotonic < check.start_time + check.delay {
             return;
         }
         (check.start_time, check.delay) = (now.monotonic, (2 * check.delay).min(CHECK_INTERVAL));
