@@ -107,6 +107,19 @@ fn a_home_that_returns_empty_before_its_partner_times_out_hides_no_post() {
     fleet.wait_until_current(third, &tangle, 3);
 }
 
+/// An expected failure: journal/bug-currentness-misses-unseen-saves.md.
+#[test]
+#[should_panic(expected = "the condition is false at")]
+fn separate_uploads_to_an_absent_home_and_a_briefly_cut_one_hide_no_post() {
+    let mut fixture = Fixture::start(3);
+    let Fixture { ref mut fleet, absent, wiped, .. } = fixture;
+    fleet.partition_relays(&[absent]);
+    fleet.network.run_for(FAULT_INTERVAL);
+    fleet.save_posts(&[absent], create_posts(0, &[1, 2]));
+    fleet.partition_relays(&[wiped]);
+    fixture.assert_unseen_save_is_awaited(true);
+}
+
 #[test]
 fn a_new_disk_and_a_restart_after_it_do_not_block_currentness() {
     let (Fixture { mut fleet, absent, wiped, third }, tangle) = (Fixture::start(3), get_tangle(0));
