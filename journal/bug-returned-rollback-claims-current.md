@@ -5,3 +5,4 @@
 - **Cause:** A silent relay was doubted together with those that were absent when its silence was noticed, and not when it began.
 - **Fix:** A relay whose connection began in the last 3 s counts as a partner too. One that has kept its disk vouches again at once.
 - **Test:** `a_home_that_returns_empty_before_its_partner_times_out_hides_no_post`.
+- **Failed attempt:** Doing the same after a reset connection stalled the replacement of disks in a row beside an absent relay (seed 265).

@@ -111,3 +111,10 @@ Two empty relays and an absent third look the same as two wiped relays whose par
 A removed relay can keep the newer roster from its devices, and a device that only reads had no reason ever to leave it. Expiry
 would end that, but it would also stop a network whose operator is away, and every device with a wrong clock. Instead a device moves
 to another relay after 6 to 12 hours. At 2 million connections that adds about 60 reconnects a second to the expected 1,000.
+
+## The search on the released logic
+
+The search and its fixture were copied onto 7edd28b, with run files that hold only an ID. At depth 2, 71 of 3,974 sequences gave a wrong
+`is_current`. Nearly all restore an older disk of the same run, as in `rsync_restore_claims_current`. The others drain a relay behind a cut,
+or stop a home after a wipe. The 100 random sequences found nothing there, and depth 3 was not run. So this does not show that the search
+finds the known cases with additions and cancelled drains, which take more steps.

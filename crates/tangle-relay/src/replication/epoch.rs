@@ -285,7 +285,7 @@ impl Replication {
         let has_lagged = |relay: RelayId| is_recent(self.peers[relay.to_index()].lag_time) || mesh.is_silent(relay);
         let is_partner = |&other: &RelayId| {
             let may_have_met = is_recent(self.peers[other.to_index()].loss_time)
-                || (has_lagged(relay) && is_recent(self.peers[other.to_index()].connect_time))
+                || (mesh.is_silent(relay) && is_recent(self.peers[other.to_index()].connect_time))
                 || (mesh.is_silent(relay) && mesh.get_connection(other).is_none())
                 || (mesh.is_silent(other) && !self.absences.has_reported(mesh, relay, other));
             other != relay && may_have_met && (has_lagged(relay) || has_lagged(other))
