@@ -25,3 +25,11 @@ docs/storage.md. It is sound once the only copy is destroyed: promise 3 requires
 must destroy that copy. A second local copy of each unsaved post, as the store keeps of roots, would survive the case's 200 bytes, and was not
 tried. Devices do not scrub, and `doctor --repair` does not sign grants or revocations again. A log that lost whole final frames equals an
 older disk, so only a record outside it can show the loss; relays have one in `CONFIG.run`. Approved for the holding only.
+
+**Attempt with a second copy.** A prototype put each unsaved own post into the file `unsynced`, up to 256 KiB, and a repair took the lost
+post from there. The case passed when it damaged only the log, and failed as it is written, since it damages every copy. The prototype was
+not kept. Removing a text from that file takes a rewrite with two syncs: 200 saved posts caused 199 rewrites, against 3 without it.
+Leaving the copies in the file would keep erased texts on the disk, unless every erasure waits for a rewrite, also across a crash and on a
+full disk. That variant was not built.
+
+The loss of whole final segments [is now reported](bug-lost-index-hides-lost-segment.md).

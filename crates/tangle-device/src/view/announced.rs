@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tangle_core::{PostId, TangleId};
+use tangle_core::TangleId;
 use tangle_store::{Arrival, Store};
 
 use super::{EventKind, PostEvent};
@@ -112,8 +112,11 @@ impl DeviceNode {
         })?;
         let mut records = Vec::from_iter(messages.into_iter().filter_map(|(id, arrival_sequence)| {
             let sequence = super::deferred::find_event_sequence(store, &id, arrival_sequence)?;
-            (sequence <= max_sequence).then(|| encode_record(&id, sequence))
+            (sequence <= max_sequence).then(|| encode_record(id.get_prefix(), sequence))
         }));
+        for (prefix, sequence) in super::deferred::list_lost_event_sequences(store, &feed) {
+            records.extend((sequence <= max_sequence).then(|| encode_record(prefix, sequence)));
+        }
         store.drop_tangle(&feed)?;
         if !records.is_empty() {
             records.extend_from_slice(get_records(store, &feed));
@@ -153,8 +156,8 @@ impl DeviceNode {
     }
 }
 
-fn encode_record(id: &PostId, sequence: u64) -> Record {
-    (u128::from(u64::from_be_bytes(id.get_prefix())) << 64 | u128::from(sequence)).to_be_bytes()
+fn encode_record(id_prefix: [u8; 8], sequence: u64) -> Record {
+    (u128::from(u64::from_be_bytes(id_prefix)) << 64 | u128::from(sequence)).to_be_bytes()
 }
 
 fn get_sequence(record: &Record) -> u64 {

@@ -84,6 +84,18 @@ pub(super) fn find_event_sequence(store: &Store, id: &PostId, arrival_sequence: 
     DEFERRALS.get(store, &id.0).map_or(Some(arrival_sequence), |(_, sequence)| sequence)
 }
 
+/// Like [`find_event_sequence`], for each post that a repair has removed from `feed`, by ID prefix.
+pub(super) fn list_lost_event_sequences(store: &Store, feed: &TangleId) -> BTreeMap<[u8; 8], u64> {
+    let mut sequences = store.list_lost_sequences(feed);
+    for (id, (_, event_sequence)) in DEFERRALS.list(store) {
+        let prefix = PostId(id).get_prefix();
+        if let Some(sequence) = sequences.remove(&prefix).and(event_sequence) {
+            sequences.insert(prefix, sequence);
+        }
+    }
+    sequences
+}
+
 impl DeviceNode {
     /// Removes the postponed ones from the `events` of one arrival, or puts them at their late arrival.
     pub(super) fn apply_deferrals(&mut self, feed: TangleId, events: &mut Vec<PostEvent>) -> Result<()> {

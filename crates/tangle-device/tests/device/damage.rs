@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use tangle_core::{EncryptedAttachments, NewAttachment, PostId, Role, TangleId};
-use tangle_device::view::{PostChange, encode_message};
+use tangle_device::view::{EventKind, PostChange, encode_message};
 use tangle_device::{DeliveryProblemCause, DeviceNode, NodeOptions, PublishRequest};
 use tangle_store::{Disk, FileName, MemoryDisk, Store, StoreOptions};
 use tangle_virtual::{HostId, Stop};
@@ -300,4 +300,43 @@ fn a_feed_survives_the_destruction_of_its_unsaved_root() {
     world.network.run_for(SECOND);
     let unsynced = disk.read_to_end(FileName::Unsynced, 0).unwrap();
     assert!(!unsynced.windows(64).any(|window| window == root.signature().0), "the copy of a saved root was kept");
+}
+
+#[test]
+fn a_feed_that_is_deleted_while_damage_holds_its_posts_repeats_no_event() {
+    let mut world = World::start();
+    let (author, reader) = (world.add_person(), world.add_person());
+    let feed = world.call(author, |node, now| node.create_feed(now, "feed", true)).unwrap();
+    world.call(reader, |node, now| node.follow_feed(now, feed)).unwrap();
+    let ids = world.publish(author, feed, 3).unwrap();
+    world.wait_for_post_count(reader, feed, 3);
+    world.network.run_for(SECOND);
+    let batch = world.call(reader, |node, _| node.list_events(0, Some(&[feed]))).unwrap();
+    assert_eq!(batch.events.len(), 3);
+    let posts = world.get_node(reader).get_store_mut().read_posts(&feed, 0..u32::MAX, usize::MAX).unwrap();
+    // The device that leaves syncs the feed once more, which would fetch the damaged post.
+    let laptop = world.link_device(reader);
+    world.wait_for_post_count(laptop, feed, 3);
+    world.set_online(reader, false);
+    world.call(laptop, |node, now| node.leave_feed(now, feed)).unwrap();
+    world.network.run_for(SECOND);
+    world.sync_directly(reader, laptop).unwrap();
+    world.network.run_for(SECOND);
+    world.network.stop_node(reader, Stop::Kill);
+    let disk = world.devices[&reader].1.clone();
+    let (name, offset) = find_bytes(&disk, &posts.iter().find(|post| post.id() == ids[0]).unwrap().signature().0);
+    disk.write_at(name, offset, &[0; 64]).unwrap();
+
+    world.start_device(reader, false);
+    world.call(reader, |node, _| node.get_store_mut().continue_scrub());
+    world.network.run_for(SECOND);
+    assert_eq!(world.get_node(reader).get_store_mut().get_held_count(&feed).unwrap(), 2);
+    world.set_online(reader, true);
+    world.wait_until(reader, |node| !node.get_store().contains_tangle(&feed));
+    world.call(reader, |node, now| node.follow_feed(now, feed)).unwrap();
+    world.wait_for_post_count(reader, feed, 3);
+    world.network.run_for(SECOND);
+    let events = world.call(reader, |node, _| node.list_events(batch.sequence, Some(&[feed]))).unwrap().events;
+    assert!(ids.iter().all(|id| events.iter().any(|event| event.post.id == *id)));
+    assert!(events.iter().all(|event| event.kind == EventKind::Update), "a `post` event is repeated");
 }

@@ -153,6 +153,13 @@ impl Store {
         lost.into_iter().flat_map(|lost| lost.incomplete_posts.values()).collect()
     }
 
+    /// Lists the arrival sequence numbers that are kept for the posts that a repair removed, by ID prefix. For a post in a
+    /// record with a damaged head, the prefix may be that of its signature.
+    pub fn list_lost_sequences(&self, tangle: &TangleId) -> BTreeMap<[u8; 8], u64> {
+        let lost = self.tangles.get(tangle).and_then(|state| self.lost_posts.get(&state.number?));
+        lost.map(|lost| lost.sequences.clone()).unwrap_or_default()
+    }
+
     /// Gives new arrival sequence numbers to the posts above `after_sequence` that a repair removed and that are not
     /// back yet. A consumer of `list_arrivals` calls it first, or it would pass their numbers and never see them.
     pub fn renumber_lost_posts(&mut self, after_sequence: u64) {
