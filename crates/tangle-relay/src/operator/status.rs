@@ -66,7 +66,7 @@ impl NetworkStatus {
         self.relays.iter().filter(|report| report.can_save_posts()).count()
     }
 
-    pub(super) fn from_reports(roster: &Roster, relays: Vec<RelayReport>) -> Self {
+    pub fn from_reports(roster: &Roster, relays: Vec<RelayReport>) -> Self {
         let statuses = || relays.iter().filter_map(|report| report.status.as_ref());
         let reachable_count = statuses().count();
         let largest_count =

@@ -81,3 +81,13 @@ pub fn check_crashes(history: &History, report: &mut Report) {
         }
     }
 }
+
+pub fn check_downloads(history: &History, report: &mut Report) {
+    for (record, operation) in history.iterate_operations() {
+        if let Operation::Download { id, error } = operation {
+            report.assert(Promise::SavedFilesSurvive, record, error.is_none(), || {
+                format!("the file of post {id} cannot be downloaded: {}", error.as_deref().unwrap_or_default())
+            });
+        }
+    }
+}

@@ -47,6 +47,7 @@ pub fn check_history(history: &History, report: &mut Report) -> Result<()> {
     report.add_count("devices", history.collect_accounts().len());
     let shown = history.collect_shown_posts();
     durability::check_saved_posts(history, report);
+    durability::check_downloads(history, report);
     durability::check_unavailable_storage(history, report);
     durability::check_shown_posts_stay(history, &shown, report);
     durability::check_held_posts(history, &shown, report);

@@ -70,6 +70,11 @@ pub enum Operation {
         feed: String,
         id: String,
     },
+    /// A connected reader downloaded the file of the saved post `id`, after all faults.
+    Download {
+        id: String,
+        error: Option<String>,
+    },
     /// Whether the response of `route` contained the text with which post `id` was published.
     TextSearch {
         id: String,

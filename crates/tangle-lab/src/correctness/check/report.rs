@@ -47,6 +47,7 @@ pub enum Promise {
     JoinsAreAnswered,
     RemovalsPassQuotas,
     Encryption,
+    SavedFilesSurvive,
 }
 
 #[derive(Debug, Serialize)]

@@ -122,7 +122,7 @@ impl RecordingClient {
 }
 
 /// Returns the body of the post with the abbreviated `id` in the file `export`.
-fn find_body(export: &[u8], id: &str) -> Option<Vec<u8>> {
+pub fn find_body(export: &[u8], id: &str) -> Option<Vec<u8>> {
     let mut reader = tangle_device::ExportReader::new(export).ok()?;
     let mut posts = std::iter::from_fn(|| reader.read_chunk().ok()?).flat_map(|(_, posts)| posts);
     Some(posts.find(|post| abbreviate_id(post.id()) == id)?.body().bytes()?.to_vec())

@@ -3,8 +3,11 @@
 mod archive;
 mod changes;
 mod client;
+mod files;
 mod recorder;
 
 pub use archive::{ArchiveDamage, Forgery};
+pub use changes::find_body;
 pub use client::RecordingClient;
+pub use files::FilePost;
 pub use recorder::{Recorder, get_unix_time_us};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use rand::Rng;
 use rand::distr::Alphanumeric;
 use rand::seq::IndexedRandom;
@@ -103,11 +103,7 @@ impl World {
     /// Runs until the device has committed its calls, as a client waits for the response. Returns false on a timeout.
     pub fn wait_for_commit(&mut self, host: HostId) -> Result<bool> {
         let barrier = self.network.call_node(host, |node: &mut DeviceNode, _, _| node.request_barrier());
-        let result = self.run_until(COMMIT_TIMEOUT, |world| {
-            ensure!(world.network.get_node::<DeviceNode>(host).is_barrier_reached(barrier));
-            Ok(())
-        })?;
-        Ok(result.is_ok())
+        self.wait_until(COMMIT_TIMEOUT, |world| world.network.get_node::<DeviceNode>(host).is_barrier_reached(barrier))
     }
 
     pub fn draw_text(&mut self) -> String {
@@ -169,10 +165,16 @@ impl World {
     pub fn follow_feed(&mut self) -> Result<()> {
         let Some((host, feed)) = self.choose_device_and_feed() else { return Ok(()) };
         match self.rng.random_ratio(1, 3) {
-            true => self.call_device("unfollow_feed", host, |node, now| node.unfollow_feed(now, feed)),
-            false => self.call_device("follow_feed", host, |node, now| node.follow_feed(now, feed)),
-        };
+            true => self.unfollow_feed(host, feed),
+            false => _ = self.call_device("follow_feed", host, |node, now| node.follow_feed(now, feed)),
+        }
         Ok(())
+    }
+
+    pub fn unfollow_feed(&mut self, host: HostId, feed: TangleId) {
+        if self.call_device("unfollow_feed", host, |node, now| node.unfollow_feed(now, feed)).is_some() {
+            self.ledger.unfollowed_feeds.insert((self.network.get_node::<DeviceNode>(host).get_identity(), feed));
+        }
     }
 
     pub fn grant_role(&mut self) -> Result<()> {
@@ -244,9 +246,13 @@ impl World {
         let [Some(host), Some(peer)] = [(); 2].map(|()| self.choose_host(Machine::is_awake_device)) else {
             return Ok(());
         };
+        self.start_direct_sync(host, peer);
+        Ok(())
+    }
+
+    pub fn start_direct_sync(&mut self, host: HostId, peer: HostId) {
         let ticket = self.network.get_node::<DeviceNode>(peer).get_peer_ticket().unwrap_or_default();
         self.call_device("direct_sync", host, |node, _| node.start_sync(&ticket).map(|_| peer));
-        Ok(())
     }
 
     /// Returns a machine of `person` that has no identity, adding one if the limit allows.
@@ -281,13 +287,18 @@ impl World {
 
     fn pair_device(&mut self) -> Result<()> {
         let Some(inviter) = self.choose_host(Machine::is_awake_device) else { return Ok(()) };
+        self.pair_with_inviter(inviter, ENROLLMENT_TIMEOUT).map(drop)
+    }
+
+    /// Returns whether a new device was paired within `timeout`, or `None` without a blank machine or an invite.
+    pub fn pair_with_inviter(&mut self, inviter: HostId, timeout: Duration) -> Result<Option<bool>> {
         let blank_host = self.machines[inviter.0].person.and_then(|person| self.find_blank_device(person));
-        let Some(host) = blank_host else { return Ok(()) };
+        let Some(host) = blank_host else { return Ok(None) };
         let level = if self.rng.random() { KeyLevel::Manage } else { KeyLevel::Standard };
         let invite = |node: &mut DeviceNode, now| node.invite_device(now, level, Vec::new(), None);
-        let Some(ticket) = self.call_device("invite_device", inviter, invite) else { return Ok(()) };
+        let Some(ticket) = self.call_device("invite_device", inviter, invite) else { return Ok(None) };
         let start = |now, store, key, seed| EnrollmentNode::start_pairing(now, store, key, &ticket, seed);
-        self.enroll_device("pair_device", host, ENROLLMENT_TIMEOUT, start).map(drop)
+        self.enroll_device("pair_device", host, timeout, start).map(Some)
     }
 
     pub fn recover_device(&mut self) -> Result<()> {

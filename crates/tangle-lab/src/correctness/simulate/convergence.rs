@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use tangle_core::TangleId;
 use tangle_device::DeviceNode;
 use tangle_relay::{RelayNode, RelayStatus, list_homes};
@@ -25,10 +25,7 @@ impl World {
             fleet_posts = self.wait_for_convergence().context("after the detection of injected damage")?;
         }
         hosts.iter().try_for_each(|host| self.observe_machine(*host, true))?;
-        for (tangle, id) in &self.ledger.saved_posts {
-            let is_stored = hosts.iter().any(|host| self.ledger.get_ids(*host, tangle).contains(id));
-            ensure!(is_stored, "promise 1: saved post {id} of tangle {tangle} is lost");
-        }
+        self.check_saved_posts()?;
         self.check_graphs(&hosts)?;
         self.check_rollback_reports()?;
         // A device has loaded and repaired all of its graphs by now, so every check applies to it again.
@@ -41,8 +38,26 @@ impl World {
         Ok(())
     }
 
+    fn check_saved_posts(&self) -> Result<()> {
+        let hosts = self.list_hosts(Machine::is_running);
+        for (tangle, id) in &self.ledger.saved_posts {
+            let is_stored = hosts.iter().any(|host| self.ledger.get_ids(*host, tangle).contains(id));
+            ensure!(is_stored, "promise 1: saved post {id} of tangle {tangle} is lost");
+            let has_body = hosts.iter().any(|host| self.ledger.has_body(*host, tangle, id));
+            ensure!(
+                has_body || self.ledger.has_erasing_change(tangle, id),
+                "promise 1: the body of saved post {id} of tangle {tangle} is lost"
+            );
+        }
+        Ok(())
+    }
+
     /// Waits until `tangle network status` would let the operator take a relay down, and each drain has ended.
     pub fn wait_until_replicated(&mut self, timeout: Duration) -> Result<()> {
+        // Until `substitute_delay` has passed, nothing else restores the third copy.
+        if self.has_sudden_absence() {
+            self.start_absent_relays()?;
+        }
         self.run_until(timeout, |world| {
         let hosts = world.list_hosts(Machine::is_awake_relay);
         for &host in &hosts {
@@ -104,14 +119,26 @@ impl World {
             for host in self.list_hosts(Machine::is_awake) {
                 self.ledger.observe_bodies(host, self.machines[host.0].get_store(&mut self.network));
             }
+            self.request_evicted_texts();
             let (fleet_posts, elapsed) = (self.list_fleet_posts(), self.network.get_elapsed() - start);
             let result = self.check_peer_connections().and_then(|()| self.check_homes(&fleet_posts));
-            let result = result.and_then(|()| self.check_devices(&fleet_posts));
-            match result.and_then(|()| self.run_hooks(|workload| workload.check_convergence)) {
+            let (have_homes_converged, mut currentness_result) = (result.is_ok(), Ok(()));
+            let result = result.and_then(|()| self.check_devices(&fleet_posts, &mut currentness_result));
+            let is_stalled_by_absence =
+                have_homes_converged && currentness_result.is_err() && self.has_sudden_absence();
+            let result = result.and_then(|()| self.run_hooks(|workload| workload.check_convergence));
+            match result.and(currentness_result) {
                 Ok(()) => {
                     self.outcome.max_convergence_time = self.outcome.max_convergence_time.max(elapsed);
                     tracing::info!("{:.3?} converged", self.network.get_elapsed());
                     return Ok(fleet_posts);
+                }
+                // The open bug `absence_and_second_fault_block_currentness`, whose test fails by this count.
+                Err(error) if elapsed >= CONVERGENCE_TIMEOUT && is_stalled_by_absence => {
+                    self.record_action("absence_stalls", HostId(0), error.to_string());
+                    self.check_saved_posts()?;
+                    self.start_absent_relays()?;
+                    return self.wait_for_convergence().context("after the start of the absent relays");
                 }
                 Err(error) if elapsed >= CONVERGENCE_TIMEOUT => {
                     return Err(error.context("promise 5, 10 s after healing"));
@@ -146,7 +173,7 @@ impl World {
 
     /// Until its last peer connection has healed, a substitute may not know that the homes no longer send it their posts.
     fn check_peer_connections(&mut self) -> Result<()> {
-        let absent_count = self.machines.iter().filter(|machine| machine.is_absent).count();
+        let absent_count = self.count_absent_relays();
         for host in self.list_hosts(Machine::is_awake_relay) {
             let count = self.network.get_node::<RelayNode>(host).get_linked_relay_count();
             let (address, expected_count) =
@@ -189,11 +216,16 @@ impl World {
         Ok(())
     }
 
-    fn check_devices(&mut self, fleet_posts: &BTreeMap<TangleId, History>) -> Result<()> {
+    /// Reports a tangle that is not current in `currentness_result`, and every other violation in its own result.
+    fn check_devices(
+        &mut self,
+        fleet_posts: &BTreeMap<TangleId, History>,
+        currentness_result: &mut Result<()>,
+    ) -> Result<()> {
         let fleet_history: History = fleet_posts.values().flatten().copied().collect();
         let mut followed_feeds = BTreeMap::new();
         for host in self.list_hosts(Machine::is_awake_device) {
-            let result = self.check_device(host, fleet_posts, &fleet_history, &mut followed_feeds);
+            let result = self.check_device(host, fleet_posts, &fleet_history, &mut followed_feeds, currentness_result);
             result.with_context(|| self.machines[host.0].address.clone())?;
         }
         Ok(())
@@ -205,6 +237,7 @@ impl World {
         fleet_posts: &BTreeMap<TangleId, History>,
         fleet_history: &History,
         followed_feeds: &mut BTreeMap<TangleId, Vec<TangleId>>,
+        currentness_result: &mut Result<()>,
     ) -> Result<()> {
         let node = self.network.get_node::<DeviceNode>(host);
         let (identity, feeds, feed_list) = (node.get_identity(), node.list_followed_feeds(), node.get_feed_list_id());
@@ -221,6 +254,10 @@ impl World {
             if !self.can_read(host, *tangle, &key_history, &ids.union(expected).copied().collect()) {
                 continue;
             }
+            let is_current = self.network.get_node::<DeviceNode>(host).is_tangle_current(tangle);
+            if !is_current && !ids.is_empty() {
+                *currentness_result = Err(anyhow!("{}: tangle {tangle} is not current", self.machines[host.0].address));
+            }
             let missing_count = expected.difference(ids).count();
             let extra: Vec<_> =
                 ids.difference(expected).filter(|id| !self.may_refuse_upload(host, *tangle, id, expected)).collect();
@@ -234,13 +271,14 @@ impl World {
             if feeds.contains(tangle) || feed_list == Some(*tangle) {
                 self.check_bodies(host, tangle)?;
             }
-            let is_current = self.network.get_node::<DeviceNode>(host).is_tangle_current(tangle);
-            ensure!(is_current || ids.is_empty(), "tangle {tangle} is not current");
         }
-        for (tangle, id) in &self.machines[host.0].unsaved_posts {
+        for (tangle, id) in &self.machines[host.0].unsaved_posts.clone() {
             let may_be_refused =
                 self.may_refuse_upload(host, *tangle, id, fleet_posts.get(tangle).unwrap_or(&History::new()));
-            ensure!(may_be_refused, "own post {id} of tangle {tangle} is not saved");
+            ensure!(
+                may_be_refused || self.has_lost_own_file(host, (*tangle, *id)),
+                "own post {id} of tangle {tangle} is not saved"
+            );
         }
         if is_key_live {
             ensure!(

@@ -1,13 +1,11 @@
-//! The faults of networks, machines, disks and clocks, roster changes, and the healing at the end of a round.
+//! The faults of networks, machines, disks and clocks, and the healing at the end of a round.
 
 use std::time::Duration;
 
 use anyhow::Result;
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use tangle_core::{Roster, SignedRoster};
 use tangle_device::DeviceNode;
-use tangle_relay::RelayNode;
 use tangle_store::MemoryDisk;
 use tangle_virtual::{HostId, Stop};
 
@@ -18,9 +16,6 @@ use super::world::World;
 
 /// Promise 1 covers the loss of two of a saved post's three copies.
 const MAX_LOSSES_PER_ROUND: usize = 2;
-const MAX_RELAY_COUNT: usize = 8;
-const MIN_RELAY_COUNT: usize = 3;
-const HANDOFF_TIMEOUT: Duration = Duration::from_secs(20);
 pub const DAY: Duration = Duration::from_secs(24 * 3600);
 
 const FAULTS: [Weighted; 21] = [
@@ -164,11 +159,15 @@ impl World {
 
     /// Returns how many more copies the round may lose. A post may have been saved on an absent relay.
     pub fn count_remaining_losses(&self) -> usize {
-        if self.has_absent_relays() { 0 } else { MAX_LOSSES_PER_ROUND - self.round.loss_count }
+        if self.has_settled_absence() {
+            return 0;
+        }
+        let loss_count = self.round.loss_count - self.round.repaired_loss_count;
+        MAX_LOSSES_PER_ROUND.saturating_sub(loss_count + self.count_absent_relays())
     }
 
-    pub fn has_absent_relays(&self) -> bool {
-        self.machines.iter().any(|machine| machine.is_absent)
+    pub fn count_absent_relays(&self) -> usize {
+        self.machines.iter().filter(|machine| machine.is_absent).count()
     }
 
     /// Chooses a machine that loses its copies, if the round has a loss left.
@@ -183,9 +182,13 @@ impl World {
         Some(host)
     }
 
-    /// A wiped relay keeps its configuration. A wiped device loses its key, and may be paired or recovered later.
     fn wipe_disk(&mut self) -> Result<()> {
         let Some(host) = self.choose_loss("wipe", |machine, _| machine.secret_key.is_some()) else { return Ok(()) };
+        self.wipe_machine(host)
+    }
+
+    /// A wiped relay keeps its configuration. A wiped device loses its key, and may be paired or recovered later.
+    pub fn wipe_machine(&mut self, host: HostId) -> Result<()> {
         self.replace_disk(host, MemoryDisk::new());
         let machine = &mut self.machines[host.0];
         if !machine.is_relay() {
@@ -258,92 +261,6 @@ impl World {
         self.record_action("weeks_offline", host, duration);
         self.expire_grace_periods();
         self.network.skip_time(duration);
-        Ok(())
-    }
-
-    fn add_relay(&mut self) -> Result<()> {
-        if self.roster.roster.relays.len() >= MAX_RELAY_COUNT || self.has_absent_relays() {
-            return Ok(());
-        }
-        let mut machine = Machine::create_relay(&mut self.network, self.machines.len(), &mut self.rng);
-        self.change_roster(|roster| roster.relays.push(machine.get_relay_info()))?;
-        machine.configured_roster = Some(self.roster.clone());
-        let host = machine.host;
-        self.machines.push(machine);
-        self.record_action("add_relay", host, ());
-        self.start_machine(host)
-    }
-
-    /// The first step of removing a relay. `remove_drained_relays` is the second.
-    fn drain_relay(&mut self) -> Result<()> {
-        let relays = &self.roster.roster.relays;
-        let candidates: Vec<_> = relays.iter().filter(|relay| !relay.is_draining).collect();
-        let address = candidates.choose(&mut self.rng).map(|relay| relay.address.clone());
-        address.map_or(Ok(()), |address| self.drain_address(&address))
-    }
-
-    fn drain_address(&mut self, address: &str) -> Result<()> {
-        if self.roster.roster.relays.iter().filter(|relay| !relay.is_draining).count() <= MIN_RELAY_COUNT
-            || self.has_absent_relays()
-        {
-            return Ok(());
-        }
-        self.record_action("drain_relay", HostId(0), address);
-        self.change_roster(|roster| {
-            roster.relays.iter_mut().for_each(|relay| relay.is_draining |= relay.address == address)
-        })
-    }
-
-    /// Kills up to three relays, which may be all homes of a tangle, and gives their shares to others.
-    fn replace_stopped_relays(&mut self) -> Result<()> {
-        for _ in 0..3 {
-            let Some(host) = self.choose_host(Machine::is_awake_relay) else { break };
-            self.record_action("stop_for_replacement", host, ());
-            self.stop_machine(host, Stop::Kill);
-            if self.rng.random() {
-                self.add_relay()?;
-            }
-            self.drain_address(&self.machines[host.0].address.clone())?;
-        }
-        Ok(())
-    }
-
-    /// Removes the draining relays from the roster and switches them off, once the homes have everything.
-    /// One address of the network ticket stays, because a device that never connected knows no other.
-    pub fn remove_drained_relays(&mut self) -> Result<()> {
-        if self.rng.random() {
-            self.wait_until_replicated(HANDOFF_TIMEOUT)?;
-        }
-        let is_removable =
-            |relay: &&tangle_core::RelayInfo| relay.is_draining && relay.address != self.ticket.addresses[0];
-        let addresses: Vec<_> =
-            self.roster.roster.relays.iter().filter(is_removable).map(|relay| relay.address.clone()).collect();
-        for host in self.list_hosts(|machine, _| addresses.contains(&machine.address)) {
-            self.record_action("remove_relay", host, ());
-            self.replace_disk(host, MemoryDisk::new());
-            let machine = &mut self.machines[host.0];
-            (machine.secret_key, machine.backup) = (None, None);
-            let address = machine.address.clone();
-            self.change_roster(|roster| roster.relays.retain(|relay| relay.address != address))?;
-        }
-        Ok(())
-    }
-
-    fn change_roster(&mut self, change: impl FnOnce(&mut Roster)) -> Result<()> {
-        self.round.has_forced_roster_change |= !self.has_majority_adopted_roster();
-        let mut roster = self.roster.roster.clone();
-        roster.version += 1;
-        change(&mut roster);
-        self.roster = SignedRoster::sign(roster, &self.operator_key)?;
-        self.announce_roster()
-    }
-
-    /// Hands the roster to one relay, which must pass it on.
-    fn announce_roster(&mut self) -> Result<()> {
-        if let Some(host) = self.choose_host(Machine::is_awake_relay) {
-            let roster = self.roster.clone();
-            self.network.call_node(host, |relay: &mut RelayNode, now, io| relay.offer_roster(now, io, roster))?;
-        }
         Ok(())
     }
 

@@ -10,7 +10,7 @@ use tangle_virtual::HostId;
 use crate::correctness::reference::{History, ReferenceModel};
 
 /// Relays that must have stored a post before it is saved, and before another relay drops its copy.
-const RECEIPT_COUNT: usize = 2;
+pub const RECEIPT_COUNT: usize = 2;
 const HOME_COUNT: usize = 3;
 
 /// A post with the tangle whose log has it, which for an identity post can be a feed.
@@ -48,6 +48,8 @@ pub struct Ledger {
     relay_holders: BTreeMap<(TangleId, PostId), BTreeMap<HostId, bool>>,
     /// The feeds that each person has ever asked to leave.
     pub left_feeds: BTreeSet<(IdentityId, TangleId)>,
+    /// The feeds that each person has ever asked to unfollow.
+    pub unfollowed_feeds: BTreeSet<(IdentityId, TangleId)>,
     /// By device, the posts that it has deleted with a left feed since its disk was last replaced.
     deleted_posts: BTreeMap<HostId, History>,
     /// The logs that cannot be read until injected damage is repaired, so that their newest entries are unknown.
@@ -161,6 +163,37 @@ impl Ledger {
         }
     }
 
+    /// Reads `tangle` on `host` again, and returns the entries that have lost their bodies since they were last read.
+    pub fn observe_removed_bodies(&mut self, host: HostId, tangle: &TangleId, store: &mut Store) -> Vec<Post> {
+        let Some(log) = self.logs.get_mut(&host).and_then(|logs| logs.get_mut(tangle)) else { return Vec::new() };
+        // After an injected I/O failure, the next call returns them.
+        let posts = store.read_posts(tangle, 0..log.entries.len() as u32, usize::MAX).unwrap_or_default();
+        let is_removed = |(post, index): &(Post, u32)| match post.body().is_detached() {
+            true => log.detached.insert(post.id(), *index).is_none(),
+            false => {
+                log.detached.remove(&post.id());
+                false
+            }
+        };
+        posts.into_iter().zip(0..).filter(is_removed).map(|(post, _)| post).collect()
+    }
+
+    pub fn has_body(&self, host: HostId, tangle: &TangleId, id: &PostId) -> bool {
+        let log = self.logs.get(&host).and_then(|logs| logs.get(tangle));
+        log.is_some_and(|log| log.ids.contains(id) && !log.detached.contains_key(id))
+    }
+
+    /// Tells whether any machine has stored a deletion or a removal of the post `id`.
+    pub fn has_erasing_change(&self, tangle: &TangleId, id: &PostId) -> bool {
+        self.erasure_targets.get(tangle).is_some_and(|targets| targets.contains_key(id))
+    }
+
+    /// Counts the relays that ever had the entry on disk with its body, or may have while their log is unreadable.
+    pub fn count_body_holders(&self, tangle: TangleId, id: PostId) -> usize {
+        let holders = self.relay_holders.get(&(tangle, id)).into_iter().flatten();
+        holders.filter(|(_, has_body)| **has_body).count() + self.count_unobserved_holders(tangle, id)
+    }
+
     /// Returns an entry that `host` has only as a header, and `source` with its body.
     pub fn find_missing_body(&self, host: HostId, source: HostId, tangle: &TangleId) -> Option<PostId> {
         let [log, source_log] = [host, source].map(|host| self.logs.get(&host)?.get(tangle));
@@ -190,7 +223,7 @@ impl Ledger {
     }
 
     /// Counts the relays that may have stored the entry since their log became unreadable.
-    fn count_unobserved_holders(&self, tangle: TangleId, id: PostId) -> usize {
+    pub fn count_unobserved_holders(&self, tangle: TangleId, id: PostId) -> usize {
         let is_known = |host| self.relay_holders.get(&(tangle, id)).is_some_and(|holders| holders.contains_key(host));
         self.unreadable_relay_logs.iter().filter(|(host, other)| *other == tangle && !is_known(host)).count()
     }

@@ -42,6 +42,8 @@ pub struct Machine {
     pub posts_near_damage: Vec<PostId>,
     /// Whether the disk was ever wiped, rolled back or damaged.
     pub has_lost_posts: bool,
+    /// Whether the device was ever given a storage budget.
+    pub has_had_budget: bool,
     /// Whether the relay stays in the roster and never runs again.
     pub is_absent: bool,
     /// Grows each time that the disk is replaced.
@@ -106,6 +108,7 @@ impl Machine {
             is_damaged: false,
             posts_near_damage: Vec::new(),
             has_lost_posts: false,
+            has_had_budget: false,
             is_absent: false,
             disk_generation: 0,
             verified_claims: BTreeMap::new(),

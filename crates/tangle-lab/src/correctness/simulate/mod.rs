@@ -10,6 +10,8 @@ mod grace_periods;
 mod ledger;
 mod machine;
 mod observer;
+mod operator;
+mod readers;
 mod shards;
 mod workloads;
 mod world;
@@ -131,6 +133,11 @@ impl Report {
 mod tests {
     use super::*;
 
+    fn simulate_workload(seed: u64, name: &str) -> Outcome {
+        let names = ["encryption", "two-homes", name].map(String::from);
+        simulate_seed(seed, Some(&names)).inspect_err(|error| print_failure(seed, Some(&names), error)).unwrap()
+    }
+
     #[test]
     fn fixed_sample_keeps_the_promises() {
         let mut report = Report::default();
@@ -139,11 +146,33 @@ mod tests {
             report.add_result(seed, result, false)
         });
         assert_eq!(report.failed_seeds, [0; 0]);
+        for name in workloads::iterate_random_names().filter(|name| !report.counts.contains_key(name)) {
+            simulate_workload(0, name);
+        }
         let actions = ["wipe", "rollback", "remove_relay", "weeks_offline", "pair_device"];
-        let checks =
-            ["saved_posts", "dishonest_rejected_posts", "checked_renderings", "checked_epochs", "searched_erasures"];
+        let checks = [
+            "saved_posts",
+            "dishonest_rejected_posts",
+            "checked_renderings",
+            "checked_epochs",
+            "searched_erasures",
+            "checked_downloads",
+            "checked_restores",
+            "checked_evictions",
+        ];
         for name in actions.into_iter().chain(checks) {
             assert!(report.counts.contains_key(name), "the sample has no `{name}`");
+        }
+    }
+
+    /// An expected failure: journal/bug-absence-and-second-fault-block-currentness.md.
+    #[test]
+    #[should_panic(expected = "a feed is not current until the absent relay starts")]
+    fn absence_and_second_fault_block_currentness() {
+        // About one seed in five fails.
+        for seed in 0..100 {
+            let has_stalled = simulate_workload(seed, "sudden-absence").counts.contains_key("absence_stalls");
+            assert!(!has_stalled, "seed {seed}: a feed is not current until the absent relay starts");
         }
     }
 

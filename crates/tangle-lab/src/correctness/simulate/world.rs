@@ -37,6 +37,8 @@ pub struct Person {
 pub struct Round {
     /// Disks that were wiped, rolled back or damaged, and relays that turned dishonest.
     pub loss_count: usize,
+    /// Those of the losses after which the network status has shown full replication.
+    pub repaired_loss_count: usize,
     pub dishonest_hosts: Vec<HostId>,
     /// Whether a relay's disk was rolled back or damaged, which the relay may be unable to detect.
     pub has_stale_relay_disk: bool,
@@ -191,6 +193,11 @@ impl World {
             }
             self.run_for(timeout / 100)?;
         }
+    }
+
+    /// Runs until `condition` holds, and returns false if that takes longer than `timeout`.
+    pub fn wait_until(&mut self, timeout: Duration, mut condition: impl FnMut(&mut Self) -> bool) -> Result<bool> {
+        Ok(self.run_until(timeout, |world| condition(world).then_some(()).context("the condition is false"))?.is_ok())
     }
 
     /// Advances the virtual time, and checks each machine after each of its steps.

@@ -8,8 +8,8 @@ use tangle_core::SecretKey;
 
 use super::{Scenario, User, read_final_states};
 use crate::correctness::chaos::disk_faults::{FsyncStall, flip_bit_before, limit_file_size, run_with_failing_reads};
-use crate::correctness::check::record::Operation;
-use crate::correctness::recording::{ArchiveDamage, Forgery, get_unix_time_us};
+use crate::correctness::check::record::{Operation, abbreviate_id};
+use crate::correctness::recording::{ArchiveDamage, Forgery, find_body, get_unix_time_us};
 
 const BATCH_POST_COUNT: usize = 300;
 /// Less than a stored post takes.
@@ -164,18 +164,19 @@ pub fn run_read_errors(scenario: &mut Scenario) -> Result<()> {
 /// An offline author writes on a saved post, and a bit of that post's record flips.
 pub fn run_damage(scenario: &mut Scenario) -> Result<()> {
     let mut author = scenario.start_person("author")?;
-    // The record is found by its text, which only a public feed stores unencrypted.
-    let feed = scenario.create_feed_with_visibility(&mut author, true)?;
+    let feed = scenario.create_feed(&mut author)?;
     scenario.publish_saved(&mut author, &feed)?;
-    let parent_text = author.device.api.list_posts(&feed)?.pop().and_then(|post| post.text).context("no text")?;
+    let parent_id = abbreviate_id(author.device.api.list_posts(&feed)?.pop().context("the feed has no post")?.id);
+    let export = author.device.api.get_bytes("/v1/export")?;
+    let parent_body = find_body(&export, &parent_id).context("the export lacks the parent's body")?;
     author.restart_with(&["--offline"])?;
     (0..4).try_for_each(|_| author.client.publish_batch(&feed, 25))?;
     author.client.read_events(true)?;
 
     author.device.process.kill();
     let distance = scenario.rng.random_range(0..MAX_DAMAGE_DISTANCE);
-    scenario.record_fault(&format!("flip a bit {distance} bytes before the text {parent_text}"));
-    flip_bit_before(&author.device, parent_text.as_bytes(), distance)?;
+    scenario.record_fault(&format!("flip a bit {distance} bytes before the body of post {parent_id}"));
+    flip_bit_before(&author.device, &parent_body, distance)?;
     author.restart_with(&[])?;
     // The read that finds the damage may fail, and the descendants are held until the repair.
     let _ = author.device.api.list_posts(&feed);

@@ -47,6 +47,7 @@ pub enum ScenarioName {
     Damage,
     Unfollow,
     SlowRelay,
+    Restore,
 }
 
 pub fn run_scenario(name: ScenarioName, harness: &Harness, seed: u64, history_path: &Path) -> Result<()> {
@@ -70,6 +71,7 @@ pub fn run_scenario(name: ScenarioName, harness: &Harness, seed: u64, history_pa
         ScenarioName::Damage => device_storage::run_damage,
         ScenarioName::Unfollow => relay_storage::run_unfollow,
         ScenarioName::SlowRelay => relay_storage::run_slow_relay,
+        ScenarioName::Restore => relay_storage::run_restore,
     };
     let network = harness.start_network(RELAY_COUNT)?;
     let followers = (0..FOLLOWER_COUNT).map(|index| harness.create_device(&format!("follower-{index}")));
@@ -147,11 +149,7 @@ impl Scenario {
 
     /// Creates a members-only feed with one saved post.
     fn create_feed(&mut self, owner: &mut User) -> Result<String> {
-        self.create_feed_with_visibility(owner, false)
-    }
-
-    fn create_feed_with_visibility(&mut self, owner: &mut User, is_public: bool) -> Result<String> {
-        let feed = owner.client.create_feed(&format!("feed-{}", self.feeds.len()), is_public)?;
+        let feed = owner.client.create_feed(&format!("feed-{}", self.feeds.len()), false)?;
         owner.follow_feed(&feed)?;
         self.followers.grant_reading(&mut owner.client, &feed)?;
         self.feeds.push(feed.clone());

@@ -4,14 +4,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use rand::Rng;
-use tangle_harness::ReservedPort;
+use tangle_harness::{Device, ReservedPort};
 
 use super::{RELAY_COUNT, STEP_TIMEOUT, Scenario, User, read_final_states};
 use crate::correctness::chaos::disk_faults::{FsyncStall, limit_file_size};
 use crate::correctness::chaos::roster::{add_relay, create_backup, restore_backup, start_relay_removal};
 use crate::correctness::chaos::starvation::Starvation;
 use crate::correctness::check::record::Operation;
-use crate::correctness::recording::get_unix_time_us;
+use crate::correctness::recording::{FilePost, get_unix_time_us};
 
 /// Longer than a device's interval between requests for receipts, and than a channel's wait for a home to catch up.
 const OBSERVATION_TIME: Duration = Duration::from_secs(3);
@@ -184,4 +184,40 @@ pub fn run_slow_relay(scenario: &mut Scenario) -> Result<()> {
     author.feeds.iter().try_for_each(|feed| author.client.publish_post(feed, None))?;
     scenario.observe_convergence(&mut [&mut author, &mut member])?;
     read_final_states(&mut [&mut author, &mut member])
+}
+
+/// One of two saved files is deleted. Each disk is replaced as soon as the status allows, and the post is then restored.
+pub fn run_restore(scenario: &mut Scenario) -> Result<()> {
+    let mut author = scenario.start_person("author")?;
+    let feed = scenario.create_feed(&mut author)?;
+    let kept_post = author.client.publish_file(&feed, STEP_TIMEOUT.as_secs())?;
+    let deleted_post = author.client.publish_file(&feed, STEP_TIMEOUT.as_secs())?;
+    author.client.delete_temporarily(&deleted_post)?;
+    scenario.wait_until_replicated(&[&author])?;
+    author.restart_with(&["--offline"])?;
+    for index in 0..RELAY_COUNT {
+        scenario.wipe_relay(index)?;
+        scenario.fleet.network.relays[index].start()?;
+        scenario.wait_until_replicated(&[])?;
+    }
+    download_from_relays(scenario, &kept_post)?;
+
+    author.device.api.set_online(true)?;
+    wait_until_current(&author.device)?;
+    author.client.restore_post(&deleted_post)?;
+    scenario.wait_until_replicated(&[&author])?;
+    drop(author);
+    download_from_relays(scenario, &deleted_post)
+}
+
+/// Downloads the file of `post` with a new follower.
+fn download_from_relays(scenario: &mut Scenario, post: &FilePost) -> Result<()> {
+    let (follower, mut client) = scenario.followers.start_next(&scenario.feeds, &scenario.recorder)?;
+    wait_until_current(&follower)?;
+    client.download_file(post);
+    Ok(())
+}
+
+fn wait_until_current(device: &Device) -> Result<()> {
+    Ok(device.api.get_bytes(&format!("/v1/status?wait=current&timeout_s={}", STEP_TIMEOUT.as_secs())).map(drop)?)
 }

@@ -262,3 +262,10 @@ fn detects_a_text_that_is_pending_after_healing_or_in_a_read_back() {
     let healed = builder.add_healed_interval(&["b"], |healed| add_pending(&healed.skip_seconds(11), false));
     healed.assert_violations(&[Promise::Convergence]);
 }
+
+#[test]
+fn detects_a_lost_file() {
+    let add_download = |error| Builder::new().add("b", Operation::Download { id: "1".into(), error });
+    add_download(None).assert_violations(&[]);
+    add_download(Some("status 503".into())).assert_violations(&[Promise::SavedFilesSurvive]);
+}

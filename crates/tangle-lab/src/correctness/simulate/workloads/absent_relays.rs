@@ -8,7 +8,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use tangle_relay::RelayOptions;
 use tangle_store::MemoryDisk;
-use tangle_virtual::Stop;
+use tangle_virtual::{HostId, Stop};
 
 use super::Workload;
 use crate::correctness::simulate::convergence::CONVERGENCE_TIMEOUT;
@@ -26,16 +26,20 @@ pub const WORKLOAD: Workload = Workload {
     ..Workload::DEFAULT
 };
 
+pub fn stop_relay_permanently(world: &mut World, host: HostId) {
+    let stop = if world.rng.random() { Stop::Kill } else { Stop::PowerLoss };
+    world.record_action("absent_relay", host, stop);
+    world.stop_machine(host, stop);
+    world.machines[host.0].is_absent = true;
+}
+
 fn stop_relays_permanently(world: &mut World) -> Result<()> {
     world.relay_options.substitute_delay = SUBSTITUTE_DELAY;
     world.restart_relays()?;
     for _ in 0..world.rng.random_range(1..=2) {
         world.wait_until_replicated(CONVERGENCE_TIMEOUT)?;
         let host = world.choose_host(Machine::is_awake_relay).context("no relay runs")?;
-        let stop = if world.rng.random() { Stop::Kill } else { Stop::PowerLoss };
-        world.record_action("absent_relay", host, stop);
-        world.stop_machine(host, stop);
-        world.machines[host.0].is_absent = true;
+        stop_relay_permanently(world, host);
         // The absence must be long, and begins when the connections time out.
         world.run_for(SUBSTITUTE_DELAY + 2 * world.relay_options.peer_timeout)?;
     }
@@ -48,7 +52,8 @@ fn stop_relays_permanently(world: &mut World) -> Result<()> {
 /// Replaces two disks, one at a time, and then restarts all relays. By their zones, neither disk is the last home of a
 /// tangle.
 fn replace_disks_and_restart(world: &mut World) -> Result<()> {
-    if world.rng.random() {
+    // With `sudden-absence`, the rounds themselves replace disks.
+    if world.rng.random() || world.state.sudden_absence.is_enabled {
         return Ok(());
     }
     let list_zones = |is_selected: &dyn Fn(&Machine) -> bool| -> BTreeSet<_> {

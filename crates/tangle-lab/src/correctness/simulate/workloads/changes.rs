@@ -12,7 +12,7 @@ use tangle_device::body::Body;
 use tangle_device::view::{ChangeFilter, PageCursor, PostChange, RenderedPost, TextState};
 use tangle_virtual::HostId;
 
-use super::{Workload, app_keys};
+use super::{Workload, app_keys, shown_texts};
 use crate::correctness::reference::History;
 use crate::correctness::reference::changes::{Change, ChangeType, compute_outcome, decode_change, list_labelled_posts};
 use crate::correctness::simulate::ledger::Entry;
@@ -21,7 +21,7 @@ use crate::correctness::simulate::world::World;
 
 /// Few targets, so that their changes compete.
 const TARGET_COUNT: usize = 3;
-const PAGE_POST_COUNT: usize = 100;
+pub const PAGE_POST_COUNT: usize = 100;
 
 pub const WORKLOAD: Workload = Workload {
     name: "changes",
@@ -45,7 +45,7 @@ pub struct State {
     pub changes: BTreeMap<PostId, BTreeMap<PostId, Change>>,
     /// The text that the workload asked for, by the ID of its edit.
     edit_texts: BTreeMap<PostId, String>,
-    requested_texts: BTreeSet<String>,
+    pub requested_texts: BTreeSet<String>,
     /// How any device has shown each target when it had exactly these changes of it.
     renderings: BTreeMap<(PostId, History), (TextState, String)>,
 }
@@ -72,7 +72,12 @@ fn change_post(world: &mut World) -> Result<()> {
     let is_target = |post: &&Post| {
         *post.kind() == Kind::Content && (["set_visibility", "remove"].contains(&name) || post.identity() == identity)
     };
-    let targets: Vec<_> = posts.filter(is_target).map(Post::id).take(TARGET_COUNT).collect();
+    let targets: Vec<_> = posts
+        .filter(is_target)
+        .map(Post::id)
+        .filter(|id| !world.state.restores.is_target(id))
+        .take(TARGET_COUNT)
+        .collect();
     let Some(&target) = targets.choose(&mut world.rng) else { return Ok(()) };
     let app_key = app_keys::choose_app_key(world, host).filter(|_| world.rng.random_ratio(1, 4));
     if let PostChange::Edit { text } = &change {
@@ -108,6 +113,7 @@ fn check_commit(world: &mut World, host: HostId, entries: &[Entry]) -> Result<()
     for (target, change) in entries.iter().filter_map(|(_, post)| decode_change(post)) {
         world.state.changes.changes.entry(target).or_default().insert(change.post.id(), change);
     }
+    shown_texts::check_commit(world, host)?;
     if world.machines[host.0].is_relay() || world.machines[host.0].is_damaged {
         return Ok(());
     }

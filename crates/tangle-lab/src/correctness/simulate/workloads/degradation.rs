@@ -99,6 +99,11 @@ fn publish_and_save(world: &mut World, hosts: &[HostId], lengths: &[usize], time
 }
 
 fn save_with_degraded_relay(world: &mut World, degrade: Degradation) -> Result<()> {
+    // The limit is for one impaired relay, and a small roster would have only one other.
+    if world.has_sudden_absence() {
+        world.start_absent_relays()?;
+        world.check_convergence()?;
+    }
     degrade_host(world, Machine::is_awake_relay, degrade)?;
     publish_and_save(world, &world.list_hosts(Machine::is_awake_device), &[20], SAVE_TIMEOUT)
         .context("with one degraded relay")?;

@@ -2,59 +2,121 @@
 //! returns.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use anyhow::{Result, bail};
 use rand::Rng;
 use tangle_core::{PostId, TangleId, Verdict};
+use tangle_store::StoreOptions;
 use tangle_virtual::{HostId, Stop};
 
 use super::Workload;
 use crate::correctness::reference::History;
+use crate::correctness::simulate::convergence::CONVERGENCE_TIMEOUT;
 use crate::correctness::simulate::damage::Damage;
+use crate::correctness::simulate::ledger::Entry;
 use crate::correctness::simulate::machine::Machine;
 use crate::correctness::simulate::world::World;
+
+/// Six texts of this size exceed `SMALL_HELD_LIMIT_BYTES`, as a feed of over 128 MiB exceeds the default limit.
+const LARGE_TEXT_BYTES: usize = 40_000;
+const SMALL_HELD_LIMIT_BYTES: usize = 200_000;
 
 pub const WORKLOAD: Workload = Workload {
     name: "device-damage",
     faults: &[(20, damage_device)],
-    check_convergence: check_losses,
+    after_commit: record_commit,
+    check_convergence: |world| check_losses(world, None),
     ..Workload::DEFAULT
 };
 
-/// The posts that each damaged disk had, by host and disk generation.
 #[derive(Default)]
-pub struct State(BTreeMap<(HostId, u32), BTreeMap<TangleId, History>>);
+pub struct State {
+    /// The posts that each damaged disk had, by host and disk generation.
+    logs: BTreeMap<(HostId, u32), BTreeMap<TangleId, History>>,
+    /// The posts of each machine's last commit that had any.
+    last_commits: BTreeMap<HostId, History>,
+}
+
+fn record_commit(world: &mut World, host: HostId, entries: &[Entry]) -> Result<()> {
+    if !entries.is_empty() {
+        world.state.device_damage.last_commits.insert(host, entries.iter().map(|(_, post)| post.id()).collect());
+    }
+    Ok(())
+}
 
 fn damage_device(world: &mut World) -> Result<()> {
     let is_intact = |machine: &Machine, network: &_| machine.is_awake_device(network) && !machine.is_damaged;
     let Some(host) = world.choose_loss("damaged_device", is_intact) else { return Ok(()) };
-    if world.rng.random() {
+    let is_large = world.rng.random_ratio(1, 4);
+    if is_large {
+        receive_large_texts(world, host)?;
+    } else if world.rng.random() {
         world.set_online(host, false);
         for _ in 0..3 {
             world.publish_texts(host, world.feeds[0].0, &[20; 2]);
             world.wait_for_commit(host)?;
         }
     }
-    let logs = world.ledger.list_logs(host).map(|(tangle, log)| (*tangle, log.ids.clone())).collect();
-    world.state.device_damage.0.insert((host, world.machines[host.0].disk_generation), logs);
-    // Unlike `stop_machine`, this tears no write. Damage to a commit that a power loss interrupted looks like a tear.
-    world.network.stop_node(host, Stop::Kill);
+    let is_torn = world.rng.random();
+    match is_torn {
+        true => world.stop_machine(host, Stop::Kill),
+        false => drop(world.network.stop_node(host, Stop::Kill)),
+    }
     let damage = if world.rng.random() { Damage::InvertedByte } else { Damage::ZeroedSignature };
     world.inject_damage(host, damage)?;
-    world.machines[host.0].expected_verdicts.clear();
-    world.start_machine(host)
+    let (machine, state) = (&mut world.machines[host.0], &mut world.state.device_damage);
+    // If the power loss took the frame that confirms the last commit, damage to that commit looks like a tear.
+    let is_damaged = |ids: &&History| machine.posts_near_damage.iter().any(|id| ids.contains(id));
+    let torn_ids = state.last_commits.get(&host).filter(|ids| is_torn && is_damaged(ids)).cloned().unwrap_or_default();
+    let logs = world.ledger.list_logs(host).map(|(tangle, log)| (*tangle, &log.ids - &torn_ids)).collect();
+    state.logs.insert((host, machine.disk_generation), logs);
+    machine.expected_verdicts.clear();
+    world.start_machine(host)?;
+    if is_large {
+        // The repair must keep the intact posts by itself, before any peer can send them again.
+        world.run_for(Duration::from_secs(1))?;
+        world.run_until(CONVERGENCE_TIMEOUT, |world| check_losses(world, Some(host)))??;
+        // Other workloads' held posts must stay within the limit.
+        world.stop_machine(host, Stop::Kill);
+        world.machines[host.0].store_options.max_held_bytes_per_tangle =
+            StoreOptions::for_device().max_held_bytes_per_tangle;
+        world.start_machine(host)?;
+    }
+    Ok(())
 }
 
-fn check_losses(world: &mut World) -> Result<()> {
-    for (&(host, generation), logs) in &world.state.device_damage.0 {
-        if world.machines[host.0].disk_generation != generation {
+/// Gives the device on `host` more of another device's posts than it may hold back, and then cuts it off.
+fn receive_large_texts(world: &mut World, host: HostId) -> Result<()> {
+    world.machines[host.0].store_options.max_held_bytes_per_tangle = SMALL_HELD_LIMIT_BYTES;
+    if let Some(author) = world.choose_host(|machine, network| machine.is_awake_device(network) && machine.host != host)
+    {
+        world.publish_texts(author, world.feeds[0].0, &[LARGE_TEXT_BYTES; 6]);
+    }
+    world.run_for(Duration::from_secs(1))?;
+    world.record_action("partition", host, [host]);
+    world.network.partition_hosts(&[host]);
+    Ok(())
+}
+
+/// Checks the damaged disk of `selected_host`, or else all of them.
+fn check_losses(world: &mut World, selected_host: Option<HostId>) -> Result<()> {
+    for (&(host, generation), logs) in &world.state.device_damage.logs {
+        if world.machines[host.0].disk_generation != generation || selected_host.is_some_and(|other| other != host) {
             continue;
         }
         let mut lost_posts = Vec::new();
         for (tangle, earlier_ids) in logs {
             let missing = earlier_ids.difference(world.ledger.get_ids(host, tangle));
             let missing: Vec<_> = missing.filter(|id| !world.ledger.has_deleted_post(host, id)).collect();
-            let is_held_back = |id: &PostId| missing.iter().any(|other| world.ledger.model.is_ancestor(other, id));
+            let store = world.machines[host.0].get_store(&mut world.network);
+            let mut is_held_back = |id: &PostId| {
+                missing.iter().any(|other| world.ledger.model.is_ancestor(other, id))
+                    && matches!(
+                        store.read_uncommitted_graph(tangle, |graph| graph.get_verdict(id)),
+                        Ok(Some(Verdict::Held))
+                    )
+            };
             lost_posts.extend(missing.iter().filter(|id| !is_held_back(id)).map(|id| (*tangle, **id)));
         }
         let machine = &world.machines[host.0];

@@ -134,7 +134,8 @@ fn check_disks(world: &mut World) -> Result<()> {
     set_retention(world, Duration::ZERO);
     world.run_until(ERASURE_TIMEOUT, |world| search_disks(world, true))??;
     set_retention(world, DEFAULT_RETENTION);
-    Ok(())
+    // A relay applies the setting at its next tick. Until then, a new deletion would have no retention period.
+    world.run_for(tangle_relay::limits::TICK_INTERVAL)
 }
 
 fn set_retention(world: &mut World, retention: Duration) {

@@ -230,8 +230,9 @@ fn check_requests(world: &mut World) -> Result<()> {
                         .get_valid_post(id)
                         .is_some_and(|post| post.header().key == invite.issuer.1 && post.tangle() == feed)
                 };
-                let home_ids = world.ledger.get_ids(world.list_home_hosts(&feed)[0], &feed);
-                let is_lost = invite.known_posts.iter().filter(is_issuers).any(|id| !home_ids.contains(id));
+                let hosts = world.list_hosts(Machine::is_running);
+                let is_stored = |id| hosts.iter().any(|host| world.ledger.get_ids(*host, &feed).contains(id));
+                let is_lost = !invite.known_posts.iter().filter(is_issuers).all(is_stored);
                 ensure!(is_lost, "the request of {address} with invite {} has no answer", request.invite_index);
             }
             JoinState::Joined { .. } => {

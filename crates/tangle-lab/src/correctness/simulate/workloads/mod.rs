@@ -10,17 +10,25 @@ mod device_damage;
 mod encryption;
 mod erasure;
 mod events;
+mod eviction;
+mod files;
 mod identity_flood;
 mod invites;
 mod local_network;
 mod long_history;
+mod maintenance;
 mod names;
+mod pairing;
 mod quotas;
 mod read_errors;
 mod reconnects;
 mod removed_writers;
+mod restores;
+mod shown_texts;
 mod stolen_disks;
+mod sudden_absence;
 mod unfollowing;
+mod unreadable_relays;
 
 use anyhow::Result;
 use clap::builder::PossibleValuesParser;
@@ -34,6 +42,8 @@ use super::world::World;
 const WORKLOADS: &[&Workload] = &[
     // It comes first, because other checks decrypt with what it records.
     &encryption::CHECKS,
+    // It publishes before `quotas` lowers a limit, and restores before `erasure` ends the retention periods.
+    &restores::WORKLOAD,
     &absent_relays::WORKLOAD,
     &app_keys::WORKLOAD,
     &changes::WORKLOAD,
@@ -45,19 +55,26 @@ const WORKLOADS: &[&Workload] = &[
     &encryption::ROTATIONS,
     &erasure::WORKLOAD,
     &events::WORKLOAD,
+    &eviction::WORKLOAD,
+    &files::WORKLOAD,
     &identity_flood::WORKLOAD,
     &invites::WORKLOAD,
     &local_network::BUILDING,
     &local_network::WORKLOAD,
     &long_history::WORKLOAD,
+    &maintenance::WORKLOAD,
     &names::WORKLOAD,
+    &pairing::WORKLOAD,
+    // Its set-up converges, which the posts of other workloads would prevent under a quota.
+    &stolen_disks::WORKLOAD,
     &quotas::WORKLOAD,
     &read_errors::WORKLOAD,
     &reconnects::WORKLOAD,
     &reconnects::TWO_HOMES,
     &removed_writers::WORKLOAD,
-    &stolen_disks::WORKLOAD,
+    &sudden_absence::WORKLOAD,
     &unfollowing::WORKLOAD,
+    &unreadable_relays::WORKLOAD,
 ];
 
 pub type Hook = fn(&mut World) -> Result<()>;
@@ -109,14 +126,24 @@ pub struct WorkloadState {
     encryption: encryption::State,
     erasure: erasure::State,
     events: events::State,
+    files: files::State,
     identity_flood: identity_flood::State,
     invites: invites::State,
     names: names::State,
+    restores: restores::State,
+    shown_texts: shown_texts::State,
     stolen_disks: stolen_disks::State,
+    sudden_absence: sudden_absence::State,
 }
 
 pub fn create_name_parser() -> PossibleValuesParser {
     PossibleValuesParser::new(WORKLOADS.iter().map(|workload| workload.name))
+}
+
+/// Iterates over the names of the workloads that a seed can draw.
+#[cfg(test)]
+pub fn iterate_random_names() -> impl Iterator<Item = &'static str> {
+    WORKLOADS.iter().filter(|workload| workload.probability > 0.0).map(|workload| workload.name)
 }
 
 /// Returns the workloads with `names`, or else random ones.

@@ -31,7 +31,7 @@ fn wipe_both_holders(world: &mut World) -> Result<()> {
         machine.is_awake_device(network) && machine.secret_key.as_ref().is_some_and(|secret| secret.public_key() == key)
     };
     if let Some(author) = world.choose_host(is_author).filter(|_| world.rng.random_ratio(2, 3)) {
-        world.call_device("unfollow_feed", author, |node, now| node.unfollow_feed(now, feed));
+        world.unfollow_feed(author, feed);
     }
     world.round.loss_count += 2;
     for host in holders {
