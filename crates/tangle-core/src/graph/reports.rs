@@ -138,11 +138,9 @@ impl Graph {
                 }
                 derived.insert(index);
                 let identity = self.authority.get_grant_subject(index).get_identity();
+                let is_live_admin_grant = !grant.is_key && grant.get_role() >= Role::Admin && self.is_live(index);
                 let is_remaining_admin = |(revoker, _): (&IdentityId, u32)| {
-                    !grant.is_key
-                        && grant.get_role() >= Role::Admin
-                        && self.is_live(index)
-                        && (is_examined(index) || !self.may_remove(revoker, &identity))
+                    is_live_admin_grant && (is_examined(index) || !self.may_remove(revoker, &identity))
                 };
                 // An admin uses the owner's newest grant as its proof, so its own grants would count as derived.
                 let is_earlier_admin = || {
@@ -152,8 +150,10 @@ impl Graph {
                             && is_independent_of(other, index)
                     })
                 };
+                // The subject of a cancelled grant may have been restored since, so that result does not apply to a live one.
+                let cache_key = (grant.subject, is_live_admin_grant);
                 if !continuation.is_some_and(is_remaining_admin)
-                    && (grant.is_key || !*earlier_admins.entry(grant.subject).or_insert_with(is_earlier_admin))
+                    && (grant.is_key || !*earlier_admins.entry(cache_key).or_insert_with(is_earlier_admin))
                 {
                     reached.insert(index);
                 }

@@ -3,7 +3,7 @@
 //! The display order decides which uses count. Only the signer of an excess grant revokes it, since a second `revoke`
 //! could cancel a grant that followed the first.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tangle_core::{Graph, IdentityId, Kind, PublicKey, Role, TangleId};
 use tangle_store::Store;
@@ -78,20 +78,23 @@ fn list_excess_uses(
     signer: (IdentityId, PublicKey),
 ) -> Vec<(IdentityId, Option<Role>)> {
     let (id, terms) = (record.compute_id(), &record.terms);
-    let uses = list_first_uses(graph, id);
+    let uses = list_uses(graph, id);
     let is_live = |identity: &IdentityId, index: u32| graph.list_role_cancellers(identity, index).is_empty();
     let max_use_count = terms.max_use_count.saturating_sub(terms.migrated_use_count.unwrap_or(0)) as usize;
     let mut subjects = Vec::new();
-    for (position, &(index, identity)) in uses.iter().enumerate().skip(max_use_count) {
-        if graph.get_author(index) != signer || !is_live(&identity, index) || !graph.may_remove(&signer.0, &identity) {
+    for (position, &(identity, ref indexes)) in uses.iter().enumerate().skip(max_use_count) {
+        let Some(&index) = indexes.iter().find(|&&index| is_live(&identity, index)) else { continue };
+        if graph.get_author(index) != signer || !graph.may_remove(&signer.0, &identity) {
             continue;
         }
         // A concurrent grant can be backdated, so it counts only if its signer could remove `identity` directly.
-        let earlier_uses = uses[..position].iter().filter(|&&(other_index, other_identity)| {
-            graph.is_in_past_of_any(other_index, &[index])
-                || is_live(&other_identity, other_index)
-                    && !is_author_revoked(graph, other_index, None)
-                    && graph.may_remove(&graph.get_author(other_index).0, &identity)
+        let earlier_uses = uses[..position].iter().filter(|(other_identity, other_indexes)| {
+            other_indexes.iter().any(|&other_index| {
+                graph.is_in_past_of_any(other_index, &[index])
+                    || is_live(other_identity, other_index)
+                        && !is_author_revoked(graph, other_index, None)
+                        && graph.may_remove(&graph.get_author(other_index).0, &identity)
+            })
         });
         let find_other_role = |other_index: u32| {
             let post = graph.get_control_post(other_index).filter(|post| find_used_invite(post) != Some(id))?;
@@ -106,15 +109,15 @@ fn list_excess_uses(
     subjects
 }
 
-/// Lists each person who has used the invite `id` after the entry of their first grant, in display order.
-fn list_first_uses(graph: &Graph, id: InviteId) -> Vec<(u32, IdentityId)> {
-    let (mut uses, mut listed) = (Vec::new(), BTreeSet::new());
+/// Lists each person who has used the invite `id` with the entries of those grants, in the display order of the first.
+fn list_uses(graph: &Graph, id: InviteId) -> Vec<(IdentityId, Vec<u32>)> {
+    let (mut uses, mut indexes_by_identity) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
     for post in graph.iterate_control_posts(0..graph.len()).filter(|post| find_used_invite(post) == Some(id)) {
         if let (Kind::Grant { identities, .. }, Some(index)) = (post.kind(), graph.get_index(&post.id())) {
             uses.extend(identities.iter().map(|identity| (index, *identity)));
         }
     }
     uses.sort_by(|(left, _), (right, _)| graph.compare_display_order(*left, *right));
-    uses.retain(|(_, identity)| listed.insert(*identity));
-    uses
+    uses.iter().for_each(|&(index, identity)| indexes_by_identity.entry(identity).or_default().push(index));
+    uses.iter().filter_map(|(_, identity)| indexes_by_identity.remove_entry(identity)).collect()
 }

@@ -168,6 +168,7 @@ impl Joins {
     /// Ends the join of `feed` if it is pending.
     pub fn cancel_join(&mut self, context: &mut Context, feed: TangleId) {
         if self.attempts.contains_key(&feed) {
+            self.cancellations.cancel_request(context, &self.joins[&feed]);
             self.set_outcome(context, feed, Err(JoinRefusal::Cancelled));
         }
     }
@@ -258,6 +259,10 @@ impl Joins {
             {
                 log_failure("stop following a feed", feed_list.unfollow(context, now, feed));
             }
+            // Another device also unfollows `feed` when its own request is refused, so only its leaving cancels this one.
+            if outcome == Err(JoinRefusal::Cancelled) && feed_list.is_left(&feed) {
+                self.cancellations.cancel_request(context, join);
+            }
             self.set_outcome(context, feed, outcome);
         }
         self.cancellations.flush(context, now, io, connectivity);
@@ -268,7 +273,6 @@ impl Joins {
             join.outcome = Some(outcome);
             if outcome == Err(JoinRefusal::Cancelled) {
                 self.cancelled_requests.push((feed, join.ticket.offer.rendezvous.expires_ms));
-                self.cancellations.cancel_request(context, join);
             }
             JOINS.put(context.get_store_mut(), feed.as_bytes(), join);
             self.attempts.remove(&feed);

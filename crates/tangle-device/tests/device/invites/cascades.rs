@@ -9,6 +9,11 @@ fn find_member_role(world: &mut World, host: HostId, feed: TangleId, member: Hos
     world.find_role(host, feed, identity)
 }
 
+fn run_key_cascade(world: &mut World, host: HostId, subject: HostId) {
+    let keys = vec![world.get_node(subject).get_key()];
+    world.change_access(host, AccessChange::RevokeKeys { keys, is_cascading: true }).unwrap();
+}
+
 /// ```text
 /// laptop: grant(member) ── backlog ─┬─ owner: revoke(member) ── owner: grant(member)
 ///                                   └─ the phone must not sign revoke(member) here
@@ -227,4 +232,70 @@ fn a_cascade_spares_a_member_whom_its_subject_only_demoted() {
         let expected = [(world.get_node(members[0]).get_identity(), Role::Writer)];
         assert_eq!(Vec::from_iter(lapsed.iter().map(|grant| (grant.identity, grant.role))), expected);
     }
+}
+
+/// ```text
+/// issuer: grant(admin) ── cascade ── grant(admin) ─┬─ laptop: grant(admin) ── admin: grant(member) ─┬─ no revoke
+///                                                  └─ phone, offline: cascade against the laptop ───┘
+/// ```
+#[test]
+fn a_cascade_spares_the_additions_of_an_admin_who_was_restored_after_an_earlier_cascade() {
+    for is_issuer_a_device in [false, true] {
+        let (mut world, phone, feed) = start_feed();
+        let laptop = add_synced_device(&mut world, phone);
+        let issuer = match is_issuer_a_device {
+            true => add_synced_device(&mut world, phone),
+            false => add_synced_member(&mut world, phone, feed, Role::Admin),
+        };
+        let admin = add_synced_member(&mut world, issuer, feed, Role::Admin);
+        if is_issuer_a_device {
+            run_key_cascade(&mut world, phone, issuer);
+        } else {
+            let identities = vec![world.get_node(issuer).get_identity()];
+            world.change_access(phone, AccessChange::Remove { feed, identities, is_cascading: true }).unwrap();
+        }
+        assert_eq!(find_member_role(&mut world, phone, feed, admin), None);
+        world.add_member(phone, feed, admin, Role::Admin);
+        world.network.run_for(TIMEOUT);
+
+        world.set_online(phone, false);
+        run_key_cascade(&mut world, phone, laptop);
+        world.add_member(laptop, feed, admin, Role::Admin);
+        let accomplice = add_synced_member(&mut world, laptop, feed, Role::Writer);
+        let member = add_synced_member(&mut world, admin, feed, Role::Writer);
+        reconnect_device(&mut world, phone);
+        let roles = [admin, member, accomplice].map(|host| find_member_role(&mut world, phone, feed, host));
+        assert_eq!(roles, [Some(Role::Admin), Some(Role::Writer), None]);
+    }
+}
+
+/// An expected failure: journal/bug-other-devices-cascade-spares-accomplice.md.
+///
+/// ```text
+/// root ─┬─ owner's laptop: grant(accomplice) ── admin's laptop: grant(accomplice) ─┬─ admin: cascade against its laptop
+///       └─ owner, offline: cascade against its laptop ─────────────────────────────┘
+/// ```
+#[test]
+#[should_panic(expected = "the accomplice has a role after both cascades")]
+fn other_devices_cascade_spares_accomplice() {
+    let (mut world, owner, feed) = start_feed();
+    let (admin, accomplice) = (add_synced_member(&mut world, owner, feed, Role::Admin), world.add_person());
+    let laptops = [owner, admin].map(|host| add_synced_device(&mut world, host));
+    world.set_online(owner, false);
+    run_key_cascade(&mut world, owner, laptops[0]);
+    for laptop in laptops {
+        world.add_member(laptop, feed, accomplice, Role::Writer);
+        world.network.run_for(TIMEOUT);
+    }
+    reconnect_device(&mut world, owner);
+    run_key_cascade(&mut world, admin, laptops[1]);
+    world.network.run_for(TIMEOUT);
+    let role = find_member_role(&mut world, owner, feed, accomplice);
+    run_key_cascade(&mut world, owner, laptops[0]);
+    assert_eq!(
+        find_member_role(&mut world, owner, feed, accomplice),
+        None,
+        "repeating the first cascade has no effect"
+    );
+    assert_eq!(role, None, "the accomplice has a role after both cascades");
 }

@@ -124,3 +124,48 @@ fn an_earlier_departure_keeps_the_role_in_a_feed_that_another_device_has_followe
     reconnect_device(&mut world, laptop);
     assert_eq!(find_role(&mut world, owner, feed, laptop), Some(Role::Writer));
 }
+
+/// Returns the world, the offline owner, the feed, and a device with a valid request. The request of the person's other
+/// device has expired.
+fn expire_other_devices_request() -> (World, HostId, TangleId, HostId) {
+    let (mut world, owner, feed) = start_feed();
+    let phone = world.add_person();
+    let laptop = add_synced_device(&mut world, phone);
+    let tickets = [LIFETIME, 3 * LIFETIME].map(|lifetime| {
+        issue_invite_with(&mut world, owner, feed, InviteOptions { max_use_count: 1, lifetime, role: Role::Writer })
+    });
+    world.set_online(owner, false);
+    for (host, ticket) in [phone, laptop].into_iter().zip(tickets) {
+        assert_eq!(use_invite(&mut world, host, &ticket), Ok(JoinState::Pending));
+    }
+    world.network.run_for(LIFETIME);
+    assert_eq!(get_join_state(&mut world, phone), create_refusal(JoinRefusal::Expired));
+    (world, owner, feed, laptop)
+}
+
+#[test]
+fn a_request_is_granted_after_another_devices_request_has_expired() {
+    let (mut world, owner, feed, laptop) = expire_other_devices_request();
+    reconnect_device(&mut world, owner);
+    assert_eq!(find_role(&mut world, owner, feed, laptop), Some(Role::Writer));
+    assert_eq!(get_join_state(&mut world, laptop), JOINED);
+}
+
+/// An expected failure: journal/bug-expired-join-cancels-other-devices-request.md.
+#[test]
+#[should_panic(expected = "the valid request is reported as cancelled")]
+fn refused_join_unfollows_on_other_device() {
+    let (mut world, _, feed, laptop) = expire_other_devices_request();
+    let state = get_join_state(&mut world, laptop);
+    assert_ne!(state, create_refusal(JoinRefusal::Cancelled), "the valid request is reported as cancelled");
+    assert_eq!((state, world.get_node(laptop).is_feed_followed(&feed)), (JoinState::Pending, true));
+}
+
+#[test]
+fn leaving_on_another_device_cancels_the_request_at_the_admins() {
+    let (mut world, owner, feed, newcomer, ticket) = start_pending_join();
+    let laptop = add_synced_device(&mut world, newcomer);
+    cancel_join(&mut world, laptop, feed, true);
+    reconnect_device(&mut world, owner);
+    assert_eq!(add_newcomer(&mut world, &ticket).1, JOINED);
+}

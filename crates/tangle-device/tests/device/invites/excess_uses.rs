@@ -9,9 +9,12 @@ use tangle_device::InviteState;
 
 use super::*;
 
-/// Returns the feed, its owner and another admin, and the person whom each has admitted. All four are offline. The second
-/// of these people had `previous_role` before.
-fn exceed_invite(previous_role: Option<Role>) -> (World, TangleId, [HostId; 2], [HostId; 2]) {
+/// Returns the feed, its owner and another admin, the person whom each has admitted, and the ticket. All four are offline.
+/// The second of these people had `previous_role` before. The one at `rejoining_index` has left and used the invite again.
+fn exceed_invite(
+    previous_role: Option<Role>,
+    rejoining_index: Option<usize>,
+) -> (World, TangleId, [HostId; 2], [HostId; 2], String) {
     let (mut world, issuer, feed) = start_feed();
     let admins = [issuer, add_synced_member(&mut world, issuer, feed, Role::Admin)];
     let newcomers = [(); 2].map(|()| world.add_person());
@@ -20,7 +23,7 @@ fn exceed_invite(previous_role: Option<Role>) -> (World, TangleId, [HostId; 2], 
     }
     let ticket = issue_invite(&mut world, issuer, feed, 1);
     admins.into_iter().chain(newcomers).for_each(|host| world.set_online(host, false));
-    for (admin, newcomer) in admins.into_iter().zip(newcomers) {
+    for (index, (admin, newcomer)) in admins.into_iter().zip(newcomers).enumerate() {
         world.call(newcomer, |node, now| node.start_join(now, &ticket)).unwrap();
         let event = tangle_sync::Event::Discovered { address: crate::support::get_address(admin) };
         world.network.call_node(newcomer, |node: &mut tangle_device::DeviceNode, now, io| {
@@ -28,14 +31,19 @@ fn exceed_invite(previous_role: Option<Role>) -> (World, TangleId, [HostId; 2], 
         });
         world.network.run_for(TIMEOUT);
         assert_eq!(get_join_state(&mut world, newcomer), JOINED);
+        if rejoining_index == Some(index) {
+            remove_member(&mut world, newcomer, feed, newcomer);
+            assert_eq!(find_role(&mut world, admin, feed, newcomer), None);
+            assert_eq!(use_invite(&mut world, newcomer, &ticket), Ok(JOINED));
+        }
     }
-    (world, feed, admins, newcomers)
+    (world, feed, admins, newcomers, ticket)
 }
 
 #[test]
 fn the_signer_of_the_later_grant_takes_it_back_after_a_restart_and_only_once() {
     for previous_role in [None, Some(Role::Reader)] {
-        let (mut world, feed, admins, newcomers) = exceed_invite(previous_role);
+        let (mut world, feed, admins, newcomers, _) = exceed_invite(previous_role, None);
         world.restart_device(admins[1], true);
         world.network.run_for(TIMEOUT);
         reconnect_device(&mut world, admins[0]);
@@ -54,7 +62,7 @@ fn the_signer_of_the_later_grant_takes_it_back_after_a_restart_and_only_once() {
 #[test]
 fn an_excess_use_stays_if_an_admin_has_granted_it_by_name_or_removed_the_other_person() {
     for is_granted_by_name in [true, false] {
-        let (mut world, feed, admins, newcomers) = exceed_invite(None);
+        let (mut world, feed, admins, newcomers, _) = exceed_invite(None, None);
         match is_granted_by_name {
             true => world.add_member(admins[0], feed, newcomers[1], Role::Writer),
             false => remove_member(&mut world, admins[0], feed, newcomers[0]),
@@ -62,5 +70,28 @@ fn an_excess_use_stays_if_an_admin_has_granted_it_by_name_or_removed_the_other_p
         admins.into_iter().for_each(|admin| reconnect_device(&mut world, admin));
         let roles = newcomers.map(|newcomer| find_role(&mut world, admins[1], feed, newcomer));
         assert_eq!(roles, [is_granted_by_name.then_some(Role::Writer), Some(Role::Writer)]);
+    }
+}
+
+#[test]
+fn an_excess_use_is_revoked_if_either_person_rejoins_during_the_partition() {
+    for rejoining_index in [1, 0] {
+        let (mut world, feed, admins, newcomers, _) = exceed_invite(None, Some(rejoining_index));
+        admins.into_iter().for_each(|admin| reconnect_device(&mut world, admin));
+        let roles = newcomers.map(|newcomer| find_role(&mut world, admins[0], feed, newcomer));
+        assert_eq!(roles, [Some(Role::Writer), None]);
+    }
+}
+
+#[test]
+fn a_rejoin_after_the_partition_is_refused_and_the_other_person_stays() {
+    for rejoining_index in [0, 1] {
+        let (mut world, feed, admins, newcomers, ticket) = exceed_invite(None, None);
+        let newcomer = newcomers[rejoining_index];
+        remove_member(&mut world, newcomer, feed, newcomer);
+        admins.into_iter().chain([newcomer]).for_each(|host| reconnect_device(&mut world, host));
+        assert_eq!(use_invite(&mut world, newcomer, &ticket), Ok(create_refusal(JoinRefusal::UsedUp)));
+        let roles = newcomers.map(|host| find_role(&mut world, admins[0], feed, host));
+        assert_eq!(roles, newcomers.map(|host| (host != newcomer).then_some(Role::Writer)));
     }
 }
