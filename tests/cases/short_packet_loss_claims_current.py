@@ -1,5 +1,5 @@
 # Requires: root nft
-# Variants: --kill-both --unseen-return
+# Variants: --kill-both --unseen-return --read-only-run-file
 """A home that misses a post through a short packet loss vouches for an empty disk, and a reader is current without it.
 
 Steps: three relays, each in a network namespace. Packets between home C and the other two are dropped for under a
@@ -10,10 +10,12 @@ see": no snapshot is restored, and A is never stopped.
 With the bug: `is_current: true` without the saved post. `--control` drops C's packets for 3 s, so that C notices.
 `--kill-both` kills A instead of cutting it off, and lets only the resets of the old connections reach C.
 `--unseen-return` is like `--kill-both`, but A has been down for 5 s, and starts only during the packet loss.
+--read-only-run-file is --unseen-return after the run files have become read-only, and each disk has been replaced once.
 """
 
 import json
 import shutil
+import subprocess
 import sys
 import tempfile
 import time
@@ -23,7 +25,9 @@ from harness import Device, run_command
 from lan import CLONE_NEWNET, LIBC, Namespace, Relay, check_result, poll_until
 
 HOSTS = [f"10.50.{index}.2" for index in range(3)]
-HAS_UNSEEN_RETURN = "--unseen-return" in sys.argv
+CLONE_NEWNS = 0x20000
+HAS_READ_ONLY_RUN_FILE = "--read-only-run-file" in sys.argv
+HAS_UNSEEN_RETURN = "--unseen-return" in sys.argv or HAS_READ_ONLY_RUN_FILE
 KILLS_BOTH = "--kill-both" in sys.argv or HAS_UNSEEN_RETURN
 
 
@@ -114,6 +118,14 @@ try:
         nodes.append(Relay(namespace, directory / f"relay-{index}", directory / "config" / f"relay-{index}.toml"))
         nodes[-1].start()
     relays = list(nodes)
+    if HAS_READ_ONLY_RUN_FILE:
+        check_result(LIBC.unshare(CLONE_NEWNS))
+        subprocess.run(["mount", "--make-rprivate", "/"], check=True)
+        subprocess.run(["mount", "--bind", "-o", "ro", directory / "config", directory / "config"], check=True)
+        for relay in relays:
+            run_command("tangle", "network", "status", "--network-dir", directory / "config", "--wait", "30s")
+            relay.wipe()
+            relay.start()
     # The killed relay's kernel sometimes retransmits the post to the third home.
     sys.exit(any(run_attempt(index) for index in range(2 if "--control" in sys.argv or HAS_UNSEEN_RETURN else 5)))
 finally:

@@ -59,6 +59,11 @@ impl RunRecord {
         if self.id.is_empty() { Vec::new() } else { format!("{}\n", self.id).into_bytes() }
     }
 
+    /// Returns a position that no relay has seen, for an earlier run of which there is no record.
+    fn describe_unknown_predecessor(&self) -> RunPosition {
+        RunPosition { id: format!("before {}", self.id), return_count: 0 }
+    }
+
     pub fn update_progress(&mut self, node: &RelayNode) {
         self.sequence = node.get_store().get_last_sequence();
         self.return_count = node.get_return_count();
@@ -77,9 +82,10 @@ pub fn record_run(store: &mut Store, last_run: &RunRecord, id: String) -> RunRec
     }
     let is_same_store = known_ids.map_or(last_id.is_empty(), |ids| !last_id.is_empty() && ids.contains(&last_id));
     let is_replaced = !is_same_store || run.sequence < last_run.sequence;
-    // Without a run file, the last run is unknown, so it gets an ID that no relay has seen.
-    let lost_id = if last_id.is_empty() { format!("before {}", run.id) } else { last_run.id.clone() };
-    let lost_store = RunPosition { id: lost_id, return_count: last_run.return_count };
+    let lost_store = match last_id.is_empty() {
+        true => run.describe_unknown_predecessor(),
+        false => RunPosition { id: last_run.id.clone(), return_count: last_run.return_count },
+    };
     record_run_start(store, &run.id, (is_replaced || last_id.is_empty()).then_some(lost_store));
     if is_replaced {
         tracing::info!(
@@ -115,7 +121,10 @@ impl RunFile {
             let path = path.display();
             tracing::warn!(%path, %error, "cannot record this run, so the store counts as replaced after each start");
             mark_disk_as_replaced(store);
-            if !store.get_open_report().was_empty {
+            if store.get_open_report().was_empty {
+                // The file may name a run from before the lost store's last one.
+                record_run_start(store, &record.id, Some(record.describe_unknown_predecessor()));
+            } else {
                 // Each plain restart would otherwise count as an unseen run.
                 forget_lost_store(store);
             }
