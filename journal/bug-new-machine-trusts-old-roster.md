@@ -10,7 +10,6 @@
 ## Open
 
 A device that has never seen the newer roster, or runs an earlier release, is still misled. For the former, the files and messages of
-relay and device equal those of the relay's first start, which must become current. The first device with the newer roster
-now [ends this](bug-restored-network-is-never-current.md) for all devices.
+relay and device equal those of the relay's first start, which must become current.
 
 `a_first_relay_on_a_new_machine_hides_no_post` is the expected failure.

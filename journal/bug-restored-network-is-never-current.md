@@ -13,14 +13,17 @@ docs/relays.md describes the distrust, but its remedy, `network status`, needs a
 **Cause.** crates/tangle-device/src/node/gateway/mod.rs:333 sets `has_older_roster`, and dispatch/gateway.rs:170 clears `is_current` for as
 long as the gateway's version is lower. The device never passes its roster on, and neither end logs or reports the difference.
 
-**Fix.** The device sends its roster to the gateway; an earlier release ignores that. A relay with a confirmed roster that still lacks
-the newer one after 2.5 s passes it on as lost, under feature 18. `network status` then shows the lost relay and names the remedy.
+**Narrowed.** The device's status names the reason. The stall is open.
 
-**Wrong guess.** That adopting the roster would suffice. The restored relays had vouched for each other under the old roster, and would be
-current without the posts of the added relay. So they now count as incomplete, and wait for that relay or its removal.
+**Failed attempt (85224de, undone).** The device sent its roster to the gateway, and the relays adopted it as a lost one, with their stores
+marked incomplete. A model that tested it found three regressions, each worse than the stall:
 
-**Cost.** A roster that reached only a minority, and that a device carries to the majority, counts as lost too. Feeds with a home on the
-unreachable side then wait for it.
+- `returned_roster_drops_restored_feeds`: the roster's removals took effect without the handoffs, which the restore had lost too. A new
+  follower was current without a saved post.
+- `returned_roster_reverts_removal`: a roster of the abandoned history replaced a later one with a lower version, and readmitted a relay
+  that the operator had removed.
+- `missed_lost_roster_claims_current`: relays that were down during the adoption kept their stores complete.
 
-**Tests.** `crates/tangle-relay/tests/fleet/lost_rosters.rs`, and the case. The case had required `network status --wait` to pass while the
-added relay was missing. It now requires the remedy in the status, applies it, and then requires a current device and that check.
+**Left to try.** The relays only report the device's roster in `network status`, and the operator signs a roster above its version.
+
+**Tests.** The case is expected to fail. `a_device_with_a_lost_roster_is_not_current_and_changes_no_relays_roster` excludes the adoption.

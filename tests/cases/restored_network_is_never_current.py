@@ -1,9 +1,9 @@
-"""After a restore of the whole network from before a roster change, its devices are never current, and nothing says why.
+# Expected failure: the device is not current, although network status passes
+"""After a restore of the whole network from before a roster change, its devices are never current, and `network status` passes.
 
 Steps: three relays. The operator backs up the network directory and each relay, adds a fourth relay, and a device learns
-that roster. All machines are lost, and the backups are restored.
-Expected: the device returns its roster, and `network status` names the remedy for the lost fourth relay. After that
-remedy the device is current, and `network status --wait` passes.
+that roster. All machines are lost, and the backups are restored. `network status --wait` passes.
+Expected: the device becomes current, or the check or the device's status names the newer roster.
 With the bug: the device's posts are saved, but no feed is current, and neither status has a problem.
 --control restores the newest network directory.
 """
@@ -12,8 +12,9 @@ import json
 import shutil
 import socket
 import sys
+import time
 
-from harness import Network, Node, run_command, wait_until
+from harness import Network, Node, require, run_command
 
 with Network(3) as network:
     config, config_backup = network.directory / "config", network.directory / "config-backup"
@@ -47,15 +48,14 @@ with Network(3) as network:
         backup = f"{relay.data_directory}-backup"
         run_command("tangle", "relay", "backup", "--data-dir", backup, "--output-dir", relay.data_directory)
         relay.start()
+    run_command("tangle", *check_arguments)
     device.publish_post(feed, "third", wait_saved=True)
 
-    if "--control" not in sys.argv:
-
-        def names_remedy():
-            report = run_command("tangle", "network", "status", "--network-dir", config)
-            return "Roster 2: 3 of 4" in report and "remove-relay --force" in report
-
-        wait_until(names_remedy, "network status has the newer roster, and names the remedy", 60)
-        run_command("tangle", "network", "remove-relay", address, "--force", "--network-dir", config)
-    wait_until(lambda: device.get_feed(feed)["is_current"], "the device is current", 60)
-    run_command("tangle", *check_arguments)
+    deadline = time.monotonic() + 25
+    while not device.get_feed(feed)["is_current"] and time.monotonic() < deadline:
+        time.sleep(0.2)
+    report = run_command("tangle", *check_arguments)
+    require(
+        device.get_feed(feed)["is_current"] or "newer roster" in report,
+        "the device is not current, although network status passes",
+    )

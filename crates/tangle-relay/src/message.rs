@@ -65,8 +65,6 @@ pub(crate) enum RelayMessage {
     RevokedKeys(FilterMessage),
     /// Precedes `Status`, whose encoding cannot grow within protocol 3.
     StatusDetails(StatusDetails),
-    /// A roster that a device had, and half of the relays did not.
-    LostRoster(SignedRoster),
     /// A message of a later release, which the receiver skips.
     #[serde(other)]
     Unknown,

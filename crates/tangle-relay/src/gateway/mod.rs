@@ -49,7 +49,6 @@ pub(crate) struct Gateway {
     connections_to_reset: Vec<ConnectionId>,
     /// The sessions that may lack the newest roster.
     roster_recipients: Vec<ConnectionId>,
-    device_roster: Option<roster::DeviceRoster>,
     rate_limiter: RateLimiter,
 }
 

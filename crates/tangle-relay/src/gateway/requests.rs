@@ -31,7 +31,7 @@ impl Gateway {
     ) {
         let (cost, traffic) = match &message {
             ControlMessage::MailboxPut { .. } => (length as u64, Traffic::Mailbox),
-            ControlMessage::Receipt(_) | ControlMessage::MailboxRemove(_) | ControlMessage::Roster(_) => {
+            ControlMessage::Receipt(_) | ControlMessage::MailboxRemove(_) => {
                 (length as u64 + SIGNATURE_COST_BYTES, Traffic::Request)
             }
             _ => (length as u64 + REQUEST_COST_BYTES, Traffic::Request),
@@ -65,10 +65,6 @@ impl Gateway {
                 for relay in context.mesh.list_available(&removal.mailbox, &mut CachedHomes::default()) {
                     send_request(context, relay, connection, SessionRequest::MailboxRemove(removal.clone()));
                 }
-                Ok(())
-            }
-            ControlMessage::Roster(roster) => {
-                super::roster::keep_newer_roster(&mut self.device_roster, context, roster);
                 Ok(())
             }
             _ => Ok(()),

@@ -1,38 +1,12 @@
 //! Passing a new roster to the devices. At 200 relays that is 140 MB for each gateway, so it is paced.
 
-use std::time::Duration;
-
-use tangle_core::SignedRoster;
 use tangle_sync::{ConnectionId, ControlMessage, send_control_message};
 
 use super::Gateway;
 use crate::context::Context;
-use crate::limits::{ROSTER_BYTES_PER_TICK, VOUCHER_DELAY_MARGIN};
-
-/// A verified roster from a device, which was newer than the relay's.
-pub(super) struct DeviceRoster {
-    roster: SignedRoster,
-    /// By then, a roster change has reached this relay, or it has noticed that it is cut off.
-    deadline: Duration,
-}
-
-/// Puts `roster` into `kept` if the operator has signed it, and it is newer than that one and the relay's.
-pub(super) fn keep_newer_roster(kept: &mut Option<DeviceRoster>, context: &Context, roster: SignedRoster) {
-    let kept_version = kept.as_ref().map_or(0, |kept| kept.roster.roster.version);
-    if roster.roster.version > kept_version.max(context.mesh.get_roster_version())
-        && roster.verify(&context.mesh.get_roster().operator_key).is_ok()
-    {
-        let deadline = context.now.monotonic + context.options.peer_timeout + VOUCHER_DELAY_MARGIN;
-        *kept = Some(DeviceRoster { roster, deadline });
-    }
-}
+use crate::limits::ROSTER_BYTES_PER_TICK;
 
 impl Gateway {
-    /// Returns a device's roster once another relay should have sent it.
-    pub fn take_overdue_roster(&mut self, context: &Context) -> Option<SignedRoster> {
-        self.device_roster.take_if(|kept| kept.deadline <= context.now.monotonic).map(|kept| kept.roster)
-    }
-
     pub fn handle_roster_change(&mut self, context: &mut Context) {
         self.changes.affects_all = true;
         self.apply_policy(context);

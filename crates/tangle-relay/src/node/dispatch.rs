@@ -198,7 +198,6 @@ impl Roles {
             RelayMessage::Unknown => {}
             RelayMessage::RosterVersion(version) => compare_roster_versions(context, peer_connection, version),
             RelayMessage::Roster(roster) => drop(self.offer_roster(context, roster)?),
-            RelayMessage::LostRoster(roster) => self.restore_roster(context, roster)?,
             RelayMessage::PeerHello { .. }
             | RelayMessage::IncarnationRequest
             | RelayMessage::Incarnation(_)

@@ -392,7 +392,6 @@ impl Roles {
         self.home.handle_tick(context, &mut self.replication);
         self.replication.handle_tick(context);
         self.advance_revocation_wait(context);
-        self.check_device_roster(context);
         if now >= self.write_retry_time && context.engine.get_store().get_write_error().is_some() {
             self.write_retry_time = now + STORE_RETRY_DELAY;
             context.engine.get_store_mut().retry_writes();

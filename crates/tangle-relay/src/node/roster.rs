@@ -1,12 +1,9 @@
-//! Adopting a newer roster, also one that the relays have lost and a device has kept.
+//! Adopting a newer roster.
 
 use tangle_core::{RosterError, SignedRoster};
-use tangle_sync::Features;
 
 use super::{ROSTER_KEY, Roles, provisional};
 use crate::context::Context;
-use crate::message::RelayMessage;
-use crate::replication::require_roster_version;
 use crate::values::write_value;
 
 impl Roles {
@@ -29,34 +26,5 @@ impl Roles {
         self.home.handle_view_change();
         self.gateway.handle_roster_change(context);
         Ok(true)
-    }
-
-    /// Runs once a tick. A relay without a confirmed roster may only have missed a change, and waits for the others.
-    pub(super) fn check_device_roster(&mut self, context: &mut Context) {
-        if self.replication.is_newer_roster_lost(context)
-            && let Some(roster) = self.gateway.take_overdue_roster(context)
-            && let Err(error) = self.restore_roster(context, roster)
-        {
-            tracing::warn!(%error, "ignored a device's roster");
-        }
-    }
-
-    /// Adopts `roster` as one under which this relay may have saved posts, with a store that it has lost since.
-    pub(super) fn restore_roster(&mut self, context: &mut Context, roster: SignedRoster) -> Result<(), RosterError> {
-        if roster.roster.version <= context.mesh.get_roster_version() || context.mesh.is_provisional() {
-            return Ok(());
-        }
-        let version = roster.verify(&context.mesh.get_roster().operator_key)?.version;
-        tracing::warn!(version, "a device has a newer roster, which the relays have lost");
-        // This precedes the roster's usual announcement, which the others would take for a new change.
-        for relay in context.mesh.list_other_relays() {
-            if context.mesh.get_connection(relay).is_some_and(|found| found.features.contains(Features::LOST_ROSTERS)) {
-                context.send_to_relay(relay, &RelayMessage::LostRoster(roster.clone()));
-            }
-        }
-        require_roster_version(context.engine.get_store_mut(), version);
-        self.offer_roster(context, roster)?;
-        self.replication.forget_currentness(context);
-        Ok(())
     }
 }

@@ -19,11 +19,6 @@ impl Replication {
         context.mesh.get_roster_version().max(get_min_roster_version(context.engine.get_store()))
     }
 
-    /// Tells whether a newer roster is one that the relays have lost, and not one that has yet to reach them.
-    pub fn is_newer_roster_lost(&self, context: &Context) -> bool {
-        self.epoch.is_roster_confirmed || self.get_known_roster_version(context) > context.mesh.get_roster_version()
-    }
-
     /// Records the newest roster `version` that `relay` knows of.
     pub(super) fn record_known_roster(&mut self, context: &mut Context, relay: RelayId, version: u64) {
         self.peers[relay.to_index()].known_roster_version = Some(version);

@@ -27,29 +27,11 @@ fn lose_roster() -> (Fleet, HostId, TangleId) {
 }
 
 #[test]
-fn a_device_returns_a_lost_roster_and_waits_for_the_added_relay() {
+fn a_device_with_a_lost_roster_is_not_current_and_changes_no_relays_roster() {
     let (mut fleet, reader, feed) = lose_roster();
     fleet.set_online(reader, true);
-    let is_current = |fleet: &mut Fleet, device| fleet.get_device(device).get_feed(feed).unwrap().is_current;
-    fleet.assert_during(CONVERGENCE_TIMEOUT, |fleet| !is_current(fleet, reader));
-    assert!((0..3).all(|index| fleet.get_node(index).get_roster().roster.version == 2));
-    let new_reader = fleet.start_follower(&[feed]);
-    fleet.assert_during(CONVERGENCE_TIMEOUT, |fleet| !is_current(fleet, reader) && !is_current(fleet, new_reader));
-    assert_eq!(fleet.get_status(0).details.irreplaceable_relays, [fleet.keys[3]]);
-
-    fleet.start_relay(3);
-    fleet.wait_until(|fleet| is_current(fleet, reader));
-    assert_eq!(fleet.count_shown_posts(reader, &[feed]), 1);
-}
-
-#[test]
-fn a_device_that_returned_a_lost_roster_is_current_once_the_added_relay_is_removed() {
-    let (mut fleet, reader, _) = lose_roster();
-    fleet.set_online(reader, true);
-    fleet.wait_until(|fleet| (0..3).all(|index| fleet.get_node(index).get_roster().roster.version == 2));
-    fleet.network.run_for(CONVERGENCE_TIMEOUT);
-    fleet.remove_relay(3);
-    fleet.wait_until_device_is_current(reader);
+    fleet.assert_during(CONVERGENCE_TIMEOUT, |fleet| !fleet.get_device(reader).get_feed(feed).unwrap().is_current);
+    assert!((0..3).all(|index| fleet.get_node(index).get_roster().roster.version == 1));
 }
 
 #[test]

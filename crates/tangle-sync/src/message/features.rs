@@ -31,8 +31,6 @@ impl Features {
     pub const ROSTER_SIGNATURES: Self = Self(1 << 13);
     /// A relay takes reports of another one's run and lost store. It is set in `PeerHello` alone.
     pub const RUN_REPORTS: Self = Self(1 << 17);
-    /// A relay takes a roster that the relays had lost, and a device has brought back. It is set in `PeerHello` alone.
-    pub const LOST_ROSTERS: Self = Self(1 << 18);
     /// The features of this release.
     pub const SUPPORTED: Self =
         Self::REFERENCES.union(Self::HEADERS_FIRST).union(Self::RESTORED_PARTS).union(Self::FINAL_HEADS);
@@ -42,7 +40,6 @@ impl Features {
         .union(Self::RETAINED_COPIES)
         .union(Self::WITNESS_REPORTS)
         .union(Self::RUN_REPORTS)
-        .union(Self::LOST_ROSTERS)
         .union(Self::ROSTER_SIGNATURES);
 
     pub const fn contains(self, other: Self) -> bool {
