@@ -12,11 +12,13 @@ use tangle_core::TangleId;
 use tangle_store::{Arrival, Store};
 
 use super::{EventKind, PostEvent};
-use crate::node::values::Table;
+use crate::node::values::{Setting, Table};
 use crate::{DeviceNode, Result};
 
 /// By feed, the highest sequence number of an event that a stream has read. It is unsynced.
 const READ_SEQUENCES: Table<u64> = Table::new("read-events/1/");
+/// The last sequence number before [`READ_SEQUENCES`] was kept. An earlier release may have sent any event up to it.
+const UNTRACKED_SEQUENCE: Setting<u64> = Setting::new("untracked-events/1");
 /// By deleted feed, until a stream reads that feed.
 const UNREAD_DELETIONS: Table<Deletion> = Table::new("unread-deletions/1/");
 /// The entries of one read of the arrival index.
@@ -50,7 +52,10 @@ pub(crate) struct AnnouncedMessages {
 }
 
 impl AnnouncedMessages {
-    pub fn load(store: &Store) -> Self {
+    pub fn load(store: &mut Store) -> Self {
+        if UNTRACKED_SEQUENCE.get(store).is_none() {
+            UNTRACKED_SEQUENCE.put(store, &store.get_last_sequence());
+        }
         let deletions = UNREAD_DELETIONS.list(store).into_iter();
         Self {
             initial_sequence: store.get_last_sequence(),
@@ -102,7 +107,8 @@ impl DeviceNode {
             Some(deletion) => Some(deletion.read_sequence),
             None => get_records(store, &feed).iter().map(get_sequence).max(),
         };
-        let read_sequence = READ_SEQUENCES.get_unsynced(store, &feed.0).max(earlier_sequence).unwrap_or(0);
+        let read_sequence = READ_SEQUENCES.get_unsynced(store, &feed.0).max(earlier_sequence);
+        let read_sequence = read_sequence.max(UNTRACKED_SEQUENCE.get(store)).unwrap_or(0);
         let max_sequence = read_sequence.max(self.announced.initial_sequence);
         let arrivals = self.announced.list_arrivals(store, feed, max_sequence)?;
         let messages = store.read_graph(&feed, |graph| {

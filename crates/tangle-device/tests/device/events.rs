@@ -129,3 +129,23 @@ fn lagging_second_client_misses_post_events() {
     assert_eq!(fixture.read_events(&mut cursor), [Update]);
     assert_eq!(fixture.read_events(&mut lagging_cursor), [Post], "the lagging client has no `post` event");
 }
+
+#[test]
+fn a_rejoin_repeats_no_post_event_that_an_earlier_release_has_sent() {
+    let (mut fixture, mut cursor) = (Fixture::start(), 0);
+    fixture.publish_message();
+    assert_eq!(fixture.read_events(&mut cursor), [Post]);
+    fixture.world.network.stop_node(fixture.member, Stop::Kill);
+    // An earlier release has written neither the streams' progress nor the start of its tracking.
+    let disk = &fixture.world.devices[&fixture.member].1;
+    disk.remove_file(FileName::Unsynced).unwrap();
+    let mut store = open_store(disk);
+    store.delete_value(b"untracked-events/1");
+    store.close().unwrap();
+    fixture.world.start_device(fixture.member, true);
+    fixture.world.network.run_for(TIMEOUT);
+    fixture.leave_feed();
+    fixture.rejoin_feed();
+    fixture.read_events(&mut 0);
+    assert_eq!(fixture.read_events(&mut cursor), [Update]);
+}
