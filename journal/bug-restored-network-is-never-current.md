@@ -24,6 +24,8 @@ marked incomplete. A model that tested it found three regressions, each worse th
   that the operator had removed.
 - `missed_lost_roster_claims_current`: relays that were down during the adoption kept their stores complete.
 
+A fourth was a stall: `carried_minority_roster_blocks_currentness`, in which a roster from a minority counted as lost.
+
 **Left to try.** The relays only report the device's roster in `network status`, and the operator signs a roster above its version.
 
 **Tests.** The case is expected to fail. `a_device_with_a_lost_roster_is_not_current_and_changes_no_relays_roster` excludes the adoption.

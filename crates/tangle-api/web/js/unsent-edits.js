@@ -14,8 +14,9 @@ function retainEdit(draft, postId, text) {
 
 /** @type {(postId: string, deletionTime: number) => Promise<boolean>} Another device's deletion may be a thief's. */
 async function isRetentionOver(postId, deletionTime) {
-  if ((await callApi("GET", `/posts/${postId}/explanation`)).is_deleted_by_this_device) return true;
-  return Date.now() - deletionTime >= (await callApi("GET", "/storage")).retention_s * 1000;
+  if (Date.now() - deletionTime >= (await callApi("GET", "/storage")).retention_s * 1000) return true;
+  // This call fails once the device has deleted the post's feed.
+  return (await callApi("GET", `/posts/${postId}/explanation`)).is_deleted_by_this_device;
 }
 
 /** @param {string} feedId Offers the edits of restored posts again, and drops the expired ones. */
