@@ -401,6 +401,36 @@ fn a_courier_without_a_file_brings_back_the_receipts_of_the_other_posts() {
 }
 
 #[test]
+fn the_receipts_of_a_carried_feed_save_no_post_of_the_couriers_identity_log() {
+    let mut world = World::start_with_relays(12);
+    let ([author, courier], feed) = start_offline_members(&mut world);
+    let laptop = world.link_device(courier);
+    world.set_online(laptop, false);
+    // The missing file makes the courier request receipts by name, and the laptop's post links the grant of its key.
+    publish_file(&mut world, author, feed);
+    world.sync_directly(courier, author).unwrap();
+    world.sync_directly(laptop, courier).unwrap();
+    world.publish(laptop, feed, 1).unwrap();
+    world.sync_directly(courier, laptop).unwrap();
+    world.network.run_for(TIMEOUT);
+    for relay in world.relays.clone() {
+        if !world.network.get_node::<tangle_relay::RelayNode>(relay).get_store().contains_tangle(&feed) {
+            world.network.set_disk_delay(relay, Duration::from_millis(500));
+        }
+    }
+    let identity = world.get_node(courier).get_identity();
+    let store = world.get_node(courier).get_store_mut();
+    let key_grant = store.read_graph(&identity, |graph| graph.get_id(graph.len() - 1)).unwrap();
+    assert_eq!(world.count_relay_copies(identity, key_grant), 0);
+
+    world.restart_device(courier, true);
+    world
+        .wait_until(courier, |node| node.get_own_post_state(&identity, &key_grant).is_some_and(|state| state.is_saved));
+    let copy_count = world.count_relay_copies(identity, key_grant);
+    assert!(copy_count >= 2, "the post is saved, but {copy_count} relays have it in the identity log");
+}
+
+#[test]
 fn a_connected_courier_saves_posts_that_reach_it_through_another_member() {
     let mut world = World::start();
     let ([author, neighbor, courier], feed) = start_offline_members(&mut world);

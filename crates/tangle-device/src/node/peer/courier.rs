@@ -174,11 +174,15 @@ fn list_newest_heads(graph: &Graph) -> Vec<PostId> {
 }
 
 /// Lists the newest posts that lack carried receipts, and with any of them the posts of the last block.
+///
+/// A receipt names no tangle, so one for a linked identity post would count in its identity log, which has other homes.
 fn list_named_posts(graph: &Graph, carried: &CarriedReceipts) -> Vec<PostId> {
+    let is_unlinked = |index: &u32| graph.get_control_post(*index).is_none_or(|post| post.tangle() == graph.tangle());
     let first_index = graph.len().saturating_sub(MAX_NAMED_CARRIED_POSTS as u32);
-    let mut indexes = BTreeSet::from_iter(carried.list_unconfirmed_indexes(graph, first_index..graph.len()));
+    let mut indexes =
+        BTreeSet::from_iter(carried.list_unconfirmed_indexes(graph, (first_index..graph.len()).filter(is_unlinked)));
     if !indexes.is_empty() {
-        indexes.extend((graph.len() - 1) / BLOCK_ENTRY_COUNT * BLOCK_ENTRY_COUNT..graph.len());
+        indexes.extend(((graph.len() - 1) / BLOCK_ENTRY_COUNT * BLOCK_ENTRY_COUNT..graph.len()).filter(is_unlinked));
     }
     indexes.into_iter().map(|index| graph.get_id(index)).collect()
 }
