@@ -19,4 +19,20 @@ tangle-lab bench ingest --json --core-counts 1,8 --post-count 150000
 | Zipf ingest on 8 cores, thousand posts/s | 122 (112 to 122) | 104 (94 to 118) |
 
 An earlier ingest run on a busy host gave 34.1 and 38.8 µs, and 84 and 81 thousand posts/s, with ranges of up to a factor of two.
+
+The same city run at 3ac747a:
+
+| | 7edd28b | 3ac747a |
+| --- | --- | --- |
+| Reconnect p99, ms | 130.5 (126.9 to 133.9) | 129.2 (126.8 to 133.7) |
+| Saved p99, ms | 66.0 (63.9 to 68.1) | 71.9 (63.2 to 98.5) |
+| Shown p99, ms | 80.2 (75.1 to 80.2) | 85.5 (81.9 to 113.4) |
+| Deliveries for each CPU-second of a relay | 7,840 (7,658 to 8,149) | 7,327 (7,269 to 7,534) |
+| The devices' CPU time, s | 52.8 (52.0 to 54.0) | 60.5 (59.1 to 60.8) |
+| A device's peak RSS, MB | 32.0 (32.0 to 32.0) | 34.5 (34.4 to 34.5) |
+| A relay's peak RSS, MB | 66.2 (64.5 to 66.5) | 67.2 (63.0 to 69.8) |
+
+The run with the highest latencies also waited longest for the host's CPUs. We did not profile the devices' extra CPU time. The
+likeliest cause is the write for each batch of events in [rejoin_skips_post_events](bug-rejoin-skips-post-events.md).
+
 Each bug's file has the costs in availability and traffic.

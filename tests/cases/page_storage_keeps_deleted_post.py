@@ -30,6 +30,7 @@ with Network(3) as network:
         if "--control" in sys.argv:
             browser.call_api("POST", f"/feeds/{feed}/posts", {"text": markers["text"]})
         else:
+            wait_until(lambda: browser.find_element(".composer textarea:enabled"), "setup: the input is enabled", 20)
             browser.attach_file(path)
             browser.evaluate_script("document.querySelector('.composer textarea').select()")
             browser.call_method("Input.insertText", text=markers["text"])

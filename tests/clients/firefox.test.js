@@ -45,6 +45,8 @@ test("Firefox joins by a link, posts offline, is killed, converges, and stops wh
   await page.locator("::-p-text(I have written them down)").click();
   await waitForText("Tomatoes are in");
   await callPageApi(page, "PUT", "/network", { is_online: false });
+  // The timeline can show a post before the page has read the role, and `type` does not wait for a disabled input.
+  await page.waitForSelector(".composer textarea:enabled");
   await page.type(".composer textarea", "Written offline\n");
   await waitForText("On this device");
 

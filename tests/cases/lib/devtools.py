@@ -90,6 +90,7 @@ class Browser:
         wait_until(lambda: self.find_element(".composer textarea"), "setup: the page shows the feed", 20)
 
     def send_text(self, text):
+        wait_until(lambda: self.find_element(".composer textarea:enabled"), "setup: the input is enabled", 20)
         self.evaluate_script("document.querySelector('.composer textarea').select()")
         self.call_method("Input.insertText", text=text)
         self.click_element(".composer button.primary")
