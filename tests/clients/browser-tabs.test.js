@@ -77,7 +77,7 @@ test("another tab takes over from a frozen one, which works again when it thaws"
   await firstTab.evaluate("document.addEventListener('freeze', () => (window.wasFrozen = true))");
   const secondTab = await openTab();
   await secondTab.locator("nav a").click();
-  await secondTab.waitForSelector(".composer textarea");
+  await secondTab.waitForSelector(".composer textarea:enabled");
   const session = await firstTab.createCDPSession();
   await session.send("Page.setWebLifecycleState", { state: "frozen" });
   await secondTab.type(".composer textarea", "During the freeze\n");
