@@ -77,6 +77,8 @@ class Browser:
         return self.call_method("Runtime.evaluate", expression=expression).get("result", {}).get("value")
 
     def send_text(self, text):
+        is_enabled = "Boolean(document.querySelector('.composer textarea:enabled'))"
+        wait_until(lambda: self.evaluate_script(is_enabled), "setup: the input is enabled", 20)
         self.evaluate_script("{ const input = document.querySelector('.composer textarea'); input.select(); }")
         self.call_method("Input.insertText", text=text)
         self.click_element(".composer button.primary")

@@ -3,8 +3,8 @@
 
 Steps: three relays. The operator backs up the network directory and each relay, adds a fourth relay, and a device learns
 that roster. All machines are lost, and the backups are restored. `network status --wait` passes.
-Expected: the device becomes current, or the check or the device's status names the newer roster.
-With the bug: the device's posts are saved, but no feed is current, and neither status has a problem.
+Expected: the device becomes current, or the check names the newer roster.
+With the bug: the device's posts are saved, but no feed is current, and the check reports no problem.
 --control restores the newest network directory.
 """
 

@@ -32,6 +32,10 @@ fn a_device_with_a_lost_roster_is_not_current_and_changes_no_relays_roster() {
     fleet.set_online(reader, true);
     fleet.assert_during(CONVERGENCE_TIMEOUT, |fleet| !fleet.get_device(reader).get_feed(feed).unwrap().is_current);
     assert!((0..3).all(|index| fleet.get_node(index).get_roster().roster.version == 1));
+
+    fleet.start_relay(3);
+    fleet.wait_until(|fleet| fleet.get_device(reader).get_feed(feed).unwrap().is_current);
+    assert_eq!(fleet.count_shown_posts(reader, &[feed]), 1);
 }
 
 #[test]
