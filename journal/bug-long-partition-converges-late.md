@@ -22,5 +22,5 @@ In the first run, 3 of 886,329 `post` events came without their text, as documen
 examined had its two texts afterwards. The benchmark ignores the later event, and so reported two devices that never finished. That
 may explain the original four. Why those texts were late was not traced.
 
-**Test.** None. A case with 50 devices on one core, which lacked 2,450 posts each and had no event streams, converged within 10 s.
-Whether a larger one fails depends only on the core's speed.
+**Test.** The case `long_partition_converges_late`, an expected failure: 50 devices on one core exchange 15,000 posts. Its first run took
+13.4 s, with 12.9 s of CPU time. It is marked as racy, since a faster core passes. An earlier form with 2,450 posts converged within 10 s.
