@@ -40,9 +40,18 @@ const DEFERRED_BATCH_SIZE: usize = 16 * FULL_WINDOW_BATCH_SIZE;
 pub(super) enum Purpose {
     /// The identity log or a feed list.
     Account,
-    /// Something else needs the tangle for a while. The device can be current without it.
+    /// A connected peer's identity log, which the channel only downloads.
+    KeyCheck,
+    /// Something else needs the tangle for a while.
     Temporary,
     Feed,
+}
+
+impl Purpose {
+    /// Tells whether the device is current only if the tangle is.
+    fn is_required(self) -> bool {
+        matches!(self, Self::Account | Self::Feed)
+    }
 }
 
 /// How far a tangle has come on its present channel.
@@ -86,7 +95,7 @@ struct SessionState {
 #[derive(Default)]
 pub(super) struct Subscriptions {
     tangles: BTreeMap<TangleId, Subscription>,
-    /// The tangles that are neither temporary nor current.
+    /// The tangles that are required and not current.
     stale: BTreeSet<TangleId>,
     /// The tangles whose channel the next flush opens.
     unopened: BTreeSet<TangleId>,
@@ -141,6 +150,11 @@ impl Subscriptions {
     /// Tells whether a commit from `source` belongs to a download from the gateway that has not ended.
     pub fn is_partial_download(&self, tangle: &TangleId, source: Source) -> bool {
         self.tangles.get(tangle).is_some_and(|state| state.source == Some(source)) && !self.is_synced(tangle)
+    }
+
+    pub fn get_backlog_count(&self, engine: &Engine, tangle: &TangleId) -> u64 {
+        let channel = self.tangles.get(tangle).and_then(|state| state.session.channel);
+        channel.map_or(0, |channel| engine.get_backlog_count(channel).into())
     }
 
     pub fn get_refusal(&self, tangle: &TangleId) -> Option<&Refusal> {
@@ -216,7 +230,12 @@ impl Subscriptions {
     /// Starts syncing `tangle`, or without a `purpose` stops.
     pub fn set_purpose(&mut self, tangle: TangleId, purpose: Option<Purpose>) {
         match (purpose, self.tangles.get_mut(&tangle)) {
-            (Some(purpose), Some(state)) => state.purpose = purpose,
+            (Some(purpose), Some(state)) => {
+                let previous = std::mem::replace(&mut state.purpose, purpose);
+                if (previous == Purpose::KeyCheck) != (purpose == Purpose::KeyCheck) {
+                    self.reopen_channel(tangle);
+                }
+            }
             (Some(purpose), None) => {
                 let state = Subscription {
                     purpose,
@@ -285,7 +304,7 @@ impl Subscriptions {
         for (tangle, state) in &mut self.tangles {
             state.session = SessionState::default();
             self.unopened.insert(*tangle);
-            self.stale.extend((state.purpose != Purpose::Temporary).then_some(tangle));
+            self.stale.extend(state.purpose.is_required().then_some(tangle));
         }
         self.reopen_times.clear();
         self.obsolete_channels.clear();
@@ -405,12 +424,13 @@ impl Subscriptions {
     }
 
     fn is_uploading(&self, engine: &Engine) -> bool {
-        let sessions = self.tangles.values().map(|state| &state.session).filter(|session| session.refusal.is_none());
+        let states = self.tangles.values().filter(|state| state.purpose != Purpose::KeyCheck);
+        let sessions = states.map(|state| &state.session).filter(|session| session.refusal.is_none());
         sessions.filter_map(|session| session.channel).any(|channel| !engine.is_delivered(channel))
     }
 
     fn update_staleness(&mut self, tangle: TangleId) {
-        let is_required = self.tangles.get(&tangle).is_some_and(|state| state.purpose != Purpose::Temporary);
+        let is_required = self.tangles.get(&tangle).is_some_and(|state| state.purpose.is_required());
         if is_required && !self.is_current(&tangle) {
             self.stale.insert(tangle);
         } else {
@@ -479,7 +499,7 @@ impl Subscriptions {
             };
             let channel = *state.session.channel.insert(context.engine.open_channel(io, connection, options));
             state.source = context.engine.get_source(channel);
-            if self.is_receive_only {
+            if self.is_receive_only || state.purpose == Purpose::KeyCheck {
                 context.engine.set_receive_only(io, channel);
             }
             if let Some(ids) = final_heads {
@@ -539,8 +559,7 @@ impl DeviceNode {
 
     /// Returns about how many posts of a long download of `tangle` are still to come. It is 0 for a short one.
     pub fn get_backlog_count(&self, tangle: &TangleId) -> u64 {
-        let channel = self.subscriptions.tangles.get(tangle).and_then(|state| state.session.channel);
-        channel.map_or(0, |channel| self.context.engine.get_backlog_count(channel).into())
+        self.subscriptions.get_backlog_count(&self.context.engine, tangle)
     }
 
     /// Returns the smallest backlog of the tangles that are not current.

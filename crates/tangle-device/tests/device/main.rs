@@ -33,3 +33,4 @@ mod shared_uplink;
 mod slow_links;
 mod stolen_keys;
 mod undo;
+mod unlisted_feeds;

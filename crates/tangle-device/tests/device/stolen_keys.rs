@@ -198,22 +198,3 @@ fn stolen_key_backdates_revocation_of_recovery() {
     world.network.run_for(TIMEOUT);
     assert!(!world.get_status(recovered).is_revoked, "the recovered key is revoked");
 }
-
-/// An expected failure: journal/bug-unlisted-feed-gets-no-key-revocation.md.
-#[test]
-#[should_panic(expected = "the revoked key has read a new post")]
-fn unlisted_feed_gets_no_key_revocation() {
-    let mut world = World::start();
-    let [owner, phone] = [(); 2].map(|()| world.add_person());
-    let (stolen, feed) = (world.link_device(phone), world.create_feed(owner));
-    world.wait_until_settled(stolen);
-    world.set_online(stolen, false);
-    world.add_member(owner, feed, stolen, Role::Reader);
-    assert!(world.revoke_device(phone, stolen).is_confirmed);
-    world.network.run_for(TIMEOUT);
-    world.publish(owner, feed, 1).unwrap();
-    // A refusal is the expected result.
-    _ = world.sync_directly(stolen, owner);
-    let post_count = world.get_node(stolen).get_store_mut().read_graph(&feed, Graph::get_content_count).unwrap();
-    assert_eq!(post_count, 0, "the revoked key has read a new post");
-}

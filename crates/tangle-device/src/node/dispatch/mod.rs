@@ -191,7 +191,9 @@ impl DeviceNode {
                 || self.access.needs_tangle(&tangle)
                 || self.invites.departures.contains(&tangle)
                 || self.invites.lookups.contains(&tangle);
-            is_needed.then_some(Purpose::Temporary)
+            is_needed
+                .then_some(Purpose::Temporary)
+                .or_else(|| self.peers.needs_identity_log(&tangle).then_some(Purpose::KeyCheck))
         };
         if purpose.is_none() {
             if self.feed_list.unfollowed.contains(&tangle) && self.is_feed_evictable(&tangle) {
@@ -228,6 +230,10 @@ impl DeviceNode {
                 PeerEvent::Deferral { tangle, is_deferred } => {
                     self.subscriptions.set_deferred(tangle, is_deferred);
                     self.access.deliveries.recheck_uploads();
+                    self.context.record_change();
+                }
+                PeerEvent::KeyCheckChanged(identity) => {
+                    self.update_subscription(identity);
                     self.context.record_change();
                 }
                 PeerEvent::FeedFound(feed) => self.run_step(now, feed, "follow a feed", move |node, now| {

@@ -16,7 +16,7 @@ pub(super) struct Authentication {
     pub reader: Reader,
     key_proof: Option<KeyProof>,
     /// Whether this device stores the peer's identity log, and so takes a channel for it.
-    is_log_synced: bool,
+    pub is_log_synced: bool,
 }
 
 impl Peers {
@@ -50,14 +50,16 @@ impl Peers {
         Ok(())
     }
 
-    /// Starts to sync the peer's identity log if the peer has a role in `tangle`.
-    pub(super) fn check_membership(&mut self, scope: &mut Scope, connection: ConnectionId, tangle: &TangleId) {
+    /// Starts to sync the peer's identity log if the peer has a role in `tangle`. Returns false if the read is parked.
+    pub(super) fn check_membership(&mut self, scope: &mut Scope, connection: ConnectionId, tangle: &TangleId) -> bool {
         let authentication = self.connections.get(&connection).and_then(|peer| peer.authentication.as_ref());
-        let Some(Authentication { identity, is_log_synced: false, .. }) = authentication else { return };
+        let Some(Authentication { identity, is_log_synced: false, .. }) = authentication else { return true };
         let role = scope.context.get_store_mut().read_graph(tangle, |graph| graph.get_role(identity));
+        let is_parked = matches!(role, Err(StoreError::Loading { .. }));
         if check_read("read a peer's role", role).flatten().is_some() {
             self.start_syncing_log(scope, connection);
         }
+        !is_parked
     }
 
     fn start_syncing_log(&mut self, scope: &mut Scope, connection: ConnectionId) {
@@ -84,6 +86,10 @@ impl Peers {
         self.handle_overlay_commit(scope, tangle);
         if self.connections.is_empty() {
             return;
+        }
+        for channel in scope.context.engine.list_channels(tangle) {
+            // The commit may have granted the peer a role.
+            self.require_key_check(scope, channel.connection, [tangle]);
         }
         let mut refusals = Vec::new();
         for (&connection, peer) in &mut self.connections {

@@ -11,29 +11,38 @@ use super::{Mode, Peer, Peers, Scope, create_refusal};
 use crate::limits::MAX_PEER_TANGLE_CHANNELS;
 
 impl Peers {
-    pub(super) fn accept_channel(&mut self, scope: &mut Scope, channel: ChannelId, open: &Open) {
+    /// Returns the tangle that `open` names, if this device syncs it on `connection`.
+    pub(super) fn find_named_tangle(
+        &mut self,
+        scope: &Scope,
+        connection: ConnectionId,
+        open: &Open,
+    ) -> Option<TangleId> {
         let generation = scope.feed_list.generation;
-        let Some(peer) = self.connections.get(&channel.connection) else { return };
+        let peer = self.connections.get(&connection)?;
         let names = peer.blinded_names.as_ref().is_none_or(|(computed, _)| *computed != generation).then(|| {
-            self.list_tangles(scope, channel.connection)
+            self.list_tangles(scope, connection)
                 .into_iter()
                 .map(|tangle| (blind_tangle_id(&tangle, &peer.salt), tangle))
                 .collect()
         });
-        let Some(peer) = self.connections.get_mut(&channel.connection) else { return };
+        let peer = self.connections.get_mut(&connection)?;
         if let Some(names) = names {
             peer.blinded_names = Some((generation, names));
         }
-        let (Some((_, names)), Some(Authentication { reader, .. })) = (&peer.blinded_names, &peer.authentication)
-        else {
-            return;
-        };
-        let has_capacity = |tangle: &&TangleId| {
+        peer.blinded_names.as_ref()?.1.get(&open.tangle).copied()
+    }
+
+    pub(super) fn accept_channel(&mut self, scope: &mut Scope, channel: ChannelId, open: &Open) {
+        let tangle = self.find_named_tangle(scope, channel.connection, open);
+        let Some(peer) = self.connections.get_mut(&channel.connection) else { return };
+        let Some(Authentication { reader, .. }) = &peer.authentication else { return };
+        let has_capacity = |tangle: &TangleId| {
             let channels = scope.context.engine.list_channels(tangle).into_iter();
             channels.filter(|other| other.connection == channel.connection).count() < MAX_PEER_TANGLE_CHANNELS
         };
-        match names.get(&open.tangle).filter(has_capacity) {
-            Some(&tangle) => {
+        match tangle.filter(has_capacity) {
+            Some(tangle) => {
                 self.parking.rebuild_key_parts(scope, tangle);
                 let options = AcceptOptions {
                     tangle,
@@ -49,7 +58,6 @@ impl Peers {
                     self.overlay.schedule_update(scope.now.monotonic);
                 }
                 self.send_first_reports(scope, channel, &tangle);
-                self.check_membership(scope, channel.connection, &tangle);
             }
             None => send_channel_message(scope.io, channel, &ChannelMessage::Close(CloseReason::NotFollowed)),
         }
@@ -93,9 +101,6 @@ impl Peers {
     }
 
     pub fn handle_channel_event(&mut self, scope: &mut Scope, connection: ConnectionId, event: EngineEvent) {
-        if let EngineEvent::Synced { tangle, .. } = &event {
-            self.check_membership(scope, connection, tangle);
-        }
         let Some(peer) = self.connections.get_mut(&connection) else { return };
         let result = match (&mut peer.mode, event) {
             (

@@ -238,8 +238,12 @@ impl Peers {
             self.remember_peer(scope, *key, sync.address.clone());
             return self.close(scope, connection, "the sync is complete");
         }
-        for channel in tangles.iter().filter_map(|tangle| sync.channels.get(tangle)) {
-            scope.context.engine.close_channel(scope.io, *channel, CloseReason::Finished);
+        let previous_channels = Vec::from_iter(tangles.iter().filter_map(|tangle| sync.channels.get(tangle).copied()));
+        if self.require_key_check(scope, connection, &tangles) {
+            return;
+        }
+        for channel in previous_channels {
+            scope.context.engine.close_channel(scope.io, channel, CloseReason::Finished);
         }
         let channels = self.open_channels(scope, connection, tangles);
         let Some(Peer { mode: Mode::DirectOpener(sync), .. }) = self.connections.get_mut(&connection) else {

@@ -16,7 +16,7 @@ use super::authentication::check_access;
 use super::flooding::Flooding;
 use super::selection::{ChannelState, Purpose};
 use super::standby::Standby;
-use super::{HANDSHAKE_TIMEOUT, Mode, PeerMessage, Peers, Scope, send_peer_message};
+use super::{HANDSHAKE_TIMEOUT, Mode, Peer, PeerMessage, Peers, Scope, send_peer_message};
 use crate::limits::{DORMANT_PEER_KEEPALIVE, LIVE_PEER_KEEPALIVE};
 use crate::node::take_due_timer;
 
@@ -52,6 +52,8 @@ pub(super) struct LivePeer {
     /// The feed list's generation when this end last sent its tags.
     sent_generation: Option<u64>,
     pub channels: BTreeMap<TangleId, LiveChannel>,
+    /// Whether selected tangles lack a channel until [`Peers::resume_connection`].
+    pub has_deferred_channels: bool,
     pub refresh_time: Option<Duration>,
     /// Set while the common tangles are known and neither end selects one.
     pub idle_deadline: Option<Duration>,
@@ -314,7 +316,14 @@ impl Peers {
             live.idle_deadline = None;
         }
         live.standby.set_tangles(scope.now, scope.context.get_store(), standby_tangles);
-        if !peer.is_outbound {
+        // The accepting end starts its check here too, so that the two waits overlap.
+        let is_waiting = self.require_key_check(scope, connection, &unopened);
+        unopened.iter().filter(|_| is_waiting).for_each(|tangle| self.pause_long_download(scope, *tangle));
+        let Some(Peer { mode: Mode::Live(live), is_outbound: true, .. }) = self.connections.get_mut(&connection) else {
+            return;
+        };
+        live.has_deferred_channels = is_waiting;
+        if is_waiting {
             return;
         }
         for (_, channel) in live.channels.extract_if(.., |tangle, _| !unopened.remove(tangle)) {

@@ -17,6 +17,7 @@ mod dormancy;
 mod feed_search;
 mod file_search;
 mod flooding;
+mod key_check;
 mod live;
 mod neighbors;
 mod overlay;
@@ -121,6 +122,8 @@ pub(super) enum PeerEvent {
         tangle: Option<TangleId>,
         is_deferred: bool,
     },
+    /// The result of [`Peers::needs_identity_log`] may have changed.
+    KeyCheckChanged(TangleId),
     /// A peer has brought a feed in which the person has a role, and which the feed list does not know.
     FeedFound(TangleId),
     /// A reader of `tangle` says that it has committed `post`, and if `has_files` all files of that post too.
@@ -171,6 +174,7 @@ struct Peer {
     /// The peer's identity, and what it may read, once its `Hello` has been checked.
     authentication: Option<authentication::Authentication>,
     handshake_deadline: Option<Duration>,
+    key_check: key_check::KeyCheck,
     parked_frames: parking::ParkedFrames,
     pending_reports: BTreeMap<TangleId, reports::PendingReports>,
     /// The followed tangles by blinded name, with the feed list's generation that they were computed for.
@@ -220,6 +224,7 @@ impl Peers {
             _ => [peer.handshake_deadline, None, None, None],
         });
         timeouts
+            .chain(self.connections.values().map(|peer| peer.key_check.get_deadline()))
             .chain([
                 self.addresses.get_next_timeout(),
                 self.overlay.get_next_timeout(),
@@ -257,6 +262,7 @@ impl Peers {
             is_admitted: false,
             authentication: None,
             handshake_deadline: Some(scope.now.monotonic + HANDSHAKE_TIMEOUT),
+            key_check: key_check::KeyCheck::Unstarted,
             pending_reports: BTreeMap::new(),
             blinded_names: None,
         };
@@ -281,6 +287,7 @@ impl Peers {
         tracing::debug!(?connection, cause, "a direct connection ended");
         scope.context.engine.remove_connection(connection);
         let peer = self.connections.remove(&connection);
+        self.events.extend(peer.as_ref().and_then(Peer::get_checked_identity).map(PeerEvent::KeyCheckChanged));
         self.addresses.handle_closed(scope.now, connection, peer.as_ref().map(|peer| peer.key));
         self.overlay.schedule_update(scope.now.monotonic);
         self.syncs.handle_failed_attempt(connection, cause);
@@ -319,6 +326,7 @@ impl Peers {
         self.report_committed_files(scope);
         self.report_write_stall(scope);
         for connection in self.connections.keys().copied().collect::<Vec<_>>() {
+            self.advance_key_check(scope, connection);
             let Some(peer) = self.connections.get_mut(&connection) else { continue };
             if super::take_due_timer(&mut peer.handshake_deadline, scope.now) {
                 self.close(scope, connection, "the peer did not complete the handshake");

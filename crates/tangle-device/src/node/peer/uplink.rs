@@ -41,6 +41,8 @@ struct HistorySync {
 pub(super) struct TreeUplink {
     turns: Option<Turns>,
     count_update_time: Duration,
+    /// The end of the wait for the tree's first edge. Only one such wait precedes each completed download.
+    first_edge_deadline: Option<Duration>,
 }
 
 impl UplinkSharing {
@@ -57,6 +59,16 @@ impl Peers {
 
     pub fn handle_gateway_channel_change(&mut self, tangle: TangleId) {
         self.uplink.changed_tangles.extend(self.overlay.trees.contains_key(&tangle).then_some(tangle));
+    }
+
+    /// Defers a long download of `tangle` while its first edge awaits key checks, which share the uplink with it.
+    pub(super) fn pause_long_download(&mut self, scope: &Scope, tangle: TangleId) {
+        if let Some(tree) = self.overlay.trees.get_mut(&tangle)
+            && scope.subscriptions.get_backlog_count(&scope.context.engine, &tangle) >= BACKLOG_ENTRY_COUNT.into()
+        {
+            tree.uplink.first_edge_deadline.get_or_insert(scope.now.monotonic + super::key_check::LIVE_TIMEOUT);
+            self.uplink.changed_tangles.insert(tangle);
+        }
     }
 
     pub(super) fn update_deferrals(&mut self, scope: &mut Scope) {
@@ -148,7 +160,10 @@ fn update_uplink(
     } else if own.uplink == Uplink::Synced && has_own_backlog {
         (Uplink::Syncing { turn: 0 }, None)
     } else if is_synced {
+        tree.uplink.first_edge_deadline = None;
         (Uplink::Synced, None)
+    } else if tree.uplink.first_edge_deadline > Some(now) && create_group().others.is_empty() {
+        (Uplink::Waiting, Some(tree.uplink.first_edge_deadline))
     } else {
         let turns = tree.uplink.turns.insert(turns.unwrap_or_else(|| Turns::new(now, entry_count)));
         let (state, deadline) = turns.decide_state(now, &create_group());

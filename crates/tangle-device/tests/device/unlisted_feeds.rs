@@ -1,0 +1,116 @@
+//! A feed that only a stolen device has followed, without a relay, so that no post there links its revocation.
+
+use std::time::Duration;
+
+use tangle_core::{Graph, Role, TangleId};
+use tangle_device::{AccessChange, DeviceNode};
+use tangle_sync::{Event, Node};
+use tangle_virtual::HostId;
+
+use crate::support::{TIMEOUT, World, get_address};
+
+/// Returns the feed's owner, a member's phone and offline stolen device, and the feed.
+fn create_unlisted_feed(world: &mut World) -> ([HostId; 3], TangleId) {
+    let [owner, phone] = [(); 2].map(|()| world.add_person());
+    let (stolen, feed) = (world.link_device(phone), world.create_feed(owner));
+    world.wait_until_settled(stolen);
+    world.set_online(stolen, false);
+    world.add_member(owner, feed, stolen, Role::Admin);
+    ([owner, phone, stolen], feed)
+}
+
+fn discover_peer(world: &mut World, host: HostId, peer: HostId) {
+    let event = Event::Discovered { address: get_address(peer) };
+    world.network.call_node(host, |node: &mut DeviceNode, now, io| node.handle_event(now, event, io));
+    world.network.run_for(TIMEOUT);
+}
+
+fn count_posts(world: &mut World, host: HostId, feed: TangleId) -> u32 {
+    world.get_node(host).get_store_mut().read_graph(&feed, Graph::get_content_count).unwrap()
+}
+
+#[test]
+fn a_member_serves_a_new_connection_only_if_the_relays_have_no_revocation_of_its_key() {
+    for variant in 0..16 {
+        let [is_revoked, is_live, is_outbound, is_restarted] = [1, 2, 4, 8].map(|bit| variant & bit != 0);
+        let mut world = World::start();
+        let ([owner, phone, stolen], feed) = create_unlisted_feed(&mut world);
+        assert!(!is_revoked || world.revoke_device(phone, stolen).is_confirmed);
+        world.publish(owner, feed, 1).unwrap();
+        world.network.run_for(TIMEOUT);
+        if is_restarted {
+            world.restart_device(owner, true);
+        }
+        let (host, peer) = if is_outbound { (owner, stolen) } else { (stolen, owner) };
+        match is_live {
+            true => discover_peer(&mut world, host, peer),
+            false => assert!(world.sync_directly(host, peer).is_ok() || is_revoked),
+        }
+        assert_eq!(count_posts(&mut world, stolen, feed), u32::from(!is_revoked), "variant {variant}");
+    }
+}
+
+#[test]
+fn a_revocation_at_the_relays_ends_the_access_of_a_connected_peer() {
+    for is_online in [true, false] {
+        let mut world = World::start();
+        let ([owner, phone, stolen], feed) = create_unlisted_feed(&mut world);
+        world.set_online(owner, is_online);
+        world.publish(owner, feed, 1).unwrap();
+        discover_peer(&mut world, stolen, owner);
+        assert!(world.revoke_device(phone, stolen).is_confirmed);
+        world.set_online(owner, true);
+        world.network.run_for(Duration::from_secs(1));
+        world.publish(owner, feed, 1).unwrap();
+        world.network.run_for(TIMEOUT);
+        assert_eq!(count_posts(&mut world, stolen, feed), 1);
+    }
+}
+
+#[test]
+fn members_with_many_feeds_sync_directly_while_no_relay_answers() {
+    for is_live in [false, true] {
+        let mut world = World::start();
+        let ([owner, _, laptop], feed) = create_unlisted_feed(&mut world);
+        for _ in 0..300 {
+            let feed = world.create_feed(laptop);
+            world.add_member(laptop, feed, owner, Role::Reader);
+        }
+        world.publish(owner, feed, 1).unwrap();
+        world.network.run_for(TIMEOUT);
+        world.relays.clone().into_iter().for_each(|relay| world.network.set_bandwidth(relay, 1));
+        match is_live {
+            true => discover_peer(&mut world, laptop, owner),
+            false => _ = world.sync_directly(laptop, owner).unwrap(),
+        }
+        assert_eq!(count_posts(&mut world, laptop, feed), 1);
+    }
+}
+
+#[test]
+fn a_key_check_uploads_no_identity_log() {
+    let mut world = World::start();
+    let (member, (peer, _)) = (world.add_person(), world.add_person_with(None));
+    let identity = world.get_node(peer).get_identity();
+    (0..2).for_each(|_| _ = world.sync_directly(member, peer).unwrap());
+    world.network.run_for(TIMEOUT);
+    assert!(!world.get_node(member).get_store().get_committed_log(&identity).is_empty());
+    assert_eq!(world.count_relay_copies(identity, identity), 0);
+}
+
+/// An expected failure: journal/bug-unlisted-feed-gets-no-key-revocation.md.
+#[test]
+#[should_panic(expected = "the accomplice has a role after the cascade")]
+fn cascade_misses_unlisted_feed() {
+    let mut world = World::start();
+    let ([owner, phone, stolen], feed) = create_unlisted_feed(&mut world);
+    let accomplice = world.add_person();
+    world.sync_directly(stolen, owner).unwrap();
+    world.add_member(stolen, feed, accomplice, Role::Reader);
+    world.sync_directly(stolen, owner).unwrap();
+    let keys = vec![world.get_node(stolen).get_key()];
+    world.change_access(phone, AccessChange::RevokeKeys { keys, is_cascading: true }).unwrap();
+    world.network.run_for(TIMEOUT);
+    let identity = world.get_node(accomplice).get_identity();
+    assert_eq!(world.find_role(owner, feed, identity), None, "the accomplice has a role after the cascade");
+}
