@@ -4,7 +4,7 @@ use tangle_core::{TangleId, VerifiedPost};
 use tangle_store::StoreEvent;
 use tangle_sync::limits::NEWEST_FULL_POSTS;
 use tangle_sync::pair::{CONNECTION, End};
-use tangle_sync::{ChannelMessage, EngineEvent, Frame, send_channel_message};
+use tangle_sync::{ChannelMessage, EngineEvent, Frame, Readiness, send_channel_message};
 
 use crate::support::*;
 
@@ -97,5 +97,25 @@ fn bodies_are_served_only_to_those_who_may_read_their_posts() {
         let Ok(ChannelMessage::Bodies(bodies)) = ChannelMessage::decode(&body) else { panic!() };
         assert_eq!(Vec::from_iter(bodies.iter().map(|body| body.len())), expected);
         disconnect(&mut pair);
+    }
+}
+
+#[test]
+fn a_body_that_a_starting_relay_withholds_delays_currentness_and_arrives_after_the_release() {
+    for (readiness, is_current) in [(Readiness::Current, true), (Readiness::Stale, false)] {
+        let (mut owner, reader) = (Person::new(1), Person::new(2));
+        let (mut pair, feed) = create_shared_feed(&mut owner, &reader, 1);
+        (pair.acceptor.is_home, pair.acceptor.peer, pair.acceptor.readiness) = (true, reader.to_reader(), readiness);
+        pair.acceptor.engine.start_withholding();
+        let posts = owner.publish(&mut pair.acceptor, feed, 1);
+        insert_headers(&mut pair.opener, feed, &posts);
+        connect(&mut pair, feed);
+        assert_eq!(count_missing(&pair.opener, feed), 1);
+        assert_eq!(find_last_status(&pair.opener).map(|status| status.is_current), (!is_current).then_some(false));
+
+        pair.acceptor.engine.release_tangle(&mut pair.acceptor.io, &feed);
+        pair.run_until_idle();
+        assert_eq!(count_missing(&pair.opener, feed), 0);
+        assert_eq!(find_last_status(&pair.opener).unwrap().is_current, is_current);
     }
 }

@@ -120,6 +120,7 @@ impl World {
                 self.ledger.observe_bodies(host, self.machines[host.0].get_store(&mut self.network));
             }
             self.request_evicted_texts();
+            self.resume_event_streams()?;
             let (fleet_posts, elapsed) = (self.list_fleet_posts(), self.network.get_elapsed() - start);
             let result = self.check_peer_connections().and_then(|()| self.check_homes(&fleet_posts));
             let (have_homes_converged, mut currentness_result) = (result.is_ok(), Ok(()));
@@ -241,6 +242,8 @@ impl World {
     ) -> Result<()> {
         let node = self.network.get_node::<DeviceNode>(host);
         let (identity, feeds, feed_list) = (node.get_identity(), node.list_followed_feeds(), node.get_feed_list_id());
+        // The commit may make a further tangle current.
+        ensure!(node.get_store().get_statistics().pending_bytes == 0, "its store has uncommitted posts");
         // A device also syncs feeds that it does not follow, such as one that needs a key notice.
         let current_tangles: Vec<_> = fleet_posts.keys().filter(|tangle| node.is_tangle_current(tangle)).collect();
         // A revocation that only this device has must reach the relays too, so its own posts count for its access.

@@ -144,9 +144,9 @@ impl Channel {
         };
         let status = SyncStatus { access, is_current: self.readiness == Readiness::Current };
         let may_announce = self.phase.is_streaming() && self.readiness != Readiness::Unconfirmed;
-        // Both would tell the peer that it has all that it may read.
-        let is_withholding = self.sender.first_withheld_index.is_some() && !self.sender.withheld.is_empty();
-        if is_withholding && (status.is_current || access == Access::Removed) {
+        // Both would tell the peer that it has all that it may read. A peer with the withheld entries may lack their bodies.
+        let lacks_revocation = access == Access::Removed && !self.sender.withheld.is_empty();
+        if self.sender.first_withheld_index.is_some() && (status.is_current || lacks_revocation) {
             return None;
         }
         (may_announce && self.sender.is_announcement_due(status)).then_some(status)

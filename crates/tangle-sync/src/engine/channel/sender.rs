@@ -143,6 +143,10 @@ impl Sender {
             }
             self.postpone_announcement();
         }
+        // Requests for withheld bodies and parts got empty answers, and the peer repeats them after the next `Synced`.
+        if self.first_withheld_index.is_some() && first_withheld_index.is_none() {
+            self.require_announcement();
+        }
         (self.access, self.first_withheld_index) = (AccessCheck::Fresh(access), first_withheld_index);
     }
 

@@ -69,6 +69,17 @@ fn read_events(world: &mut World, host: HostId) -> Result<()> {
     Ok(())
 }
 
+impl World {
+    /// Lets each client read. The deferral of an event begins with the first read, which must not wait for the other checks.
+    pub fn resume_event_streams(&mut self) -> Result<()> {
+        if self.state.events.clients.is_empty() {
+            return Ok(());
+        }
+        record_personal_feeds(self);
+        self.list_hosts(Machine::is_awake_device).into_iter().try_for_each(|host| read_events(self, host))
+    }
+}
+
 fn check_completeness(world: &mut World) -> Result<()> {
     record_personal_feeds(world);
     for host in world.list_hosts(Machine::is_awake_device) {

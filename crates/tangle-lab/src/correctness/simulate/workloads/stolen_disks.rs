@@ -36,6 +36,8 @@ struct StolenDevice {
 
 /// The victim follows a public feed without a role in it, so that feed does not get the revocation.
 fn steal_and_revoke_device(world: &mut World) -> Result<()> {
+    // The posts of an earlier workload's setup can keep a store busy, which refuses the calls below.
+    world.check_convergence()?;
     let [owner, author, ..] = world.list_hosts(Machine::is_awake_device)[..] else { return Ok(()) };
     let feed = world.call_device("create_feed", author, |node, now| node.create_feed(now, "feed", true));
     let feed = feed.context("the feed was not created")?;
