@@ -1,6 +1,4 @@
 # Requires: chromium
-# Expected failure: the draft was published twice
-# Racy: Chromium may run both tabs in one process, where they have one copy of local storage
 """A tab that handles input before it learns that another tab has sent the shared draft sends that draft again.
 
 Steps: two tabs show a draft. The second is busy while the first sends it, and then handles more text and a click on
@@ -45,4 +43,4 @@ with Network(3) as network, Browser(network.directory / "profile") as browser:
     wait_until(lambda: "Second" in str(owner.read_timeline(feed)), "setup: the second tab's post is published", 30)
     wait_until(lambda: not browser.find_element(".composer .pending"), "setup: the queue is empty", 30)
     texts = [post["text"] for post in owner.read_timeline(feed)]
-    require(sum("First" in text for text in texts) < 2, f"the draft was published twice: {texts}")
+    require(sum("First" in text for text in texts) == 1, f"the draft was not published once: {texts}")

@@ -16,7 +16,7 @@ import {
 } from "./drafts.js";
 import { deleteFiles, storeFile } from "./file-store.js";
 import { messages } from "./i18n.js";
-import { discardPendingPost, sendPendingPosts, transientErrors } from "./outbox.js";
+import { discardPendingPost, isStorageLoaded, sendPendingPosts, transientErrors } from "./outbox.js";
 import { renderCopyButton } from "./ticket.js";
 
 /** @param {PendingPost} post */
@@ -39,6 +39,8 @@ export class Composer {
   #identity;
   /** The stored text that `#input` last showed. The input is ahead of it while the storage is full. */
   #storedText = "";
+  /** @type {string | undefined} The ID of the draft that `#input` shows. Another tab may have sent that draft. */
+  #shownDraftId;
 
   #modeLine = html("div", { class: "row muted", hidden: true });
   #pendingList = html("div", { class: "stack" });
@@ -86,8 +88,9 @@ export class Composer {
 
   /** @param {boolean} canWrite */
   setEnabled(canWrite) {
-    this.#input.disabled = this.#attachButton.disabled = this.#button.disabled = !canWrite;
-    this.#input.placeholder = canWrite ? messages.writePost : messages.cannotWrite;
+    this.#input.disabled = this.#attachButton.disabled = this.#button.disabled = !canWrite || !isStorageLoaded;
+    const placeholder = isStorageLoaded ? messages.writePost : messages.draftsNotLoaded;
+    this.#input.placeholder = canWrite ? placeholder : messages.cannotWrite;
   }
 
   /** @param {Post} post */
@@ -115,6 +118,7 @@ export class Composer {
 
   /** @param {(draft: Draft) => unknown} change Returns whether the result was stored. */
   #update(change) {
+    if (!isStorageLoaded) return false;
     try {
       updateDraft(this.#feedId, change);
       this.#errorText.textContent = "";
@@ -127,11 +131,12 @@ export class Composer {
   }
 
   #showDraft() {
-    const { mode, text, editedText, changedEdits, files, keepsOriginals } = getDraft(this.#feedId);
+    const { draftId, mode, text, editedText, changedEdits, files, keepsOriginals } = getDraft(this.#feedId);
     const value = mode.editedId ? editedText : text;
     // An assignment would end an input method's composition.
     if (this.#storedText !== value && this.#input.value !== value) this.#input.value = value;
     this.#storedText = value;
+    this.#shownDraftId = draftId;
     const label = mode.editedId ? messages.editing : mode.replyTo && messages.replyingTo(mode.repliedName ?? "");
     this.#modeLine.hidden = !label;
     this.#attachButton.hidden = Boolean(mode.editedId);
@@ -221,7 +226,7 @@ export class Composer {
     const text = this.#input.value;
     this.#update((draft) => {
       if (draft.mode.editedId) draft.editedText = draft.changedEdits[draft.mode.editedId] = text;
-      else draft.text = text;
+      else Object.assign(draft, { text, draftId: this.#shownDraftId });
     });
   }
 
@@ -248,7 +253,8 @@ export class Composer {
       const { mode, keepsOriginals } = draft;
       const files = mode.editedId ? [] : draft.files;
       if (!text.trim() && !files.length) return;
-      addPendingPost({ ...mode, text, files, keepsOriginals, feedId, identity });
+      const draftId = mode.editedId ? undefined : this.#shownDraftId;
+      addPendingPost({ ...mode, draftId, text, files, keepsOriginals, feedId, identity });
       this.#storedText = text;
       if (mode.editedId) discardEdit(draft, mode.editedId);
       else Object.assign(draft, { text: "", mode: {}, files: [], keepsOriginals: false });

@@ -5,10 +5,12 @@
 import { DRAFT_PREFIX, PENDING_PREFIX, deleteAllRecords, listKeys, readRecord, writeRecord } from "./draft-storage.js";
 import { deleteAllFiles, generateId } from "./file-store.js";
 import { LOCK_PREFIX } from "./locks.js";
+import { recordSentDraft, removeSentContent, waitForStorageEvents } from "./sent-drafts.js";
 
 /** @typedef {{replyTo?: string, repliedName?: string, editedId?: string}} Mode */
 /**
  * @typedef {object} Draft
+ * @property {string} [draftId] Identifies `text` and `files` from the first input until they are sent or cleared.
  * @property {string} text
  * @property {string} editedText The text of the edit in `mode`.
  * @property {Record<string, string>} changedEdits The unsent rewrites by post ID, also outside `mode`.
@@ -26,12 +28,13 @@ import { LOCK_PREFIX } from "./locks.js";
  * @property {string} [refusal] Why it was refused. It is sent again only on request.
  * @property {boolean} [mayBePublished] Whether a request has ended without a verdict, or has not ended.
  */
-/** @typedef {Mode & Pick<Draft, "text" | "files" | "keepsOriginals"> & QueueFields} PendingPost */
+/** @typedef {Mode & Pick<Draft, "draftId" | "text" | "files" | "keepsOriginals"> & QueueFields} PendingPost */
 
 /** Dispatches `change` after any tab has changed a draft or a queued post. */
 export const draftEvents = new EventTarget();
 export const announceChange = () => draftEvents.dispatchEvent(new Event("change"));
 window.addEventListener("storage", ({ key }) => key?.startsWith(LOCK_PREFIX) || announceChange());
+window.addEventListener("recordkeys", announceChange);
 
 /** @type {() => Draft} */
 const createDraft = () => ({
@@ -47,14 +50,28 @@ const createDraft = () => ({
 export const listDraftFeedIds = () => listKeys(DRAFT_PREFIX).map((key) => key.slice(DRAFT_PREFIX.length));
 
 /** @type {(feedId: string) => Draft} */
+const readDraft = (feedId) => ({ ...createDraft(), ...readRecord(DRAFT_PREFIX + feedId) });
+
+/** @type {(feedId: string) => Draft} */
 export function getDraft(feedId) {
-  return { ...createDraft(), ...readRecord(DRAFT_PREFIX + feedId) };
+  const draft = readDraft(feedId);
+  removeSentContent(draft);
+  return draft;
+}
+
+/** @param {string} feedId Removes from the stored draft what another tab has sent, which `getDraft` only omits. */
+export async function deduplicateDraft(feedId) {
+  if (!removeSentContent(readDraft(feedId))) return;
+  // The sender's own update of the draft follows its post.
+  await waitForStorageEvents();
+  if (removeSentContent(readDraft(feedId))) updateDraft(feedId, () => {});
 }
 
 /** @type {(feedId: string, change: (draft: Draft) => unknown) => void} */
 export function updateDraft(feedId, change) {
   const draft = getDraft(feedId);
   change(draft);
+  draft.draftId = draft.text || draft.files.length ? (draft.draftId ?? generateId()) : undefined;
   writeRecord(DRAFT_PREFIX + feedId, JSON.stringify(draft) === JSON.stringify(createDraft()) ? null : draft);
   announceChange();
 }
@@ -76,6 +93,20 @@ export function listPendingPosts() {
 export function addPendingPost({ key = generateId(), ...post }) {
   const order = (listPendingPosts().at(-1)?.order ?? 0) + 1;
   writeRecord(PENDING_PREFIX + key, { mayBePublished: false, ...post, key, order });
+  recordSentDraft({ ...post, key, order });
+}
+
+/** @param {string} feedId Removes from its queued posts what earlier ones have. The caller holds the feed's outbox lock. */
+export function deduplicatePendingPosts(feedId) {
+  const posts = listPendingPosts().filter((post) => post.feedId === feedId);
+  posts.forEach((post) => recordSentDraft({ ...post }));
+  for (const post of posts) {
+    if (post.mayBePublished || !removeSentContent(post)) continue;
+    const remainder = post.text.trim() || post.files.length ? post : null;
+    writeRecord(PENDING_PREFIX + post.key, remainder);
+    recordSentDraft(remainder);
+    announceChange();
+  }
 }
 
 /** @type {(post: PendingPost) => PendingPost | null} Returns the present record, which another tab may have changed. */

@@ -118,6 +118,7 @@ export const english = {
     "The device may already have this post, and then publishes it even if you stop. Look for it in the feed before you write it again.",
   feedNotFollowed: "This post was not sent, and you no longer follow its feed:",
   filesTooLarge: "The files of one post can have at most 100 MiB together.",
+  draftsNotLoaded: "Waiting for this browser's storage",
   draftNotStored: "This browser's storage cannot hold this text. Shorten it, or discard other drafts.",
   unsentEdit: (/** @type {string} */ text) => `Unsent edit: ${text}`,
   missingFile: (/** @type {string} */ name) => `${name} is no longer available. Press Edit, and attach it again.`,

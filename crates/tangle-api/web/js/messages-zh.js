@@ -102,6 +102,7 @@ export const chinese = {
   mayBePublished: "设备可能已收下这条帖子，那样即使停止重试，它也会发布。重写之前，请先在频道中查看。",
   feedNotFollowed: "这条帖子未能发送，而你已不再关注它所在的频道：",
   filesTooLarge: "一条帖子的附件总计不能超过 100 MiB。",
+  draftsNotLoaded: "正在等待此浏览器的存储",
   draftNotStored: "浏览器的存储空间放不下这段文字。请缩短它，或丢弃其他草稿。",
   unsentEdit: (text) => `未发送的修改：${text}`,
   missingFile: (name) => `${name} 已不可用。请点「编辑」后重新附加。`,

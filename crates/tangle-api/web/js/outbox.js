@@ -4,9 +4,11 @@
 /** @import { StoredFile } from "./file-store.js" */
 import { ApiError, callApi } from "./api.js";
 import { describeError } from "./dialog.js";
-import { snapshotRestoration } from "./draft-storage.js";
+import { canReadAllRecords, refreshSnapshot, snapshotRestoration } from "./draft-storage.js";
 import {
   announceChange,
+  deduplicateDraft,
+  deduplicatePendingPosts,
   draftEvents,
   getDraft,
   listDraftFeedIds,
@@ -20,10 +22,13 @@ import { MAX_ATTACHMENT_BYTES, deleteFiles, deleteOrphanedFiles, loadFile } from
 import { messages } from "./i18n.js";
 import { runExclusively } from "./locks.js";
 import { UnreadablePhotoError, removeMetadata } from "./metadata.js";
+import { waitForStorageEvents } from "./sent-drafts.js";
 import { refreshUnsentEdits } from "./unsent-edits.js";
 
 /** The 4xx statuses after which the same request can succeed. */
 const TRANSIENT_STATUSES = [401, 408, 429];
+/** After this time the page is shown without its drafts, and the composer stays disabled until they are loaded. */
+const STORAGE_TIMEOUT_MS = 10_000;
 
 class UnusableFileError extends Error {}
 
@@ -31,6 +36,15 @@ class UnusableFileError extends Error {}
 const sendingFeedIds = new Set();
 /** @type {Map<string, string>} The device's last error for each post that is still being sent, by its key. */
 export const transientErrors = new Map();
+export let isStorageLoaded = false;
+const storageWait = new Promise((resolve) => {
+  setTimeout(resolve, STORAGE_TIMEOUT_MS);
+  void snapshotRestoration.then(() => {
+    isStorageLoaded = true;
+    announceChange();
+    resolve(undefined);
+  });
+});
 
 /** @param {PendingPost} post */
 export function discardPendingPost(post) {
@@ -46,8 +60,13 @@ export function sendPendingPosts(identity) {
     sendingFeedIds.add(feedId);
     /** @param {AbortSignal} signal */
     const sendInOrder = async (signal) => {
-      for (let post; (post = listSendablePosts().find((post) => post.feedId === feedId));)
-        if (!(await trySendPost(post, signal))) break;
+      for (;;) {
+        await waitForStorageEvents();
+        signal.throwIfAborted();
+        deduplicatePendingPosts(feedId);
+        const post = listSendablePosts().find((post) => post.feedId === feedId);
+        if (!post || !(await trySendPost(post, signal))) break;
+      }
     };
     void runExclusively(`outbox.${feedId}`, sendInOrder).finally(() => sendingFeedIds.delete(feedId));
   }
@@ -132,12 +151,15 @@ async function prepareFile(storedFile, keepsOriginal) {
 
 /** @type {(identity: string, feedIds: string[]) => Promise<void>} Sends what is queued, and withholds the edits of deleted posts. */
 export async function refreshOutbox(identity, feedIds) {
-  await snapshotRestoration;
+  await storageWait;
+  if (!isStorageLoaded) return;
+  refreshSnapshot();
   const draftFeedIds = listDraftFeedIds().filter((feedId) => feedIds.includes(feedId));
   for (const feedId of draftFeedIds) migrateDraft(feedId, identity);
   sendPendingPosts(identity);
+  await Promise.all(draftFeedIds.map(deduplicateDraft));
   await refreshUnsentEdits(draftFeedIds);
 }
 
 const listUsedFiles = () => [...listDraftFeedIds().map(getDraft), ...listPendingPosts()].flatMap(({ files }) => files);
-void snapshotRestoration.then(() => deleteOrphanedFiles(listUsedFiles));
+void snapshotRestoration.then(async () => canReadAllRecords() && deleteOrphanedFiles(listUsedFiles));
