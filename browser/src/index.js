@@ -70,13 +70,26 @@ class WorkerClient {
 
   /** @type {Device["fetch"]} */
   async fetch(path, options) {
-    const request = new Request(path, options);
+    const [request, signal] = [new Request(path, options), options?.signal];
+    signal?.throwIfAborted();
+    return new Promise((resolve, reject) => {
+      const handleAbort = () => reject(signal?.reason);
+      signal?.addEventListener("abort", handleAbort);
+      void this.#sendRequest(request, signal)
+        .then(resolve, reject)
+        .finally(() => signal?.removeEventListener("abort", handleAbort));
+    });
+  }
+
+  /** @type {(request: Request, signal?: AbortSignal | null) => Promise<Response>} */
+  async #sendRequest(request, signal) {
     const [tab, id, body] = [this.#tab, this.#requestCount++, new Uint8Array(await request.arrayBuffer())];
     const { pathname, search } = new URL(request.url);
     const details = { method: request.method, path: pathname + search, headers: [...request.headers].flat(), body };
     const worker = await this.#worker.promise;
+    signal?.throwIfAborted();
     const { status, contentType = "" } = await this.#callWorker({ tab, type: "request", worker, id, ...details });
-    const stream = new ReadableStream({
+    const chunks = new ReadableStream({
       pull: async (controller) => {
         if (worker !== (await this.#worker.promise)) throw new TypeError("the device has restarted");
         const { chunk } = await this.#callWorker({ tab, type: "read", id });
@@ -84,6 +97,7 @@ class WorkerClient {
       },
       cancel: () => this.#sendMessage({ tab, type: "cancel", id }),
     });
+    const stream = signal ? chunks.pipeThrough(new TransformStream(), { signal }) : chunks;
     return new Response(status === 204 ? null : stream, { status, headers: { "Content-Type": contentType } });
   }
 

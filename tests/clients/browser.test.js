@@ -155,7 +155,7 @@ test("an update installs only when whole, and takes over after the last tab has 
   });
 });
 
-test("the package's example keeps its notes", async (context) => {
+test("the package's example keeps its notes, and a signal aborts a request", async (context) => {
   const { community, createPhone } = await createGarden(context);
   const directory = join(community.appDirectory, "example");
   cpSync(join(REPOSITORY, "browser/example"), directory, { recursive: true });
@@ -167,4 +167,17 @@ test("the package's example keeps its notes", async (context) => {
   await page.getByText("Buy seeds").waitFor();
   await page.reload();
   await page.getByText("Buy seeds").waitFor();
+
+  const outcomes =
+    await page.evaluate(`import("/example/node_modules/tangle-device/src/index.js").then(async (module) => {
+    const [device, controller] = [await module.openDevice({ name: "notes" }), new AbortController()];
+    const getOutcome = (promise) => promise.then(() => "resolved", (error) => error.name);
+    const early = await getOutcome(device.fetch("/v1/status", { signal: AbortSignal.abort() }));
+    if (early === "resolved") return [early];
+    const response = await device.fetch("/v1/events", { signal: controller.signal });
+    const pending = [response.body.pipeTo(new WritableStream()), device.fetch("/v1/status", { signal: controller.signal })].map(getOutcome);
+    controller.abort();
+    return [early, response.status, ...(await Promise.all(pending)), (await device.fetch("/v1/status")).status];
+  })`);
+  assert.deepEqual(outcomes, ["AbortError", 200, "AbortError", "AbortError", 200]);
 });

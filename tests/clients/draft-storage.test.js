@@ -36,9 +36,10 @@ test("the cipher equals ChaCha20, and old values of local storage do not give a 
   const revertLocalStorage = await captureLocalStorage(page);
   await publishPost(page, "Private 私密");
   await waitUntilSnapshotIsEmpty(page);
+  await page.goto(new URL("/icon.svg", page.url()).href);
   await revertLocalStorage();
   await page.evaluate("localStorage['tangle.draftRevision'] = 2 * Date.now()");
-  await page.reload();
+  await page.goto(new URL("/", page.url()).href);
   const storage = await readLocalStorage(page);
   assert.match(storage, /tangle\.draft\./);
   assert.doesNotMatch(storage, /Private/);

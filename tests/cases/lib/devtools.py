@@ -48,7 +48,7 @@ class Browser:
 
     def close_and_search_profile(self, texts):
         """Closes the browser after the page's writes, and lists the profile's files that have one of texts."""
-        is_idle = "navigator.locks.query().then((locks) => !JSON.stringify(locks).includes('tangle.lock.'))"
+        is_idle = "navigator.locks.query().then((locks) => !/lock.(snapshot|file|outbox)/.test(JSON.stringify(locks)))"
         wait_until(lambda: self.evaluate_script(is_idle), "setup: the page's writes have ended", 60)
         self.session = {}
         self.call_method("Browser.close")
