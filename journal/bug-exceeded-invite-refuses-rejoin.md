@@ -1,11 +1,15 @@
-# exceeded_invite_refuses_rejoin (open)
+# exceeded_invite_refuses_rejoin
 
 **Found by** a model that tested the fixes of invites.
 
 **Symptom.** A partition has put an invite at 2 of 1 uses. Its remaining member leaves, and gets `invite_used_up` on each attempt to return.
 
-**Cause.** The admin subtracts only the requester's own use, and still counts the revoked one of the other person.
+**Causes.** The admin subtracted only the requester's own use, and still counted the revoked one of the other person. And the other side's
+notice that the invite is used up stays at the relays, without the requester's exemption.
 
-**Left to try.** Ignoring revoked excess uses both there and in `excess_uses.rs`, which would otherwise revoke the new grant.
+**Fix.** Against someone who returns, an admin counts only the uses that precede their first grant or still give a role. The check for excess uses
+also goes by the first grant, or it would revoke the new one. A device that has joined with an invite ignores that invite's used-up notices.
 
-**Test.** `tests/cases/exceeded_invite_refuses_rejoin.py`, which is expected to fail.
+**Cost.** Such a device gets that refusal only once an admin is online. Another device of the person can still take the stale notice for a refusal.
+
+**Tests.** `tests/cases/exceeded_invite_refuses_rejoin.py`, and the last two of `tests/device/invites/excess_uses.rs`.

@@ -14,8 +14,4 @@
 **Tests.** `a_request_is_granted_after_another_devices_request_has_expired`, which failed before the fix, and
 `leaving_on_another_device_cancels_the_request_at_the_admins`.
 
-## Still open: refused_join_unfollows_on_other_device
-
-As before cancellations, the second device reports `join_cancelled` until the grant arrives, and the feed is unfollowed. The feed list has one
-kind of entry for both kinds of unfollowing. A new kind, which earlier releases must read as unfollowing, was not attempted. The Rust test of
-that name is an expected failure.
+The unfollow itself was [fixed later](bug-refused-join-unfollows-on-other-device.md).

@@ -1,4 +1,3 @@
-# Expected failure: role is None.*invite_used_up
 """The only member of a single-use invite cannot use it again after leaving.
 
 Steps: two admins who cannot reach each other each admit a newcomer. The owner removes the first during the partition, so

@@ -146,7 +146,7 @@ impl DeviceNode {
     /// Creates a feed and follows it.
     pub fn create_feed(&mut self, now: Time, name: &str, is_public: bool) -> Result<TangleId> {
         let name = check_name("feed name", name)?;
-        self.feed_list.check_capacity()?;
+        self.feed_list.check_capacity(&mut self.context, 1)?;
         self.check_key_status()?;
         let feed = super::feed_names::create_named_feed(&mut self.context, now, name, is_public)?;
         self.follow_feed(now, feed)?;

@@ -162,3 +162,26 @@ fn a_revoked_device_keeps_its_offline_feed_and_a_repair_on_another_device_follow
     assert!(world.get_node(laptop).is_feed_followed(&feed) && !world.get_node(phone).is_feed_followed(&feed));
     assert_eq!(world.call(phone, |node, now| node.repair_posts(now)).unwrap().followed_feeds, [feed]);
 }
+
+fn create_unknown_id(index: usize) -> TangleId {
+    TangleId::from_bytes(*blake3::hash(&index.to_le_bytes()).as_bytes())
+}
+
+#[test]
+fn the_follows_of_a_revoked_key_do_not_count_against_the_limit() {
+    let mut world = World::start();
+    let (phone, _) = world.add_person_with(None);
+    let stolen = world.link_device(phone);
+    world.sync_directly(stolen, phone).unwrap();
+    world.call(stolen, |node, now| {
+        for index in node.list_followed_feeds().len()..tangle_device::limits::MAX_FOLLOWED_FEEDS {
+            node.follow_feed(now, create_unknown_id(index)).unwrap();
+        }
+    });
+    world.sync_directly(stolen, phone).unwrap();
+    let error = world.call(phone, |node, now| node.create_feed(now, "feed", false)).unwrap_err();
+    assert!(error.to_string().contains("8000"), "{error}");
+    world.revoke_device(phone, stolen);
+    world.create_feed(phone);
+    world.call(phone, |node, now| node.follow_feed(now, create_unknown_id(0))).unwrap();
+}

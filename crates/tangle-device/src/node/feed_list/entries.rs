@@ -4,10 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tangle_core::{Graph, Post, PostId, TangleId};
+use tangle_core::{Graph, Post, PostId, PrincipalError, PublicKey, TangleId};
 use tangle_store::Store;
 
 use crate::Result;
+use crate::error::FeedError;
+use crate::limits::MAX_FOLLOWED_FEEDS;
 use crate::node::values::Table;
 use crate::node::{Context, Plaintext};
 
@@ -85,6 +87,32 @@ pub(in crate::node) fn record_deleted_feed(store: &mut Store, feed: &TangleId, h
 }
 
 impl super::FeedList {
+    /// Lists the signers of the committed entries by which `feed` is followed.
+    fn list_following_keys(&self, context: &mut Context, feed: &TangleId) -> Result<Vec<PublicKey>> {
+        let Some((list, _)) = self.find_deciding_list(feed) else { return Ok(Vec::new()) };
+        let indexes = self.entries[&list].follows.get(feed).map_or(&[][..], Vec::as_slice);
+        Ok(context.get_store_mut().read_graph(&list, |graph| {
+            indexes.iter().filter(|&&index| index < graph.len()).map(|&index| graph.get_author(index).1).collect()
+        })?)
+    }
+
+    pub fn is_followed_by_other_device(&self, context: &mut Context, feed: &TangleId) -> Result<bool> {
+        Ok(self.list_following_keys(context, feed)?.iter().any(|key| !context.is_local_key(key)))
+    }
+
+    /// Fails if `new_count` more feeds would exceed the limit. It omits those that only revoked keys have followed, so
+    /// that a thief cannot exhaust it.
+    pub fn check_capacity(&self, context: &mut Context, new_count: usize) -> Result<()> {
+        let (mut count, mut feeds) = (self.followed.len() + new_count, self.followed.iter());
+        while new_count > 0 && count > MAX_FOLLOWED_FEEDS {
+            let feed = feeds.next().ok_or(FeedError::TooManyFeeds { limit: MAX_FOLLOWED_FEEDS })?;
+            let keys = self.list_following_keys(context, feed)?;
+            let is_revoked = |key| context.identity.log.get_principal(key) == Err(PrincipalError::Revoked);
+            count -= usize::from(!keys.is_empty() && keys.iter().all(is_revoked));
+        }
+        Ok(())
+    }
+
     /// Lists the unfollowed feeds, without those that a live key has left and in which the person has no known role.
     pub fn list_unfollowed_feeds(&self, context: &mut Context) -> Result<Vec<TangleId>> {
         let mut feeds = Vec::new();

@@ -20,7 +20,7 @@ use super::values::Table;
 use super::{Context, DeviceNode, take_due_timer};
 use crate::Result;
 use crate::error::{ErrorKind, FeedError, log_failure};
-use crate::limits::{MAX_FOLLOWED_FEEDS, READ_RETRY_INTERVAL};
+use crate::limits::READ_RETRY_INTERVAL;
 
 /// The changes that are not in the feed list yet. Release 0.1 stored a `bool`, which encodes like the first two actions.
 const PENDING_FOLLOWS: Table<Action> = Table::new("follow/1/");
@@ -96,11 +96,6 @@ impl FeedList {
         [&context.identity.id].into_iter().chain(&self.lists).chain(&self.followed).copied().collect()
     }
 
-    pub fn check_capacity(&self) -> Result<()> {
-        let limit = MAX_FOLLOWED_FEEDS;
-        Ok((self.followed.len() < limit).then_some(()).ok_or(FeedError::TooManyFeeds { limit })?)
-    }
-
     pub fn get_next_timeout(&self) -> Option<Duration> {
         self.retry_time
     }
@@ -114,7 +109,7 @@ impl FeedList {
         if self.is_followed(&feed) {
             return Ok(());
         }
-        self.check_capacity()?;
+        self.check_capacity(context, 1)?;
         if context.identity.feed_lists.contains(&feed) || self.is_other_id(context, &feed)? {
             return Err(FeedError::NotAFeed { id: feed }.into());
         }
@@ -314,12 +309,8 @@ impl DeviceNode {
     }
 
     /// Fails if following all of `feeds` would exceed the limit.
-    pub fn check_follow_capacity(&self, feeds: &BTreeSet<TangleId>) -> Result<()> {
-        let (limit, followed) = (MAX_FOLLOWED_FEEDS, &self.feed_list.followed);
-        let new_count = feeds.difference(followed).count();
-        Ok((new_count == 0 || followed.len() + new_count <= limit)
-            .then_some(())
-            .ok_or(FeedError::TooManyFeeds { limit })?)
+    pub fn check_follow_capacity(&mut self, feeds: &BTreeSet<TangleId>) -> Result<()> {
+        self.feed_list.check_capacity(&mut self.context, feeds.difference(&self.feed_list.followed).count())
     }
 
     /// Fails unless `feed` is followed.

@@ -7,7 +7,7 @@ use tangle_sync::{ControlMessage, MailboxRemoval, Time};
 
 use super::answer::{Dependency, QueuedRequest};
 use super::body::{InviteBody, InviteId};
-use super::excess_uses::ANSWERED_INVITES;
+use super::excess_uses::{ANSWERED_INVITES, count_competing_uses};
 use super::ledger::Ledger;
 use super::mailbox::{Mailboxes, Route};
 use super::message::{AdminKeys, Answer, JoinRequest};
@@ -82,7 +82,8 @@ pub(super) fn answer_batch(
             composer.compose_grant_after(graph, identities, record.terms.role, &posts, body, announcement.as_slice())
         })?;
         ANSWERED_INVITES.put(context.get_store_mut(), &id, &());
-        ledger.refresh_record(context, id)?;
+        // The grant is stored, so a parked read must not repeat the batch. Each later decision refreshes the record too.
+        tangle_store::Store::try_step(context, |context| ledger.refresh_record(context, id).map(drop)).transpose()?;
     }
     // Through the relays, the grant itself tells of an acceptance.
     answers.retain(|(route, _, answer)| (*route, answer) != (Route::Gateway, &Answer::Accepted));
@@ -159,7 +160,13 @@ fn decide_request(
     let new_use_count = admitted.keys().filter(|identity| !record.admitted.contains(identity)).count() as u32;
     let other_use_count =
         record.count_uses().saturating_add(new_use_count) - u32::from(record.admitted.contains(&identity));
-    let has_use = other_use_count < record.terms.max_use_count;
+    let may_return = |graph: &Graph| {
+        count_competing_uses(graph, record, &identity).saturating_add(admitted.len() as u32)
+            < record.terms.max_use_count
+    };
+    let has_use = other_use_count < record.terms.max_use_count
+        || record.admitted.contains(&identity)
+            && context.get_store_mut().read_uncommitted_graph(&record.feed, may_return)?;
     let refusal = match record.state {
         _ if !is_live_device => JoinRefusal::KeyNotAllowed,
         _ if role >= Some(record.terms.role) || admitted.contains_key(&identity) => return Ok(Answer::Accepted),

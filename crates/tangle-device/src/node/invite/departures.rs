@@ -130,7 +130,10 @@ impl Departure {
         if !subscriptions.is_current(&feed) {
             return Ok(self);
         }
-        let request_expires_ms = self.request_expires_ms.filter(|&time_ms| !context.clock.has_passed(now, time_ms));
+        // An admin may upload a grant long after the expiry. A stored feed cannot be deleted while it is synced.
+        let ignores_expiry = feed_list.is_left(&feed) && context.get_store().get_committed_log(&feed).is_empty();
+        let request_expires_ms =
+            self.request_expires_ms.filter(|&time_ms| ignores_expiry || !context.clock.has_passed(now, time_ms));
         Ok(Self { may_lack_grant: false, request_expires_ms })
     }
 }

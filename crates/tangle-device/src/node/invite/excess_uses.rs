@@ -90,7 +90,7 @@ fn list_excess_uses(
         // A concurrent grant can be backdated, so it counts only if its signer could remove `identity` directly.
         let earlier_uses = uses[..position].iter().filter(|(other_identity, other_indexes)| {
             other_indexes.iter().any(|&other_index| {
-                graph.is_in_past_of_any(other_index, &[index])
+                graph.is_in_past_of_any(other_index, &indexes[..1])
                     || is_live(other_identity, other_index)
                         && !is_author_revoked(graph, other_index, None)
                         && graph.may_remove(&graph.get_author(other_index).0, &identity)
@@ -107,6 +107,21 @@ fn list_excess_uses(
         }
     }
     subjects
+}
+
+/// Counts the other people's uses that keep `identity` from returning with an exceeded invite: those in the past of its first
+/// grant, and those that still give a role. It is at least what [`list_excess_uses`] counts against the new grant.
+pub(super) fn count_competing_uses(graph: &Graph, record: &InviteRecord, identity: &IdentityId) -> u32 {
+    let (own_uses, other_uses): (Vec<_>, Vec<_>) =
+        list_uses(graph, record.compute_id()).into_iter().partition(|(other, _)| other == identity);
+    let first_grant = own_uses.first().map(|(_, indexes)| indexes[0]);
+    let competing_uses = other_uses.iter().filter(|(other, indexes)| {
+        indexes.iter().any(|&index| {
+            first_grant.is_none_or(|first_grant| graph.is_in_past_of_any(index, &[first_grant]))
+                || graph.list_role_cancellers(other, index).is_empty()
+        })
+    });
+    record.terms.migrated_use_count.unwrap_or(0).saturating_add(competing_uses.count() as u32)
 }
 
 /// Lists each person who has used the invite `id` with the entries of those grants, in the display order of the first.

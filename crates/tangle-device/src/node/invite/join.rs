@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use serde::{Deserialize, Serialize};
-use tangle_core::{Graph, PostId, Role, SecretKey, TangleId};
+use tangle_core::{Graph, PostId, PublicKey, Role, SecretKey, TangleId};
 use tangle_store::Store;
 use tangle_sync::{ConnectionId, ControlMessage, Io, MailboxId, Time, send_control_message};
 
@@ -23,6 +23,8 @@ use crate::{JoinRefusal, JoinState, JoinStatus, Result};
 
 /// By feed.
 pub(super) const JOINS: Table<Join> = Table::new("join/2/");
+/// By feed: the answer key of the invite with which this device last joined.
+const USED_INVITES: Table<PublicKey> = Table::new("used-invite/1/");
 /// With this size, 2,000 requests fit a mailbox. The admin fetches a longer identity log from the relays.
 const MAX_RELAYED_EXCERPT_BYTES: usize = 3 << 10;
 /// How long a request is tried although the device's own clock, which no relay has confirmed, is past the expiry.
@@ -153,7 +155,8 @@ impl Joins {
         let repeated = self.joins.get(&feed).filter(|join| is_repeated(join));
         let is_new_feed = !feed_list.is_followed(&feed) || repeated.is_some_and(|join| join.is_new_feed);
         let had_role = context.find_role(feed)? >= Some(ticket.offer.role);
-        feed_list.follow(context, now, feed)?;
+        // The entry also tells the person's other devices that a refusal of their requests must not unfollow the feed.
+        feed_list.write_follow(context, now, feed)?;
         self.attempts.insert(feed, Attempt::new(&ticket));
         // One cancellation covers all requests with the same reply key.
         let reply_key = repeated.map_or(SecretKey::from_bytes(context.rng.random()), |join| join.reply_key.clone());
@@ -203,9 +206,15 @@ impl Joins {
             let Join { ticket, reply_key, .. } = &self.joins[feed];
             let key = [reply_key, &attempt.notice_key].into_iter().find(|key| key.public_key().0 == *mailbox);
             let compute_tag = || NoticeSecret::from_ticket(ticket).compute_identity_tag(&context.identity.id);
+            // A notice from the other side of a partition lacks the person's exemption, so only an answer refuses them.
+            let is_exempt_from_notice = || {
+                *mailbox != reply_key.public_key().0
+                    && USED_INVITES.get(context.get_store(), feed.as_bytes()) == Some(ticket.answer_key)
+            };
             match key.and_then(|key| Answer::open_message(&ticket.answer_key, key, message)) {
                 None => {}
                 Some(Answer::Refused { exempt, .. }) if exempt.contains(&compute_tag()) => {}
+                Some(Answer::Refused { reason: JoinRefusal::UsedUp, .. }) if is_exempt_from_notice() => {}
                 Some(Answer::Outdated { departures }) => attempt.add_departures(departures),
                 answer => attempt.answer = answer,
             }
@@ -240,11 +249,17 @@ impl Joins {
             }
             let advance = |context: &mut Context| {
                 context.find_role(feed)?;
-                attempt.advance_join(context, now, io, connectivity, feed_list, join)
+                let outcome = attempt.advance_join(context, now, io, connectivity, feed_list, join)?;
+                let needs_unfollow = matches!(outcome, Some(Err(_)))
+                    && join.is_new_feed
+                    && feed_list.is_followed(&feed)
+                    && context.find_role(feed)?.is_none()
+                    && !feed_list.is_followed_by_other_device(context, &feed)?;
+                Ok(outcome.map(|outcome| (outcome, needs_unfollow)))
             };
             // The flush after the load repeats a parked step.
             let result = Store::try_step(context, advance).unwrap_or(Ok(None));
-            let Some(outcome) = log_failure("continue a request to join", result).flatten() else {
+            let Some((outcome, needs_unfollow)) = log_failure("continue a request to join", result).flatten() else {
                 let remaining_ms =
                     join.ticket.offer.rendezvous.expires_ms.saturating_sub(context.clock.get_time_ms(now));
                 let expiry_time = (remaining_ms > 0).then(|| now.monotonic + Duration::from_millis(remaining_ms));
@@ -252,14 +267,10 @@ impl Joins {
                     [self.next_timeout, expiry_time, Some(attempt.repeat_timer.due_time)].into_iter().flatten().min();
                 continue;
             };
-            if outcome.is_err()
-                && join.is_new_feed
-                && feed_list.is_followed(&feed)
-                && context.find_role(feed) == Ok(None)
-            {
+            if needs_unfollow {
                 log_failure("stop following a feed", feed_list.unfollow(context, now, feed));
             }
-            // Another device also unfollows `feed` when its own request is refused, so only its leaving cancels this one.
+            // A device of an earlier release unfollows `feed` when its own request is refused, so only leaving cancels this one.
             if outcome == Err(JoinRefusal::Cancelled) && feed_list.is_left(&feed) {
                 self.cancellations.cancel_request(context, join);
             }
@@ -271,6 +282,9 @@ impl Joins {
     fn set_outcome(&mut self, context: &mut Context, feed: TangleId, outcome: Result<Role, JoinRefusal>) {
         if let Some(join) = self.joins.get_mut(&feed) {
             join.outcome = Some(outcome);
+            if outcome.is_ok() && !join.had_role {
+                USED_INVITES.put(context.get_store_mut(), feed.as_bytes(), &join.ticket.answer_key);
+            }
             if outcome == Err(JoinRefusal::Cancelled) {
                 self.cancelled_requests.push((feed, join.ticket.offer.rendezvous.expires_ms));
             }

@@ -47,11 +47,24 @@ fn a_cancellation_does_not_cover_the_next_request_with_the_same_invite() {
     assert_eq!(get_join_state(&mut world, newcomer), JOINED);
 }
 
+#[test]
+fn a_newcomer_who_left_gives_up_a_grant_that_arrives_after_the_expiry() {
+    check_late_grant(false);
+}
+
 /// An expected failure: journal/bug-cancelled-join-uses-up-invite.md.
 #[test]
 #[should_panic(expected = "the person who left has a role")]
 fn late_grant_outlasts_cancelled_join() {
-    let (mut world, owner, feed, newcomer, _) = start_pending_join();
+    check_late_grant(true);
+}
+
+fn check_late_grant(is_public: bool) {
+    let (mut world, owner, _) = start_feed();
+    let feed = world.call(owner, |node, now| node.create_feed(now, "feed", is_public)).unwrap();
+    let ticket = issue_invite(&mut world, owner, feed, 1);
+    world.set_online(owner, false);
+    let (newcomer, _) = add_newcomer(&mut world, &ticket);
     let identity = world.get_node(newcomer).get_identity();
     world.network.set_disk_delay(owner, Duration::from_millis(100));
     world.set_online(owner, true);
@@ -151,10 +164,8 @@ fn a_request_is_granted_after_another_devices_request_has_expired() {
     assert_eq!(get_join_state(&mut world, laptop), JOINED);
 }
 
-/// An expected failure: journal/bug-expired-join-cancels-other-devices-request.md.
 #[test]
-#[should_panic(expected = "the valid request is reported as cancelled")]
-fn refused_join_unfollows_on_other_device() {
+fn a_refusal_keeps_a_feed_that_another_device_has_asked_to_join() {
     let (mut world, _, feed, laptop) = expire_other_devices_request();
     let state = get_join_state(&mut world, laptop);
     assert_ne!(state, create_refusal(JoinRefusal::Cancelled), "the valid request is reported as cancelled");

@@ -95,3 +95,34 @@ fn a_rejoin_after_the_partition_is_refused_and_the_other_person_stays() {
         assert_eq!(roles, newcomers.map(|host| (host != newcomer).then_some(Role::Writer)));
     }
 }
+
+#[test]
+fn the_only_remaining_member_of_an_exceeded_invite_can_leave_and_return() {
+    for remaining_index in [0, 1] {
+        let (mut world, feed, admins, newcomers, ticket) = exceed_invite(None, None);
+        let (remaining, removed) = (newcomers[remaining_index], newcomers[1 - remaining_index]);
+        if remaining_index == 1 {
+            remove_member(&mut world, admins[0], feed, removed);
+        }
+        admins.into_iter().chain(newcomers).for_each(|host| reconnect_device(&mut world, host));
+        world.call(remaining, |node, now| node.leave_feed(now, feed)).unwrap();
+        assert_eq!(add_newcomer(&mut world, &ticket).1, create_refusal(JoinRefusal::UsedUp));
+        assert!(matches!(use_invite(&mut world, removed, &ticket), Ok(JoinState::Refused { .. })));
+        assert_eq!(use_invite(&mut world, remaining, &ticket), Ok(JOINED));
+        // Each admin repeats the check for excess uses after the other's control post.
+        admins.into_iter().for_each(|admin| _ = add_synced_member(&mut world, admin, feed, Role::Reader));
+        assert_eq!(find_role(&mut world, admins[0], feed, remaining), Some(Role::Writer));
+    }
+}
+
+#[test]
+fn only_one_of_two_people_who_left_returns_with_an_exceeded_invite() {
+    let (mut world, feed, admins, newcomers, ticket) = exceed_invite(None, None);
+    newcomers.into_iter().for_each(|newcomer| remove_member(&mut world, newcomer, feed, newcomer));
+    admins.into_iter().chain(newcomers).for_each(|host| reconnect_device(&mut world, host));
+    for newcomer in newcomers {
+        world.call(newcomer, |node, now| node.start_join(now, &ticket)).unwrap();
+    }
+    world.network.run_for(2 * TIMEOUT);
+    assert_eq!(newcomers.into_iter().filter_map(|host| find_role(&mut world, admins[0], feed, host)).count(), 1);
+}
