@@ -20,6 +20,9 @@ pub(crate) struct ProfileRecord {
     pub feed_list_signature: Option<Signature>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub personal_feed: Option<TangleId>,
+    /// In an `identity_merge`, the keys against which its signer has run a cascade.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub cascade_keys: Vec<String>,
 }
 
 impl ProfileRecord {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use axum::Json;
 use tangle_device::view::find_key;
-use tangle_device::{AccessChange, KeyInfo};
+use tangle_device::{AccessChange, KeyInfo, Membership};
 
 use super::members::{change_access, describe_memberships, list_identities};
 use crate::caller::Caller;
@@ -116,28 +116,37 @@ fn is_app_key(info: &KeyInfo) -> bool {
     info.level == tangle_core::KeyLevel::App
 }
 
+async fn group_by_feed(
+    caller: &Caller,
+    memberships: &[Membership],
+    removed: &[Membership],
+) -> ApiResult<Vec<FeedMembers>> {
+    let mut feeds = Vec::new();
+    for members in memberships.chunk_by(|first, second| first.feed == second.feed) {
+        let feed = members[0].feed;
+        feeds.push(FeedMembers {
+            feed: feed.to_string(),
+            feed_name: caller.device.call(move |node, _| node.find_feed_name(feed)).await?.unwrap_or_default(),
+            members: describe_memberships(caller, feed, members).await?,
+            removed_identities: list_identities(feed, removed),
+        });
+    }
+    Ok(feeds)
+}
+
 async fn revoke_key(
     caller: &Caller,
     key: tangle_core::PublicKey,
     cascade: bool,
 ) -> ApiResult<Json<KeyRevocationResponse>> {
     let report = change_access(caller, AccessChange::RevokeKeys { keys: vec![key], is_cascading: cascade }).await?;
-    let mut added_members = Vec::new();
-    for members in report.added_members.chunk_by(|first, second| first.feed == second.feed) {
-        let feed = members[0].feed;
-        added_members.push(FeedMembers {
-            feed: feed.to_string(),
-            feed_name: caller.device.call(move |node, _| node.find_feed_name(feed)).await?.unwrap_or_default(),
-            members: describe_memberships(caller, feed, members).await?,
-            removed_identities: list_identities(feed, &report.removed_members),
-        });
-    }
     let keys = caller.device.list_keys().await?;
     Ok(Json(KeyRevocationResponse {
         id: report.id.to_string(),
         key: key.to_string(),
         added_keys: convert_all(keys.into_iter().filter(|info| report.added_keys.contains(&info.key))),
-        added_members,
+        added_members: group_by_feed(caller, &report.added_members, &report.removed_members).await?,
+        former_members: group_by_feed(caller, &report.former_members, &[]).await?,
         pending_notice_feeds: format_ids(&report.pending_notice_feeds),
         is_confirmed: report.is_confirmed,
         unreachable_homes: report.unreachable_homes.iter().cloned().collect(),

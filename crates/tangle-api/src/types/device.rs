@@ -72,6 +72,9 @@ pub struct KeyRevocationResponse {
     pub added_keys: Vec<DeviceKey>,
     /// The members that the key had added, directly or transitively.
     pub added_members: Vec<FeedMembers>,
+    /// The people whom the key, or the keys and members that it added, had removed or demoted, with their former roles.
+    #[serde(default)]
+    pub former_members: Vec<FeedMembers>,
     /// The feeds that still lack a key notice. The device posts each once it has caught up on the feed.
     pub pending_notice_feeds: Vec<String>,
     /// Whether every reachable home has the revocation and its notices. Until then, the status has an `access_warnings` entry.

@@ -58,18 +58,20 @@ impl Graph {
     }
 
     /// Like [`Graph::list_added_members`], for the earlier `cascades` of `revoker` and the grants from entry `first_index` on.
-    /// The search ends at each admin who stays. A grant under one of `cascades` spares nobody from another.
+    /// The search ends at each admin who stays. A grant under one of `cascades` spares nobody from another, nor does
+    /// what a revoked issuer granted under `other_cascades`.
     ///
     /// A member with another live grant is listed only if those grants promoted it, and has the role to keep beside it.
     pub fn list_late_additions(
         &self,
         cascades: &[Issuers],
+        other_cascades: &[Issuers],
         invited_grants: &BTreeMap<u32, u32>,
         revoker: &IdentityId,
         first_index: u32,
     ) -> Vec<(Member, Option<Role>)> {
-        let (grants, _) =
-            self.list_derived_grants(cascades, invited_grants, &HashSet::default(), Some((revoker, first_index)));
+        let (_, cascaded) = self.list_derived_grants(other_cascades, invited_grants, &HashSet::default(), None);
+        let (grants, _) = self.list_derived_grants(cascades, invited_grants, &cascaded, Some((revoker, first_index)));
         grants.into_iter().filter_map(|(grant, kept_role)| Some((self.describe_subject(grant)?, kept_role))).collect()
     }
 

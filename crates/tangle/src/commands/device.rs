@@ -197,6 +197,13 @@ async fn revoke_device(session: &Session, key: &str, is_cascading: bool) -> anyh
             };
             text += &format!("\nIt had added these, which stay:\n{remaining}\n{next_step}");
         }
+        for feed in &revocation.former_members {
+            text += &format!("\nIn {}, it or what it added had taken these roles:", escape_line(&feed.feed_name));
+            for member in &feed.members {
+                text += &format!("\n  {}, {}", escape_line(&member.name), format_variant(member.role));
+            }
+            text += &format!("\nTo see and restore them: tangle feed restore {} --list", shorten_id(&feed.feed));
+        }
         text
     })?;
     // A cascade also revokes other keys and admins.

@@ -22,7 +22,7 @@ fn a_report_lists_what_a_key_added_transitively() {
     assert_eq!(peer.feed.list_added_members(issuers, &[], &Default::default()), members);
     // The writer cannot remove the admin, so the search ends there.
     assert_eq!(
-        peer.feed.list_late_additions(&[issuers], &Default::default(), &writer.identity, 0),
+        peer.feed.list_late_additions(&[issuers], &[], &Default::default(), &writer.identity, 0),
         [(members[0], None)]
     );
     assert_eq!(peer.logs[&owner.identity].list_keys_added_by(&[stolen.key()], &added.key()), []);

@@ -11,6 +11,7 @@ use tangle_core::{Graph, IdentityId, Issuers, Kind, PostId, PublicKey, Role, Tan
 use tangle_store::{Store, StoreError};
 use tangle_sync::{Reader, Time};
 
+use super::announced_cascades::{AnnouncedCascades, announce_cascade};
 use super::members::read_invited_grants;
 use super::{Membership, compose_revocations};
 use crate::Result;
@@ -78,9 +79,12 @@ impl StoredCascades {
     }
 }
 
-pub(super) fn record_key_cascade(context: &mut Context, keys: &[PublicKey]) {
+pub(super) fn record_key_cascade(context: &mut Context, now: Time, keys: &[PublicKey]) {
     let trusted_key = context.key;
     keys.iter().for_each(|key| KEY_CASCADES.put(context.get_store_mut(), &key.0, &trusted_key));
+    if context.identity.is_live_device() {
+        announce_cascade(context, now, keys);
+    }
 }
 
 pub(super) fn record_admin_cascade(context: &mut Context, feed: TangleId, revocation: PostId, admins: Vec<IdentityId>) {
@@ -181,9 +185,12 @@ impl DeviceNode {
         }
         let (identity, cascades) = (context.identity.id, StoredCascades::load(context, &feed));
         let invited_grants = read_invited_grants(context, feed)?;
-        let additions = context.get_store_mut().read_uncommitted_graph(&feed, |graph| {
+        let additions = context.engine.get_store_mut().read_uncommitted_graph(&feed, |graph| {
             let issuers = cascades.list_issuers(graph);
-            let additions = graph.list_late_additions(&issuers, &invited_grants, &identity, first_index).into_iter();
+            let announced = AnnouncedCascades::from_feed(graph, &context.identity.log, &issuers);
+            let additions = graph
+                .list_late_additions(&issuers, &announced.list_issuers(), &invited_grants, &identity, first_index)
+                .into_iter();
             Vec::from_iter(additions.filter(|(member, _)| graph.may_remove(&identity, &member.identity)))
         })?;
         if !additions.is_empty() {

@@ -233,13 +233,17 @@ impl DeviceNode {
             Phase::Confirming { mut report, tangle, keys, is_cascading, unsynced } => {
                 if !keys.is_empty() {
                     let Some(members) = tangle_store::Store::try_step(&mut self.context, |context| {
-                        keys::list_added_members(context, &self.feed_list, &keys)
+                        let remaining = keys::list_added_members(context, &self.feed_list, &keys)?;
+                        let all_keys = [&keys[..], &report.added_keys].concat();
+                        let added = [&remaining[..], &report.removed_members].concat();
+                        Ok((keys::list_former_members(context, &self.feed_list, &all_keys, &added)?, remaining))
                     }) else {
                         let phase = Phase::Confirming { report, tangle, keys, is_cascading, unsynced };
                         return self.access.changes.park_operation(id, phase);
                     };
-                    if let Some(members) = log_failure("list added members", members) {
-                        report.set_remaining_members(members);
+                    if let Some((former, remaining)) = log_failure("list added members", members) {
+                        report.former_members = former;
+                        report.set_remaining_members(remaining);
                     }
                 }
                 self.update_delivery_state(&mut report, &tangle);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use tangle_core::limits::MAX_SUBJECTS;
-use tangle_core::{Composition, Issuers, KeyLevel, Kind, PostId, PublicKey, SecretKey};
+use tangle_core::{Composition, Graph, IdentityId, Issuers, KeyLevel, Kind, PostId, PublicKey, Role, SecretKey};
 use tangle_sync::Time;
 
 use super::members::{self, select_removable};
@@ -49,6 +49,10 @@ pub(super) fn revoke_keys(
     let first_key = keys.first().ok_or(AccessError::NoKeys)?;
     let added_keys = list_added_keys(context, keys);
     let added_members = list_added_members(context, feed_list, keys)?;
+    let former_members = match list_former_members(context, feed_list, &[keys, &added_keys].concat(), &added_members) {
+        Err(error) if error.is_loading() => return Err(error),
+        result => log_failure("list former members", result).unwrap_or_default(),
+    };
     let mut subjects = BTreeSet::from_iter(keys.iter().chain(added_keys.iter().filter(|_| is_cascading)).copied());
     let revocations = index_key_revocations(context);
     if context.identity.get_level() == Some(KeyLevel::Manage) {
@@ -71,9 +75,9 @@ pub(super) fn revoke_keys(
     }
     if is_cascading {
         let keys = select_device_keys(context, keys);
-        cascades::record_key_cascade(context, &keys);
+        cascades::record_key_cascade(context, now, &keys);
     }
-    Ok(AccessReport { added_keys, added_members, removed_members, ..AccessReport::new(id) })
+    Ok(AccessReport { added_keys, added_members, removed_members, former_members, ..AccessReport::new(id) })
 }
 
 /// Revokes all of `keys` or none, with `signer` or the device's key. Returns the ID of the first post, if any.
@@ -119,6 +123,59 @@ pub(super) fn list_added_members(
         members.extend(members::list_added_members(context, *feed, issuers)?);
     }
     Ok(members)
+}
+
+/// Lists the other people who lack a role that `keys` or `added_members` took from them, by feed.
+pub(super) fn list_former_members(
+    context: &mut Context,
+    feed_list: &FeedList,
+    keys: &[PublicKey],
+    added_members: &[Membership],
+) -> Result<Vec<Membership>> {
+    let (keys, own_identity) = (BTreeSet::from_iter(select_device_keys(context, keys)), context.identity.id);
+    let added_members = BTreeSet::from_iter(added_members.iter().map(|member| (member.feed, member.identity)));
+    let mut members = Vec::new();
+    for &feed in feed_list.followed.union(&feed_list.unfollowed).filter(|_| !keys.is_empty()) {
+        let is_suspect =
+            |(author, key)| author == own_identity && keys.contains(&key) || added_members.contains(&(feed, author));
+        members.extend(context.get_store_mut().read_uncommitted_graph(&feed, |graph| {
+            let mut subjects = BTreeSet::new();
+            for post in
+                graph.iterate_control_posts(0..if graph.has_been_admin(&own_identity) { graph.len() } else { 0 })
+            {
+                if let Kind::Revoke { identities, .. } = post.kind()
+                    && is_suspect((post.identity(), post.header().key))
+                {
+                    subjects.extend(identities.iter().copied().filter(|subject| *subject != post.identity()));
+                }
+            }
+            let describe =
+                |identity| Some(Membership { feed, identity, role: find_taken_role(graph, &identity, is_suspect)? });
+            Vec::from_iter(subjects.into_iter().filter_map(describe))
+        })?);
+    }
+    Ok(members)
+}
+
+/// Returns the role that `identity` had when an author that `is_suspect` selects lowered it, unless it has that role again or
+/// another author has decided on its role since.
+fn find_taken_role(
+    graph: &Graph,
+    identity: &IdentityId,
+    is_suspect: impl Fn((IdentityId, PublicKey)) -> bool,
+) -> Option<Role> {
+    let (mut granted_role, mut taken_role) = (None, None);
+    for post in graph.list_role_changes(identity).into_iter().filter_map(|index| graph.get_control_post(index)) {
+        match *post.kind() {
+            Kind::Grant { role, .. } => granted_role = granted_role.max(Some(role)),
+            Kind::Revoke { kept_role, .. } => {
+                (granted_role, taken_role) = (granted_role.min(kept_role), taken_role.max(granted_role))
+            }
+            _ => {}
+        }
+        taken_role = taken_role.filter(|_| is_suspect((post.identity(), post.header().key)));
+    }
+    taken_role.filter(|role| Some(*role) > graph.get_role(identity))
 }
 
 /// Returns `keys` without the app keys, which can add nothing.

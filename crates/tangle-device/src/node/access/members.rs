@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tangle_core::{Graph, IdentityId, Issuers, LapseCause, LapsedGrant, Role, TangleId, VerifiedPost};
 use tangle_sync::Time;
 
+use super::announced_cascades::AnnouncedCascades;
 use super::short_revocation::{compose_revocations, shorten_removals};
 use super::{AccessReport, Membership, cascades};
 use crate::error::{AccessError, log_failure};
@@ -138,9 +139,12 @@ pub(super) fn select_removable(graph: &Graph, revoker: &IdentityId, members: &[M
 pub(super) fn list_added_members(context: &mut Context, feed: TangleId, issuers: Issuers) -> Result<Vec<Membership>> {
     let invited_grants = read_invited_grants(context, feed)?;
     let cascades = cascades::StoredCascades::load(context, &feed);
-    let list_members =
-        |graph: &Graph| graph.list_added_members(issuers, &cascades.list_issuers(graph), &invited_grants);
-    let members = context.get_store_mut().read_uncommitted_graph(&feed, list_members)?;
+    let list_members = |graph: &Graph| {
+        let announced = AnnouncedCascades::from_feed(graph, &context.identity.log, &[issuers]);
+        let cascades = [cascades.list_issuers(graph), announced.list_issuers()].concat();
+        graph.list_added_members(issuers, &cascades, &invited_grants)
+    };
+    let members = context.engine.get_store_mut().read_uncommitted_graph(&feed, list_members)?;
     Ok(members.into_iter().map(|member| Membership { feed, identity: member.identity, role: member.role }).collect())
 }
 

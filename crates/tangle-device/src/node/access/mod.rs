@@ -1,7 +1,8 @@
 //! Roles and keys: signing their changes (`members`, `keys`, `recovery`) in the right sequence (`changes`), carrying
 //! revocations into every feed (`notices`) and to every home (`delivery`), finding their side effects (`reviews`,
-//! `feed_lookups`), and removing what arrives after a cascade (`cascades`).
+//! `feed_lookups`), and removing what arrives after a cascade (`cascades`, `announced_cascades`).
 
+mod announced_cascades;
 mod cascades;
 mod changes;
 mod delivery;

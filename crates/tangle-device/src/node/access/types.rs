@@ -49,6 +49,9 @@ pub struct AccessReport {
     pub added_members: Vec<Membership>,
     /// Those of `added_members` that a cascade removed. It leaves the ones that the person lacks the right to remove.
     pub removed_members: Vec<Membership>,
+    /// The people whom the revoked keys, or the keys and members that those added, had removed or demoted, with their former roles.
+    #[serde(default)]
+    pub former_members: Vec<Membership>,
     pub restored_members: Vec<Member>,
     /// The feeds that still lack a key notice. The device posts each once it has caught up on the feed.
     pub pending_notice_feeds: Vec<TangleId>,
@@ -65,6 +68,7 @@ impl AccessReport {
             added_keys: Vec::new(),
             added_members: Vec::new(),
             removed_members: Vec::new(),
+            former_members: Vec::new(),
             restored_members: Vec::new(),
             pending_notice_feeds: Vec::new(),
             is_confirmed: false,

@@ -161,3 +161,22 @@ fn a_recovered_device_answers_earlier_invites_with_no_other_admin_device_left() 
     let states = tickets.map(|ticket| add_newcomer(&mut world, &ticket).1);
     assert_eq!(states, [JOINED, create_refusal(JoinRefusal::IssuerRevoked)]);
 }
+
+#[test]
+fn a_key_revocation_reports_the_roles_that_the_key_and_its_admin_have_taken() {
+    let (mut world, phone, feed) = start_feed();
+    let laptop = add_synced_device(&mut world, phone);
+    let members = [(); 5].map(|()| add_synced_member(&mut world, phone, feed, Role::Writer));
+    let accomplice = add_synced_member(&mut world, laptop, feed, Role::Admin);
+    world.add_member(laptop, feed, members[0], Role::Reader);
+    for (remover, member) in [laptop, accomplice, laptop, phone].into_iter().zip(&members[1..]) {
+        remove_member(&mut world, remover, feed, *member);
+    }
+    world.add_member(phone, feed, members[3], Role::Reader);
+    let mut expected = [0, 1, 2].map(|index| (world.get_node(members[index]).get_identity(), Role::Writer));
+    expected.sort();
+    for _ in 0..2 {
+        let former_members = world.revoke_device(phone, laptop).former_members;
+        assert_eq!(Vec::from_iter(former_members.iter().map(|member| (member.identity, member.role))), expected);
+    }
+}

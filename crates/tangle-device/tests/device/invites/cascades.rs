@@ -269,27 +269,105 @@ fn a_cascade_spares_the_additions_of_an_admin_who_was_restored_after_an_earlier_
     }
 }
 
-/// An expected failure: journal/bug-other-devices-cascade-spares-accomplice.md.
+/// Returns the feed, its offline owner and another admin, their laptops, and a member whom both laptops have granted a role.
+/// Before those grants, the owner has revoked its laptop once for each of `cascade_flags`.
 ///
 /// ```text
-/// root ─┬─ owner's laptop: grant(accomplice) ── admin's laptop: grant(accomplice) ─┬─ admin: cascade against its laptop
-///       └─ owner, offline: cascade against its laptop ─────────────────────────────┘
+/// root ─┬─ owner's laptop: grant(member) ── admin's laptop: grant(member)
+///       └─ owner, offline: merge that links revoke_key(its laptop)
 /// ```
-#[test]
-#[should_panic(expected = "the accomplice has a role after both cascades")]
-fn other_devices_cascade_spares_accomplice() {
+fn grant_with_two_laptops(cascade_flags: &[bool]) -> (World, TangleId, [HostId; 2], [HostId; 2], HostId) {
     let (mut world, owner, feed) = start_feed();
-    let (admin, accomplice) = (add_synced_member(&mut world, owner, feed, Role::Admin), world.add_person());
+    let (admin, member) = (add_synced_member(&mut world, owner, feed, Role::Admin), world.add_person());
     let laptops = [owner, admin].map(|host| add_synced_device(&mut world, host));
     world.set_online(owner, false);
-    run_key_cascade(&mut world, owner, laptops[0]);
+    for &is_cascading in cascade_flags {
+        let keys = vec![world.get_node(laptops[0]).get_key()];
+        world.change_access(owner, AccessChange::RevokeKeys { keys, is_cascading }).unwrap();
+    }
     for laptop in laptops {
-        world.add_member(laptop, feed, accomplice, Role::Writer);
+        world.add_member(laptop, feed, member, Role::Writer);
         world.network.run_for(TIMEOUT);
     }
+    (world, feed, [owner, admin], laptops, member)
+}
+
+#[test]
+fn a_grant_of_a_revoked_key_spares_its_subject_unless_another_device_has_run_a_cascade_against_that_key() {
+    for cascade_flags in [&[false][..], &[true], &[false, true]] {
+        let (mut world, feed, [owner, admin], laptops, member) = grant_with_two_laptops(cascade_flags);
+        reconnect_device(&mut world, owner);
+        assert_eq!(find_member_role(&mut world, owner, feed, member), Some(Role::Writer));
+        run_key_cascade(&mut world, admin, laptops[1]);
+        world.network.run_for(TIMEOUT);
+        let expected = (!cascade_flags.contains(&true)).then_some(Role::Writer);
+        assert_eq!(find_member_role(&mut world, owner, feed, member), expected, "{cascade_flags:?}");
+    }
+}
+
+#[test]
+fn a_member_stays_after_another_devices_cascade_if_the_second_key_is_retired_or_a_third_has_granted_the_role() {
+    for is_retired in [true, false] {
+        let (mut world, feed, [owner, admin], laptops, member) = grant_with_two_laptops(&[true]);
+        reconnect_device(&mut world, owner);
+        world.revoke_device(admin, laptops[1]);
+        if !is_retired {
+            world.add_member(admin, feed, member, Role::Writer);
+        }
+        let stolen = add_synced_device(&mut world, admin);
+        world.add_member(stolen, feed, member, Role::Writer);
+        world.network.run_for(TIMEOUT);
+        run_key_cascade(&mut world, admin, stolen);
+        world.network.run_for(TIMEOUT);
+        assert_eq!(find_member_role(&mut world, owner, feed, member), Some(Role::Writer));
+    }
+}
+
+/// ```text
+/// retired: grant(member) ── key_notice ─┬─ thief: grant(member) ── phone: no revoke
+/// thief, offline: cascade against it ───┘
+/// ```
+#[test]
+fn a_cascade_of_a_stolen_key_or_of_one_that_it_added_removes_no_member_later() {
+    for (is_added_key, is_late) in [(false, false), (true, false), (false, true), (true, true)] {
+        let (mut world, phone, feed) = start_feed();
+        let retired = add_synced_device(&mut world, phone);
+        let stolen = world.link_device_with(phone, KeyLevel::Manage);
+        world.network.run_for(TIMEOUT);
+        let thief = if is_added_key { world.link_device_with(stolen, KeyLevel::Manage) } else { stolen };
+        world.network.run_for(TIMEOUT);
+        world.set_online(thief, false);
+        let member = add_synced_member(&mut world, retired, feed, Role::Writer);
+        world.revoke_device(phone, retired);
+        world.set_online(phone, !is_late);
+        reconnect_device(&mut world, thief);
+        world.add_member(thief, feed, member, Role::Writer);
+        // A changed program signs the record without the removals.
+        let body = serde_json::json!({ "cascade_keys": [world.get_node(retired).get_key().to_string()] }).to_string();
+        let (identity, secret_key) = (world.get_node(thief).get_identity(), world.get_secret_key(thief));
+        crate::revocations::sign_directly(&mut world, thief, &secret_key, identity, |composer, _| {
+            composer.compose_identity_post(tangle_core::Kind::IdentityMerge, body.clone().into()).unwrap()
+        });
+        world.network.run_for(TIMEOUT);
+        world.restart_device(thief, true);
+        world.network.run_for(TIMEOUT);
+        world.publish(thief, feed, 1).unwrap();
+        world.network.run_for(TIMEOUT);
+        run_key_cascade(&mut world, phone, stolen);
+        reconnect_device(&mut world, phone);
+        assert_eq!(find_member_role(&mut world, phone, feed, member), Some(Role::Writer));
+    }
+}
+
+/// An expected failure: journal/bug-other-devices-cascade-spares-accomplice.md.
+#[test]
+#[should_panic(expected = "the accomplice has a role after both cascades")]
+fn concurrent_cascades_spare_accomplice() {
+    let (mut world, feed, [owner, admin], laptops, accomplice) = grant_with_two_laptops(&[true]);
+    world.set_online(admin, false);
     reconnect_device(&mut world, owner);
     run_key_cascade(&mut world, admin, laptops[1]);
-    world.network.run_for(TIMEOUT);
+    reconnect_device(&mut world, admin);
     let role = find_member_role(&mut world, owner, feed, accomplice);
     run_key_cascade(&mut world, owner, laptops[0]);
     assert_eq!(
