@@ -40,3 +40,19 @@ confirmation waits for. Neither was built.
 
 **A provisional relay** is covered by the argument for members. It exists only to forward posts while no other relay is reachable, so
 withholding in that state would remove it.
+
+## Why a home that is cut off keeps serving
+
+Of three relays, two fall silent. A writer and a laptop reach the third, and the writer posts. Compare two histories:
+
+1. The two relays are destroyed, a fault that promise 1 covers. Nobody is revoked.
+2. They run behind a partition, and confirm the laptop's revocation.
+
+The third relay, the writer and the laptop get the same bytes in both, for any length of time. In the first, they are connected peers, and
+promise 5 requires the post on the laptop within 10 s. So every fix, a lease included, breaks that promise for all members-only feeds on the
+smaller side. The remaining choice is to confirm no revocation until every relay has it, which changes the report and not the exposure.
+
+**The end of a partition** could have widened the exposure, if the returning relay sent the other side's posts before it had the revocation.
+It did not, for a reader and a writer on each of five relays, so nothing was changed.
+`a_relay_that_returns_from_a_partition_sends_a_revoked_key_no_post_of_the_other_side` keeps that, and
+`a_partitioned_home_sends_a_revoked_key_no_post` is the expected failure.

@@ -9,7 +9,6 @@ with an absent home went unreported, and a reader was current without a saved po
 
 **Fix.** If the file cannot be written and the store is empty, the last run counts as unknown, as it does without a file.
 
-**Open, by reading.** `unwritable_run_file_hides_lost_store`: with such a file, a store that is not empty reports no loss. That includes a
-restored one, and a new one that restarts before it has reached the other homes.
+That left out stores that are not empty: [unwritable_run_file_hides_lost_store](bug-unwritable-run-file-hides-lost-store.md).
 
 **Test.** `tests/cases/short_packet_loss_claims_current.py --read-only-run-file`.

@@ -32,7 +32,9 @@ pub use limits::RelayLimits;
 pub use node::RelayNode;
 pub use options::RelayOptions;
 pub use placement::list_homes;
-pub use server::{RelayServer, RunRecord, ServerError, back_up_relay, check_relay, record_run};
+pub use server::{
+    RelayServer, RunRecord, ServerError, back_up_relay, check_relay, record_run, record_unwritable_run_file,
+};
 pub use shard::{ShardBatch, ShardDriver, ShardNode, ShardReport};
 pub use slowness::SlowResource;
 pub use status::{Counters, DuplicateRelay, RelayStatus, StatusDetails};

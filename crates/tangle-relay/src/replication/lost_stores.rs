@@ -24,10 +24,6 @@ pub(crate) fn record_run_start(store: &mut Store, id: &str, lost_store: Option<R
     lost_store.inspect(|position| write_value(store, LOST_STORE_KEY, position));
 }
 
-pub(crate) fn forget_lost_store(store: &mut Store) {
-    store.delete_value(LOST_STORE_KEY);
-}
-
 /// What this relay has heard of another one's runs. It outlasts the connection.
 #[derive(Default)]
 pub(super) struct PeerRuns {

@@ -53,7 +53,7 @@ use self::epoch::Epoch;
 use self::former_homes::FormerHomes;
 pub(crate) use self::former_homes::record_removed_relays;
 use self::history::DiskHistory;
-pub(crate) use self::lost_stores::{forget_lost_store, record_run_start};
+pub(crate) use self::lost_stores::record_run_start;
 pub(crate) use self::message::{Ballot, RepairMessage, RunPosition};
 use self::message::{Currentness, Vote};
 use self::outbox::Outbox;
@@ -270,9 +270,7 @@ impl Replication {
             RepairMessage::Retained(message) => {
                 self.retained.handle_message(context, relay, message).inspect(|tangle| self.schedule.mark_due(tangle));
             }
-            RepairMessage::Witness(report) => {
-                (self.peers[relay.to_index()].witness_report, self.epoch.is_progress_stale) = (report, true);
-            }
+            RepairMessage::Witness(report) => self.handle_witness_report(context, relay, report),
             RepairMessage::RosterSignature { version, signature } => {
                 self.compare_roster_signature(context, relay, (version, signature));
             }

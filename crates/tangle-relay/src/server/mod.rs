@@ -17,7 +17,7 @@ use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 
 use self::run_file::RunFile;
-pub use self::run_file::{RunRecord, record_run};
+pub use self::run_file::{RunRecord, record_run, record_unwritable_run_file};
 use self::shards::ShardThreads;
 use crate::limits::MAX_SHARDS;
 use crate::replication::mark_disk_as_replaced;

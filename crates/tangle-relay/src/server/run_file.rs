@@ -14,9 +14,7 @@ use tangle_store::Store;
 
 use crate::RelayNode;
 use crate::limits::{ROSTER_SYNC_TIMEOUT, TICK_INTERVAL};
-use crate::replication::{
-    RunPosition, forget_lost_store, mark_disk_as_replaced, record_run_start, require_roster_version,
-};
+use crate::replication::{RunPosition, mark_disk_as_replaced, record_run_start, require_roster_version};
 use crate::revoked_keys::set_filter_complete;
 use crate::values::{read_value, write_value};
 
@@ -98,6 +96,12 @@ pub fn record_run(store: &mut Store, last_run: &RunRecord, id: String) -> RunRec
     run
 }
 
+/// Follows [`record_run`] if its result `record` cannot be stored. Earlier runs may then be missing from the file too.
+pub fn record_unwritable_run_file(store: &mut Store, record: &RunRecord) {
+    mark_disk_as_replaced(store);
+    record_run_start(store, &record.id, Some(record.describe_unknown_predecessor()));
+}
+
 pub(super) struct RunFile {
     path: PathBuf,
     /// What the file holds. The lock also orders the writes.
@@ -117,17 +121,12 @@ impl RunFile {
         let record = record_run(store, &last_run, format!("{:032x}", rand::random::<u128>()));
         // The node repeats a failed commit. If none succeeds, the next start errs on the safe side.
         let _ = store.run_until_idle();
-        if let Err(error) = tangle_store::write_secret_file(path, record.encode_text().as_bytes()) {
+        // A file that is mounted by itself, or whose directory is read-only or full, can only be overwritten.
+        let result = tangle_store::write_secret_file(path, record.encode_text().as_bytes());
+        if let Err(error) = result.or_else(|error| overwrite_record(path, &record).or(Err(error))?.sync_data()) {
             let path = path.display();
             tracing::warn!(%path, %error, "cannot record this run, so the store counts as replaced after each start");
-            mark_disk_as_replaced(store);
-            if store.get_open_report().was_empty {
-                // The file may name a run from before the lost store's last one.
-                record_run_start(store, &record.id, Some(record.describe_unknown_predecessor()));
-            } else {
-                // Each plain restart would otherwise count as an unseen run.
-                forget_lost_store(store);
-            }
+            record_unwritable_run_file(store, &record);
         }
         Arc::new(Self { path: path.to_owned(), record: Mutex::new(record), has_failed: AtomicBool::new(false) })
     }
@@ -199,7 +198,8 @@ impl RunFile {
     }
 }
 
-/// Writes in place, since temporary files would break copies of the directory. The text fits one sector and only grows.
+/// Writes in place, since temporary files would break copies of the directory. The text fits one sector.
+/// What remains of a longer one follows the last line, and is not parsed.
 fn overwrite_record(path: &Path, record: &RunRecord) -> std::io::Result<std::fs::File> {
     let mut file = std::fs::OpenOptions::new().write(true).open(path)?;
     file.write_all(record.encode_text().as_bytes())?;

@@ -145,3 +145,42 @@ fn a_relay_that_restarts_alone_withholds_new_members_only_posts_until_it_has_the
         assert_eq!(fleet.get_device(reader).get_status().relay_refusal, None);
     }
 }
+
+/// Revokes the key of a member's laptop, which reaches only the relay with `rank` for the feed. A writer that lacks the
+/// revocation then posts, and the partition ends. Returns the number of posts that the laptop shows.
+fn count_reads_of_partitioned_laptop(rank: usize, is_writer_partitioned: bool) -> u64 {
+    let mut fleet = Fleet::start(5);
+    let writer = fleet.start_device();
+    let feed = fleet.call_device(writer, |node, now| node.create_feed(now, "feed", false)).unwrap();
+    let phone = fleet.start_follower(&[feed]);
+    let contact = fleet.get_device(phone).get_status().contact.parse().unwrap();
+    fleet.call_device(writer, |node, now| node.grant_role(now, feed, vec![contact], Role::Reader)).unwrap();
+    let laptop = fleet.pair_device(phone, true);
+    fleet.network.run_for(CONVERGENCE_TIMEOUT);
+    let mut side = vec![laptop, fleet.hosts[fleet.rank_relays(&feed)[rank]]];
+    side.extend(is_writer_partitioned.then_some(writer));
+    fleet.network.partition_hosts(&side);
+    fleet.set_online(writer, false);
+    let key = fleet.get_device(laptop).get_key();
+    fleet.call_device(phone, |node, now| node.revoke_keys(now, &[key])).unwrap();
+    fleet.network.run_for(3 * CONVERGENCE_TIMEOUT);
+    fleet.publish_post(writer, feed, 10);
+    fleet.set_online(writer, true);
+    fleet.network.run_for(3 * CONVERGENCE_TIMEOUT);
+    fleet.network.heal_links();
+    fleet.network.run_for(CONVERGENCE_TIMEOUT);
+    assert_eq!(fleet.count_shown_posts(phone, &[feed]), 1);
+    fleet.count_shown_posts(laptop, &[feed])
+}
+
+#[test]
+fn a_relay_that_returns_from_a_partition_sends_a_revoked_key_no_post_of_the_other_side() {
+    assert_eq!([0, 4].map(|rank| count_reads_of_partitioned_laptop(rank, false)), [0, 0]);
+}
+
+/// An expected failure: journal/bug-partitioned-peer-serves-revoked-key.md.
+#[test]
+#[should_panic(expected = "the revoked key read a post")]
+fn a_partitioned_home_sends_a_revoked_key_no_post() {
+    assert_eq!(count_reads_of_partitioned_laptop(0, true), 0, "the revoked key read a post");
+}

@@ -9,7 +9,9 @@ use tangle_core::{
     Header, Kind, NetworkTicket, PublicKey, RelayInfo, Roster, SecretKey, SignedRoster, TangleId, VerifiedPost,
     create_identity_root, sign_post,
 };
-use tangle_relay::{RelayNode, RelayOptions, RelayStatus, RunRecord, list_homes, record_run};
+use tangle_relay::{
+    RelayNode, RelayOptions, RelayStatus, RunRecord, list_homes, record_run, record_unwritable_run_file,
+};
 use tangle_store::{MemoryDisk, Source, Store, StoreOptions};
 use tangle_virtual::{HostId, Network, NetworkOptions, Stop};
 
@@ -23,6 +25,8 @@ pub struct Fleet {
     pub roster: SignedRoster,
     /// The contents of each relay's run file. A relay without one starts as on a new machine.
     pub run_records: BTreeMap<usize, RunRecord>,
+    /// The contents of the run files that their relays cannot write.
+    pub read_only_run_records: BTreeMap<usize, RunRecord>,
     configured_rosters: Vec<SignedRoster>,
     start_count: u64,
     pub device_count: u64,
@@ -77,6 +81,7 @@ impl Fleet {
             configured_rosters: vec![roster.clone(); relay_count],
             roster,
             run_records: BTreeMap::new(),
+            read_only_run_records: BTreeMap::new(),
             keys,
             start_count: 0,
             device_count: 0,
@@ -148,6 +153,10 @@ impl Fleet {
         self.start_count += 1;
         if let Some(record) = self.run_records.get_mut(&index) {
             *record = record_run(&mut store, record, self.start_count.to_string());
+            store.run_until_idle().unwrap();
+        } else if let Some(record) = self.read_only_run_records.get(&index) {
+            let record = record_run(&mut store, record, self.start_count.to_string());
+            record_unwritable_run_file(&mut store, &record);
             store.run_until_idle().unwrap();
         }
         let node = RelayNode::new(

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use tangle_relay::RunRecord;
+
 use crate::fleet::{Fleet, create_posts, get_tangle};
 
 /// Longer than the connection timeout and the window of a joint loss.
@@ -86,6 +88,44 @@ fn a_return_during_a_cut_that_does_not_time_out_hides_no_post() {
         fleet.start_relay(absent);
         fixture.assert_unseen_save_is_awaited(keeps_run_file);
     }
+}
+
+/// One home runs on an empty volume, and saves a post with the absent one while the third home reaches neither. It then
+/// returns to its own volume, with `read_only_record` as its run file throughout, or else with none.
+fn assert_run_on_other_volume_is_awaited(fixture: Fixture, read_only_record: Option<RunRecord>) {
+    let (Fixture { mut fleet, absent, wiped, third }, tangle) = (fixture, get_tangle(0));
+    fleet.read_only_run_records.extend(read_only_record.map(|record| (wiped, record)));
+    fleet.kill_relay(absent);
+    fleet.network.run_for(FAULT_INTERVAL);
+    let own_volume = fleet.disks[wiped].clone();
+    fleet.wipe_relay(wiped);
+    fleet.network.run_for(FAULT_INTERVAL);
+    fleet.partition_relays(&[absent, wiped]);
+    [absent, wiped].into_iter().for_each(|home| fleet.start_relay(home));
+    fleet.save_posts(&[wiped, absent], create_posts(0, &[1, 2]));
+    [absent, wiped].into_iter().for_each(|home| fleet.kill_relay(home));
+    fleet.network.heal_links();
+    fleet.disks[wiped] = own_volume;
+    fleet.run_records.entry(wiped).and_modify(|record| *record = RunRecord::default());
+    fleet.start_relay(wiped);
+    // A read needs the vote of `wiped`, which follows its run report.
+    fleet.wait_until(|fleet| fleet.get_node(wiped).get_linked_relay_count() == fleet.hosts.len() - 1);
+    fleet.network.run_for(Duration::from_millis(100));
+    fleet.assert_never_current(&[wiped, third], &tangle);
+    fleet.start_relay(absent);
+    fleet.wait_until_current(third, &tangle, 3);
+}
+
+#[test]
+fn a_read_only_run_file_hides_no_run_on_another_volume() {
+    let mut fixture = Fixture::start(5);
+    let record = fixture.fleet.run_records.remove(&fixture.wiped);
+    assert_run_on_other_volume_is_awaited(fixture, record);
+}
+
+#[test]
+fn a_missing_run_file_hides_no_run_on_another_volume() {
+    assert_run_on_other_volume_is_awaited(Fixture::start(5), None);
 }
 
 #[test]

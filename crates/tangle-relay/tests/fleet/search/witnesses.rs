@@ -39,6 +39,12 @@ fn an_added_relay_catches_up_from_a_restarted_home_while_the_third_stays_absent(
 }
 
 #[test]
+fn an_added_relay_catches_up_after_all_of_its_witnesses_have_restarted() {
+    let (stops, starts) = ([1, 2, 3, 4, 5].map(Stop), [1, 2, 3, 4, 5].map(Start));
+    assert!(becomes_current(&[ABSENCE, &[Add, Start(5), WaitMs(1000)], &stops, &starts]));
+}
+
+#[test]
 fn an_added_relay_on_a_new_machine_does_not_count_as_intact() {
     let mut world = World::start(5);
     perform_actions(&mut world, &[Add, Start(5), WaitMs(4000), Stop(3), Save, Stop(0), Stop(5), Start(3)]).unwrap();
