@@ -14,4 +14,9 @@ The fork lasts until the operator changes the roster again. It is not merged, be
 only one of them was added there or removed in the other. A union could restore a removed key, and a choice of one could drop the only copies of posts.
 During the partition, each side is current under its own roster, since the flag is the operator's word that the other side is gone.
 
+Keeping the common ancestor would tell additions from removals, but would not give a merge. Only the operator's key can sign one, and
+the changes need not be compatible: if each side has removed the other's relays, none remains. Picking one roster by its signature
+would readmit a relay that the other removed as compromised. So the operator chooses, by `network reissue-roster` in that directory. The
+relays' status names that command.
+
 `tests/cases/forced_roster_changes_fork.py` is the expected failure.

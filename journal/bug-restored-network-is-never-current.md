@@ -13,8 +13,6 @@ docs/relays.md describes the distrust, but its remedy, `network status`, needs a
 **Cause.** crates/tangle-device/src/node/gateway/mod.rs:333 sets `has_older_roster`, and dispatch/gateway.rs:170 clears `is_current` for as
 long as the gateway's version is lower. The device never passes its roster on, and neither end logs or reports the difference.
 
-**Narrowed.** The device's status names the reason. The stall is open.
-
 **Failed attempt (85224de, undone).** The device sent its roster to the gateway, and the relays adopted it as a lost one, with their stores
 marked incomplete. A model that tested it found three regressions, each worse than the stall:
 
@@ -26,6 +24,14 @@ marked incomplete. A model that tested it found three regressions, each worse th
 
 A fourth was a stall: `carried_minority_roster_blocks_currentness`, in which a roster from a minority counted as lost.
 
-**Left to try.** The relays only report the device's roster in `network status`, and the operator signs a roster above its version.
+**Fix.** The device sends its roster to the gateway, which checks the signature and only reports the version to the operator. While no
+answering relay has that version, `network status` fails with the remedy. So do roster changes, which would otherwise sign a second roster
+with that version. `network reissue-roster` signs the directory's relays with a higher one, and the devices become current.
 
-**Tests.** The case is expected to fail. `a_device_with_a_lost_roster_is_not_current_and_changes_no_relays_roster` excludes the adoption.
+The step is not automatic, since a relay that only the lost roster lists may be merely unreachable, and have the only copy of a post.
+
+**Limits.** A relay knows only the devices that have connected since its start. A device with a still newer roster fails the check again,
+and one whose lost roster has exactly the reissued version keeps it until the next roster change.
+
+**Tests.** The case requires the failure, the refused change, and a current device after the remedy. Before, it accepted any mention of the
+newer roster. `a_device_with_a_lost_roster_is_not_current_and_changes_no_relays_roster` excludes the adoption.

@@ -1,9 +1,8 @@
-# Expected failure: the device is not current, although network status passes
 """After a restore of the whole network from before a roster change, its devices are never current, and `network status` passes.
 
 Steps: three relays. The operator backs up the network directory and each relay, adds a fourth relay, and a device learns
 that roster. All machines are lost, and the backups are restored. `network status --wait` passes.
-Expected: the device becomes current, or the check names the newer roster.
+Expected: once the device connects, the check fails and names `network reissue-roster`, which makes the device current.
 With the bug: the device's posts are saved, but no feed is current, and the check reports no problem.
 --control restores the newest network directory.
 """
@@ -11,10 +10,17 @@ With the bug: the device's posts are saved, but no feed is current, and the chec
 import json
 import shutil
 import socket
+import subprocess
 import sys
-import time
 
-from harness import Network, Node, require, run_command
+from harness import Network, Node, find_binary, require, run_command, wait_until
+
+
+def names_remedy(*arguments):
+    command = [find_binary("tangle"), "network", *arguments, "--network-dir", config]
+    result = subprocess.run(command, capture_output=True, text=True)
+    return result.returncode == 1 and "newer roster 2" in result.stderr and "reissue-roster" in result.stderr
+
 
 with Network(3) as network:
     config, config_backup = network.directory / "config", network.directory / "config-backup"
@@ -37,6 +43,7 @@ with Network(3) as network:
     run_command("tangle", *check_arguments)
     device.publish_post(feed, "second", wait_saved=True)
 
+    device.set_online(False)
     for relay in network.relays:
         relay.wipe()
     if "--control" in sys.argv:
@@ -49,13 +56,12 @@ with Network(3) as network:
         run_command("tangle", "relay", "backup", "--data-dir", backup, "--output-dir", relay.data_directory)
         relay.start()
     run_command("tangle", *check_arguments)
+    device.set_online(True)
     device.publish_post(feed, "third", wait_saved=True)
 
-    deadline = time.monotonic() + 25
-    while not device.get_feed(feed)["is_current"] and time.monotonic() < deadline:
-        time.sleep(0.2)
-    report = run_command("tangle", *check_arguments)
-    require(
-        device.get_feed(feed)["is_current"] or "newer roster" in report,
-        "the device is not current, although network status passes",
-    )
+    if "--control" not in sys.argv:
+        wait_until(lambda: names_remedy("status"), "network status fails with the remedy", 30)
+        require(names_remedy("add-relay", address), "add-relay signed a second roster with the lost one's version")
+        run_command("tangle", "network", "reissue-roster", "--network-dir", config)
+    wait_until(lambda: device.get_feed(feed)["is_current"], "the device is current", 30)
+    run_command("tangle", *check_arguments)

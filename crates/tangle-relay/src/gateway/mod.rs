@@ -49,6 +49,8 @@ pub(crate) struct Gateway {
     connections_to_reset: Vec<ConnectionId>,
     /// The sessions that may lack the newest roster.
     roster_recipients: Vec<ConnectionId>,
+    /// The newest roster that a device has presented. It is never adopted, since the handoffs under it may be lost.
+    pub device_roster_version: u64,
     rate_limiter: RateLimiter,
 }
 

@@ -31,7 +31,7 @@ impl Gateway {
     ) {
         let (cost, traffic) = match &message {
             ControlMessage::MailboxPut { .. } => (length as u64, Traffic::Mailbox),
-            ControlMessage::Receipt(_) | ControlMessage::MailboxRemove(_) => {
+            ControlMessage::Receipt(_) | ControlMessage::Roster(_) | ControlMessage::MailboxRemove(_) => {
                 (length as u64 + SIGNATURE_COST_BYTES, Traffic::Request)
             }
             _ => (length as u64 + REQUEST_COST_BYTES, Traffic::Request),
@@ -64,6 +64,12 @@ impl Gateway {
             ControlMessage::MailboxRemove(removal) => {
                 for relay in context.mesh.list_available(&removal.mailbox, &mut CachedHomes::default()) {
                     send_request(context, relay, connection, SessionRequest::MailboxRemove(removal.clone()));
+                }
+                Ok(())
+            }
+            ControlMessage::Roster(signed) => {
+                if let Ok(roster) = signed.verify(&context.mesh.get_roster().operator_key) {
+                    self.device_roster_version = self.device_roster_version.max(roster.version);
                 }
                 Ok(())
             }

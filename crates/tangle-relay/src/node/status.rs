@@ -143,6 +143,7 @@ impl Roles {
             details: StatusDetails {
                 is_copying_mailboxes: self.home.is_copying_mailboxes(mesh),
                 irreplaceable_relays: self.replication.list_irreplaceable_relays(mesh),
+                device_roster_version: self.gateway.device_roster_version,
                 ..StatusDetails::default()
             },
             ..RelayStatus::default()

@@ -177,29 +177,52 @@ impl NetworkDirectory {
         change: impl FnOnce(&mut Vec<RelayInfo>, &NetworkStatus) -> Result<T, OperatorError>,
         prepare: impl FnOnce(&T, &SignedRoster) -> Result<(), ConfigError>,
     ) -> Result<T, OperatorError> {
-        let _lock = self.lock_directory()?;
-        let status = self.exchange_rosters()?;
-        if status.reachable_count == 0 {
-            return Err(OperatorError::Unreachable);
+        let (_lock, status) = self.begin_change()?;
+        if let Some(version) = status.lost_roster_version {
+            return Err(OperatorError::LostRoster(version));
         }
         let (version, mut relays) = (self.roster.roster.version + 1, self.roster.roster.relays.clone());
         let result = change(&mut relays, &status)?;
         if relays != self.roster.roster.relays {
-            let roster = SignedRoster::sign(Roster { version, relays }, &self.operator_key)?;
-            let voter_count = self.count_voters(&status, lost_key);
-            check_majority(status.reachable_count, voter_count)?;
-            self.reserve_version(version, voter_count)?;
-            prepare(&result, &roster)?;
-            self.save_roster(roster)?;
-            let answers = self.exchange_rosters()?;
-            let is_informed = |report: &&RelayReport| {
-                answers.find_report(&report.relay.key).map_or(report.status.is_some(), |found| found.status.is_some())
-            };
-            if 2 * status.relays.iter().filter(is_informed).count() <= voter_count {
-                return Err(OperatorError::NotDistributed(version));
-            }
+            self.issue_roster(Roster { version, relays }, &status, lost_key, |roster| prepare(&result, roster))?;
         }
         Ok(result)
+    }
+
+    /// Signs the present relays again, with a version that replaces a forked roster and one that only devices have.
+    pub fn reissue_roster(&mut self) -> Result<(), OperatorError> {
+        let (_lock, status) = self.begin_change()?;
+        let version = status.lost_roster_version.unwrap_or(status.roster_version) + 1;
+        self.issue_roster(Roster { version, ..self.roster.roster.clone() }, &status, None, |_| Ok(()))
+    }
+
+    /// Returns the lock of the directory, and the status under the network's newest roster.
+    fn begin_change(&mut self) -> Result<(File, NetworkStatus), OperatorError> {
+        let (lock, status) = (self.lock_directory()?, self.exchange_rosters()?);
+        if status.reachable_count == 0 { Err(OperatorError::Unreachable) } else { Ok((lock, status)) }
+    }
+
+    fn issue_roster(
+        &mut self,
+        roster: Roster,
+        status: &NetworkStatus,
+        lost_key: Option<&PublicKey>,
+        prepare: impl FnOnce(&SignedRoster) -> Result<(), ConfigError>,
+    ) -> Result<(), OperatorError> {
+        let (version, roster) = (roster.version, SignedRoster::sign(roster, &self.operator_key)?);
+        let voter_count = self.count_voters(status, lost_key);
+        check_majority(status.reachable_count, voter_count)?;
+        self.reserve_version(self.roster.roster.version + 1, voter_count)?;
+        prepare(&roster)?;
+        self.save_roster(roster)?;
+        let answers = self.exchange_rosters()?;
+        let is_informed = |report: &&RelayReport| {
+            answers.find_report(&report.relay.key).map_or(report.status.is_some(), |found| found.status.is_some())
+        };
+        if 2 * status.relays.iter().filter(is_informed).count() <= voter_count {
+            return Err(OperatorError::NotDistributed(version));
+        }
+        Ok(())
     }
 
     /// Returns the number of relays of which a roster change needs a majority.

@@ -47,6 +47,11 @@ pub enum OperatorError {
     NoMajority { reachable_count: usize, relay_count: usize },
     #[error("roster {0} is signed, but has not reached a majority; start more relays, and run `tangle network status`")]
     NotDistributed(u64),
+    #[error(
+        "devices have the newer roster {0}, which this directory and the reachable relays lack, so their feeds are not \
+         current; use a network directory or start a relay that has it, or run `tangle network reissue-roster` if it is lost"
+    )]
+    LostRoster(u64),
     #[error("the relay {0} is unreachable, and must answer to return to service; start it first")]
     DrainingRelayUnreachable(String),
     #[error("the relay {0} is not draining; its removal was never started, or was cancelled")]

@@ -35,6 +35,8 @@ impl RelayStatus {
 #[derive(Clone, Debug, Serialize)]
 pub struct NetworkStatus {
     pub roster_version: u64,
+    /// The version of a newer roster that devices have, and no answering relay.
+    pub lost_roster_version: Option<u64>,
     pub reachable_count: usize,
     /// The tangles with fewer than three confirmed copies on reachable relays.
     pub under_replicated_count: u64,
@@ -60,6 +62,10 @@ impl NetworkStatus {
     pub fn is_irreplaceable(&self, key: &PublicKey) -> bool {
         let mut statuses = self.relays.iter().filter_map(|report| report.status.as_ref());
         statuses.any(|status| status.details.irreplaceable_relays.contains(key))
+    }
+
+    pub fn has_irreplaceable_relay(&self) -> bool {
+        self.relays.iter().any(|report| report.status.is_none() && self.is_irreplaceable(&report.relay.key))
     }
 
     pub fn count_saving_relays(&self) -> usize {
@@ -95,8 +101,10 @@ impl NetworkStatus {
         let lacks_only_upgrade = |status: &RelayStatus| {
             (status.under_replicated_count, status.pending_repair_count) == (status.details.awaiting_upgrade_count, 0)
         };
+        let device_roster_version = statuses().map(|status| status.details.device_roster_version).max();
         Self {
             roster_version: roster.version,
+            lost_roster_version: device_roster_version.filter(|&version| version > roster.version),
             reachable_count,
             under_replicated_count,
             may_have_unreachable_tangles,

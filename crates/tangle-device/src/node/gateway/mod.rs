@@ -341,10 +341,13 @@ impl Gateway {
             }
             ControlMessage::ProvisionalCertificate(certificate) => self.handle_certificate(context, now, &certificate),
             ControlMessage::Roster(roster)
-                if self.roster.as_ref().is_some_and(|own| roster.roster.version < own.roster.version)
+                if let Some(own) = self.roster.as_ref().filter(|own| roster.roster.version < own.roster.version)
                     && session.is_trusted =>
             {
-                session.has_older_roster = true;
+                if !std::mem::replace(&mut session.has_older_roster, true) {
+                    // After a restore of the whole network, the operator can learn of this roster only from devices.
+                    send_control_message(io, session.connection, &ControlMessage::Roster(own.clone()));
+                }
             }
             ControlMessage::Roster(roster) => match self.adopt_roster(context, roster) {
                 // A channel reports `is_current` only once.

@@ -87,6 +87,13 @@ enum Command {
         #[arg(long, conflicts_with = "force")]
         cancel: bool,
     },
+    /// Sign this directory's roster with a new version, to replace a lost or forked one
+    ///
+    /// Relays that only the replaced roster lists leave the network without a handoff.
+    ReissueRoster {
+        #[command(flatten)]
+        directory: ChangeArguments,
+    },
 }
 
 #[derive(clap::Args)]
@@ -142,6 +149,7 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
         Command::Status { directory, wait } => status::show_status(&mut directory.open()?, wait, context),
         Command::Homes { directory, id } => show_homes(&mut directory.open()?, &id, context),
         Command::AddRelay { directory, address } => add_relay(&mut directory.open()?, &address, context),
+        Command::ReissueRoster { directory } => reissue_roster(&mut directory.open()?, context),
         Command::RemoveRelay { directory, relay, cancel: true, .. } => {
             removal::cancel_removal(&mut directory.open()?, &relay, context)
         }
@@ -196,6 +204,14 @@ fn show_homes(directory: &mut NetworkDirectory, tangle: &TangleId, context: &Con
 fn fetch_newest_roster(directory: &mut NetworkDirectory) -> anyhow::Result<NetworkStatus> {
     let status = directory.sync_with_relays()?;
     if status.reachable_count == 0 { Err(OperatorError::Unreachable.into()) } else { Ok(status) }
+}
+
+fn reissue_roster(directory: &mut NetworkDirectory, context: &Context) -> anyhow::Result<()> {
+    directory.reissue_roster()?;
+    let (roster_version, network) = (directory.get_roster().roster.version, directory.get_ticket().to_string());
+    context.output.print_result(&json!({ "roster_version": roster_version, "network": network }), || {
+        format!("Signed roster {roster_version}. Repeat each addition and removal that only the replaced roster had.")
+    })
 }
 
 fn add_relay(directory: &mut NetworkDirectory, address: &RelayAddress, context: &Context) -> anyhow::Result<()> {

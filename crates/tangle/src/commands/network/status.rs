@@ -38,6 +38,9 @@ pub fn show_status(directory: &mut NetworkDirectory, wait: Option<Duration>, con
             "stop that process; if it is not yours, remove the relay with --force",
         ));
     }
+    if let Some(version) = status.lost_roster_version {
+        return Err(OperatorError::LostRoster(version).into());
+    }
     match wait {
         _ if status.reachable_count == 0 => Err(OperatorError::Unreachable.into()),
         Some(timeout) if !status.is_fully_replicated => Err(create_error(
@@ -107,7 +110,6 @@ fn describe_state(status: &RelayStatus, is_draining: bool) -> String {
 fn describe_verdict(status: &NetworkStatus) -> &'static str {
     let is_store_complete = |report: &RelayReport| report.status.as_ref().is_some_and(|found| found.is_store_complete);
     let (saving_count, has_absent_relay) = (status.count_saving_relays(), status.reachable_count < status.relays.len());
-    let is_irreplaceable = |report: &RelayReport| report.status.is_none() && status.is_irreplaceable(&report.relay.key);
     match (status.is_fully_replicated, status.may_have_unreachable_tangles) {
         _ if saving_count >= QUORUM_COUNT && 2 * status.reachable_count < status.relays.len() => {
             "Feeds may not be current until half of the relays answer. Start them, or remove those that are lost with \
@@ -116,7 +118,7 @@ fn describe_verdict(status: &NetworkStatus) -> &'static str {
         _ if saving_count < QUORUM_COUNT => {
             "No post can be saved. Start or add a relay, or cancel a removal with `tangle network remove-relay --cancel`."
         }
-        _ if status.relays.iter().any(is_store_complete) && status.relays.iter().any(is_irreplaceable) => {
+        _ if status.relays.iter().any(is_store_complete) && status.has_irreplaceable_relay() => {
             "Some feeds are not current, since saved posts may be on the unreachable relays alone; start or remove \
              those. `tangle network remove-relay --force` gives up their copies."
         }
