@@ -15,12 +15,25 @@ that tampers with its frames.
 
 In a further seed, a gateway answered a member's channel with no access, so that the device also lacked posts that the homes had.
 
-**Cause.** Not traced for each seed. By the rule in docs/relays.md, a copy is not current while the absent relay may have saved a
-post together with a relay that has lost its store or is a former home. Some of these waits are needed, since nothing else shows that
-no such post exists.
+**Cause.** A copy is not current while the absent relay may have saved a post together with one that has lost its store, was removed, or
+cannot show that its store is its first. The reachable relays then have the same state with and without such a post.
 
-**Attempts.** None in this change. The simulator used to avoid the state, by a wait of 14 s after an absence and by allowing no
-loss or roster change during it.
+**Traced.** The simulator now accepts a stall only if such a pair exists for that tangle, the posts have reached the devices, and
+`network status` names the remedy. A first version of that check trusted every added relay, and knew the true roster history. It
+rejected 71 of the seeds 0 to 999, and the 24 that were read had these causes:
 
-**Test.** `absence_and_second_fault_block_currentness` in `tangle-lab` is expected to fail. Other seeds count the stall, check that no
-saved post is lost, and start the relay. Every check must then pass within 10 s.
+| Cause | Outcome |
+| --- | --- |
+| An added relay had met a witness of its addition, and forgot that at a restart or a partition | Fixed: it stores the report until it is complete |
+| All witnesses restarted or were cut off before they met the added relay | Open. It cannot tell its first start from a new machine after a save with the absent relay |
+| The pair were homes in no actual roster, or the removed one had handed off unseen | Open. Relays do not keep every roster, so they assume any subset |
+| A dishonest relay had reported rollbacks to the others | Outside the promise |
+| A device of a person with a revoked key gets no posts | Open. By reading, its key is unconfirmed: only a current log shows whether its issuer's revocation cancels it |
+
+The check allows the open rows, so it is exact only for what the relays remember today. It does not demand currentness where only a
+third home's voucher proves it; the fleet tests do. The seeds 0 to 999 had 235 stalls before the fix, and 223 after it.
+
+One of them, seed 465, still fails the check: a relay that counts a removed one as a former home is not current, and the status names no remedy.
+
+**Tests.** `an_added_relay_catches_up_after_all_of_its_witnesses_have_restarted` shows the fix.
+`absence_and_second_fault_block_currentness` in `tangle-lab` is expected to fail.

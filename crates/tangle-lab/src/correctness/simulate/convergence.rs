@@ -35,6 +35,10 @@ impl World {
             self.exposed_posts.extend(self.ledger.model.iterate_valid_posts().map(|post| post.id()));
         }
         self.round = super::world::Round { settled_posts: fleet_posts, ..Default::default() };
+        self.record_intact_relays();
+        if self.count_absent_relays() == 0 {
+            self.state.sudden_absence.removed_relays.clear();
+        }
         Ok(())
     }
 
@@ -123,10 +127,12 @@ impl World {
             self.resume_event_streams()?;
             let (fleet_posts, elapsed) = (self.list_fleet_posts(), self.network.get_elapsed() - start);
             let result = self.check_peer_connections().and_then(|()| self.check_homes(&fleet_posts));
-            let (have_homes_converged, mut currentness_result) = (result.is_ok(), Ok(()));
-            let result = result.and_then(|()| self.check_devices(&fleet_posts, &mut currentness_result));
-            let is_stalled_by_absence =
-                have_homes_converged && currentness_result.is_err() && self.has_sudden_absence();
+            let mut stale_tangles = BTreeSet::new();
+            let result = result.and_then(|()| self.check_devices(&fleet_posts, &mut stale_tangles));
+            let is_stalled_by_absence = result.is_ok() && !stale_tangles.is_empty() && self.has_sudden_absence();
+            let currentness_result = stale_tangles.last().map_or(Ok(()), |(host, tangle)| {
+                Err(anyhow!("{}: tangle {tangle} is not current", self.machines[host.0].address))
+            });
             let result = result.and_then(|()| self.run_hooks(|workload| workload.check_convergence));
             match result.and(currentness_result) {
                 Ok(()) => {
@@ -137,6 +143,7 @@ impl World {
                 // The open bug `absence_and_second_fault_block_currentness`, whose test fails by this count.
                 Err(error) if elapsed >= CONVERGENCE_TIMEOUT && is_stalled_by_absence => {
                     self.record_action("absence_stalls", HostId(0), error.to_string());
+                    self.check_absence_stall(&stale_tangles).context("promise 5, 10 s after healing")?;
                     self.check_saved_posts()?;
                     self.start_absent_relays()?;
                     return self.wait_for_convergence().context("after the start of the absent relays");
@@ -159,6 +166,13 @@ impl World {
             && (tangle == identity
                 || self.feeds.contains(&(tangle, true))
                 || model.has_live_role(tangle, identity, role_history))
+    }
+
+    /// Tells whether `history` leaves a key of the person on `host` that is not live.
+    fn has_revoked_key(&self, host: HostId, history: &History) -> bool {
+        self.machines[host.0].person.map(|index| &self.people[index]).is_some_and(|person| {
+            person.keys.iter().any(|key| !self.ledger.model.is_key_live(person.identity, key.public_key(), history))
+        })
     }
 
     /// Returns the union of all relays' posts, by tangle.
@@ -217,16 +231,16 @@ impl World {
         Ok(())
     }
 
-    /// Reports a tangle that is not current in `currentness_result`, and every other violation in its own result.
+    /// Reports a tangle that is not current in `stale_tangles`, and every other violation in its own result.
     fn check_devices(
         &mut self,
         fleet_posts: &BTreeMap<TangleId, History>,
-        currentness_result: &mut Result<()>,
+        stale_tangles: &mut BTreeSet<(HostId, TangleId)>,
     ) -> Result<()> {
         let fleet_history: History = fleet_posts.values().flatten().copied().collect();
         let mut followed_feeds = BTreeMap::new();
         for host in self.list_hosts(Machine::is_awake_device) {
-            let result = self.check_device(host, fleet_posts, &fleet_history, &mut followed_feeds, currentness_result);
+            let result = self.check_device(host, fleet_posts, &fleet_history, &mut followed_feeds, stale_tangles);
             result.with_context(|| self.machines[host.0].address.clone())?;
         }
         Ok(())
@@ -238,7 +252,7 @@ impl World {
         fleet_posts: &BTreeMap<TangleId, History>,
         fleet_history: &History,
         followed_feeds: &mut BTreeMap<TangleId, Vec<TangleId>>,
-        currentness_result: &mut Result<()>,
+        stale_tangles: &mut BTreeSet<(HostId, TangleId)>,
     ) -> Result<()> {
         let node = self.network.get_node::<DeviceNode>(host);
         let (identity, feeds, feed_list) = (node.get_identity(), node.list_followed_feeds(), node.get_feed_list_id());
@@ -250,6 +264,15 @@ impl World {
         let own_logs = self.ledger.list_logs(host).filter(|(tangle, _)| **tangle == identity);
         let key_history = own_logs.flat_map(|(_, log)| &log.ids).chain(fleet_history).copied().collect();
         let is_key_live = self.can_read(host, identity, &key_history, fleet_history);
+        // After a revocation, only a current identity log may confirm a key, and an unconfirmed key reads no feed.
+        if self.has_sudden_absence()
+            && is_key_live
+            && self.has_revoked_key(host, &key_history)
+            && !self.network.get_node::<DeviceNode>(host).is_tangle_current(&identity)
+        {
+            stale_tangles.insert((host, identity));
+            return Ok(());
+        }
         for tangle in feeds.iter().chain(&feed_list).chain([&identity]).chain(current_tangles).collect::<BTreeSet<_>>()
         {
             let (ids, empty) = (self.ledger.get_ids(host, tangle), History::new());
@@ -259,7 +282,7 @@ impl World {
             }
             let is_current = self.network.get_node::<DeviceNode>(host).is_tangle_current(tangle);
             if !is_current && !ids.is_empty() {
-                *currentness_result = Err(anyhow!("{}: tangle {tangle} is not current", self.machines[host.0].address));
+                stale_tangles.insert((host, *tangle));
             }
             let missing_count = expected.difference(ids).count();
             let extra: Vec<_> =

@@ -178,6 +178,7 @@ impl World {
     ) -> Option<HostId> {
         let host = self.choose_host(is_selected).filter(|_| self.count_remaining_losses() > 0)?;
         self.round.loss_count += 1;
+        self.state.sudden_absence.intact_hosts.remove(&host);
         self.record_action(name, host, ());
         Some(host)
     }
@@ -267,6 +268,8 @@ impl World {
     fn make_relay_dishonest(&mut self) -> Result<()> {
         let Some(host) = self.choose_loss("dishonest_relay", Machine::is_awake_relay) else { return Ok(()) };
         self.has_relay_lied = true;
+        // It can report a rollback to every other relay.
+        self.state.sudden_absence.intact_hosts.clear();
         self.round.dishonest_hosts.push(host);
         self.network.start_tampering(host);
         Ok(())

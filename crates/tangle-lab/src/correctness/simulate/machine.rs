@@ -198,6 +198,9 @@ impl World {
         let (key, mut store) =
             (secret_key.public_key(), Store::open(machine.disk.clone(), machine.store_options.clone())?);
         if let Some(roster) = machine.configured_roster.clone() {
+            if store.get_open_report().may_have_lost_data() {
+                self.state.sudden_absence.intact_hosts.remove(&host);
+            }
             let id = u64::from_le_bytes(self.rng.random()).to_string();
             machine.run_id = record_run(&mut store, &machine.run_id, id);
             // As in the relay's process, the node repeats a failed commit.
@@ -256,6 +259,7 @@ impl World {
         machine.expected_verdicts.clear();
         machine.disk_generation += 1;
         self.replicated_posts.remove_holder(host);
+        self.state.sudden_absence.intact_hosts.remove(&host);
         self.ledger.forget_host(host);
     }
 }

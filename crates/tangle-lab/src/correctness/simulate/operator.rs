@@ -93,6 +93,7 @@ impl World {
         self.record_action("remove_relay", host, ());
         self.replace_disk(host, MemoryDisk::new());
         let machine = &mut self.machines[host.0];
+        self.state.sudden_absence.removed_relays.push((host, machine.get_relay_info()));
         (machine.secret_key, machine.backup, machine.is_absent) = (None, None, false);
         let address = machine.address.clone();
         self.change_roster(|roster| roster.relays.retain(|relay| relay.address != address))

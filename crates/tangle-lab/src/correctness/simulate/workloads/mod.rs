@@ -133,7 +133,7 @@ pub struct WorkloadState {
     restores: restores::State,
     shown_texts: shown_texts::State,
     stolen_disks: stolen_disks::State,
-    sudden_absence: sudden_absence::State,
+    pub sudden_absence: sudden_absence::State,
 }
 
 pub fn create_name_parser() -> PossibleValuesParser {

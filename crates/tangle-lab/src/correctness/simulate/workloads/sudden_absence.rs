@@ -1,10 +1,16 @@
 //! An absence as an ordinary fault: other faults follow before any relay has noticed it, and so do disk losses and roster
 //! changes.
 
-use anyhow::Result;
+use std::collections::BTreeSet;
+
+use anyhow::{Result, ensure};
+use tangle_core::{RelayInfo, Roster, TangleId};
+use tangle_relay::{RelayNode, list_homes};
+use tangle_virtual::HostId;
 
 use super::Workload;
 use super::absent_relays::stop_relay_permanently;
+use crate::correctness::simulate::machine::Machine;
 use crate::correctness::simulate::world::World;
 
 pub const WORKLOAD: Workload = Workload {
@@ -21,6 +27,10 @@ pub const WORKLOAD: Workload = Workload {
 #[derive(Default)]
 pub struct State {
     pub is_enabled: bool,
+    /// The relays that were removed since the last convergence of all relays.
+    pub removed_relays: Vec<(HostId, RelayInfo)>,
+    /// The relays that have every post that they ever saved, and know that.
+    pub intact_hosts: BTreeSet<HostId>,
 }
 
 fn stop_relay(world: &mut World) -> Result<()> {
@@ -30,6 +40,7 @@ fn stop_relay(world: &mut World) -> Result<()> {
     // A device that never connected may know no other relay that is still in the roster.
     let kept_address = world.ticket.addresses[0].clone();
     let host = world.choose_host(|machine, network| machine.is_awake_relay(network) && machine.address != kept_address);
+    world.record_intact_relays();
     host.into_iter().for_each(|host| stop_relay_permanently(world, host));
     Ok(())
 }
@@ -42,6 +53,57 @@ impl World {
     /// Tells whether relays are absent by `absent-relays` alone, which allows no disk loss or roster change in a round.
     pub fn has_settled_absence(&self) -> bool {
         !self.state.sudden_absence.is_enabled && self.count_absent_relays() > 0
+    }
+
+    /// Adds the relays that report a complete store to `intact_hosts`, unless a fault of this round may be undetected.
+    pub fn record_intact_relays(&mut self) {
+        if !self.state.sudden_absence.is_enabled || self.round.loss_count > 0 {
+            return;
+        }
+        for host in self.list_hosts(Machine::is_awake_relay) {
+            if self.network.get_node::<RelayNode>(host).get_status().is_store_complete {
+                self.state.sudden_absence.intact_hosts.insert(host);
+            }
+        }
+    }
+
+    /// Tells whether an absent home of `tangle` may have saved a post together with a home that is not intact.
+    /// Otherwise each pair of savers has an intact, reachable member, and the tangle must become current.
+    ///
+    /// No relay knows every earlier roster, so a pair counts if it is selected among itself and the intact relays in service.
+    fn may_hide_saved_post(&self, tangle: &TangleId) -> bool {
+        let state = &self.state.sudden_absence;
+        let find_machine = |relay: &RelayInfo| self.machines.iter().find(|machine| machine.address == relay.address);
+        let listed =
+            self.roster.roster.relays.iter().filter_map(|relay| Some((find_machine(relay)?.host, relay.clone())));
+        let (absent, others): (Vec<_>, Vec<_>) =
+            listed.chain(state.removed_relays.clone()).partition(|(host, _)| self.machines[host.0].is_absent);
+        let (intact, incomplete): (Vec<_>, Vec<_>) =
+            others.iter().partition(|(host, _)| state.intact_hosts.contains(host));
+        let are_homes = |pair: [&RelayInfo; 2]| {
+            let mut relays = Vec::from(pair.map(|relay| RelayInfo { is_draining: false, ..relay.clone() }));
+            relays.extend(intact.iter().map(|(_, relay)| relay.clone()));
+            let homes = list_homes(&Roster { version: 1, relays }, tangle.as_bytes());
+            pair.iter().all(|relay| homes.contains(&relay.key))
+        };
+        absent.iter().any(|(_, first)| incomplete.iter().any(|(_, second)| are_homes([first, second])))
+    }
+
+    /// Requires that each of `stale_tangles` needs the absent relay, and that `tangle network status` says so.
+    pub fn check_absence_stall(&mut self, stale_tangles: &BTreeSet<(HostId, TangleId)>) -> Result<()> {
+        for (host, tangle) in stale_tangles {
+            ensure!(
+                self.may_hide_saved_post(tangle),
+                "{}: tangle {tangle} is not current, although every partner of the absent relay is intact",
+                self.machines[host.0].address
+            );
+        }
+        let status = self.query_network_status();
+        ensure!(
+            status.has_irreplaceable_relay() || status.may_have_unreachable_tangles,
+            "a tangle is not current, and the network status does not name the absent relay as the cause"
+        );
+        Ok(())
     }
 
     pub fn start_absent_relays(&mut self) -> Result<()> {
