@@ -145,3 +145,15 @@ fn a_device_in_use_leaves_a_removed_gateway_that_lacks_the_new_roster() {
     });
     assert!(has_moved, "the device uses the removed relay after 30 minutes");
 }
+
+#[test]
+fn feeds_are_current_while_one_zone_is_silent() {
+    let mut fleet = Fleet::create_with(6, 3, Default::default());
+    fleet.start_relays();
+    let (_, feeds) = fleet.start_author(12);
+    [0, 3].into_iter().for_each(|index| fleet.network.set_paused(fleet.hosts[index], true));
+    fleet.network.run_for(CONVERGENCE_TIMEOUT);
+    let reader = fleet.start_follower(&feeds);
+    fleet.network.run_for(CONVERGENCE_TIMEOUT);
+    assert_eq!(feeds.iter().filter(|feed| fleet.get_device(reader).is_tangle_current(feed)).count(), feeds.len());
+}
