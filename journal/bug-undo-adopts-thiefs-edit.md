@@ -17,7 +17,16 @@ the list for the rest of its 7 days.
 **Tests.** `an_undo_finds_the_change_that_an_earlier_undo_has_repeated`, which failed before the fix, and
 `tests/cases/undo_adopts_thiefs_edit.py`.
 
-## Still open: other_device_misses_repeated_change
+## other_device_misses_repeated_change
 
-Other devices lack the record, and the Rust test of that name is an expected failure. A change's body has no field for the original.
-Comparing texts would not do: they can be evicted, and a repeated deletion equals one that the owner confirmed.
+Other devices lacked the record. A change's body has no field for the original. Comparing texts would not do: they can be evicted, and a
+repeated deletion equals one that the owner confirmed.
+
+The feed list now carries each record, at the cost of one more post. Earlier releases skip it, and may not read it again after their upgrade.
+A revoked key's record is ignored, since it could name honest changes as undone.
+`an_undo_finds_the_change_that_another_device_has_repeated` is the former expected failure.
+
+## Still open: other_admin_misses_repeated_change
+
+Another person does not read that list, and can undo hidings and removals too. A record in the feed itself was not attempted. The Rust test
+of this name is an expected failure.

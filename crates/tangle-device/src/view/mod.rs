@@ -35,6 +35,7 @@ pub(crate) use self::announced::AnnouncedMessages;
 pub(crate) use self::deferred::DeferredEvents;
 pub(crate) use self::index::OutcomeCache;
 use self::reader::FeedReader;
+pub(crate) use self::undo::store_shared_repetition;
 pub(crate) use self::write::ChangeDraft;
 use crate::{DeviceNode, Result};
 

@@ -10,6 +10,7 @@ use tangle_sync::Time;
 
 use self::late_changes::LateArrivals;
 use self::repetitions::Repetition;
+pub(crate) use self::repetitions::store_shared_repetition;
 use super::ChangeDraft;
 use super::limits::CHANGE_REVIEW_PERIOD;
 use super::reader::FeedReader;
@@ -149,11 +150,11 @@ impl DeviceNode {
             return Err(ViewError::UnknownChange { id }.into());
         }
         let new_ids = self.publish_changes(now, drafts_by_feed, None)?;
+        let mut records = Vec::new();
         for (id, repetition) in new_ids.iter().zip(repetitions) {
-            if let Some(repetition) = repetition {
-                repetition.save_record(self.get_store_mut(), id);
-            }
+            records.extend(repetition.map(|repetition| repetition.save_record(self.get_store_mut(), id)));
         }
+        self.share_records(now, records);
         Ok(new_ids.len())
     }
 
@@ -250,8 +251,8 @@ impl FeedReader<'_> {
             let ids =
                 self.read_graph(|graph| Vec::from_iter(changes.iter().map(|change| graph.get_id(change.index))))?;
             let mut matched_ids = BTreeSet::from_iter(ids.iter().copied().filter(|id| unmatched_ids.remove(id)));
-            for id in &ids {
-                if let Some(repetition) = self.find_repetition(id)
+            for (change, id) in changes.iter().zip(&ids) {
+                if let Some(repetition) = self.find_repetition(*change)?
                     && matched_ids.contains(&repetition.original_id)
                 {
                     matched_ids.extend(repetition.undone_ids.into_iter().chain([*id]));

@@ -46,13 +46,46 @@ fn an_undo_finds_the_change_that_an_earlier_undo_has_repeated() {
     }
 }
 
-/// An expected failure: journal/bug-undo-adopts-thiefs-edit.md.
 #[test]
-#[should_panic(expected = "the repeated edit is not listed")]
-fn other_device_misses_repeated_change() {
+fn an_undo_finds_the_change_that_another_device_has_repeated() {
     let (mut fixture @ Fixture { phone, laptop, .. }, stolen) = start_with_revoked_changes(create_edits(&[0, 1]));
     assert_eq!(undo_changes(&mut fixture, phone, stolen[1]), 1);
     assert_eq!(undo_changes(&mut fixture, laptop, stolen[0]), 1, "the repeated edit is not listed");
+    fixture.assert_state(&[phone, laptop], TextState::Edited);
+}
+
+#[test]
+fn a_thiefs_own_undo_does_not_keep_an_honest_edit_undone() {
+    let mut fixture @ Fixture { admin, phone, feed, .. } = Fixture::start();
+    let stolen = fixture.world.link_device(phone);
+    fixture.world.network.run_for(TIMEOUT);
+    let store = fixture.world.get_node(phone).get_store_mut();
+    let honest_edit = store.read_graph(&feed, |graph| graph.get_id(graph.len() - 1)).unwrap();
+    let ids = ["first", "second"].map(|text| {
+        fixture.change_post(stolen, PostChange::Edit { text: text.into() });
+        fixture.world.get_node(stolen).get_store_mut().read_graph(&feed, |graph| graph.get_id(graph.len() - 1)).unwrap()
+    });
+    fixture.world.call(stolen, |node, now| node.undo_changes(now, &[honest_edit, ids[1]])).unwrap();
+    fixture.world.network.run_for(TIMEOUT);
+    fixture.world.revoke_device(phone, stolen);
+    assert_eq!(undo_changes(&mut fixture, phone, stolen), 3);
+    fixture.assert_state(&[admin, phone], TextState::Edited);
+}
+
+/// An expected failure: journal/bug-undo-adopts-thiefs-edit.md.
+#[test]
+#[should_panic(expected = "the repeated hiding is not listed")]
+fn other_admin_misses_repeated_change() {
+    let mut fixture @ Fixture { admin, phone, feed, .. } = Fixture::start();
+    fixture.world.add_member(admin, feed, phone, tangle_core::Role::Admin);
+    let stolen = [(); 2].map(|()| fixture.world.link_device(admin));
+    fixture.world.network.run_for(TIMEOUT);
+    for (host, is_hidden) in stolen.into_iter().zip([true, false]) {
+        fixture.change_post(host, PostChange::SetHidden { is_hidden });
+    }
+    stolen.into_iter().for_each(|host| _ = fixture.world.revoke_device(admin, host));
+    assert_eq!(undo_changes(&mut fixture, admin, stolen[1]), 1);
+    assert_eq!(undo_changes(&mut fixture, phone, stolen[0]), 1, "the repeated hiding is not listed");
 }
 
 /// ```text

@@ -227,8 +227,14 @@ impl ListEntries {
                 if plaintext == Plaintext::AwaitingKey {
                     self.locked_posts.entry(post.header().parents[0]).or_insert_with(|| post.detach());
                 }
-                let Some(entry) = plaintext.into_bytes().and_then(|body| Entry::decode(&body)) else { continue };
-                let is_own = context.is_local_key(&post.header().key);
+                let Some(body) = plaintext.into_bytes() else { continue };
+                let (signer, is_own) = (&post.header().key, context.is_local_key(&post.header().key));
+                let Some(entry) = Entry::decode(&body) else {
+                    if !is_own && context.identity.log.get_principal(signer) != Err(PrincipalError::Revoked) {
+                        crate::view::store_shared_repetition(context.get_store_mut(), signer, &body);
+                    }
+                    continue;
+                };
                 let (update, id) = context.get_store_mut().read_graph(list, |graph| {
                     (self.evaluate_entry(graph, *index, entry, is_own), graph.get_id(*index))
                 })?;

@@ -176,6 +176,12 @@ mod tests {
         }
     }
 
+    /// journal/bug-invite-answer-blocks-on-disk.md
+    #[test]
+    fn answering_an_invite_does_not_block_on_the_disk() {
+        simulate_workload(346, "sudden-absence");
+    }
+
     #[test]
     fn one_seed_gives_one_trace() {
         let outcomes: Vec<_> = (100..110).map(|seed| simulate_seed(seed, None).unwrap()).collect();
