@@ -4,7 +4,8 @@
 Steps, with 3 relays:
 1. The phone publishes 40 saved posts of 2,000 bytes, and is killed. The relays have all of its posts.
 2. A preloaded library fails each read of one 512-byte sector in the second to last post with EIO.
-3. Run `device revoke`, `doctor`, `doctor --repair`, `device revoke` again and `export` on the phone.
+3. Run `doctor --repair` without space for the copy, which must leave no file.
+4. Run `device revoke`, `doctor`, `doctor --repair`, `device revoke` again and `export` on the phone.
 
 Expected: the revocation succeeds, at the latest after `doctor --repair`. A read error alone must not count as
 damage.
@@ -39,6 +40,13 @@ static ssize_t limit_read(int descriptor, off_t offset, size_t count) {
     errno = EIO;
     return -1;
 }
+/* With IS_DISK_FULL, a large write stores its first sector and fails. */
+ssize_t pwrite64(int descriptor, const void *buffer, size_t count, off64_t offset) {
+    if (!getenv("IS_DISK_FULL") || count <= 4096) return syscall(SYS_pwrite64, descriptor, buffer, count, offset);
+    syscall(SYS_pwrite64, descriptor, buffer, 512, offset);
+    errno = ENOSPC;
+    return -1;
+}
 ssize_t read(int descriptor, void *buffer, size_t count) {
     ssize_t limit = limit_read(descriptor, -1, count);
     return limit < 0 ? -1 : syscall(SYS_read, descriptor, buffer, limit);
@@ -71,6 +79,12 @@ with Network(3) as network:
             ["cc", "-shared", "-fPIC", "-o", library_path, "-xc", "-"], input=SHIM_SOURCE, text=True, check=True
         )
         environment.update(LD_PRELOAD=str(library_path), BAD_INODE=str(log_path.stat().st_ino), BAD_OFFSET=str(offset))
+        file_names = set(os.listdir(log_path.parent))
+        command = [find_binary("tangle"), "doctor", "--repair", "--data-dir", phone.data_directory]
+        result = subprocess.run(command, env=environment | {"IS_DISK_FULL": "1"}, capture_output=True, text=True)
+        new_names = set(os.listdir(log_path.parent)) - file_names
+        require(not new_names, f"a repair on a full disk left {new_names}: {result.stderr}")
+        require(f"needs {log_path.stat().st_size} bytes" in result.stderr, f"the error has no size: {result.stderr}")
     revocation = ["device", "revoke", laptop.key]
     for arguments in (
         revocation,

@@ -3,6 +3,7 @@
 Steps: 3 relays. A writer saves a post, a reply of 500 bytes, an edit of that reply, and 300 later posts. A reader
 with a storage budget evicts the old texts, and then reads the reply by its ID and in a page, online and current.
 Expected ("evicted texts return on a read"): `reply_to` is the first post's ID, as on the writer's device.
+Before that, an offline read has `is_original_missing`.
 With the bug: `state: "edited"` with `reply_to: null` in every read, with equal digests and `missing_count: 0`.
 --control: no storage budget.
 """
@@ -10,7 +11,7 @@ With the bug: `state: "edited"` with `reply_to: null` in every read, with equal 
 import sys
 import time
 
-from harness import Network, wait_for_convergence, wait_until
+from harness import Network, require, wait_for_convergence, wait_until
 
 with Network(3) as network:
     writer, reader = network.create_person("Writer"), network.create_person("Reader")
@@ -25,6 +26,11 @@ with Network(3) as network:
         reader.call("PATCH", "/storage", {"budget_bytes": 100_000})
         time.sleep(2)
         wait_until(lambda: not reader.call("GET", "/storage")["is_evicting"], "the eviction ends", 30)
+        reader.set_online(False)
+        post = reader.call("GET", f"/posts/{reply_id}")
+        require(post.get("is_original_missing") or post["reply_to"] == parent_id, f"offline, the reply is {post}")
+        reader.set_online(True)
+        wait_until(lambda: reader.get_status()["is_current"], "the reader is current", 30)
 
     for _ in range(3):
         posts = [
@@ -34,4 +40,4 @@ with Network(3) as network:
         time.sleep(1)
     results = [(post["state"], post["reply_to"]) for post in posts]
     print(f"(state, reply_to) by ID and in a page: {results}; expected reply_to {parent_id}")
-    sys.exit(any(post["reply_to"] != parent_id for post in posts))
+    sys.exit(any(post["reply_to"] != parent_id or "is_original_missing" in post for post in posts))

@@ -62,6 +62,7 @@ impl From<view::RenderedPost> for Post {
             author_name: post.author_name,
             state: post.state.into(),
             pending_edit: post.pending_edit.map(Into::into),
+            is_original_missing: post.is_original_missing.then_some(true),
             attachments: convert_all(post.attachments),
             reply_to: post.reply_to.map(|id| id.to_string()),
             receipt_count: post.own_state.map(|state| state.receipt_count),

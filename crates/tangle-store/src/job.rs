@@ -145,6 +145,9 @@ impl CommitTask {
             let needs_reserve = error.kind() == io::ErrorKind::StorageFull && self.frees_space;
             if needs_reserve && disk.remove_file(FileName::Reserve).is_ok() { append_frame() } else { Err(error) }
         });
+        if result.is_ok() && self.operations.iter().any(Operation::has_own_posts) {
+            writer.sync_confirmation(disk);
+        }
         result
             .map(|records| records.iter().map(Change::from_record).collect())
             .map_err(|error| (self.operations, error))

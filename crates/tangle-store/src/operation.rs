@@ -51,6 +51,13 @@ impl Operation {
             }
     }
 
+    pub fn has_own_posts(&self) -> bool {
+        matches!(
+            self,
+            Self::Entries(PendingEntries { has_own_posts: true, .. }) | Self::Held { has_own_posts: true, .. }
+        )
+    }
+
     pub fn is_drop(&self) -> bool {
         matches!(self, Self::Bare(RecordKind::DropTangle { .. }))
     }

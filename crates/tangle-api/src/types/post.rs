@@ -21,6 +21,9 @@ pub struct Post {
     /// Present if `text` is outdated, because the newest edit is `missing` or `awaiting_key`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub pending_edit: Option<PostState>,
+    /// Present if the device lacks the original of an edited or hidden post, so that `reply_to` and `attachments` are unknown.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub is_original_missing: Option<bool>,
     pub reply_to: Option<String>,
     /// Present if the post has files, and `state` is `original` or `edited`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]

@@ -24,7 +24,8 @@ const UNREAD_DELETIONS: Table<Deletion> = Table::new("unread-deletions/1/");
 /// The entries of one read of the arrival index.
 const SCAN_ENTRY_COUNT: usize = 1024;
 
-/// A message's ID prefix, and the big-endian sequence number of its `post` event.
+/// A message's ID prefix, and the big-endian sequence number of its `post` event. If damage took the ID, the prefix is
+/// that of the signature.
 type Record = [u8; 16];
 
 #[derive(Serialize, Deserialize)]
@@ -151,11 +152,24 @@ impl DeviceNode {
     }
 
     /// Turns those `post` events into updates whose messages had one up to `max_sequence`, before `feed` was deleted.
-    pub(super) fn convert_repeated_events(&self, feed: &TangleId, max_sequence: u64, events: &mut [PostEvent]) {
+    /// `signature_prefixes` ascends by the sequence numbers of `events`.
+    pub(super) fn convert_repeated_events(
+        &self,
+        feed: &TangleId,
+        max_sequence: u64,
+        signature_prefixes: &[(u64, [u8; 8])],
+        events: &mut [PostEvent],
+    ) {
         let records = get_records(self.get_store(), feed);
-        for event in events.iter_mut().filter(|event| event.kind == EventKind::Post) {
-            let position = records.binary_search_by(|record| record[..8].cmp(&event.post.id.get_prefix()));
-            if position.is_ok_and(|position| get_sequence(&records[position]) <= max_sequence) {
+        let is_recorded = |prefix: [u8; 8]| {
+            let position = records.binary_search_by(|record| record[..8].cmp(&prefix));
+            position.is_ok_and(|position| get_sequence(&records[position]) <= max_sequence)
+        };
+        for event in events.iter_mut().filter(|event| event.kind == EventKind::Post && !records.is_empty()) {
+            let index = signature_prefixes.binary_search_by_key(&event.sequence, |(sequence, _)| *sequence);
+            if is_recorded(event.post.id.get_prefix())
+                || index.is_ok_and(|index| is_recorded(signature_prefixes[index].1))
+            {
                 event.kind = EventKind::Update;
             }
         }

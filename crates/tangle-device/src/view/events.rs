@@ -62,7 +62,7 @@ impl DeviceNode {
                 remaining_count -= arrival.range.len();
                 let mut events = Vec::new();
                 let expects_bodies = self.expects_bodies(&arrival.tangle);
-                self.read_feed(arrival.tangle, |reader| {
+                let signature_prefixes = self.read_feed(arrival.tangle, |reader| {
                     reader.waits_for_bodies = expects_bodies;
                     reader.append_events(&arrival, is_body_arrival, &mut events)
                 })?;
@@ -76,7 +76,7 @@ impl DeviceNode {
                     arrival.range.end = arrival.range.start + (sequence - arrival.first_sequence) as u32;
                 }
                 self.apply_deferrals(arrival.tangle, &mut events)?;
-                self.convert_repeated_events(&arrival.tangle, max_deleted_sequence, &mut events);
+                self.convert_repeated_events(&arrival.tangle, max_deleted_sequence, &signature_prefixes, &mut events);
                 batch.events.append(&mut events);
                 if let Some(sequence) = awaited_sequence.map(|sequence| sequence - 1) {
                     return Ok(EventBatch { sequence, has_more: false, awaited_feed: Some(arrival.tangle), ..batch });
@@ -116,7 +116,13 @@ impl DeviceNode {
 }
 
 impl FeedReader<'_> {
-    fn append_events(&mut self, arrival: &Arrival, is_body_arrival: bool, events: &mut Vec<PostEvent>) -> Result<()> {
+    /// Returns the sequence number of each new event, with the signature prefix of its post.
+    fn append_events(
+        &mut self,
+        arrival: &Arrival,
+        is_body_arrival: bool,
+        events: &mut Vec<PostEvent>,
+    ) -> Result<Vec<(u64, [u8; 8])>> {
         let mut entries = Vec::new();
         let mut subject_indexes = Vec::new();
         for (sequence, index) in (arrival.first_sequence..).zip(arrival.range.clone()) {
@@ -128,13 +134,16 @@ impl FeedReader<'_> {
                 subject_indexes.push(subject_index);
             }
         }
-        let posts = self.render_posts(&subject_indexes)?;
+        let posts = self.read_posts(&subject_indexes)?;
+        let prefixes = posts.iter().map(|post| post.signature().0.as_chunks().0[0]);
+        let signature_prefixes = entries.iter().map(|(sequence, _)| *sequence).zip(prefixes).collect();
+        let posts = self.render_loaded_posts(&posts, &subject_indexes)?;
         events.extend(entries.into_iter().zip(posts).map(|((sequence, kind), post)| PostEvent {
             sequence,
             kind,
             post,
         }));
-        Ok(())
+        Ok(signature_prefixes)
     }
 
     /// Returns the event of the entry at `index`, if it has one, with the index of the post that the event carries.

@@ -88,6 +88,11 @@ impl FeedReader<'_> {
     /// Renders entries, in the order of `indexes`.
     pub fn render_posts(&mut self, indexes: &[u32]) -> Result<Vec<RenderedPost>> {
         let posts = self.read_posts(indexes)?;
+        self.render_loaded_posts(&posts, indexes)
+    }
+
+    /// Renders `posts`, which are the entries `indexes`.
+    pub fn render_loaded_posts(&mut self, posts: &[Post], indexes: &[u32]) -> Result<Vec<RenderedPost>> {
         let mut rendered_posts = Vec::with_capacity(posts.len());
         for (post, &index) in posts.iter().zip(indexes) {
             let mut rendered = self.render_header(post)?;
@@ -112,6 +117,7 @@ impl FeedReader<'_> {
             text: String::new(),
             state: if post.body().is_detached() { TextState::Missing } else { TextState::Unsupported },
             pending_edit: None,
+            is_original_missing: false,
             reply_to: None,
             attachments: Vec::new(),
             is_concurrent_with_revocation: false,
@@ -153,8 +159,10 @@ impl FeedReader<'_> {
                 },
             }
         }
+        rendered.is_original_missing =
+            lacks_original && matches!(rendered.state, TextState::Edited | TextState::Hidden);
         // No caller waits for such a post, whose original has its `reply_to` and its attachments.
-        if lacks_original && self.waits_for_bodies && matches!(rendered.state, TextState::Edited | TextState::Hidden) {
+        if rendered.is_original_missing && self.waits_for_bodies {
             self.watch_missing_entry(index);
         }
         if let Some(manifest) = manifest.filter(|_| matches!(rendered.state, TextState::Original | TextState::Edited)) {

@@ -20,6 +20,8 @@ pub struct RenderedPost {
     pub state: TextState,
     /// `Missing` or `AwaitingKey` if the winning edit is in that state. `text` and `state` are then an earlier version's.
     pub pending_edit: Option<TextState>,
+    /// Whether the device lacks the original of an edited or hidden post, so that `reply_to` and `attachments` are unknown.
+    pub is_original_missing: bool,
     pub reply_to: Option<PostId>,
     /// Empty unless `state` is `Original` or `Edited`.
     pub attachments: Vec<Attachment>,

@@ -304,10 +304,21 @@ fn a_feed_survives_the_destruction_of_its_unsaved_root() {
 
 #[test]
 fn a_feed_that_is_deleted_while_damage_holds_its_posts_repeats_no_event() {
+    assert_rejoin_repeats_no_event(|post| post.signature().0.to_vec(), 2);
+}
+
+#[test]
+fn a_feed_that_is_deleted_with_a_damaged_record_head_repeats_no_event() {
+    assert_rejoin_repeats_no_event(|post| post.id().0.to_vec(), 0);
+}
+
+/// Zeroes the stored bytes that `select_bytes` returns for the first of three posts in one record.
+fn assert_rejoin_repeats_no_event(select_bytes: fn(&tangle_core::Post) -> Vec<u8>, expected_held_count: usize) {
     let mut world = World::start();
     let (author, reader) = (world.add_person(), world.add_person());
     let feed = world.call(author, |node, now| node.create_feed(now, "feed", true)).unwrap();
     world.call(reader, |node, now| node.follow_feed(now, feed)).unwrap();
+    world.network.run_for(SECOND);
     let ids = world.publish(author, feed, 3).unwrap();
     world.wait_for_post_count(reader, feed, 3);
     world.network.run_for(SECOND);
@@ -324,13 +335,19 @@ fn a_feed_that_is_deleted_while_damage_holds_its_posts_repeats_no_event() {
     world.network.run_for(SECOND);
     world.network.stop_node(reader, Stop::Kill);
     let disk = world.devices[&reader].1.clone();
-    let (name, offset) = find_bytes(&disk, &posts.iter().find(|post| post.id() == ids[0]).unwrap().signature().0);
-    disk.write_at(name, offset, &[0; 64]).unwrap();
+    if expected_held_count == 0 {
+        // Only an indexed record keeps the arrival numbers of its posts when its head is damaged.
+        let options = StoreOptions { flush_interval_bytes: 1, ..StoreOptions::for_device() };
+        Store::open(disk.clone(), options).unwrap().close().unwrap();
+    }
+    let bytes = select_bytes(posts.iter().find(|post| post.id() == ids[0]).unwrap());
+    let (name, offset) = find_bytes(&disk, &bytes);
+    disk.write_at(name, offset, &vec![0; bytes.len()]).unwrap();
 
     world.start_device(reader, false);
     world.call(reader, |node, _| node.get_store_mut().continue_scrub());
     world.network.run_for(SECOND);
-    assert_eq!(world.get_node(reader).get_store_mut().get_held_count(&feed).unwrap(), 2);
+    assert_eq!(world.get_node(reader).get_store_mut().get_held_count(&feed).unwrap(), expected_held_count);
     world.set_online(reader, true);
     world.wait_until(reader, |node| !node.get_store().contains_tangle(&feed));
     world.call(reader, |node, now| node.follow_feed(now, feed)).unwrap();
@@ -339,4 +356,39 @@ fn a_feed_that_is_deleted_while_damage_holds_its_posts_repeats_no_event() {
     let events = world.call(reader, |node, _| node.list_events(batch.sequence, Some(&[feed]))).unwrap().events;
     assert!(ids.iter().all(|id| events.iter().any(|event| event.post.id == *id)));
     assert!(events.iter().all(|event| event.kind == EventKind::Update), "a `post` event is repeated");
+}
+
+#[test]
+fn damage_to_the_last_own_commit_after_a_power_loss_is_reported() {
+    assert_last_commit_damage_is_reported(true);
+}
+
+/// An expected failure: journal/bug-power-loss-hides-damage-to-last-commit.md.
+#[test]
+#[should_panic(expected = "the damage is not reported")]
+fn power_loss_hides_damage_to_last_commit() {
+    assert_last_commit_damage_is_reported(false);
+}
+
+fn assert_last_commit_damage_is_reported(is_own_commit: bool) {
+    for crash_seed in 0..16 {
+        let mut world = World::start();
+        let (owner, member, feed) = world.create_shared_feed(Role::Writer);
+        world.publish(owner, feed, 1).unwrap();
+        world.network.run_for(10 * SECOND);
+        world.set_online(member, !is_own_commit);
+        world.publish(if is_own_commit { member } else { owner }, feed, 3).unwrap();
+        world.wait_for_post_count(member, feed, 4);
+        let posts = world.get_node(member).get_store_mut().read_posts(&feed, 0..u32::MAX, usize::MAX).unwrap();
+        world.network.stop_node(member, Stop::PowerLoss);
+        let disk = world.devices[&member].1.clone();
+        disk.crash(crash_seed);
+        let (name, offset) = find_bytes(&disk, &posts.last().unwrap().signature().0);
+        disk.write_at(name, offset, &[0; 64]).unwrap();
+
+        world.start_device(member, false);
+        world.network.run_for(SECOND);
+        assert!(world.get_node(member).get_damage_time_ms().is_some(), "seed {crash_seed}: the damage is not reported");
+        world.wait_for_post_count(member, feed, 3);
+    }
 }

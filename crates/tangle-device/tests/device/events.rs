@@ -149,3 +149,17 @@ fn a_rejoin_repeats_no_post_event_that_an_earlier_release_has_sent() {
     fixture.read_events(&mut 0);
     assert_eq!(fixture.read_events(&mut cursor), [Update]);
 }
+
+/// An expected failure: journal/bug-rejoin-repeats-events-after-faults.md.
+#[test]
+#[should_panic(expected = "the `post` event is repeated")]
+fn rejoin_repeats_events_after_faults() {
+    let (mut fixture, mut cursor) = (Fixture::start(), 0);
+    fixture.publish_message();
+    assert_eq!(fixture.read_events(&mut cursor), [Post]);
+    fixture.restart_member(true);
+    fixture.leave_feed();
+    fixture.rejoin_feed();
+    assert_eq!(fixture.read_events(&mut 0), [Post]);
+    assert_eq!(fixture.read_events(&mut cursor), [Update], "the `post` event is repeated");
+}

@@ -30,18 +30,37 @@ impl FileDisk {
             if read_sectors(self, name, |_, _| Ok(()))? == 0 {
                 continue;
             }
-            self.create_file(FileName::Temporary)?;
-            let lost_bytes =
-                read_sectors(self, name, |offset, bytes| self.write_at(FileName::Temporary, offset, bytes))?;
-            self.sync_file(FileName::Temporary)?;
-            // If the whole device has stopped answering, this read fails too, and the file stays.
-            read_format_version(self)?;
-            let original_path = self.link_original(name)?;
-            self.rename_file(FileName::Temporary, name)?;
-            self.sync_directory()?;
-            replaced_files.push(ReplacedFile { original_path, lost_bytes });
+            let result = self.replace_unreadable_file(name);
+            if result.is_err() {
+                // A partial copy would keep the disk full.
+                let _ = self.remove_file(FileName::Temporary);
+            }
+            replaced_files.push(result?);
         }
         Ok(replaced_files)
+    }
+
+    fn replace_unreadable_file(&self, name: FileName) -> Result<ReplacedFile> {
+        let length = self.get_length(name)?;
+        let lost_bytes = self.copy_readable_sectors(name).map_err(|error| {
+            io::Error::new(
+                error.kind(),
+                format!("cannot copy {name}, which needs {length} bytes of free space: {error}"),
+            )
+        })?;
+        // If the whole device has stopped answering, this read fails too, and the file stays.
+        read_format_version(self)?;
+        let original_path = self.link_original(name)?;
+        self.rename_file(FileName::Temporary, name)?;
+        self.sync_directory()?;
+        Ok(ReplacedFile { original_path, lost_bytes })
+    }
+
+    /// Durably copies `name` to the temporary file, and returns the size of its unreadable sectors.
+    fn copy_readable_sectors(&self, name: FileName) -> io::Result<u64> {
+        self.create_file(FileName::Temporary)?;
+        let lost_bytes = read_sectors(self, name, |offset, bytes| self.write_at(FileName::Temporary, offset, bytes))?;
+        self.sync_file(FileName::Temporary).map(|()| lost_bytes)
     }
 
     /// Durably gives the file a second name, which is no name of a store's file.
