@@ -1,4 +1,4 @@
-# carried_files_starve_other_receipts (open)
+# carried_files_starve_other_receipts
 
 **Found by** a model that tested b7b6e7b, which makes `sync` wait for carried receipts.
 
@@ -8,6 +8,7 @@
 **Cause.** Requests run one at a time, and such a head gets no answer for 3 s. Only then does the courier ask by name, and it forgets
 that when the process ends. We kept b7b6e7b, since without it a slow link lost the receipts of any feed.
 
-**Left to try.** Storing, for each carried tangle, that it needs names and which requests were awaited.
+**Fix.** The courier knows which posts lack content on its own device. It also names the parents of such a head, and stops waiting once two
+relays have confirmed all other posts. The repeated requests for the rest yield to other feeds. This needs no stored state.
 
-**Test.** `tests/cases/carried_files_starve_other_receipts.py`, which is expected to fail.
+**Tests.** `missing_files_delay_no_carried_receipt`, and `tests/cases/carried_files_starve_other_receipts.py`.

@@ -6,5 +6,5 @@
 | --- | --- | --- | --- |
 | 10013991 | The setup of `stolen-disks` met a busy store | It followed the thousands of posts of `long-history` | It waits for convergence first |
 | 11000821, 11007861 | A pairing failed without faults | The inviter's key was revoked, which it learnt 80 ms after the invite | The pairing must succeed if that key is live |
-| 11006570 | A message had no event 10 s after healing | Its key was lost. An event waits 7 s for the key from the first read, and the client read nothing until all earlier checks passed, 6.5 s after healing | Clients read at each poll |
+| 11006570 | A message had no event 10 s after healing | Nobody answered the request for its key. An event waits 7 s for the key from the first read, and the client read nothing until all earlier checks passed, 6.5 s after healing | Clients read at each poll |
 | 11009910 | A current feed lacked a post "that all homes had before the round" | The device was committing an unfollowed feed, which convergence checks only if it is current. The post was saved after the connection began | Convergence waits for the devices' pending posts |

@@ -1,6 +1,4 @@
 # Requires: root
-# Expected failure: is_saved of the texts is
-# Racy: the order of the requests decides which receipts arrive in time
 """Carried feeds whose files the relays lack use up the wait of `sync`, so it brings back no receipt for their texts.
 
 Steps: the uplink fails. In each of six feeds the author posts a text and then a file. The carrier takes them with `tangle sync`,

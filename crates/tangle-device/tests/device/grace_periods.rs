@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tangle_core::{PostId, Role, TangleId};
+use tangle_core::{Graph, Kind, PostId, Role, TangleId};
 use tangle_device::PublishRequest;
 use tangle_relay::RelayNode;
 use tangle_virtual::HostId;
@@ -115,4 +115,24 @@ fn a_follower_who_is_granted_a_role_uploads_the_posts_that_the_home_has_omitted(
     world.add_member(owner, feed, follower, Role::Writer);
     world.network.run_for(TIMEOUT);
     assert_eq!(world.count_relay_copies(feed, post), 1);
+}
+
+#[test]
+fn a_key_notice_passes_a_full_quota_that_holds_up_its_authors_new_grant() {
+    let (mut world, feed, [owner, phone, laptop]) = start_feed();
+    world.set_online(owner, false);
+    world.limit_storage(100_000);
+    let request = PublishRequest { bodies: vec![Bytes::from(vec![1; 120_000])], ..Default::default() };
+    world.call(phone, |node, now| node.publish(now, feed, request)).unwrap();
+    copy_feed(&mut world, feed, phone, owner);
+    world.add_member(owner, feed, phone, Role::Writer);
+    copy_feed(&mut world, feed, owner, phone);
+    let key = world.get_node(laptop).get_key();
+    world.call(phone, |node, now| node.revoke_keys(now, &[key])).unwrap();
+    world.network.run_for(TIMEOUT);
+    world.set_online(phone, true);
+    world.network.run_for(TIMEOUT);
+    let has_notice =
+        |graph: &Graph| graph.iterate_control_posts(0..graph.len()).any(|post| *post.kind() == Kind::KeyNotice);
+    assert_eq!(world.read_at_relays(feed, has_notice), [true]);
 }

@@ -7,6 +7,7 @@ mod attachments;
 mod background;
 mod backlog;
 mod bodies;
+mod carried_files;
 mod clocks;
 mod connection;
 mod damage;

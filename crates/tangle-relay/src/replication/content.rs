@@ -154,7 +154,9 @@ impl Replication {
             let peer = &mut self.peers[other.to_index()];
             if other == relay || peer.loss_time.is_some_and(|time| context.now.monotonic <= time + JOINT_SILENCE_WINDOW)
             {
-                peer.evidence.iter_mut().for_each(|evidence| evidence.lacks_content = true);
+                // A relay that has returned has offered its content again, and may send no further claim.
+                let lacks_content = other == relay || !peer.has_inventory();
+                peer.evidence.iter_mut().for_each(|evidence| evidence.lacks_content |= lacks_content);
                 self.local.claim.current.set_unknown(other, true);
             }
         }

@@ -173,3 +173,24 @@ fn a_damaged_part_is_fetched_from_a_home_that_has_withdrawn_over_another_read_er
     fleet.network.run_for(Duration::from_secs(5));
     assert_eq!([0, 2].map(|index| count_intact_parts(&mut fleet, index)), [part_count; 2]);
 }
+
+#[test]
+fn a_new_disk_becomes_complete_after_two_sources_restart_in_turn() {
+    let mut fleet = Fleet::start(3);
+    let (feed, post_count) = save_file(&mut fleet, |_, _| {});
+    fleet.network.run_for(Duration::from_secs(40));
+    let relays = fleet.rank_relays(&feed);
+    fleet.wipe_relay(relays[0]);
+    fleet.network.set_bandwidth(fleet.hosts[relays[0]], BYTES_PER_SECOND / 4);
+    fleet.start_relay(relays[0]);
+    fleet.network.run_for(Duration::from_secs(3));
+    for &index in &relays[1..] {
+        fleet.kill_relay(index);
+        fleet.start_relay(index);
+        fleet.network.run_for(Duration::from_millis(1500));
+    }
+    fleet.assert_during(Duration::from_secs(40), |fleet| {
+        !fleet.get_status(relays[0]).is_store_complete || fleet.has_file(relays[0], &feed, post_count)
+    });
+    assert!(fleet.get_status(relays[0]).is_store_complete);
+}

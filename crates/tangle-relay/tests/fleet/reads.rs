@@ -190,3 +190,38 @@ fn a_home_does_not_vouch_for_a_lost_one_that_still_reached_the_silent_third() {
     fleet.start_relay(third);
     fleet.wait_until_current(first, &tangle, 2);
 }
+
+/// An expected failure: journal/bug-former-homes-claim-current-before-timeout.md.
+#[test]
+#[should_panic(expected = "the former homes call the feed current without the saved post")]
+fn former_homes_claim_current_before_timeout() {
+    let mut fleet = Fleet::start(5);
+    let (author, feeds) = fleet.start_author(10);
+    let readers = [(); 10].map(|()| fleet.start_follower(&feeds));
+    fleet.network.run_for(Duration::from_secs(10));
+    let find_gateway = |fleet: &mut Fleet, device| {
+        let address = fleet.get_device(device).get_status().relay_address.unwrap();
+        (0..5).find(|&index| crate::fleet::create_relay_info(index).address == address).unwrap()
+    };
+    let gateway = find_gateway(&mut fleet, author);
+    let feed = feeds.into_iter().find(|feed| fleet.rank_relays(feed)[..3].contains(&gateway)).unwrap();
+    let minority = Vec::from_iter(fleet.rank_relays(&feed).into_iter().take(3).filter(|&index| index != gateway));
+    let reader = readers.into_iter().find(|&reader| minority.contains(&find_gateway(&mut fleet, reader))).unwrap();
+    fleet.set_online(reader, false);
+    fleet.network.partition_hosts(&[fleet.hosts[minority[0]], fleet.hosts[minority[1]], reader]);
+    let drained_key = crate::fleet::create_relay_info(minority[0]).key;
+    fleet.change_roster_on(&[gateway], |relays| {
+        relays.iter_mut().for_each(|relay| relay.is_draining = relay.key == drained_key)
+    });
+    fleet.network.run_for(Duration::from_millis(300));
+    fleet.publish_post(author, feed, 10);
+    fleet.wait_until_saved(author);
+
+    fleet.set_online(reader, true);
+    fleet.assert_during(Duration::from_secs(10), |fleet| {
+        let is_stale =
+            fleet.get_device(reader).is_tangle_current(&feed) && fleet.count_shown_posts(reader, &[feed]) == 0;
+        assert!(!is_stale, "the former homes call the feed current without the saved post");
+        true
+    });
+}

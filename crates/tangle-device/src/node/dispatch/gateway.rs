@@ -48,13 +48,13 @@ impl DeviceNode {
         self.subscriptions.set_receive_only(now, self.access.recovery.withholds_uploads(&self.context));
         self.subscriptions.flush(&mut self.context, now, io, connection.zip(self.gateway.get_salt()), &mut self.outbox);
         self.outbox.flush(&mut self.context, now, io, receipt_connection);
-        let is_blocked = |tangle: &TangleId| self.subscriptions.is_blocked(tangle);
         self.access.deliveries.flush(
             &mut self.context,
             now,
             io,
             receipt_connection.zip(self.gateway.get_salt()),
-            is_blocked,
+            &self.outbox,
+            &self.subscriptions,
         );
     }
 

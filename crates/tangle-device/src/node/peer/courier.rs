@@ -2,12 +2,14 @@
 //!
 //! A receipt for a tangle's heads covers every post in it, so a courier needs no list of whose posts it carries. If the
 //! relays lack a file or a body, their receipts cover only the posts that they name, and the courier names the newest ones.
+//! A post whose own content the relays lack gets no answer, so no request waits for a post whose content the courier lacks.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tangle_core::{Coverage, Graph, PostId, PublicKey, Receipt, TangleId};
-use tangle_store::Store;
+use tangle_store::{Store, StoreError};
 use tangle_sync::{ConnectionId, ControlMessage, send_control_message};
 
 use super::Scope;
@@ -35,13 +37,50 @@ pub(super) struct Courier {
     gateway: Option<ConnectionId>,
     /// A relay signs simultaneous requests together, and a receipt may reveal the IDs of only one tangle.
     request: Option<Request>,
+    content: ContentCache,
+}
+
+/// Whether this device has all content of an entry, by tangle and log index. It lets a parked check keep its progress.
+#[derive(Default)]
+struct ContentCache(BTreeMap<(TangleId, u32), bool>);
+
+impl ContentCache {
+    fn has_content(&mut self, store: &mut Store, tangle: TangleId, index: u32) -> Result<bool, StoreError> {
+        Ok(match self.0.entry((tangle, index)) {
+            Entry::Occupied(entry) => *entry.get(),
+            Entry::Vacant(entry) => *entry.insert(store.has_all_parts(&tangle, index)?),
+        })
+    }
+
+    /// Lists the newest heads, and recursively the parents of those that lack content. The value is `has_content`.
+    fn list_frontier(&mut self, store: &mut Store, tangle: TangleId) -> Result<BTreeMap<u32, bool>, StoreError> {
+        let mut heads = store.read_graph(&tangle, Graph::list_heads)?;
+        heads.sort_unstable();
+        let (mut queue, mut frontier) = (VecDeque::from_iter(heads.into_iter().rev()), BTreeMap::new());
+        while let Some(index) = queue.pop_front().filter(|_| frontier.len() < MAX_CARRIED_RECEIPT_IDS) {
+            let has_content = self.has_content(store, tangle, index)?;
+            if frontier.insert(index, has_content).is_none() && !has_content {
+                queue.extend(store.read_graph(&tangle, |graph| {
+                    Vec::from_iter(
+                        graph.get_parents(index).iter().copied().filter(|&parent| is_unlinked(graph, parent)),
+                    )
+                })?);
+            }
+        }
+        Ok(frontier)
+    }
 }
 
 struct Request {
     tangle: TangleId,
     entry_count: u32,
-    posts: BTreeSet<PostId>,
-    /// Whether `posts` are from [`list_named_posts`]. Otherwise they are heads.
+    /// With their log indexes.
+    posts: BTreeMap<PostId, u32>,
+    /// The posts that a receipt for causal pasts must name.
+    required_posts: Vec<PostId>,
+    /// Whether only posts whose content this device lacks are unconfirmed. Another tangle's request may then replace it.
+    is_settled: bool,
+    /// Whether `posts` are from [`list_named_posts`]. Otherwise they are from [`ContentCache::list_frontier`].
     is_by_name: bool,
     /// Whether the gateway had all posts at the time of the request.
     is_delivered: bool,
@@ -58,6 +97,7 @@ impl Courier {
             named_tangles: BTreeSet::new(),
             gateway: None,
             request: None,
+            content: ContentCache::default(),
         }
     }
 
@@ -78,28 +118,40 @@ impl Courier {
 
     pub fn flush(&mut self, scope: &mut Scope) {
         if let Some(request) = self.request.take_if(|request| request.deadline <= scope.now.monotonic) {
-            // A head whose file the relays lack gets no receipt.
+            // A head whose content the relays lack gets no receipt.
             self.named_tangles.extend((request.is_delivered && request.answers.is_empty()).then_some(request.tangle));
         }
-        let Some(gateway) = scope.gateway.get_trusted_connection().filter(|_| self.request.is_none()) else { return };
+        self.settle_request(scope.context.get_store_mut());
+        let is_idle = self.request.as_ref().is_none_or(|request| request.is_settled);
+        let Some(gateway) = scope.gateway.get_trusted_connection().filter(|_| is_idle) else { return };
         if self.gateway != Some(gateway) {
             *self = Self { gateway: Some(gateway), ..Self::load(scope.context.get_store()) };
         }
-        let Some(index) = self.queue.iter().position(|(tangle, _)| scope.subscriptions.is_synced(tangle)) else {
-            return;
+        let find_turn = |max_count| {
+            self.queue.iter().position(|(tangle, count)| *count < max_count && scope.subscriptions.is_synced(tangle))
         };
+        let find_retry = || find_turn(MAX_REQUEST_COUNT).filter(|_| self.request.is_none());
+        let Some(index) = find_turn(AWAITED_REQUEST_COUNT).or_else(find_retry) else { return };
         let Some((tangle, request_count)) = self.queue.remove(index) else { return };
         let (store, is_by_name) = (scope.context.get_store_mut(), self.named_tangles.contains(&tangle));
         let carried = is_by_name.then(|| CarriedReceipts::load(store, &tangle));
-        let result = store.read_graph(&tangle, |graph| {
-            let named_posts = carried.as_ref().map(|carried| list_named_posts(graph, carried));
-            (graph.len(), named_posts.unwrap_or_else(|| list_newest_heads(graph)))
+        let result = self.content.list_frontier(store, tangle).and_then(|frontier| {
+            store.read_graph(&tangle, |graph| {
+                let (indexes, required_indexes) = match &carried {
+                    Some(carried) => (list_named_posts(graph, carried, &frontier), Vec::new()),
+                    None => {
+                        (frontier.keys().copied().collect(), frontier.keys().filter(|index| frontier[index]).collect())
+                    }
+                };
+                let posts = Vec::from_iter(indexes.into_iter().map(|index| (graph.get_id(index), index)));
+                (graph.len(), posts, required_indexes.into_iter().map(|&index| graph.get_id(index)).collect())
+            })
         });
-        if is_by_name && result.as_ref().is_ok_and(|(_, posts)| posts.is_empty()) {
+        if is_by_name && result.as_ref().is_ok_and(|(_, posts, _)| posts.is_empty()) {
             self.remove_tangle(store, tangle);
             return self.flush(scope);
         }
-        if matches!(result, Err(tangle_store::StoreError::Loading { .. })) {
+        if matches!(result, Err(StoreError::Loading { .. })) {
             return self.queue.insert(index, (tangle, request_count));
         }
         let engine = &scope.context.engine;
@@ -108,13 +160,17 @@ impl Courier {
         let request_count =
             request_count + u32::from(!is_uploading || scope.subscriptions.get_refusal(&tangle).is_some());
         self.queue.extend((request_count < MAX_REQUEST_COUNT).then_some((tangle, request_count)));
-        let (entry_count, posts) = super::authentication::check_read("read a feed's heads", result).unwrap_or_default();
-        let message = ControlMessage::ReceiptRequest(posts.iter().map(|&post| (tangle, post)).collect());
+        let (entry_count, posts, required_posts) =
+            super::authentication::check_read("read a feed's heads", result).unwrap_or_default();
+        let message = ControlMessage::ReceiptRequest(posts.iter().map(|&(post, _)| (tangle, post)).collect());
         send_control_message(scope.io, gateway, &message);
+        self.content = ContentCache::default();
         self.request = Some(Request {
             tangle,
             entry_count,
             posts: posts.into_iter().collect(),
+            required_posts,
+            is_settled: false,
             is_by_name,
             is_delivered: !is_uploading,
             answers: BTreeMap::new(),
@@ -122,11 +178,31 @@ impl Courier {
         });
     }
 
-    /// Returns the tangle of the present request, if `receipt` names all of its heads, or only some of its named posts.
+    /// Ends the wait for the present request once two relays have confirmed each post whose content this device has.
+    fn settle_request(&mut self, store: &mut Store) {
+        let Some(request) = self.request.as_mut().filter(|request| !request.is_settled) else { return };
+        let Request { tangle, entry_count, ref posts, ref answers, .. } = *request;
+        request.is_settled = answers.len() >= REQUIRED_RECEIPT_COUNT
+            && store.get_committed_log(&tangle).len() == entry_count
+            && posts.iter().all(|(post, &index)| {
+                answers.values().filter(|posts| posts.contains(post)).count() >= REQUIRED_RECEIPT_COUNT
+                    || matches!(self.content.has_content(store, tangle, index), Ok(false))
+            });
+        if request.is_settled
+            && let Some((_, request_count)) = self.queue.iter_mut().find(|(other, _)| *other == tangle)
+        {
+            *request_count = AWAITED_REQUEST_COUNT.max(*request_count);
+        }
+    }
+
+    /// Returns the tangle of the present request, if `receipt` answers it.
     pub fn find_requested_tangle(&self, receipt: &Receipt) -> Option<TangleId> {
         let request = self.request.as_ref()?;
-        let is_subset = receipt.post_ids.iter().all(|post| request.posts.contains(post));
-        (is_subset && (request.is_by_name || receipt.post_ids.len() == request.posts.len())).then_some(request.tangle)
+        let is_subset = receipt.post_ids.iter().all(|post| request.posts.contains_key(post));
+        let is_answer = is_subset
+            && (request.required_posts.iter().all(|post| receipt.post_ids.contains(post))
+                || receipt.verify_coverage() == Some(Coverage::NamedPosts));
+        is_answer.then_some(request.tangle)
     }
 
     /// Counts a verified `receipt` for the present request.
@@ -161,28 +237,26 @@ impl DeviceNode {
     pub fn is_fetching_carried_receipts(&self) -> bool {
         let Courier { queue, request, .. } = &self.peers.courier;
         queue.iter().any(|(tangle, request_count)| {
-            let open_count = u32::from(request.as_ref().is_some_and(|request| request.tangle == *tangle));
+            let open_count =
+                u32::from(request.as_ref().is_some_and(|request| request.tangle == *tangle && !request.is_settled));
             self.subscriptions.is_synced(tangle) && *request_count < AWAITED_REQUEST_COUNT + open_count
         })
     }
 }
 
-fn list_newest_heads(graph: &Graph) -> Vec<PostId> {
-    let mut heads = graph.list_heads();
-    heads.sort_unstable();
-    heads.into_iter().rev().take(MAX_CARRIED_RECEIPT_IDS).map(|index| graph.get_id(index)).collect()
+/// A receipt names no tangle, so one for a linked identity post would count in its identity log, which has other homes.
+fn is_unlinked(graph: &Graph, index: u32) -> bool {
+    graph.get_control_post(index).is_none_or(|post| post.tangle() == graph.tangle())
 }
 
-/// Lists the newest posts that lack carried receipts, and with any of them the posts of the last block.
-///
-/// A receipt names no tangle, so one for a linked identity post would count in its identity log, which has other homes.
-fn list_named_posts(graph: &Graph, carried: &CarriedReceipts) -> Vec<PostId> {
-    let is_unlinked = |index: &u32| graph.get_control_post(*index).is_none_or(|post| post.tangle() == graph.tangle());
+/// Lists the newest entries that lack carried receipts, and with any of them those of the last block and of `frontier`.
+fn list_named_posts(graph: &Graph, carried: &CarriedReceipts, frontier: &BTreeMap<u32, bool>) -> BTreeSet<u32> {
+    let list_from = |first_index| (first_index..graph.len()).filter(|&index| is_unlinked(graph, index));
     let first_index = graph.len().saturating_sub(MAX_NAMED_CARRIED_POSTS as u32);
-    let mut indexes =
-        BTreeSet::from_iter(carried.list_unconfirmed_indexes(graph, (first_index..graph.len()).filter(is_unlinked)));
+    let mut indexes = BTreeSet::from_iter(carried.list_unconfirmed_indexes(graph, list_from(first_index)));
     if !indexes.is_empty() {
-        indexes.extend(((graph.len() - 1) / BLOCK_ENTRY_COUNT * BLOCK_ENTRY_COUNT..graph.len()).filter(is_unlinked));
+        indexes.extend(list_from((graph.len() - 1) / BLOCK_ENTRY_COUNT * BLOCK_ENTRY_COUNT));
+        indexes.extend(frontier.range(first_index..).map(|(index, _)| index));
     }
-    indexes.into_iter().map(|index| graph.get_id(index)).collect()
+    indexes
 }

@@ -15,7 +15,8 @@ use tangle_core::{IdentityId, Kind, PostId, PublicKey, Receipt, TangleId, Verifi
 use tangle_store::Store;
 use tangle_sync::limits::MAX_RECEIPT_REQUEST_IDS;
 use tangle_sync::{
-    ChannelId, CloseReason, ConnectionId, ControlMessage, EngineEvent, Io, Salt, Time, send_control_message,
+    ChannelId, CloseReason, ConnectionId, ControlMessage, EngineEvent, Io, RefusalCode, Salt, Time,
+    send_control_message,
 };
 
 use self::repeats::RepeatedUploads;
@@ -25,7 +26,9 @@ use super::notices::Notices;
 use super::{AccessWarning, Subjects};
 use crate::limits::RECEIPT_RETRY_INTERVAL;
 use crate::node::feed_list::FeedList;
-use crate::node::outbox::send_receipt_requests;
+use crate::node::final_heads::RevocationUploader;
+use crate::node::outbox::{Outbox, send_receipt_requests};
+use crate::node::subscriptions::Subscriptions;
 use crate::node::values::Table;
 use crate::node::{Context, take_due_timer};
 
@@ -78,6 +81,8 @@ pub(in crate::node) struct Deliveries {
     uploads: BTreeMap<TangleId, ChannelId>,
     obsolete_channels: Vec<ChannelId>,
     repeats: RepeatedUploads,
+    /// The tangles for which a home has asked for the final heads.
+    heads_requests: BTreeSet<TangleId>,
     /// The tangle and the confirming relays of each post that has been confirmed in this flush.
     pub confirmations: Vec<(TangleId, BTreeSet<PublicKey>)>,
     retry_time: Option<Duration>,
@@ -204,6 +209,7 @@ impl Deliveries {
         self.tangles.values_mut().for_each(|delivery| delivery.reachable_homes.clear());
         self.obsolete_channels.extend(std::mem::take(&mut self.uploads).into_values());
         self.due_requests.extend(self.tangles.keys());
+        self.heads_requests.clear();
         (self.retry_time, self.retry_count) = (None, 0);
     }
 
@@ -232,6 +238,11 @@ impl Deliveries {
     /// Takes an event of a channel to the gateway.
     pub fn handle_channel_event(&mut self, event: &EngineEvent) {
         self.repeats.handle_channel_event(event);
+        if let EngineEvent::Refused { tangle, refusal, .. } = event
+            && refusal.code == RefusalCode::FinalHeadsRequired
+        {
+            self.heads_requests.insert(*tangle);
+        }
         let (EngineEvent::Refused { channel, tangle, .. } | EngineEvent::Closed { channel, tangle, .. }) = event else {
             return;
         };
@@ -288,13 +299,18 @@ impl Deliveries {
         now: Time,
         io: &mut dyn Io,
         gateway: Option<(ConnectionId, Salt)>,
-        is_blocked: impl Fn(&TangleId) -> bool,
+        outbox: &Outbox,
+        subscriptions: &Subscriptions,
     ) {
         for channel in self.obsolete_channels.drain(..) {
             context.engine.close_channel(io, channel, CloseReason::Finished);
         }
-        self.repeats.flush(&mut context.engine, io, gateway);
-        let Some((connection, salt)) = gateway.filter(|_| !self.tangles.is_empty()) else {
+        let heads_requests = &self.heads_requests;
+        let uploader = gateway.map(|gateway| RevocationUploader { gateway, outbox, subscriptions, heads_requests });
+        self.repeats.flush(context, io, uploader.as_ref());
+        let Some(uploader @ RevocationUploader { gateway: (connection, _), .. }) =
+            uploader.filter(|_| !self.tangles.is_empty())
+        else {
             self.retry_time = None;
             return;
         };
@@ -315,17 +331,17 @@ impl Deliveries {
         }
         for tangle in std::mem::take(&mut self.due_uploads) {
             let Some(delivery) = self.tangles.get(&tangle) else { continue };
-            let needs_upload = delivery.is_short || is_blocked(&tangle);
+            let needs_upload = delivery.is_short || subscriptions.is_blocked(&tangle);
             if !needs_upload || self.uploads.contains_key(&tangle) || delivery.is_at_reachable_homes() {
                 continue;
             }
-            match context.get_store_mut().read_graph(&tangle, |graph| graph.get_index(&delivery.post)) {
-                Ok(Some(index)) => {
-                    let channel = context.engine.open_revocation_upload(io, connection, salt, tangle, index);
-                    self.uploads.insert(tangle, channel);
-                }
-                // Its commit causes another flush.
+            let index = context.get_store_mut().read_graph(&tangle, |graph| graph.get_index(&delivery.post));
+            let open_upload = |index| uploader.open_channel(context, io, tangle, index);
+            match index.map_err(crate::Error::from).and_then(|index| index.map(open_upload).transpose()) {
+                Ok(Some(channel)) => drop(self.uploads.insert(tangle, channel)),
+                // The post's commit, or the load, causes another flush.
                 Ok(None) => drop(self.due_uploads.insert(tangle)),
+                Err(error) if error.is_loading() => drop(self.due_uploads.insert(tangle)),
                 Err(error) => tracing::warn!(%tangle, %error, "cannot upload a revocation"),
             }
         }

@@ -5,9 +5,11 @@
 use std::collections::BTreeMap;
 
 use tangle_core::{Graph, TangleId};
-use tangle_sync::{ChannelId, CloseReason, ConnectionId, Engine, EngineEvent, Io, RefusalCode, Salt, Time};
+use tangle_sync::{ChannelId, CloseReason, EngineEvent, Io, RefusalCode, Time};
 
-use crate::node::DeviceNode;
+use crate::error::log_failure;
+use crate::node::final_heads::RevocationUploader;
+use crate::node::{Context, DeviceNode};
 
 #[derive(Default)]
 pub(super) struct RepeatedUploads {
@@ -28,13 +30,20 @@ impl RepeatedUploads {
         }
     }
 
-    pub fn flush(&mut self, engine: &mut Engine, io: &mut dyn Io, gateway: Option<(ConnectionId, Salt)>) {
-        self.finished_channels.drain(..).for_each(|channel| engine.close_channel(io, channel, CloseReason::Finished));
+    pub fn flush(&mut self, context: &mut Context, io: &mut dyn Io, uploader: Option<&RevocationUploader>) {
+        self.finished_channels
+            .drain(..)
+            .for_each(|channel| context.engine.close_channel(io, channel, CloseReason::Finished));
         for (tangle, index) in std::mem::take(&mut self.due_indexes) {
+            let engine = &context.engine;
             let is_running = self.channels.get(&tangle).is_some_and(|channel| engine.get_tangle(*channel).is_some());
             let is_committed = index < engine.get_store().get_committed_log(&tangle).len();
-            if let Some((connection, salt)) = gateway.filter(|_| is_committed && !is_running) {
-                self.channels.insert(tangle, engine.open_revocation_upload(io, connection, salt, tangle, index));
+            let Some(uploader) = uploader.filter(|_| is_committed && !is_running) else { continue };
+            match uploader.open_channel(context, io, tangle, index) {
+                Err(error) if error.is_loading() => drop(self.due_indexes.insert(tangle, index)),
+                result => self
+                    .channels
+                    .extend(log_failure("upload a revocation again", result).map(|channel| (tangle, channel))),
             }
         }
     }
