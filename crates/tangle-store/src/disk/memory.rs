@@ -8,7 +8,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::{Disk, FileName};
+use super::{Disk, FileName, Overwrite};
 use crate::store::blocking::assert_may_block;
 
 /// Smaller than a real sector, so that short writes also tear out of order.
@@ -47,6 +47,8 @@ struct Inode {
     data: Vec<u8>,
     synced_length: usize,
     synced_suffix: Vec<u8>,
+    /// The former value of each byte that `overwrite_durably` has changed since the last sync, by offset.
+    overwritten_bytes: BTreeMap<usize, u8>,
     /// Pages that a failed fsync marked clean without writing them, as Linux does.
     lost_range: Range<usize>,
     /// Erased ranges, which take no space: the length of each by its offset.
@@ -69,6 +71,7 @@ impl Inode {
     }
 
     fn mark_synced(&mut self) {
+        self.overwritten_bytes.clear();
         self.synced_length = self.data.len();
         self.synced_suffix.clear();
     }
@@ -90,6 +93,9 @@ impl Inode {
                 self.data.truncate(self.synced_length);
                 self.data.append(&mut self.synced_suffix);
             }
+        }
+        for (&offset, &value) in self.overwritten_bytes.range(..self.synced_length).filter(|_| rng.random()) {
+            self.data[offset] = value;
         }
         self.mark_synced();
     }
@@ -282,6 +288,22 @@ impl Disk for MemoryDisk {
         inode.data.resize(inode.data.len().max(range.end), 0);
         inode.data[range].copy_from_slice(written);
         result
+    }
+
+    /// Unlike after `write_at`, a crash can revert only the overwritten bytes, and not tear the synced sectors after them.
+    fn overwrite_durably(&self, name: FileName, overwrites: &[Overwrite]) -> io::Result<()> {
+        for overwrite in overwrites {
+            match *overwrite {
+                Overwrite::Zeros { offset, length } => self.erase_range(name, offset, length)?,
+                Overwrite::Byte { offset, value } => {
+                    let mut state = self.start_call()?;
+                    let inode = state.get_inode(name)?;
+                    let byte = inode.data.get_mut(offset as usize).ok_or(io::ErrorKind::UnexpectedEof)?;
+                    inode.overwritten_bytes.entry(offset as usize).or_insert(std::mem::replace(byte, value));
+                }
+            }
+        }
+        self.sync_file(name)
     }
 
     fn erase_range(&self, name: FileName, offset: u64, length: u64) -> io::Result<()> {
