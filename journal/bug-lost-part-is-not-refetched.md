@@ -10,6 +10,7 @@ only damaged ones.
 **Fix.** Only an unfollow evicts a required part, and never an addressed one. The device tells the store which feeds that concerns. In all
 other cases a read or `doctor` demands an absent required part, unless it is withheld.
 
-**Limit.** Devices do not scrub, so the feed counts as current until one of those finds the loss.
+**Limit.** Devices do not scrub, so the feed counts as current until one of those finds the loss. That is the known issue
+`device_misses_lost_part`, and `a_device_demands_a_part_whose_record_is_lost_before_any_read` is expected to fail.
 
 **Test.** `crates/tangle-store/tests/store/lost_parts.rs`.

@@ -46,7 +46,7 @@ pub use post::{
     sign_consent, sign_post, verify_consent,
 };
 pub use provisional_relay::{PROVISIONAL_ROSTER_VERSION, ProvisionalCertificate};
-pub use receipt::{Coverage, Receipt};
+pub use receipt::{ContentClaim, Coverage, Receipt};
 pub use roster::{NetworkTicket, RelayInfo, Roster, RosterError, SignedRoster};
 pub use serialize::append_serialized;
 pub use ticket::{TicketError, decode_ticket, encode_ticket};

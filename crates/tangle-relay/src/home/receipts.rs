@@ -2,18 +2,18 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::task::Poll;
+use std::task::{Poll, ready};
 use std::time::Duration;
 
 use foldhash::HashMap;
 use smallvec::SmallVec;
-use tangle_core::{Coverage, Graph, PostId, Receipt, SecretKey, TangleId};
+use tangle_core::{ContentClaim, Coverage, Graph, PostId, Receipt, SecretKey, TangleId};
 use tangle_store::Store;
 use tangle_sync::limits::MAX_RECEIPT_REQUEST_IDS;
 
 use super::Client;
 use crate::context::Context;
-use crate::limits::{MAX_PENDING_RECEIPT_REQUESTS, RECEIPT_REQUEST_TIMEOUT};
+use crate::limits::{MAX_PENDING_RECEIPT_REQUESTS, RECEIPT_REQUEST_TIMEOUT, RECEIPT_TRANSFER_TIMEOUT};
 use crate::message::SessionResponse;
 
 /// The most requests of one client that wait at a time, so that it cannot use up the relay's share.
@@ -55,6 +55,26 @@ impl Generation {
             due_posts.entry(client).or_default().push(*request);
             self.client_counts.entry(client).and_modify(|count| *count -= 1);
             self.request_count -= 1;
+        }
+    }
+}
+
+type CoverageWithClaims = (Coverage, Vec<PostId>);
+
+struct ReceiptDraft {
+    coverage: Coverage,
+    post_ids: Vec<PostId>,
+    claim_ids: Vec<PostId>,
+}
+
+impl ReceiptDraft {
+    /// Signs the draft unless it is empty, and empties it.
+    fn send_receipt(&mut self, context: &mut Context, client: Client, key: &SecretKey) {
+        if !self.post_ids.is_empty() {
+            self.post_ids.append(&mut self.claim_ids);
+            context.counters.receipt_count += 1;
+            let receipt = Receipt::sign_with_coverage(std::mem::take(&mut self.post_ids), self.coverage, key);
+            client.send_response(context, SessionResponse::Receipt(receipt));
         }
     }
 }
@@ -124,30 +144,33 @@ impl ReceiptIssuer {
     /// Signs one receipt for each client and coverage.
     pub fn send_receipts(&mut self, context: &mut Context, key: &SecretKey) {
         for (client, posts) in std::mem::take(&mut self.due_posts) {
-            let mut groups =
-                [Coverage::CausalPast, Coverage::NamedPosts, Coverage::Headers].map(|coverage| (coverage, Vec::new()));
+            let mut drafts = [Coverage::CausalPast, Coverage::NamedPosts, Coverage::Headers]
+                .map(|coverage| ReceiptDraft { coverage, post_ids: Vec::new(), claim_ids: Vec::new() });
             for (tangle, post) in posts {
-                match context.engine.get_store_mut().try_read(|store| find_coverage(store, &tangle, &post)) {
-                    Poll::Ready(Ok(Some(Coverage::Headers))) => {
-                        // The bytes may still arrive, and then get a receipt of their own.
-                        self.generations[0].add_request(client, (tangle, post), true);
-                        if !context.engine.is_transferring_bodies(&tangle) {
-                            groups[Coverage::Headers as usize].1.push(post);
-                        }
-                    }
-                    Poll::Ready(Ok(Some(coverage))) => groups[coverage as usize].1.push(post),
+                let (coverage, claim_ids) = match read_coverage_and_claims(context, &tangle, &post) {
+                    Poll::Ready(Ok(Some(result))) => result,
                     // The author asks again.
-                    Poll::Ready(Err(error)) => tracing::debug!(%tangle, %error, "cannot find a receipt's coverage"),
-                    _ => self.generations[0].add_request(client, (tangle, post), true),
+                    Poll::Ready(Err(error)) => {
+                        tracing::debug!(%tangle, %error, "cannot find a receipt's coverage");
+                        continue;
+                    }
+                    _ => {
+                        self.generations[0].add_request(client, (tangle, post), true);
+                        continue;
+                    }
+                };
+                if coverage == Coverage::Headers {
+                    // The bytes may still arrive, and then get a receipt of their own.
+                    self.generations[0].add_request(client, (tangle, post), true);
                 }
-            }
-            for (coverage, posts) in groups {
-                for post_ids in posts.chunks(MAX_RECEIPT_REQUEST_IDS) {
-                    context.counters.receipt_count += 1;
-                    let receipt = Receipt::sign_with_coverage(post_ids.to_vec(), coverage, key);
-                    client.send_response(context, SessionResponse::Receipt(receipt));
+                let draft = &mut drafts[coverage as usize];
+                if draft.post_ids.len() + draft.claim_ids.len() + claim_ids.len() >= MAX_RECEIPT_REQUEST_IDS {
+                    draft.send_receipt(context, client, key);
                 }
+                draft.post_ids.push(post);
+                draft.claim_ids.extend(claim_ids);
             }
+            drafts.iter_mut().for_each(|draft| draft.send_receipt(context, client, key));
         }
     }
 
@@ -156,6 +179,26 @@ impl ReceiptIssuer {
             self.rotation_time = now + RECEIPT_REQUEST_TIMEOUT / 2;
             self.generations[1] = std::mem::take(&mut self.generations[0]);
         }
+    }
+}
+
+/// Adds the IDs of the claims to the result of `find_coverage`. Claims wait until no bytes are in transfer or uncommitted.
+fn read_coverage_and_claims(
+    context: &mut Context,
+    tangle: &TangleId,
+    post: &PostId,
+) -> Poll<tangle_store::Result<Option<CoverageWithClaims>>> {
+    let min_request_time = context.now.monotonic.saturating_sub(RECEIPT_TRANSFER_TIMEOUT);
+    match ready!(context.engine.get_store_mut().try_read(|store| find_coverage(store, tangle, post)))? {
+        Some(Coverage::Headers) if context.engine.is_transferring_bodies_since(tangle, min_request_time) => {
+            Poll::Ready(Ok(None))
+        }
+        Some(Coverage::Headers) => context.engine.get_store_mut().try_read(|store| {
+            let Some(index) = store.read_graph(tangle, |graph| graph.get_index(post))? else { return Ok(None) };
+            let claims = store.list_content_claims(tangle, index)?;
+            Ok(Some((Coverage::Headers, claims.iter().map(ContentClaim::compute_id).collect())))
+        }),
+        coverage => Poll::Ready(Ok(coverage.map(|coverage| (coverage, Vec::new())))),
     }
 }
 

@@ -313,7 +313,10 @@ impl Roles {
     /// Returns whether there was an event.
     pub(super) fn handle_engine_events(&mut self, context: &mut Context) -> bool {
         let mut has_events = false;
-        context.engine.take_finished_fetches().iter().for_each(|tangle| self.replication.handle_finished_fetch(tangle));
+        for tangle in context.engine.take_finished_fetches() {
+            has_events = true;
+            self.replication.handle_finished_fetch(context, &tangle);
+        }
         while let Some(event) = context.engine.poll_event() {
             has_events = true;
             match event {

@@ -13,7 +13,7 @@ use tangle_sync::Engine;
 
 use super::Replication;
 use super::message::OfferKind;
-use super::tangles::{LocalCopy, Replica};
+use super::tangles::{Direction, LocalCopy, Replica};
 use crate::context::Context;
 use crate::limits::{JOINT_SILENCE_WINDOW, MAX_COUNTED_COPY_LAG};
 use crate::mesh::Mesh;
@@ -46,6 +46,14 @@ impl Replica {
         self.offer.is_none()
             && self.content.as_ref().is_some_and(|content| !content.is_offered)
             && !mesh.is_available(self.relay)
+    }
+
+    /// Tells whether the channel to this relay may be about to bring content of `tangle` that every reader needs, such as
+    /// the text of a restored post.
+    pub fn awaits_required_content(&self, engine: &mut Engine, tangle: &TangleId) -> bool {
+        let Some(channel) = self.channel.filter(|_| self.direction != Direction::Outbound) else { return false };
+        (engine.get_store().has_unapplied_changes(tangle) || lacks_content(engine.get_store(), tangle))
+            && (!self.is_synced || engine.watch_required_fetch(channel))
     }
 
     /// Tells whether this relay may have something that the local copy should have by `now`. A substitute's first copy
@@ -122,7 +130,8 @@ impl Replication {
         }
     }
 
-    pub fn handle_finished_fetch(&mut self, tangle: &TangleId) {
+    pub fn handle_finished_fetch(&mut self, context: &mut Context, tangle: &TangleId) {
+        self.count_pending_votes(context, tangle);
         self.schedule.mark_due(tangle);
     }
 

@@ -1,7 +1,8 @@
 //! Quorum reads: a device is told `is_current` only once its home has what a second home had after the read began.
 //!
 //! The gateway asks the other homes to vote while it passes the `Open` on, so the votes arrive half a round trip after
-//! it, and the posts do not wait for them. A vote counts once its log is committed here.
+//! it, and the posts do not wait for them. A vote counts once its log is committed here, with the texts that the
+//! voter has.
 
 use tangle_core::{PublicKey, TangleId};
 use tangle_sync::{AcceptOptions, ChannelId, Features, Open, Reader, Readiness, Salt};
@@ -113,6 +114,9 @@ impl Replication {
                     .is_some_and(|own| own.committed_bytes >= offset.sent_bytes)
         });
         if !is_received && !has_prefix(context.engine.get_store_mut(), tangle, vote.count, &vote.digest) {
+            return false;
+        }
+        if replica.is_some_and(|replica| replica.awaits_required_content(context.engine, tangle)) {
             return false;
         }
         for channel in self.reads.list_channels(tangle, vote.ballot) {

@@ -14,6 +14,7 @@ mod reads;
 mod removal;
 mod repair;
 mod repair_cost;
+mod restores;
 mod retained_copies;
 mod rosters;
 mod run_file;

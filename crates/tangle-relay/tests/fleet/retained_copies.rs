@@ -16,7 +16,7 @@ use tangle_virtual::{HostId, Stop};
 use crate::fleet::{CONVERGENCE_TIMEOUT, Fleet};
 
 const TEXT: &str = "ID number 420102199001011234";
-const EDITED_TEXT: &str = "ID number 420102199001015678";
+pub const EDITED_TEXT: &str = "ID number 420102199001015678";
 const HOUR: Duration = Duration::from_hours(1);
 const DAY: Duration = Duration::from_hours(24);
 
@@ -25,19 +25,25 @@ fn create_file_data() -> Bytes {
 }
 
 /// A public feed, so that its texts can be searched for on the disks, with one edited post by the author's only device.
-struct Fixture {
-    fleet: Fleet,
-    owner: HostId,
-    author: HostId,
-    feed: TangleId,
-    post: PostId,
+pub struct Fixture {
+    pub fleet: Fleet,
+    pub owner: HostId,
+    pub author: HostId,
+    pub feed: TangleId,
+    pub post: PostId,
 }
 
 impl Fixture {
-    fn start(relay_count: usize, has_file: bool) -> Self {
-        let mut fleet = Fleet::start(relay_count);
-        let ((owner, feeds), (author, _)) = (fleet.start_author(1), fleet.start_author(0));
-        let (feed, contact) = (feeds[0], fleet.get_device(author).get_status().contact.parse().unwrap());
+    pub fn start(relay_count: usize, has_file: bool) -> Self {
+        Self::start_with(Fleet::start(relay_count), has_file, true)
+    }
+
+    pub fn start_with(mut fleet: Fleet, has_file: bool, is_public: bool) -> Self {
+        let owner = fleet.start_device();
+        let feed = fleet.call_device(owner, |node, now| node.create_feed(now, "feed", is_public)).unwrap();
+        fleet.wait_until_saved(owner);
+        let (author, _) = fleet.start_author(0);
+        let contact = fleet.get_device(author).get_status().contact.parse().unwrap();
         fleet.call_device(owner, |node, now| node.grant_role(now, feed, vec![contact], Role::Writer)).unwrap();
         fleet.call_device(author, |node, now| node.follow_feed(now, feed)).unwrap();
         fleet.network.run_for(Duration::from_secs(2));
@@ -55,19 +61,19 @@ impl Fixture {
         fixture
     }
 
-    fn change_post(&mut self, host: HostId, change: PostChange) {
+    pub fn change_post(&mut self, host: HostId, change: PostChange) {
         self.fleet.call_device(host, |node, now| node.change_post(now, self.feed, self.post, change, None)).unwrap();
         self.fleet.network.run_for(Duration::from_secs(2));
     }
 
-    fn skip_time(&mut self, duration: Duration) {
+    pub fn skip_time(&mut self, duration: Duration) {
         self.fleet.network.skip_time(duration);
         self.fleet.network.run_for(2 * CONVERGENCE_TIMEOUT);
     }
 
     /// Returns in the first step in which `network status --wait` would.
     #[track_caller]
-    fn wait_until_replicated(&mut self) {
+    pub fn wait_until_replicated(&mut self) {
         let running = Vec::from_iter(self.list_running_relays());
         self.fleet.wait_until(|fleet| {
             running.iter().map(|&index| fleet.get_status(index)).all(|status| {
@@ -81,13 +87,21 @@ impl Fixture {
         (0..self.fleet.hosts.len()).filter(|&index| self.fleet.network.is_running(self.fleet.hosts[index]))
     }
 
-    fn replace_disk(&mut self, index: usize) {
+    pub fn replace_disk(&mut self, index: usize) {
         self.fleet.wipe_relay(index);
         self.fleet.start_relay(index);
         self.wait_until_replicated();
     }
 
-    fn set_retention(&mut self, index: usize, retention: Duration) {
+    /// Destroys a part of the post's file on relay `index`.
+    pub fn damage_file(&mut self, index: usize) {
+        self.fleet.network.run_for(CONVERGENCE_TIMEOUT);
+        let disk = &self.fleet.disks[index];
+        let name = disk.list_files().unwrap().into_iter().max_by_key(|name| disk.read_to_end(*name, 0).unwrap().len());
+        (500_000..500_064).for_each(|offset| disk.corrupt_byte(name.unwrap(), offset).unwrap());
+    }
+
+    pub fn set_retention(&mut self, index: usize, retention: Duration) {
         let mut options = RelayOptions::default();
         options.limits.retention_seconds = retention.as_secs();
         let host = self.fleet.hosts[index];
@@ -95,7 +109,7 @@ impl Fixture {
     }
 
     /// Lists the relays that have either text on their disks, and asserts that they have both.
-    fn list_holders(&self) -> Vec<usize> {
+    pub fn list_holders(&self) -> Vec<usize> {
         let [holders, edit_holders] = [TEXT, EDITED_TEXT].map(|text| {
             Vec::from_iter((0..self.fleet.disks.len()).filter(|&index| {
                 let disk = &self.fleet.disks[index];
@@ -107,20 +121,20 @@ impl Fixture {
         holders
     }
 
-    fn list_homes(&self) -> Vec<usize> {
+    pub fn list_homes(&self) -> Vec<usize> {
         let mut homes = self.fleet.rank_relays(&self.feed)[..3].to_vec();
         homes.sort_unstable();
         homes
     }
 
-    fn read_text(&mut self, host: HostId) -> (TextState, String) {
+    pub fn read_text(&mut self, host: HostId) -> (TextState, String) {
         let post = self.fleet.call_device(host, |node, _| node.get_post(self.feed, self.post));
         post.unwrap().stored.map(|(post, _)| (post.state, post.text)).unwrap()
     }
 
     /// Asserts that the owner gets the text and the file back after the author's restore.
     #[track_caller]
-    fn assert_restorable(&mut self) {
+    pub fn assert_restorable(&mut self) {
         self.change_post(self.author, PostChange::Restore);
         self.fleet.network.run_for(CONVERGENCE_TIMEOUT);
         assert_eq!(self.read_text(self.owner), (TextState::Edited, EDITED_TEXT.to_owned()));
@@ -161,11 +175,8 @@ fn a_deleted_post_is_restored_with_its_edit_and_file_after_all_disks_were_replac
 fn a_damaged_part_of_a_retained_copy_is_fetched_again_before_the_copy_counts() {
     let mut fixture = Fixture::start(3, true);
     fixture.change_post(fixture.author, PostChange::Delete);
-    fixture.fleet.network.run_for(CONVERGENCE_TIMEOUT);
+    fixture.damage_file(0);
     let fleet = &mut fixture.fleet;
-    let disk = &fleet.disks[0];
-    let name = disk.list_files().unwrap().into_iter().max_by_key(|name| disk.read_to_end(*name, 0).unwrap().len());
-    (500_000..500_064).for_each(|offset| disk.corrupt_byte(name.unwrap(), offset).unwrap());
     for _ in 0..20 {
         fleet.network.call_node(fleet.hosts[0], |node: &mut RelayNode, _, _| node.get_store_mut().continue_scrub());
         fleet.network.run_for(Duration::from_millis(100));
@@ -424,23 +435,4 @@ fn a_disk_that_was_replaced_before_the_first_upgrade_counts_only_with_the_retain
     fixture.fleet.network.run_for(CONVERGENCE_TIMEOUT);
     fixture.restart_upgraded_relay();
     fixture.assert_counted_copies_exist();
-}
-
-#[test]
-fn a_handoff_keeps_a_post_whose_deletion_only_the_recipients_have() {
-    let mut fixture = Fixture::start(7, true);
-    let homes = fixture.list_homes();
-    homes.iter().for_each(|&index| fixture.fleet.kill_relay(index));
-    // Otherwise both devices would upload the text to the new homes before the deletion.
-    for host in [fixture.owner, fixture.author] {
-        fixture.fleet.call_device(host, |node, now| node.set_online(now, false));
-    }
-    homes.iter().for_each(|&index| fixture.fleet.drain_relay(index));
-    fixture.change_post(fixture.author, PostChange::Delete);
-    fixture.fleet.call_device(fixture.author, |node, now| node.set_online(now, true));
-    fixture.fleet.wait_until_saved(fixture.author);
-    fixture.fleet.call_device(fixture.owner, |node, now| node.set_online(now, true));
-    homes.iter().for_each(|&index| fixture.fleet.start_relay(index));
-    fixture.fleet.wait_until(|fleet| homes.iter().all(|&index| fleet.get_status(index).tangle_count == 0));
-    fixture.assert_restorable();
 }

@@ -244,3 +244,38 @@ fn an_erasure_without_room_for_a_compaction_survives_a_crash_at_any_call() {
         }
     }
 }
+
+/// Erases a body that was damaged and then supplied again, on a disk with `free_bytes`. Tells whether any of it is left.
+fn erase_damaged_body(free_bytes: u64) -> bool {
+    let (disk, mut feed, large_feed) = (create_disk(), Feed::new(1, 1, 10), Feed::new(2, 5, 30_000));
+    let mut store = open_store(&disk);
+    feed.posts.push(feed.sign_content(vec![feed.posts[3].id()], ERASED_TEXT.to_vec()));
+    ingest_posts(&mut store, large_feed.id, large_feed.get_posts(..));
+    ingest_posts(&mut store, feed.id, feed.get_posts(..));
+    let supply_body = |store: &mut Store| {
+        store.run_until_idle().unwrap();
+        assert!(store.put_bodies(&feed.id, vec![(4, ERASED_TEXT.into())]).unwrap());
+        store.run_until_idle().unwrap();
+    };
+    // A body that is supplied after its header is a blob.
+    store.erase_bodies(&feed.id, &[4]).unwrap();
+    supply_body(&mut store);
+    let (name, offset) = find_bytes(&disk, ERASED_TEXT).unwrap();
+    (offset..offset + 8).for_each(|offset| disk.corrupt_byte(name, offset).unwrap());
+    while store.continue_scrub() {
+        store.run_until_idle().unwrap();
+    }
+    supply_body(&mut store);
+    disk.set_capacity(Some(disk.get_used_bytes() + free_bytes));
+    store.erase_bodies(&feed.id, &[4]).unwrap();
+    store.run_until_idle().unwrap();
+    find_bytes(&disk, &ERASED_TEXT[8..]).is_some()
+}
+
+/// The known issue `full_disk_keeps_damaged_deleted_text`.
+#[test]
+#[should_panic(expected = "the damaged copy is still on the full disk")]
+fn an_erasure_without_room_for_a_compaction_zeroes_a_damaged_copy() {
+    assert!(!erase_damaged_body(1 << 30));
+    assert!(!erase_damaged_body(50_000), "the damaged copy is still on the full disk");
+}

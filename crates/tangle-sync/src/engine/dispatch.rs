@@ -31,6 +31,7 @@ impl Engine {
         let context =
             &mut Context { io, store, connection, decoding, readers, withholding, refills, scan_budget, events };
         let (was_transferring, was_fetch_awaited) = (channel.is_transferring_bodies(), channel.is_fetch_awaited());
+        let was_awaiting_required = channel.awaits_required_bodies();
         let result = action(channel, context).and_then(|()| channel.advance(context));
 
         match result {
@@ -51,7 +52,10 @@ impl Engine {
         if id.is_opener && (!was_delivered || has_ended_transfer) && channel.is_delivered() {
             events.push_back(EngineEvent::Delivered { channel: id, tangle });
         }
-        if was_fetch_awaited && !channel.is_fetch_awaited() {
+        let has_required_bodies = was_awaiting_required && !channel.awaits_required_bodies();
+        if (has_required_bodies && self.watched_fetches.remove(&key))
+            || (was_fetch_awaited && !channel.is_fetch_awaited())
+        {
             self.finished_fetches.push(tangle);
         }
         if channel.is_ack_due() || channel.is_fetching_bodies() {
@@ -99,6 +103,7 @@ impl Engine {
         self.connections.remove_channel(id, key);
         self.subscribers.remove_channel(&tangle, id.connection, key);
         self.parked_channels.remove(&(tangle, key));
+        self.finished_fetches.extend(self.watched_fetches.remove(&key).then_some(tangle));
         Some((id, tangle))
     }
 

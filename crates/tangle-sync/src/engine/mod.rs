@@ -74,6 +74,7 @@ pub struct Engine {
     foreground_tangle: Option<TangleId>,
     /// The tangles in which an awaited fetch has finished.
     finished_fetches: Vec<TangleId>,
+    watched_fetches: BTreeSet<ChannelKey>,
     events: VecDeque<EngineEvent>,
 }
 
@@ -95,6 +96,7 @@ impl Engine {
             blocked_channels: BTreeSet::new(),
             foreground_tangle: None,
             finished_fetches: Vec::new(),
+            watched_fetches: BTreeSet::new(),
             events: VecDeque::new(),
         }
     }
@@ -289,7 +291,13 @@ impl Engine {
 
     /// Tells whether bodies or parts of `tangle` are being requested, sent or committed, in either direction.
     pub fn is_transferring_bodies(&self, tangle: &TangleId) -> bool {
-        let is_transferring = |key| self.channels.get_active(key).is_some_and(Channel::is_transferring_bodies);
+        self.is_transferring_bodies_since(tangle, Duration::ZERO)
+    }
+
+    /// Like [`Self::is_transferring_bodies`], without the channels that await an answer to a request from before `time`.
+    pub fn is_transferring_bodies_since(&self, tangle: &TangleId, time: Duration) -> bool {
+        let is_counted = |channel: &Channel| channel.is_transferring_bodies() && !channel.has_request_before(time);
+        let is_transferring = |key| self.channels.get_active(key).is_some_and(is_counted);
         self.store.has_pending_content(tangle)
             || self.subscribers.list_ungrouped(tangle).into_iter().any(is_transferring)
     }
@@ -314,6 +322,15 @@ impl Engine {
 
     pub fn is_fetch_awaited(&self, channel: ChannelId) -> bool {
         self.find_active_channel(channel).is_some_and(Channel::is_fetch_awaited)
+    }
+
+    /// Tells whether `channel` may be about to bring bodies or parts that every reader needs. If so,
+    /// [`take_finished_fetches`](Self::take_finished_fetches) lists its tangle once it has.
+    pub fn watch_required_fetch(&mut self, channel: ChannelId) -> bool {
+        let key =
+            self.find_active_channel(channel).filter(|found| found.awaits_required_bodies()).map(|found| found.key);
+        self.watched_fetches.extend(key);
+        key.is_some()
     }
 
     pub fn take_finished_fetches(&mut self) -> Vec<TangleId> {

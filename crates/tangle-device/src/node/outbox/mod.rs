@@ -229,7 +229,8 @@ impl Outbox {
         let mut has_progressed = false;
         for id in &receipt.post_ids {
             let Some(&(tangle, index)) = self.locations.get(id) else { continue };
-            if coverage == Coverage::Headers && !restores::is_upload_exhausted(context, &tangle, index, subscriptions)?
+            if coverage == Coverage::Headers
+                && !restores::is_upload_exhausted(context, (&tangle, index), receipt, subscriptions)?
             {
                 continue;
             }

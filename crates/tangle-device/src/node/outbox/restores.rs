@@ -3,7 +3,7 @@
 //! A home's receipt for a restore covers the message and its edits. So a device that uploads any of those awaits the
 //! restore's receipts, whoever signed it. A receipt for the message itself could date from the ban.
 
-use tangle_core::{Graph, TangleId};
+use tangle_core::{Graph, Receipt, TangleId};
 
 use super::Outbox;
 use super::posts::UnsavedPost;
@@ -29,13 +29,14 @@ impl Outbox {
     }
 }
 
-/// Tells whether the device lacks bytes that a receipt for entry `index` covers, and has exchanged all others with its home.
+/// Tells whether the device lacks bytes that a receipt for entry `index` covers, and has nothing left to exchange with the
+/// relay that signed `receipt`.
 ///
 /// A removed member's device does not learn of the edits outside its removal's past, which its restore covers too.
 pub(super) fn is_upload_exhausted(
     context: &mut Context,
-    tangle: &TangleId,
-    index: u32,
+    (tangle, index): (&TangleId, u32),
+    receipt: &Receipt,
     subscriptions: &Subscriptions,
 ) -> Result<bool> {
     if !subscriptions.is_synced(tangle) || context.engine.is_transferring_bodies(tangle) {
@@ -45,6 +46,7 @@ pub(super) fn is_upload_exhausted(
         && subscriptions.is_delivered(&context.engine, tangle)
         && subscriptions.get_refusal(tangle).is_none();
     let store = context.get_store_mut();
-    Ok(!store.has_erasable_coverage(tangle, index)?
-        || may_lack_edits && store.list_erasable_coverage(tangle, index)?.iter().any(|&covered| covered != index))
+    let lacks_bytes = !store.has_erasable_coverage(tangle, index)?
+        || may_lack_edits && store.list_erasable_coverage(tangle, index)?.iter().any(|&covered| covered != index);
+    Ok(lacks_bytes && store.check_content_claims(tangle, index, receipt, !subscriptions.lacks_access(tangle))?)
 }

@@ -198,9 +198,9 @@ impl Courier {
     /// Returns the tangle of the present request, if `receipt` answers it.
     pub fn find_requested_tangle(&self, receipt: &Receipt) -> Option<TangleId> {
         let request = self.request.as_ref()?;
-        let is_subset = receipt.post_ids.iter().all(|post| request.posts.contains_key(post));
+        let is_subset = receipt.get_named_posts().iter().all(|post| request.posts.contains_key(post));
         let is_answer = is_subset
-            && (request.required_posts.iter().all(|post| receipt.post_ids.contains(post))
+            && (request.required_posts.iter().all(|post| receipt.get_named_posts().contains(post))
                 || receipt.verify_coverage() == Some(Coverage::NamedPosts));
         is_answer.then_some(request.tangle)
     }
@@ -214,7 +214,7 @@ impl Courier {
             self.request = None;
             return;
         }
-        request.answers.entry(receipt.relay_key).or_default().extend(&receipt.post_ids);
+        request.answers.entry(receipt.relay_key).or_default().extend(receipt.get_named_posts());
         let complete_answers = request.answers.values().filter(|posts| posts.len() == request.posts.len());
         // A tangle that has grown meanwhile is requested again after the deadline.
         if complete_answers.count() >= REQUIRED_RECEIPT_COUNT

@@ -103,9 +103,7 @@ fn run_parts(args: &Args, outer_namespace: &Path, directory: &Path, output: Outp
     namespaces::enable_loopback(outer_namespace)?;
     let is_complete = args.scenarios.is_empty();
     let scenarios = if is_complete { ScenarioName::value_variants() } else { &args.scenarios };
-    // `Restore` is an expected failure, which tests/cases/restored_text_is_missing_when_current.py runs.
-    let scenarios = scenarios.iter().copied().filter(|name| !is_complete || !matches!(name, ScenarioName::Restore));
-    let parts = is_complete.then_some(None).into_iter().chain(scenarios.map(Some));
+    let parts = is_complete.then_some(None).into_iter().chain(scenarios.iter().copied().map(Some));
     let outcomes = setup::map_in_parallel(parts, |scenario| {
         let name = scenario.and_then(|scenario| scenario.to_possible_value());
         let name = name.map_or_else(|| "rounds".to_owned(), |name| name.get_name().to_owned());
@@ -131,9 +129,8 @@ fn run_parts(args: &Args, outer_namespace: &Path, directory: &Path, output: Outp
         copy_logs(harness.get_directory(), &directory.join(&name))?;
         failures.push(name);
     }
-    // A crash is an assertion only when it happens, and only `Restore` downloads a file.
-    let is_required = |promise: &&Promise| !matches!(promise, Promise::NoCrash | Promise::SavedFilesSurvive);
-    let required = Promise::value_variants().iter().filter(|promise| is_complete && is_required(promise));
+    // A crash is an assertion only when it happens.
+    let required = Promise::value_variants().iter().filter(|promise| is_complete && **promise != Promise::NoCrash);
     report.print_and_conclude(&required.copied().collect::<Vec<_>>(), output)?;
     ensure!(failures.is_empty(), "{failures:?} did not finish");
     Ok(())

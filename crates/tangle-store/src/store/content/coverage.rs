@@ -2,18 +2,86 @@
 
 use std::collections::BTreeSet;
 
-use tangle_core::{ChangeKind, IdentityId, PartSlice, PostId, SliceId, TangleId};
+use tangle_core::{
+    ChangeKind, ChangedValue, ContentClaim, IdentityId, PartSlice, PostId, Receipt, Role, SliceId, TangleId,
+};
 
 use super::bans::MessageState;
 use super::state::EntryState;
 use crate::index::schema::Table;
+use crate::limits::{MAX_CHECKED_EDIT_CLAIMS, MAX_CLAIMED_EDITS};
 use crate::{Result, Store};
+
+impl EntryState {
+    fn list_content_claims(&self) -> Vec<ContentClaim> {
+        let create_claim = |includes_files, is_withheld| ContentClaim { post: self.id, includes_files, is_withheld };
+        let Some(root) = self.root else {
+            return Vec::from_iter((!self.body.is_detached()).then(|| create_claim(false, self.is_withheld)));
+        };
+        let is_stored = |id: SliceId| self.slice_ids.contains(&id.0) || self.withheld_slice_ids.contains(&id.0);
+        // No peer accepts another slice of a restored entry before this one.
+        if !is_stored(root.get_group((root.common_bytes == 0).into())) {
+            return Vec::new();
+        }
+        let (mut claims, file_indexes) = (vec![create_claim(false, self.is_withheld)], root.get_on_demand_indexes());
+        if !file_indexes.is_empty() && file_indexes.map(|index| root.get_group(index)).all(is_stored) {
+            claims.push(create_claim(true, self.is_withheld || !self.withheld_slice_ids.is_empty()));
+        }
+        claims
+    }
+}
+
+/// Keeps the first of `indexes`, which is a message, and the last `max_edit_count` of its edits.
+fn remove_oldest_edits(indexes: &mut Vec<u32>, max_edit_count: usize) {
+    if indexes.len() > 1 + max_edit_count {
+        indexes.drain(1..indexes.len() - max_edit_count);
+    }
+}
 
 impl Store {
     /// Lists the entries whose bytes a receipt for entry `index` covers, if an erasure may have destroyed those: a
     /// message or an edit covers itself, and a restore the message and its edits. Otherwise the result is empty.
     pub fn list_erasable_coverage(&mut self, tangle: &TangleId, index: u32) -> Result<Vec<u32>> {
         Ok(self.read_erasable_coverage(tangle, index)?.0)
+    }
+
+    /// Describes what this store has of the entries that [`Self::list_erasable_coverage`] lists.
+    pub fn list_content_claims(&mut self, tangle: &TangleId, index: u32) -> Result<Vec<ContentClaim>> {
+        let mut indexes = self.list_erasable_coverage(tangle, index)?;
+        remove_oldest_edits(&mut indexes, MAX_CLAIMED_EDITS);
+        Ok(self.read_states(tangle, indexes, usize::MAX)?.iter().flat_map(EntryState::list_content_claims).collect())
+    }
+
+    /// Tells whether, by the claims of its `receipt` for entry `index`, a relay serves all covered bytes that this device
+    /// has. With `has_read_access`, it must also retain none that this device still demands and may fetch.
+    pub fn check_content_claims(
+        &mut self,
+        tangle: &TangleId,
+        index: u32,
+        receipt: &Receipt,
+        has_read_access: bool,
+    ) -> Result<bool> {
+        let ((mut indexes, message), owner) = (self.read_erasable_coverage(tangle, index)?, self.get_owner());
+        let may_fetch = self.read_graph(tangle, |graph| {
+            // The relays may never admit an edit outside the past of `index`.
+            indexes.retain(|&covered| covered == index || graph.is_in_past(covered, index));
+            message.zip(owner).filter(|_| has_read_access).is_some_and(|(message, owner)| {
+                let is_only_removed =
+                    message.winners.iter().all(|winner| winner.kind.get_value() == ChangedValue::Visibility);
+                owner.identity == message.author
+                    || (is_only_removed && graph.get_role(&owner.identity) >= Some(Role::Admin))
+            })
+        })?;
+        remove_oldest_edits(&mut indexes, MAX_CHECKED_EDIT_CLAIMS);
+        let is_claimed = |claim: ContentClaim| receipt.post_ids.contains(&claim.compute_id());
+        Ok(self.read_states(tangle, indexes, usize::MAX)?.iter().all(|state| {
+            let is_retained =
+                |includes_files| is_claimed(ContentClaim { post: state.id, includes_files, is_withheld: true });
+            let awaits_retained_bytes =
+                may_fetch && state.is_restored_here() && (is_retained(false) || is_retained(true));
+            let mut served = state.list_content_claims().into_iter().filter(|claim| !claim.is_withheld);
+            !awaits_retained_bytes && served.all(is_claimed)
+        }))
     }
 
     /// Tells whether this device can upload everything that [`Self::list_erasable_coverage`] lists on a home.

@@ -79,6 +79,12 @@ impl Channel {
         !self.bodies.is_idle()
     }
 
+    /// Tells whether the peer has yet to answer a request that was sent before `time`.
+    pub fn has_request_before(&self, time: Duration) -> bool {
+        let request = self.bodies.fetch.as_ref().and_then(|fetch| fetch.requests.front());
+        request.is_some_and(|request| request.send_time < time)
+    }
+
     /// Sends an empty request. Its answer follows the acceptor's announcement of any fetch that earlier messages cause.
     pub(super) fn await_peer_reaction(&mut self, context: &mut Context) {
         let request_count = self.bodies.fetch.as_ref().map_or(0, |fetch| fetch.requests.len());
@@ -93,6 +99,12 @@ impl Channel {
 
     pub fn is_fetching_bodies(&self) -> bool {
         self.bodies.fetch.is_some()
+    }
+
+    /// Tells whether bytes that every reader needs may be about to arrive. A parked message may be a notice.
+    pub fn awaits_required_bodies(&self) -> bool {
+        let is_fetching = self.bodies.fetch.as_ref().is_some_and(|fetch| fetch.has_work(Urgency::Required));
+        is_fetching || !self.parked_messages.is_empty()
     }
 
     /// Makes [`is_fetch_awaited`](Self::is_fetch_awaited) hold until the present demands are answered and committed.

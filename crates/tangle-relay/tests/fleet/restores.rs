@@ -1,0 +1,233 @@
+//! When a restore counts as saved, and what a current reader then has.
+
+use std::time::Duration;
+
+use tangle_core::Role;
+use tangle_device::AccessChange;
+use tangle_device::view::{PostChange, TextState};
+use tangle_virtual::{HostId, NetworkOptions, Stop};
+
+use crate::fleet::{CONVERGENCE_TIMEOUT, Fleet};
+use crate::retained_copies::{EDITED_TEXT, Fixture};
+
+impl Fixture {
+    fn start_restore(&mut self) {
+        let (feed, post, change) = (self.feed, self.post, PostChange::Restore);
+        self.fleet.call_device(self.author, |node, now| node.change_post(now, feed, post, change, None)).unwrap();
+    }
+
+    /// Stops the author's device in the first step in which it has no unsaved post.
+    #[track_caller]
+    fn stop_author_when_saved(&mut self) {
+        self.fleet.wait_until_saved(self.author);
+        self.fleet.network.stop_node(self.author, Stop::Kill);
+    }
+
+    /// Takes `device` offline, and cuts its links to all relays except `gateway`.
+    fn restrict_gateway(&mut self, device: HostId, gateway: usize) {
+        self.fleet.set_online(device, false);
+        self.fleet.network.run_for(Duration::from_secs(1));
+        let other_hosts = self.fleet.hosts.iter().filter(|host| **host != self.fleet.hosts[gateway]);
+        self.fleet.network.cut_links(other_hosts.map(|host| (device, *host)));
+        // A device first dials the gateway that last worked.
+        self.fleet.set_online(device, true);
+        self.fleet.wait_until_device_is_current(device);
+        self.fleet.set_online(device, false);
+        self.fleet.network.run_for(Duration::from_secs(1));
+    }
+
+    #[track_caller]
+    fn assert_owner_has_text_when_current(&mut self) {
+        self.fleet.set_online(self.owner, true);
+        self.fleet.wait_until_device_is_current(self.owner);
+        assert_eq!(self.read_text(self.owner), (TextState::Edited, EDITED_TEXT.to_owned()));
+    }
+}
+
+/// Until its first tick, a relay with a new disk withholds the members-only feed, and may lack the retained copy.
+#[test]
+fn a_restore_through_a_home_with_a_new_disk_is_saved_only_with_its_text() {
+    for downtime_ms in [0, 100, 200] {
+        let latency = Duration::from_micros(100)..=Duration::from_millis(1);
+        let mut fleet = Fleet::create_with(3, 1, NetworkOptions { latency, ..NetworkOptions::default() });
+        fleet.start_relays();
+        let mut fixture @ Fixture { owner, author, .. } = Fixture::start_with(fleet, true, false);
+        fixture.change_post(author, PostChange::Delete);
+        fixture.fleet.set_online(owner, false);
+        fixture.restrict_gateway(author, 0);
+        fixture.fleet.wipe_relay(0);
+        fixture.fleet.network.run_for(Duration::from_millis(downtime_ms));
+        fixture.fleet.start_relay(0);
+        fixture.wait_until_replicated();
+        fixture.fleet.set_online(author, true);
+        fixture.fleet.wait_until_device_is_current(author);
+        fixture.start_restore();
+        fixture.stop_author_when_saved();
+        fixture.fleet.network.run_for(CONVERGENCE_TIMEOUT);
+        fixture.assert_owner_has_text_when_current();
+    }
+}
+
+#[test]
+fn a_restore_is_not_saved_while_only_other_homes_than_the_serving_one_retain_its_text() {
+    let mut fixture @ Fixture { owner, author, .. } = Fixture::start(3, true);
+    fixture.set_retention(0, Duration::from_secs(1));
+    fixture.change_post(author, PostChange::Delete);
+    fixture.skip_time(Duration::from_hours(3));
+    assert_eq!(fixture.list_holders(), [1, 2]);
+    fixture.fleet.set_online(owner, false);
+    fixture.restrict_gateway(author, 0);
+    fixture.fleet.set_online(author, true);
+    fixture.change_post(author, PostChange::Restore);
+    fixture.fleet.assert_during(CONVERGENCE_TIMEOUT, |fleet| fleet.get_device(author).get_unsaved_count() == 1);
+    fixture.fleet.network.heal_links();
+    fixture.fleet.kill_relay(0);
+    fixture.stop_author_when_saved();
+    fixture.assert_owner_has_text_when_current();
+}
+
+/// ```text
+/// post ── edit ── second edit (erased before any upload) ── deletion ── restore
+/// ```
+#[test]
+fn a_restore_with_a_lost_edit_is_saved_only_once_two_homes_serve_the_other_texts() {
+    let mut fixture @ Fixture { owner, author, feed, .. } = Fixture::start(4, false);
+    let [serving_home, second_home, third_home, gateway] = fixture.fleet.rank_relays(&feed).try_into().unwrap();
+    fixture.restrict_gateway(author, gateway);
+    fixture.change_post(author, PostChange::Edit { text: "an edit that no relay gets".into() });
+    fixture.change_post(author, PostChange::Delete);
+    fixture.fleet.set_online(author, true);
+    fixture.fleet.network.run_for(CONVERGENCE_TIMEOUT);
+    fixture.fleet.set_online(owner, false);
+
+    // The serving home is cut off from the other two after they have the restore, and before it has the texts.
+    let post_count = fixture.fleet.get_post_count(serving_home, &feed);
+    fixture.fleet.network.set_disk_delay(author, Duration::from_millis(200));
+    fixture.start_restore();
+    let fleet = &mut fixture.fleet;
+    fleet.wait_until(|fleet| fleet.get_post_count(serving_home, &feed) > post_count);
+    fleet.network.run_for(Duration::from_millis(100));
+    fleet.network.cut_links([second_home, third_home].map(|home| (fleet.hosts[serving_home], fleet.hosts[home])));
+    fixture.stop_author_when_saved();
+
+    fixture.fleet.wipe_relay(serving_home);
+    fixture.fleet.network.heal_links();
+    fixture.fleet.start_relay(serving_home);
+    fixture.fleet.network.run_for(CONVERGENCE_TIMEOUT);
+    fixture.assert_owner_has_text_when_current();
+}
+
+/// Relay 2 commits the restore during the owner's read, and then needs a round trip to the others for the text.
+#[test]
+fn the_third_home_of_a_saved_restore_is_current_only_with_its_text() {
+    for has_file in [false, true] {
+        let mut fixture @ Fixture { owner, author, .. } = Fixture::start(3, has_file);
+        fixture.change_post(author, PostChange::Delete);
+        fixture.restrict_gateway(author, 0);
+        fixture.restrict_gateway(owner, 2);
+        let fleet = &mut fixture.fleet;
+        fleet.set_online(author, true);
+        fleet.wait_until_device_is_current(author);
+        fleet.network.set_paused(fleet.hosts[2], true);
+        fixture.start_restore();
+        fixture.stop_author_when_saved();
+        let fleet = &mut fixture.fleet;
+        fleet.network.set_disk_delay(fleet.hosts[2], Duration::from_millis(140));
+        fleet.network.set_paused(fleet.hosts[2], false);
+        (0..2).for_each(|index| fleet.network.set_extra_delay(fleet.hosts[index], Duration::from_millis(100)));
+        fixture.assert_owner_has_text_when_current();
+    }
+}
+
+/// A home asks each removed member for the lost edit, since their channels are in no broadcast group.
+#[test]
+fn silent_former_members_do_not_block_the_receipts_of_a_restore_with_a_lost_edit() {
+    let mut fixture @ Fixture { owner, author, feed, .. } = Fixture::start_with(Fleet::start(3), false, false);
+    let members = [0, 1].map(|gateway| {
+        let (member, _) = fixture.fleet.start_author(0);
+        let contact = fixture.fleet.get_device(member).get_status().contact.parse().unwrap();
+        fixture.fleet.call_device(owner, |node, now| node.grant_role(now, feed, vec![contact], Role::Writer)).unwrap();
+        fixture.fleet.call_device(member, |node, now| node.follow_feed(now, feed)).unwrap();
+        fixture.restrict_gateway(member, gateway);
+        fixture.fleet.set_online(member, true);
+        member
+    });
+    let identities = members.map(|member| fixture.fleet.get_device(member).get_identity()).to_vec();
+    let removal = AccessChange::Remove { feed, identities, is_cascading: false };
+    fixture.fleet.call_device(owner, |node, now| node.start_access_change(now, removal)).unwrap();
+    fixture.fleet.set_online(author, false);
+    for change in
+        [PostChange::Edit { text: "an edit that no relay gets".into() }, PostChange::Delete, PostChange::Restore]
+    {
+        fixture.change_post(author, change);
+    }
+    members.into_iter().for_each(|member| fixture.fleet.network.set_paused(member, true));
+    fixture.fleet.set_online(author, true);
+    fixture.stop_author_when_saved();
+    fixture.fleet.network.run_for(CONVERGENCE_TIMEOUT);
+    fixture.assert_owner_has_text_when_current();
+}
+
+/// The status passes before any scrub, but each refill reads the damaged copy or uses the intact one.
+#[test]
+fn disks_can_be_replaced_in_turn_beside_undetected_damage() {
+    for (is_deleted, damaged_relay) in (0..3).flat_map(|index| [(false, index), (true, index)]) {
+        let mut fixture @ Fixture { author, .. } = Fixture::start(3, true);
+        if is_deleted {
+            fixture.change_post(author, PostChange::Delete);
+        }
+        fixture.fleet.set_online(author, false);
+        fixture.damage_file(damaged_relay);
+        fixture.wait_until_replicated();
+        assert_eq!(fixture.fleet.get_status(damaged_relay).damage_count, 0);
+        (0..3).for_each(|index| fixture.replace_disk(index));
+        if !is_deleted {
+            // This erases the author's own copy.
+            fixture.change_post(author, PostChange::Delete);
+        }
+        fixture.fleet.set_online(author, true);
+        fixture.assert_restorable();
+    }
+}
+
+fn assert_restorable_after_handoff_without_deletion(are_disks_full: bool) {
+    let mut fixture = Fixture::start(7, true);
+    let homes = fixture.list_homes();
+    homes.iter().for_each(|&index| fixture.fleet.kill_relay(index));
+    // Otherwise both devices would upload the text to the new homes before the deletion.
+    for host in [fixture.owner, fixture.author] {
+        fixture.fleet.call_device(host, |node, now| node.set_online(now, false));
+    }
+    homes.iter().for_each(|&index| fixture.fleet.drain_relay(index));
+    fixture.change_post(fixture.author, PostChange::Delete);
+    fixture.fleet.call_device(fixture.author, |node, now| node.set_online(now, true));
+    fixture.fleet.wait_until_saved(fixture.author);
+    fixture.fleet.call_device(fixture.owner, |node, now| node.set_online(now, true));
+    for &index in &homes {
+        fixture.fleet.start_relay(index);
+        fixture.fleet.disks[index].set_capacity(are_disks_full.then_some(0));
+    }
+    fixture.fleet.wait_until(|fleet| {
+        homes.iter().all(|&index| {
+            fleet.get_status(index).substitute_count == 0
+                && (are_disks_full || fleet.get_status(index).tangle_count == 0)
+                && fleet.get_status(index).roster_version == fleet.roster.roster.version
+        })
+    });
+    assert!(homes.iter().all(|&index| fixture.fleet.get_status(index).is_writable != are_disks_full));
+    homes.iter().for_each(|&index| fixture.fleet.wipe_relay(index));
+    homes.iter().for_each(|&index| fixture.fleet.remove_relay(index));
+    fixture.assert_restorable();
+}
+
+#[test]
+fn a_handoff_keeps_a_post_whose_deletion_only_the_recipients_have() {
+    assert_restorable_after_handoff_without_deletion(false);
+}
+
+/// The known issue `full_disk_handoff_drops_unseen_deletion`.
+#[test]
+#[should_panic(expected = "left: (Missing, \"\")")]
+fn a_handoff_from_full_disks_keeps_a_post_whose_deletion_only_the_recipients_have() {
+    assert_restorable_after_handoff_without_deletion(true);
+}
