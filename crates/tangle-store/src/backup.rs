@@ -10,6 +10,7 @@ use crate::check::{CheckDepth, check_records};
 use crate::disk::{Disk, FileName, SECTOR_BYTES, TreeName, is_data_loss, read_if_intact};
 use crate::format::{read_format_version, write_format_file};
 use crate::limits::{MAX_BACKUP_ATTEMPTS, MAX_MAINTENANCE_STEP_BYTES};
+use crate::log::last_segment::find_recorded_segment;
 use crate::migration::version_1::SNAPSHOT_FILES;
 use crate::{Result, StoreError};
 
@@ -35,6 +36,8 @@ pub fn back_up_store(source: &dyn Disk, destination: Arc<dyn Disk>) -> Result<Ba
     let mut copied_lengths = BTreeMap::new();
     for _ in 0..MAX_BACKUP_ATTEMPTS {
         let (version, roots) = (read_format_version(source)?, read_root_files(source)?);
+        // After `copy_files`, this could name a segment that is newer than the copy.
+        let recorded_segment = find_recorded_segment(&source.list_files()?);
         copy_files(source, &*destination, &mut copied_lengths)?;
         // A file that a root file needs is deleted only after that one is replaced, and one of an older format only
         // after the format file is.
@@ -50,6 +53,9 @@ pub fn back_up_store(source: &dyn Disk, destination: Arc<dyn Disk>) -> Result<Ba
         for (name, contents) in roots.into_iter().chain(unsynced.map(|contents| (FileName::Unsynced, contents))) {
             destination.replace_file(name, &contents)?;
             byte_count += contents.len() as u64;
+        }
+        if let Some(segment) = recorded_segment {
+            destination.create_file(FileName::LastSegment(segment))?;
         }
         // The format file comes last, so that an interrupted backup is never taken for a store.
         destination.sync_directory()?;

@@ -215,16 +215,20 @@ fn each_segment_or_pack_that_is_lost_together_with_the_index_is_reported() {
         }
         store.run_until_idle().unwrap();
         assert!(!Store::open(copy_without_index(&intact_disk), options.clone()).unwrap().get_open_report().is_damaged);
+        back_up_store(&*intact_disk, create_disk()).unwrap();
         let is_log_file = |name: &FileName| matches!(name, FileName::Segment(_) | FileName::Pack(_));
         for name in intact_disk.list_files().unwrap().into_iter().filter(is_log_file) {
             let disk = copy_without_index(&intact_disk);
             disk.remove_file(name).unwrap();
             assert!(!check_store(disk.clone()).unwrap().problems.is_empty(), "{name} after slice {index}");
+            let result = back_up_store(&*disk, create_disk());
+            assert!(matches!(result, Err(StoreError::BackupDamaged { .. })), "{name} after slice {index}: {result:?}");
             let mut store = Store::open(disk.clone(), options.clone()).unwrap();
             assert!(store.get_open_report().is_damaged, "{name} after slice {index}");
             store.put_value(b"has_lost_data", Vec::new());
             ingest_posts(&mut store, feed.id, feed.get_posts(..));
             store.close().unwrap();
+            back_up_store(&*disk, create_disk()).unwrap();
             let mut store = Store::open(disk, options.clone()).unwrap();
             assert!(!store.get_open_report().is_damaged, "{name} after slice {index} is reported again");
             assert_eq!(read_all_posts(&mut store, feed.id).len(), feed.posts.len());
