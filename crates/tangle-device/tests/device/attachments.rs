@@ -28,12 +28,22 @@ pub fn start_feed() -> (World, TangleId, [HostId; 2]) {
 }
 
 pub fn publish_file(world: &mut World, author: HostId, feed: TangleId) -> AttachmentId {
+    publish_file_with_key(world, author, feed, None)
+}
+
+pub fn publish_file_with_key(
+    world: &mut World,
+    author: HostId,
+    feed: TangleId,
+    app_key: Option<tangle_core::PublicKey>,
+) -> AttachmentId {
     let file = NewAttachment { name: "beans.jpg".into(), media_type: "image/jpeg".into(), data: create_data() };
     let attachments =
         EncryptedAttachments::encrypt(&[file], &mut rand_chacha::ChaCha20Rng::from_seed(world.draw_seed())).ok();
     let request = PublishRequest {
         bodies: vec![encode_message("photo".into(), None).unwrap()],
         attachments,
+        app_key,
         ..Default::default()
     };
     AttachmentId { feed, post: world.call(author, |node, now| node.publish(now, feed, request)).unwrap()[0], index: 0 }

@@ -14,7 +14,7 @@ use tangle_virtual::{HostId, Stop};
 use crate::attachments::publish_file;
 use crate::support::{TIMEOUT, World, get_address, open_store};
 
-fn announce_to_each_other(world: &mut World, hosts: &[HostId]) {
+pub fn announce_to_each_other(world: &mut World, hosts: &[HostId]) {
     for &host in hosts {
         for &other in hosts.iter().filter(|other| **other != host) {
             world.network.deliver_event(host, Event::Discovered { address: get_address(other) });
@@ -275,7 +275,7 @@ fn a_sync_ends_although_every_round_repeats_a_post_of_a_withheld_feed() {
 }
 
 /// Returns `N` offline writers of one feed, all of whose posts are saved.
-fn start_offline_members<const N: usize>(world: &mut World) -> ([HostId; N], TangleId) {
+pub fn start_offline_members<const N: usize>(world: &mut World) -> ([HostId; N], TangleId) {
     let hosts = [(); N].map(|()| world.add_person());
     let feed = world.create_feed(hosts[0]);
     hosts[1..].iter().for_each(|&member| world.add_member(hosts[0], feed, member, Role::Writer));

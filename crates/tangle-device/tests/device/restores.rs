@@ -14,12 +14,12 @@ use crate::support::*;
 
 const LATE_TEXT: &str = "a late edit";
 
-fn change_post(world: &mut World, host: HostId, (feed, post): (TangleId, PostId), change: PostChange) {
+pub fn change_post(world: &mut World, host: HostId, (feed, post): (TangleId, PostId), change: PostChange) {
     world.call(host, |node, now| node.change_post(now, feed, post, change, None)).unwrap();
     world.network.run_for(Duration::from_secs(2));
 }
 
-fn get_post(world: &mut World, host: HostId, (feed, post): (TangleId, PostId)) -> RenderedPost {
+pub fn get_post(world: &mut World, host: HostId, (feed, post): (TangleId, PostId)) -> RenderedPost {
     world.call(host, |node, _| node.get_post(feed, post)).unwrap().stored.unwrap().0
 }
 

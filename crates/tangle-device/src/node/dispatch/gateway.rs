@@ -31,6 +31,11 @@ impl DeviceNode {
                 }
                 Finding::Answered => self.eviction.resume_steps(),
                 Finding::Deletable(feed) => {
+                    // A peer's channel can outlast the delivery of the own posts, and would postpone the deletion.
+                    let mut channels = self.context.engine.list_channels(&feed).into_iter();
+                    if !channels.any(|channel| self.gateway.is_session(channel.connection)) {
+                        self.context.engine.close_tangle(io, &feed, tangle_sync::CloseReason::NotFollowed);
+                    }
                     let audited_count = self.get_store().get_committed_log(&feed).len();
                     self.run_step(now, feed, "delete a feed that was left", move |node, _| {
                         // The feed may have changed while this step was parked.

@@ -69,6 +69,7 @@ impl Node for DeviceNode {
             self.propagate_changes(now);
             self.flush_gateway(now, io);
             let change_count = self.context.change_count;
+            self.update_temporary_feeds(now);
             self.call_peers(now, io, Peers::flush);
             let has_lookups = self.flush_invites(now, io);
             if has_lookups || self.context.change_count != change_count {
@@ -353,6 +354,15 @@ impl DeviceNode {
                             Ok(())
                         });
                     } else {
+                        // The peer may have brought the earlier keys that the gateway's identity log lacks.
+                        if matches!(event, EngineEvent::Synced { .. }) && self.access.recovery.is_incomplete() {
+                            self.run_step(now, tangle, "complete the recovery", |node, now| {
+                                if !node.subscriptions.is_synced(&node.context.identity.id) {
+                                    return Ok(());
+                                }
+                                node.access.recovery.handle_synced_log(&mut node.context, now, false)
+                            });
+                        }
                         self.call_peers(now, io, |peers, scope| {
                             peers.handle_channel_event(scope, channel.connection, event)
                         });

@@ -42,8 +42,10 @@ pub(crate) struct FeedList {
     pub unfollowed: BTreeSet<TangleId>,
     /// The feed lists that this device's key syncs. A later one overrides an earlier one.
     pub lists: Vec<TangleId>,
-    /// Grows whenever `followed` or `lists` changes.
+    /// Grows whenever `followed`, `lists` or `temporary_feeds` changes.
     pub generation: u64,
+    /// The feeds that are not followed, and that the device syncs with direct peers for now.
+    temporary_feeds: BTreeSet<TangleId>,
     entries: BTreeMap<TangleId, ListEntries>,
     /// The feeds of this device's key, if it is an app key.
     scope: Vec<TangleId>,
@@ -91,9 +93,19 @@ impl FeedList {
         Ok(self.is_followed(feed).then_some(()).ok_or(FeedError::NotFollowed { feed: *feed })?)
     }
 
-    /// Returns the identity log, the feed lists and the followed feeds.
+    /// Returns the identity log, the feed lists and the feeds of [`Self::iterate_offered_feeds`].
     pub fn list_tangles(&self, context: &Context) -> Vec<TangleId> {
-        [&context.identity.id].into_iter().chain(&self.lists).chain(&self.followed).copied().collect()
+        [&context.identity.id].into_iter().chain(&self.lists).copied().chain(self.iterate_offered_feeds()).collect()
+    }
+
+    /// Iterates over the feeds that the device syncs with direct peers.
+    pub fn iterate_offered_feeds(&self) -> impl Iterator<Item = TangleId> {
+        self.followed.union(&self.temporary_feeds).copied()
+    }
+
+    pub fn set_temporary_feeds(&mut self, feeds: BTreeSet<TangleId>) {
+        self.generation += u64::from(self.temporary_feeds != feeds);
+        self.temporary_feeds = feeds;
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {

@@ -299,6 +299,20 @@ impl Invites {
         })
     }
 
+    /// Lists the feeds with a recent request to join and, unless `is_relay_expected`, those with an open invite.
+    pub fn list_feeds_to_answer(
+        &self,
+        context: &Context,
+        now: Time,
+        feed_list: &FeedList,
+        is_relay_expected: bool,
+    ) -> Vec<TangleId> {
+        let records = self.iterate_answerable(context, now, feed_list).filter(|record| {
+            self.lookups.contains(&record.feed) || !is_relay_expected && record.state == InviteState::Open
+        });
+        records.map(|record| record.feed).collect()
+    }
+
     /// Lists the mailboxes to watch. Those that no other device is sure to watch come first.
     fn list_mailboxes(&self, context: &Context, now: Time, feed_list: &FeedList) -> Vec<MailboxId> {
         let mut records: Vec<_> = self.iterate_answerable(context, now, feed_list).collect();

@@ -132,8 +132,9 @@ impl KeyRepair {
         self.identity.flush(context, now, has_caught_up(&context.identity.id));
         let key_generation = context.get_key_generation();
         if std::mem::replace(&mut self.key_generation, key_generation) != key_generation {
-            let unsettled =
-                self.feeds.iter().filter(|(feed, state)| !state.is_settled && !self.unsynced_feeds.contains(feed));
+            // `needs_phrase` must not wait for a relay.
+            let is_deferred = |feed| self.unsynced_feeds.contains(feed) && !self.feeds_needing_phrase.contains(feed);
+            let unsettled = self.feeds.iter().filter(|(feed, state)| !state.is_settled && !is_deferred(*feed));
             self.check_times.extend(unsettled.map(|(feed, _)| (*feed, Duration::ZERO)));
         }
         let due_feeds = self.check_times.extract_if(.., |_, time| *time <= now.monotonic).map(|(feed, _)| feed);

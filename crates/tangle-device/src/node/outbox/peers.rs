@@ -27,6 +27,16 @@ impl Outbox {
         Some(self.tangles.get(tangle)?.posts.range(..committed_count).next_back()?.1.id)
     }
 
+    /// Tells whether the newest unsaved post of `tangle` lacks a peer copy, or is a key notice, which every member needs.
+    pub fn needs_peer_delivery(&self, tangle: &TangleId) -> bool {
+        self.tangles.get(tangle).is_some_and(|outbox| {
+            outbox
+                .posts
+                .last_key_value()
+                .is_some_and(|(index, post)| post.is_key_notice || !outbox.has_peer_copy(*index))
+        })
+    }
+
     /// Records that a peer has committed `post`, and so its causal past. That includes the files of `post` if `has_files`,
     /// and no other files.
     pub fn handle_peer_copy(
@@ -39,11 +49,19 @@ impl Outbox {
         let store = context.get_store_mut();
         let Some(index) = store.read_graph(&tangle, |graph| graph.get_index(&post))? else { return Ok(()) };
         outbox.scan_for_files(store, &tangle, index + 1)?;
+        // A restore has the files of its message.
+        let mut copied_indexes = Vec::new();
+        for &other in outbox.uncopied_files.range(index..).filter(|_| has_files) {
+            if other == index || store.list_erasable_coverage(&tangle, other)?.contains(&index) {
+                copied_indexes.push(other);
+            }
+        }
         let has_new_copies = outbox.add_peer_copies(store, &tangle, index)?;
         if has_new_copies {
             PEER_COPIES.put(store, &tangle.0, &post);
         }
-        if (has_files && outbox.uncopied_files.remove(&index)) || has_new_copies {
+        outbox.uncopied_files.retain(|index| !copied_indexes.contains(index));
+        if !copied_indexes.is_empty() || has_new_copies {
             let posts = outbox.uncopied_files.iter().map(|index| outbox.posts[index].id);
             UNCOPIED_FILES.put(store, &tangle.0, &posts.collect());
             context.record_change();
@@ -104,7 +122,8 @@ impl TangleOutbox {
         self.peer_copies.len() - self.uncopied_files.intersection(&self.peer_copies).count()
     }
 
-    /// Adds the unreported posts below `end_index` that have files to `uncopied_files`. A parked call keeps its progress.
+    /// Adds the unreported posts below `end_index` that have or restore files to `uncopied_files`.
+    /// A parked call keeps its progress.
     fn scan_for_files(&mut self, store: &mut Store, tangle: &TangleId, end_index: u32) -> Result<()> {
         while self.file_scan_index < end_index {
             let indexes = self.posts.range(self.file_scan_index..end_index).map(|(index, _)| *index);
@@ -114,7 +133,19 @@ impl TangleOutbox {
                 break;
             }
             for (index, (_, body)) in indexes.zip(payloads) {
-                let has_files = body.get_parts_root().is_some_and(|root| !root.get_on_demand_indexes().is_empty());
+                let mut roots = vec![body.get_parts_root()];
+                if store.read_graph(tangle, |graph| {
+                    graph
+                        .iterate_non_content_indexes(index.min(graph.len())..graph.len().min(index + 1))
+                        .next()
+                        .is_some()
+                })? {
+                    for covered_index in store.list_erasable_coverage(tangle, index)? {
+                        let payloads = store.read_payloads(tangle, [covered_index].into_iter(), SCAN_BYTES)?;
+                        roots.extend(payloads.iter().map(|(_, body)| body.get_parts_root()));
+                    }
+                }
+                let has_files = roots.into_iter().flatten().any(|root| !root.get_on_demand_indexes().is_empty());
                 self.uncopied_files.extend(has_files.then_some(index));
                 self.file_scan_index = index + 1;
             }

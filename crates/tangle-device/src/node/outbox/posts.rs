@@ -23,6 +23,7 @@ pub(super) struct UnsavedPost {
     pub timestamp: u64,
     /// The relay of the post's one receipt.
     pub relay: Option<PublicKey>,
+    pub is_key_notice: bool,
 }
 
 /// One pass over the unsaved posts, oldest first, that names each of them.
@@ -221,7 +222,9 @@ pub(super) fn list_own_posts(
     let describe_post = |index| {
         // An `identity_root` has no time of its own.
         let timestamp = graph.get_timestamp(if index == 0 { graph.len() - 1 } else { index });
-        (index, UnsavedPost { id: graph.get_id(index), timestamp, relay: None })
+        let is_key_notice =
+            graph.get_control_post(index).is_some_and(|post| *post.kind() == tangle_core::Kind::KeyNotice);
+        (index, UnsavedPost { id: graph.get_id(index), timestamp, relay: None, is_key_notice })
     };
     (range.start..range.end.min(graph.len())).filter(is_own).map(describe_post).collect()
 }
@@ -233,7 +236,7 @@ mod tests {
     fn create_outbox(post_count: u32) -> TangleOutbox {
         let create_post = |index: u32| {
             let id = PostId::from_bytes(std::array::from_fn(|position| index.to_be_bytes()[position % 4]));
-            (index, UnsavedPost { id, timestamp: 0, relay: None })
+            (index, UnsavedPost { id, timestamp: 0, relay: None, is_key_notice: false })
         };
         TangleOutbox { posts: (0..post_count).map(create_post).collect(), ..TangleOutbox::default() }
     }
@@ -271,7 +274,8 @@ mod tests {
     #[test]
     fn stalled_request_also_names_the_first_unsaved_post() {
         let ids = [0, 1, 2].map(|byte| PostId::from_bytes([byte; 32]));
-        let posts = (0..).zip(ids.map(|id| UnsavedPost { id, timestamp: 0, relay: None })).collect();
+        let posts =
+            (0..).zip(ids.map(|id| UnsavedPost { id, timestamp: 0, relay: None, is_key_notice: false })).collect();
         let mut outbox = TangleOutbox { posts, ..TangleOutbox::default() };
         assert_eq!(outbox.select_requests(3, false), [ids[2]]);
         assert_eq!(outbox.select_requests(3, true), [ids[2]]);

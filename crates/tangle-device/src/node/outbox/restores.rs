@@ -18,7 +18,10 @@ impl Outbox {
         for (_, id) in store.list_unsaved_restores(Some(&tangle)) {
             let describe_post = |graph: &Graph| {
                 let index = graph.get_index(&id)?;
-                Some((index, UnsavedPost { id, timestamp: graph.get_timestamp(index), relay: None }))
+                Some((
+                    index,
+                    UnsavedPost { id, timestamp: graph.get_timestamp(index), relay: None, is_key_notice: false },
+                ))
             };
             if let Some((index, post)) = store.read_graph(&tangle, describe_post)? {
                 self.add_posts(tangle, vec![(index, post)]);

@@ -220,7 +220,7 @@ impl Peers {
         };
         let mut tangles = match is_same_person {
             true => scope.feed_list.list_tangles(scope.context),
-            false => [Vec::from_iter(scope.feed_list.followed.iter().copied()), vec![*identity, own_identity]].concat(),
+            false => scope.feed_list.iterate_offered_feeds().chain([*identity, own_identity]).collect(),
         };
         tangles.retain(|tangle| named_feeds.binary_search(tangle).is_err());
         tangles.extend(named_feeds);

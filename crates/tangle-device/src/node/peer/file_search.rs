@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use rand::seq::SliceRandom;
-use tangle_core::{PostId, PublicKey, TangleId};
+use tangle_core::{KeyLevel, PostId, PublicKey, TangleId};
 use tangle_store::{Store, StoreError};
 use tangle_sync::{ConnectionId, Time};
 
@@ -55,6 +55,8 @@ struct Request {
     first_part: Option<u32>,
     /// The post and its author's key, once they are read.
     post: Option<(PostId, PublicKey)>,
+    /// The key that added the author's key, if that is an app key. Its device normally stores the app's files.
+    host_key: Option<PublicKey>,
     /// The connection on which the request was passed towards the author.
     next_hop: Option<ConnectionId>,
 }
@@ -72,7 +74,13 @@ impl FileSearch {
         for (index, end_part) in Vec::from_iter(self.requests.keys().copied()) {
             if store.list_missing_slices(tangle, index)?.is_empty() {
                 self.requests.remove(&(index, end_part));
-            } else if let Some(Request { post: post @ None, .. }) = self.requests.get_mut(&(index, end_part)) {
+            } else if let Some(Request { post: post @ None, host_key, .. }) = self.requests.get_mut(&(index, end_part))
+            {
+                *host_key = store.read_graph(tangle, |graph| {
+                    let (identity, key) = (index < graph.len()).then(|| graph.get_author(index))?;
+                    let info = graph.list_keys(&identity).into_iter().find(|info| info.key == key)?;
+                    (info.level == KeyLevel::App).then_some(info.added_by)
+                })?;
                 *post = store.read_graph(tangle, |graph| {
                     (index < graph.len()).then(|| (graph.get_id(index), graph.get_author(index).1))
                 })?;
@@ -222,6 +230,10 @@ impl Peers {
         let mut reports = Vec::new();
         for (&(_, end_part), request) in &mut tree.file_search.requests {
             let Request { first_part: Some(first_part), post: Some((post, author)), .. } = *request else { continue };
+            let author = request
+                .host_key
+                .filter(|_| tree.topology.find_advertisement(author.into()).is_none())
+                .unwrap_or(author);
             if author == scope.context.key || self.connections.values().any(|peer| peer.key == author) {
                 continue;
             }

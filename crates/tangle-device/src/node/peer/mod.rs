@@ -26,6 +26,7 @@ mod remembered;
 mod reports;
 mod selection;
 mod standby;
+mod temporary_feeds;
 mod topology;
 mod tree;
 mod turns;
@@ -153,6 +154,8 @@ pub(super) struct Peers {
     overlay: overlay::Overlay,
     uplink: uplink::UplinkSharing,
     courier: courier::Courier,
+    /// Whether the device had no relay that saves posts at the last flush.
+    needs_receipts: bool,
     /// The log entries with new parts that await a commit or a read before their report.
     unreported_parts: BTreeSet<(TangleId, u32)>,
     pub parking: parking::Parking,
@@ -202,6 +205,7 @@ impl Peers {
             uplink: Default::default(),
             parking: Default::default(),
             courier: courier::Courier::load(context.get_store()),
+            needs_receipts: false,
             unreported_parts: BTreeSet::new(),
             remembered: Default::default(),
             syncs: Default::default(),
@@ -325,6 +329,7 @@ impl Peers {
         self.update_dormancy(scope);
         self.report_committed_files(scope);
         self.report_write_stall(scope);
+        self.report_relay_loss(scope);
         for connection in self.connections.keys().copied().collect::<Vec<_>>() {
             self.advance_key_check(scope, connection);
             let Some(peer) = self.connections.get_mut(&connection) else { continue };

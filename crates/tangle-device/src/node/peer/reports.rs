@@ -26,7 +26,7 @@ pub(super) type PendingReports = VecDeque<(ChannelId, Report)>;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) enum Report {
-    /// The sender's newest unsaved post. `needs_receipts` says that the sender has no relay.
+    /// The sender's newest unsaved post. `needs_receipts` says that the sender has no relay that saves it.
     Unsaved { post: PostId, needs_receipts: bool },
     /// The answer to `Unsaved`, once the sender has committed the post.
     Committed(PostId),
@@ -114,6 +114,19 @@ impl Peers {
             self.apply_pending_reports(scope, channel.connection, *tangle);
             if is_local && let Some(report) = create_unsaved_report(scope, tangle) {
                 self.send_report(scope, channel, tangle, report);
+            }
+        }
+    }
+
+    /// Repeats the `Unsaved` reports when `lacks_receipts` becomes true, because the earlier ones requested no receipts.
+    pub(super) fn report_relay_loss(&mut self, scope: &mut Scope) {
+        if std::mem::replace(&mut self.needs_receipts, lacks_receipts(scope)) || !self.needs_receipts {
+            return;
+        }
+        for tangle in scope.outbox.list_tangles() {
+            let Some(report) = create_unsaved_report(scope, tangle) else { continue };
+            for channel in scope.context.engine.list_channels(tangle) {
+                self.send_report(scope, channel, tangle, report.clone());
             }
         }
     }
@@ -224,7 +237,7 @@ impl Peers {
 
 /// Tells whether the device has a network, and no relay that can save posts.
 fn lacks_receipts(Scope { gateway, .. }: &Scope) -> bool {
-    gateway.network.is_some() && (!gateway.is_connected() || gateway.is_provisional())
+    gateway.network.is_some() && (!gateway.is_connected() || gateway.is_provisional() || gateway.is_stalled())
 }
 
 fn create_unsaved_report(scope: &Scope, tangle: &TangleId) -> Option<Report> {

@@ -1,0 +1,11 @@
+# connected_author_gets_no_carried_receipts
+
+**Found by** a model that tested the local network.
+
+**Symptom.** A carrier brought no receipts for a post that it took while both devices counted as connected.
+
+**Cause.** `needs_receipts` was computed only at a commit or a new channel, and ignored a relay that cannot save.
+
+**Fix.** The author repeats `Unsaved` when its gateway is lost or stalls.
+
+**Test.** `a_courier_carries_receipts_for_a_post_from_before_the_detection_of_an_outage`.
