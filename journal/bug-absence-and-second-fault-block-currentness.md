@@ -24,16 +24,16 @@ rejected 71 of the seeds 0 to 999, and the 24 that were read had these causes:
 
 | Cause | Outcome |
 | --- | --- |
-| An added relay had met a witness of its addition, and forgot that at a restart or a partition | Fixed: it stores the report until it is complete |
+| An added relay had met a witness of its addition, and forgot that at a restart or a partition | Open. Storing the report caused [a wrong answer](bug-added-relay-snapshot-claims-current.md), and was undone |
 | All witnesses restarted or were cut off before they met the added relay | Open. It cannot tell its first start from a new machine after a save with the absent relay |
 | The pair were homes in no actual roster, or the removed one had handed off unseen | Open. Relays do not keep every roster, so they assume any subset |
 | A dishonest relay had reported rollbacks to the others | Outside the promise |
 | A device of a person with a revoked key gets no posts | Open. By reading, its key is unconfirmed: only a current log shows whether its issuer's revocation cancels it |
 
 The check allows the open rows, so it is exact only for what the relays remember today. It does not demand currentness where only a
-third home's voucher proves it; the fleet tests do. The seeds 0 to 999 had 235 stalls before the fix, and 223 after it.
+third home's voucher proves it; the fleet tests do. The seeds 0 to 999 had 235 stalls, and 223 with the stored report.
 
 One of them, seed 465, still fails the check: a relay that counts a removed one as a former home is not current, and the status names no remedy.
 
-**Tests.** `an_added_relay_catches_up_after_all_of_its_witnesses_have_restarted` shows the fix.
-`absence_and_second_fault_block_currentness` in `tangle-lab` is expected to fail.
+**Tests.** `an_added_relay_catches_up_after_all_of_its_witnesses_have_restarted` and, in `tangle-lab`,
+`absence_and_second_fault_block_currentness` are expected to fail.

@@ -17,6 +17,6 @@ During the partition, each side is current under its own roster, since the flag 
 Keeping the common ancestor would tell additions from removals, but would not give a merge. Only the operator's key can sign one, and
 the changes need not be compatible: if each side has removed the other's relays, none remains. Picking one roster by its signature
 would readmit a relay that the other removed as compromised. So the operator chooses, by `network reissue-roster` in that directory. The
-relays' status names that command.
+relays' status names that command. [Unequal versions](bug-longer-fork-readmits-removed-relay.md) are detected only in part.
 
 `tests/cases/forced_roster_changes_fork.py` is the expected failure.

@@ -30,8 +30,8 @@ with that version. `network reissue-roster` signs the directory's relays with a 
 
 The step is not automatic, since a relay that only the lost roster lists may be merely unreachable, and have the only copy of a post.
 
-**Limits.** A relay knows only the devices that have connected since its start. A device with a still newer roster fails the check again,
-and one whose lost roster has exactly the reissued version keeps it until the next roster change.
+**Limits.** A relay knows only the devices that have connected since its start.
+The reissued version therefore [skips ahead](bug-reissued-roster-repeats-lost-version.md).
 
 **Tests.** The case requires the failure, the refused change, and a current device after the remedy. Before, it accepted any mention of the
 newer roster. `a_device_with_a_lost_roster_is_not_current_and_changes_no_relays_roster` excludes the adoption.

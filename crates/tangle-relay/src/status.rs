@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 
 use serde::{Deserialize, Serialize};
-use tangle_core::PublicKey;
+use tangle_core::{PublicKey, SignedRoster};
 use tangle_sync::Refusal;
 
 use crate::slowness::SlowResource;
@@ -76,8 +76,8 @@ pub struct StatusDetails {
     pub has_unverified_retained_copies: bool,
     /// The part of `under_replicated_count` that lacks only the retained copies that such a target cannot exchange.
     pub awaiting_upgrade_count: u64,
-    /// The version of the newest signed roster that a device has presented since the relay started, or 0.
-    pub device_roster_version: u64,
+    /// The newest roster that a device has presented since the relay started, if it is newer than the relay's.
+    pub device_roster: Option<SignedRoster>,
 }
 
 /// A second process that runs with the key of a relay.

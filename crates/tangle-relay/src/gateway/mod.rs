@@ -19,6 +19,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use foldhash::HashMap;
+use tangle_core::SignedRoster;
 use tangle_sync::{ConnectionId, ControlMessage, Frame, RefusalCode};
 
 use self::rate_limit::RateLimiter;
@@ -50,7 +51,7 @@ pub(crate) struct Gateway {
     /// The sessions that may lack the newest roster.
     roster_recipients: Vec<ConnectionId>,
     /// The newest roster that a device has presented. It is never adopted, since the handoffs under it may be lost.
-    pub device_roster_version: u64,
+    pub device_roster: Option<SignedRoster>,
     rate_limiter: RateLimiter,
 }
 

@@ -68,8 +68,9 @@ impl Gateway {
                 Ok(())
             }
             ControlMessage::Roster(signed) => {
-                if let Ok(roster) = signed.verify(&context.mesh.get_roster().operator_key) {
-                    self.device_roster_version = self.device_roster_version.max(roster.version);
+                let newest = self.device_roster.as_ref().unwrap_or(context.mesh.get_roster());
+                if signed.roster.version > newest.roster.version && signed.verify(&newest.operator_key).is_ok() {
+                    self.device_roster = Some(signed);
                 }
                 Ok(())
             }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tangle_core::SignedRoster;
 use tangle_store::Store;
 use tangle_sync::Engine;
 
@@ -13,6 +14,7 @@ use crate::limits::{RelayLimits, STALLED_COMMIT_TIMEOUT};
 use crate::mesh::Mesh;
 use crate::message::Health;
 use crate::placement::{RelayId, can_hold_all_copies};
+use crate::replication::describe_lost_roster;
 use crate::shard::ShardRouter;
 use crate::status::{Counters, RelayStatus, StatusDetails};
 
@@ -97,7 +99,9 @@ impl Roles {
             let problem = self.replication.find_problem(mesh).or_else(|| self.home.find_problem());
             let wait = matches!(self.revocation_wait, RevocationWait::Filter(_))
                 .then_some("new members-only posts are withheld until another relay has sent its revocations");
-            Some(Vec::from_iter(problem.into_iter().chain(wait)).join("; ")).filter(|text| !text.is_empty())
+            let lost_roster = problem.and_then(|_| describe_lost_roster(mesh, store));
+            let problems = Vec::from_iter(problem.into_iter().chain(lost_roster.as_deref()).chain(wait));
+            Some(problems.join("; ")).filter(|text| !text.is_empty())
         }
     }
 
@@ -109,6 +113,7 @@ impl Roles {
     ) -> RelayStatus {
         let (statistics, now) = (engine.get_store().get_statistics(), self.call_time.unwrap_or_default());
         let send_queue_bytes = shards.sum_usage().sum_bytes();
+        let is_newer = |signed: &&SignedRoster| signed.roster.version > mesh.get_roster_version();
         let mut status = RelayStatus {
             roster_version: mesh.get_roster_version(),
             problem: self.find_problem(mesh, engine.get_store()),
@@ -143,7 +148,7 @@ impl Roles {
             details: StatusDetails {
                 is_copying_mailboxes: self.home.is_copying_mailboxes(mesh),
                 irreplaceable_relays: self.replication.list_irreplaceable_relays(mesh),
-                device_roster_version: self.gateway.device_roster_version,
+                device_roster: self.gateway.device_roster.as_ref().filter(is_newer).cloned(),
                 ..StatusDetails::default()
             },
             ..RelayStatus::default()

@@ -41,7 +41,10 @@ impl Node for OperatorNode {
                         status.details = self.details.remove(&connection).unwrap_or_default();
                         (connection, Ok(status))
                     }
-                    Ok(RelayMessage::StatusDetails(details)) => return drop(self.details.insert(connection, details)),
+                    Ok(RelayMessage::StatusDetails(mut details)) => {
+                        details.device_roster.take_if(|roster| roster.verify(&self.roster.operator_key).is_err());
+                        return drop(self.details.insert(connection, details));
+                    }
                     Ok(RelayMessage::RosterVersion(_)) => {
                         send_relay_message(io, connection, &RelayMessage::Roster(self.roster.clone()));
                         return send_relay_message(io, connection, &RelayMessage::StatusRequest);
@@ -110,9 +113,60 @@ pub(super) fn send_command(
                 (reports[index].status, reports[index].error) = (result.as_deref().ok().cloned(), result.err());
                 pending_count -= 1;
             }
-            Answer::NewerRoster(roster) => newer_roster = Some(roster),
+            Answer::NewerRoster(roster) => {
+                newer_roster = newer_roster.into_iter().chain([roster]).max_by_key(|signed| signed.roster.version);
+            }
         }
     }
     running.shutdown()?;
     Ok((NetworkStatus::from_reports(&roster.roster, reports), newer_roster))
+}
+
+#[cfg(test)]
+mod tests {
+    use tangle_core::Roster;
+    use tangle_virtual::{Network, NetworkOptions};
+
+    use super::*;
+
+    /// Answers each frame with its details and a status under roster 1.
+    struct MockRelay(StatusDetails);
+
+    impl Node for MockRelay {
+        fn handle_event(&mut self, _now: Time, event: Event, io: &mut dyn Io) {
+            let Event::Frame { connection, .. } = event else { return };
+            let status = Box::new(RelayStatus { roster_version: 1, ..RelayStatus::default() });
+            send_relay_message(io, connection, &RelayMessage::StatusDetails(self.0.clone()));
+            send_relay_message(io, connection, &RelayMessage::Status(status));
+        }
+
+        fn flush(&mut self, _now: Time, _io: &mut dyn Io) {}
+
+        fn get_next_timeout(&self) -> Option<Duration> {
+            None
+        }
+    }
+
+    #[test]
+    fn only_a_signed_device_roster_counts_as_lost() {
+        let (operator_key, key) = (SecretKey::from_bytes([1; 32]), SecretKey::from_bytes([2; 32]).public_key());
+        let relay = RelayInfo { key, address: "relay:1".to_owned(), zone: String::new(), is_draining: false };
+        let sign_roster =
+            |version| SignedRoster::sign(Roster { version, relays: vec![relay.clone()] }, &operator_key).unwrap();
+        for (reported_version, expected) in [(2, Some(2)), (u64::MAX, None)] {
+            let mut device_roster = sign_roster(2);
+            device_roster.roster.version = reported_version;
+            let details = StatusDetails { device_roster: Some(device_roster), ..StatusDetails::default() };
+            let mut network = Network::new(1, NetworkOptions::default());
+            let (relay_host, operator_host) = (network.add_host(&relay.address), network.add_host("operator:1"));
+            network.start_node(relay_host, key, MockRelay(details));
+            let ((answers, receiver), roster) = (mpsc::channel(), sign_roster(1));
+            let node = OperatorNode { roster, command: None, indexes: None, details: BTreeMap::new(), answers };
+            network.start_node(operator_host, operator_key.public_key(), node);
+            network.run_for(QUERY_TIMEOUT);
+            let Ok(Answer::Status(_, Ok(status))) = receiver.try_recv() else { panic!("the relay sent no status") };
+            let reports = vec![RelayReport { relay: relay.clone(), status: Some(*status), error: None }];
+            assert_eq!(NetworkStatus::from_reports(&sign_roster(1).roster, reports).lost_roster_version, expected);
+        }
+    }
 }

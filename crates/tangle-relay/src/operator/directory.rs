@@ -9,6 +9,7 @@ use tangle_core::{NetworkTicket, PublicKey, RelayInfo, Roster, SecretKey, Signed
 
 use super::client::send_command;
 use super::provisional::{ProvisionalRelay, read_provisional_relays};
+use super::reissue::get_reservation_version;
 use super::{NetworkStatus, OperatorError, RelayReport, query_relays};
 use crate::config::{FILE_FORMAT_VERSION, read_toml, write_toml};
 use crate::limits::QUORUM_COUNT;
@@ -61,6 +62,8 @@ struct KeyFile {
 #[derive(Serialize, Deserialize)]
 struct RosterFile {
     format_version: u32,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    removed_keys: Vec<PublicKey>,
     signed_roster: SignedRoster,
 }
 
@@ -69,6 +72,8 @@ pub struct NetworkDirectory {
     pub(super) provisional_relays: Vec<ProvisionalRelay>,
     operator_key: SecretKey,
     roster: SignedRoster,
+    /// The relays that only earlier rosters of this directory list. No successor of `roster` lists one.
+    removed_keys: Vec<PublicKey>,
     needs_majority: bool,
 }
 
@@ -94,6 +99,7 @@ impl NetworkDirectory {
             path: path.to_owned(),
             operator_key,
             roster: roster.clone(),
+            removed_keys: Vec::new(),
             provisional_relays: Vec::new(),
             needs_majority: true,
         };
@@ -103,12 +109,13 @@ impl NetworkDirectory {
 
     pub fn open(path: &Path) -> Result<Self, OperatorError> {
         let operator_key = read_toml::<KeyFile>(&path.join(KEY_FILE))?.secret_key;
-        let roster = read_toml::<RosterFile>(&path.join(ROSTER_FILE))?.signed_roster;
+        let RosterFile { signed_roster: roster, removed_keys, .. } = read_toml(&path.join(ROSTER_FILE))?;
         roster.verify(&operator_key.public_key())?;
         Ok(Self {
             path: path.to_owned(),
             operator_key,
             roster,
+            removed_keys,
             provisional_relays: read_provisional_relays(path)?,
             needs_majority: true,
         })
@@ -163,6 +170,9 @@ impl NetworkDirectory {
         loop {
             let (status, newer_roster) = query_relays(&self.operator_key, &self.roster)?;
             match newer_roster {
+                Some(signed) if self.removed_keys.iter().any(|key| signed.roster.find_relay(key).is_some()) => {
+                    return Ok(NetworkStatus { forked_roster_version: Some(signed.roster.version), ..status });
+                }
                 Some(roster) => self.save_roster(roster)?,
                 None => return Ok(status),
             }
@@ -178,9 +188,7 @@ impl NetworkDirectory {
         prepare: impl FnOnce(&T, &SignedRoster) -> Result<(), ConfigError>,
     ) -> Result<T, OperatorError> {
         let (_lock, status) = self.begin_change()?;
-        if let Some(version) = status.lost_roster_version {
-            return Err(OperatorError::LostRoster(version));
-        }
+        status.check_roster()?;
         let (version, mut relays) = (self.roster.roster.version + 1, self.roster.roster.relays.clone());
         let result = change(&mut relays, &status)?;
         if relays != self.roster.roster.relays {
@@ -189,20 +197,13 @@ impl NetworkDirectory {
         Ok(result)
     }
 
-    /// Signs the present relays again, with a version that replaces a forked roster and one that only devices have.
-    pub fn reissue_roster(&mut self) -> Result<(), OperatorError> {
-        let (_lock, status) = self.begin_change()?;
-        let version = status.lost_roster_version.unwrap_or(status.roster_version) + 1;
-        self.issue_roster(Roster { version, ..self.roster.roster.clone() }, &status, None, |_| Ok(()))
-    }
-
     /// Returns the lock of the directory, and the status under the network's newest roster.
-    fn begin_change(&mut self) -> Result<(File, NetworkStatus), OperatorError> {
+    pub(super) fn begin_change(&mut self) -> Result<(File, NetworkStatus), OperatorError> {
         let (lock, status) = (self.lock_directory()?, self.exchange_rosters()?);
         if status.reachable_count == 0 { Err(OperatorError::Unreachable) } else { Ok((lock, status)) }
     }
 
-    fn issue_roster(
+    pub(super) fn issue_roster(
         &mut self,
         roster: Roster,
         status: &NetworkStatus,
@@ -212,7 +213,7 @@ impl NetworkDirectory {
         let (version, roster) = (roster.version, SignedRoster::sign(roster, &self.operator_key)?);
         let voter_count = self.count_voters(status, lost_key);
         check_majority(status.reachable_count, voter_count)?;
-        self.reserve_version(self.roster.roster.version + 1, voter_count)?;
+        self.reserve_version(get_reservation_version(status), voter_count)?;
         prepare(&roster)?;
         self.save_roster(roster)?;
         let answers = self.exchange_rosters()?;
@@ -309,9 +310,11 @@ impl NetworkDirectory {
     }
 
     fn save_roster(&mut self, signed_roster: SignedRoster) -> Result<(), OperatorError> {
-        let file = RosterFile { format_version: FILE_FORMAT_VERSION, signed_roster };
+        let keys = self.removed_keys.iter().copied().chain(self.roster.roster.relays.iter().map(|relay| relay.key));
+        let removed_keys = keys.filter(|key| signed_roster.roster.find_relay(key).is_none()).collect();
+        let file = RosterFile { format_version: FILE_FORMAT_VERSION, removed_keys, signed_roster };
         write_toml(&self.path.join(ROSTER_FILE), ROSTER_COMMENT, &file)?;
-        self.roster = file.signed_roster;
+        (self.roster, self.removed_keys) = (file.signed_roster, file.removed_keys);
         Ok(())
     }
 }

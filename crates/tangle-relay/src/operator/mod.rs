@@ -3,6 +3,7 @@
 mod client;
 mod directory;
 mod provisional;
+mod reissue;
 mod status;
 
 use std::path::PathBuf;
@@ -52,6 +53,11 @@ pub enum OperatorError {
          current; use a network directory or start a relay that has it, or run `tangle network reissue-roster` if it is lost"
     )]
     LostRoster(u64),
+    #[error(
+        "there are two rosters: the newer roster {0} lists a relay that this directory has removed; run `tangle network \
+         reissue-roster` to keep this directory's relays, or use the network directory that signed roster {0}"
+    )]
+    ForkedRoster(u64),
     #[error("the relay {0} is unreachable, and must answer to return to service; start it first")]
     DrainingRelayUnreachable(String),
     #[error("the relay {0} is not draining; its removal was never started, or was cancelled")]

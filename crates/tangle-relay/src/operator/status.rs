@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use serde::Serialize;
 use tangle_core::{PublicKey, RelayInfo, Roster};
 
+use super::OperatorError;
 use crate::limits::MAX_COUNTED_COPY_LAG;
 use crate::placement::can_hold_all_copies;
 use crate::{DuplicateRelay, RelayStatus};
@@ -37,6 +38,8 @@ pub struct NetworkStatus {
     pub roster_version: u64,
     /// The version of a newer roster that devices have, and no answering relay.
     pub lost_roster_version: Option<u64>,
+    /// The version of a newer roster that a relay has, and that lists a key which the network directory has removed.
+    pub forked_roster_version: Option<u64>,
     pub reachable_count: usize,
     /// The tangles with fewer than three confirmed copies on reachable relays.
     pub under_replicated_count: u64,
@@ -54,6 +57,12 @@ pub struct NetworkStatus {
 }
 
 impl NetworkStatus {
+    /// Fails if there is a newer roster that the network directory has not adopted.
+    pub fn check_roster(&self) -> Result<(), OperatorError> {
+        let error = self.forked_roster_version.map(OperatorError::ForkedRoster);
+        error.or(self.lost_roster_version.map(OperatorError::LostRoster)).map_or(Ok(()), Err)
+    }
+
     pub fn find_report(&self, key: &PublicKey) -> Option<&RelayReport> {
         self.relays.iter().find(|report| report.relay.key == *key)
     }
@@ -101,10 +110,12 @@ impl NetworkStatus {
         let lacks_only_upgrade = |status: &RelayStatus| {
             (status.under_replicated_count, status.pending_repair_count) == (status.details.awaiting_upgrade_count, 0)
         };
-        let device_roster_version = statuses().map(|status| status.details.device_roster_version).max();
+        let device_roster_version =
+            statuses().filter_map(|status| Some(status.details.device_roster.as_ref()?.roster.version)).max();
         Self {
             roster_version: roster.version,
             lost_roster_version: device_roster_version.filter(|&version| version > roster.version),
+            forked_roster_version: None,
             reachable_count,
             under_replicated_count,
             may_have_unreachable_tangles,

@@ -30,8 +30,6 @@ const MIN_ROSTER_VERSION_KEY: &[u8] = b"relay/min_roster_version";
 const DRAINED_KEY: &[u8] = b"relay/drained";
 /// The value is the [`TornCommit`] that the store has yet to make up for.
 const TORN_COMMIT_KEY: &[u8] = b"relay/torn_commit";
-/// Present from a witness's report that this is the added relay's first store, until that store is complete.
-const WITNESSED_ADDITION_KEY: &[u8] = b"relay/witnessed_addition";
 
 /// Makes a relay that opens `store` treat it as refilled from nothing, as is right for a restored backup.
 pub(crate) fn mark_disk_as_replaced(store: &mut Store) {
@@ -39,6 +37,14 @@ pub(crate) fn mark_disk_as_replaced(store: &mut Store) {
     store.put_value(REPLACED_KEY, vec![1]);
     store.delete_value(TORN_COMMIT_KEY);
     set_filter_complete(store, false);
+}
+
+/// Returns a message with the remedy if `store` requires a newer roster than that of `mesh`.
+pub(crate) fn describe_lost_roster(mesh: &Mesh, store: &Store) -> Option<String> {
+    let version = get_min_roster_version(store);
+    (version > mesh.get_roster_version()).then(|| {
+        format!("roster {version} is missing; if no relay or directory has it, run `tangle network reissue-roster`")
+    })
 }
 
 /// Makes a relay that opens `store` call nothing current under a roster older than `version`, which it has had before.
@@ -50,10 +56,6 @@ pub(crate) fn require_roster_version(store: &mut Store, version: u64) {
 
 pub(super) fn get_min_roster_version(store: &Store) -> u64 {
     read_value(store, MIN_ROSTER_VERSION_KEY).unwrap_or(0)
-}
-
-pub(super) fn is_addition_witnessed(store: &Store) -> bool {
-    store.get_value(WITNESSED_ADDITION_KEY).is_some()
 }
 
 fn delete_claim(store: &mut Store) {
@@ -127,16 +129,9 @@ impl LocalClaim {
                 true => store.put_value(REPLACED_KEY, vec![1]),
                 false => store.delete_value(REPLACED_KEY),
             }
-            [TORN_COMMIT_KEY, WITNESSED_ADDITION_KEY].into_iter().for_each(|key| store.delete_value(key));
+            store.delete_value(TORN_COMMIT_KEY);
             self.forget_currentness(mesh);
             self.set_complete(store, mesh, Coverage::without_relays(mesh.list_peers()));
-        }
-    }
-
-    /// The witness may restart or be cut off before this relay has caught up. What it has attested stays true.
-    pub fn record_witnessed_addition(&self, store: &mut Store, mesh: &Mesh) {
-        if self.claim.is_intact_addition() && !self.claim.complete.is_vouched_for(mesh.get_relay_count()) {
-            store.put_value(WITNESSED_ADDITION_KEY, vec![1]);
         }
     }
 
@@ -244,7 +239,7 @@ impl LocalClaim {
             mesh.list_peers().filter(|&relay| !complete.is_fetched(relay) && mesh.get_connection(relay).is_none());
         write_value(store, UNREACHED_KEY, &unreached.map(|relay| mesh.get_key(relay)).collect::<Vec<_>>());
         if complete.is_vouched_for(mesh.get_relay_count()) {
-            [TORN_COMMIT_KEY, WITNESSED_ADDITION_KEY].into_iter().for_each(|key| store.delete_value(key));
+            store.delete_value(TORN_COMMIT_KEY);
         }
         if has_changed {
             self.has_grown = true;

@@ -187,7 +187,7 @@ impl Replication {
         let fetched: Vec<_> = fetched.collect();
         let absent_count = mesh.list_peers().count() - fetched.len();
         let unvouched: Vec<_> = mesh.list_peers().filter(|&id| !self.local.claim.current.has_vouched(id)).collect();
-        let mut witness_report = self.merge_witness_reports(store);
+        let mut witness_report = self.merge_witness_reports();
         // A removed relay may have saved posts with the absent one, so the reachable inventories do not suffice.
         witness_report.has_seen_addition &= self.former_homes.get_removed_count() == 0;
         self.local.record_inventories((store, mesh), &fetched, (&self.epoch, &self.absences, &witness_report));

@@ -48,7 +48,7 @@ use tangle_sync::{ConnectionId, Readiness};
 
 use self::absences::Absences;
 use self::disk::LocalClaim;
-pub(crate) use self::disk::{mark_disk_as_replaced, require_roster_version};
+pub(crate) use self::disk::{describe_lost_roster, mark_disk_as_replaced, require_roster_version};
 use self::epoch::Epoch;
 use self::former_homes::FormerHomes;
 pub(crate) use self::former_homes::record_removed_relays;
@@ -270,7 +270,9 @@ impl Replication {
             RepairMessage::Retained(message) => {
                 self.retained.handle_message(context, relay, message).inspect(|tangle| self.schedule.mark_due(tangle));
             }
-            RepairMessage::Witness(report) => self.handle_witness_report(context, relay, report),
+            RepairMessage::Witness(report) => {
+                (self.peers[relay.to_index()].witness_report, self.epoch.is_progress_stale) = (report, true);
+            }
             RepairMessage::RosterSignature { version, signature } => {
                 self.compare_roster_signature(context, relay, (version, signature));
             }

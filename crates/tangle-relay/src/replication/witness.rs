@@ -5,11 +5,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tangle_store::Store;
 use tangle_sync::Features;
 
 use super::Replication;
-use super::disk::is_addition_witnessed;
 use super::message::{RepairMessage, WitnessReport};
 use super::peers::PeerState;
 use crate::context::Context;
@@ -137,16 +135,9 @@ impl Replication {
         }
     }
 
-    pub(super) fn handle_witness_report(&mut self, context: &mut Context, relay: RelayId, report: WitnessReport) {
-        if report.has_seen_addition {
-            self.local.record_witnessed_addition(context.engine.get_store_mut(), context.mesh);
-        }
-        (self.peers[relay.to_index()].witness_report, self.epoch.is_progress_stale) = (report, true);
-    }
-
-    /// Returns the union of the connected relays' reports, and of what `store` has kept of earlier ones.
-    pub(super) fn merge_witness_reports(&self, store: &Store) -> WitnessReport {
-        let mut merged = WitnessReport { has_seen_addition: is_addition_witnessed(store), ..WitnessReport::default() };
+    /// Returns the union of the connected relays' reports.
+    pub(super) fn merge_witness_reports(&self) -> WitnessReport {
+        let mut merged = WitnessReport::default();
         for report in self.peers.iter().map(|peer| &peer.witness_report) {
             merged.has_seen_addition |= report.has_seen_addition;
             for (absent, partners) in &report.separated_partners {

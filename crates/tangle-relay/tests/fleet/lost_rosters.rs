@@ -55,3 +55,32 @@ fn a_relay_that_has_missed_a_roster_does_not_take_it_for_a_lost_one() {
     fleet.assert_during(CONVERGENCE_TIMEOUT, |fleet| fleet.get_status(0).is_store_complete);
     fleet.wait_until_device_is_current(device);
 }
+
+/// An expected failure: journal/bug-longer-fork-readmits-removed-relay.md.
+#[test]
+#[should_panic(expected = "the removed relay is in the roster again")]
+fn relays_adopt_longer_fork() {
+    let mut fleet = Fleet::start(5);
+    let (base_roster, removed_key) = (fleet.roster.clone(), fleet.keys[4]);
+    fleet.partition_relays(&[0, 1]);
+    fleet.change_roster_on(&[0, 1], |relays| relays.truncate(4));
+    fleet.roster = base_roster;
+    (0..2).for_each(|_| fleet.change_roster_on(&[2, 3], |_| {}));
+    fleet.network.heal_links();
+    fleet.network.run_for(CONVERGENCE_TIMEOUT);
+    let roster = &fleet.get_node(0).get_roster().roster;
+    assert!(roster.find_relay(&removed_key).is_none(), "the removed relay is in the roster again");
+}
+
+/// An expected failure: journal/bug-reissued-roster-repeats-lost-version.md.
+#[test]
+#[should_panic(expected = "no relay reports the device's roster")]
+fn change_after_restore_repeats_lost_version() {
+    let (mut fleet, reader, _) = lose_roster();
+    fleet.roster = fleet.get_node(0).get_roster().clone();
+    fleet.add_relay();
+    fleet.set_online(reader, true);
+    fleet.network.run_for(CONVERGENCE_TIMEOUT);
+    let report_count = fleet.sum_statuses(|status| status.details.device_roster.is_some().into());
+    assert!(report_count > 0, "no relay reports the device's roster");
+}

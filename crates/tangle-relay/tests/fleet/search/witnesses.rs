@@ -3,6 +3,7 @@
 use super::perform_actions;
 use super::world::Action::{self, Add, Cut, Save, Start, Stop, WaitMs, Wipe};
 use super::world::World;
+use crate::fleet::{create_posts, get_tangle};
 
 /// Panics if `actions` make `is_current` wrong. Tells whether all tangles then become current on their running homes.
 fn becomes_current(actions: &[&[Action]]) -> bool {
@@ -38,10 +39,31 @@ fn an_added_relay_catches_up_from_a_restarted_home_while_the_third_stays_absent(
     assert!(becomes_current(&[ABSENCE, &restarts]));
 }
 
+/// An expected failure: journal/bug-absence-and-second-fault-block-currentness.md.
 #[test]
+#[should_panic(expected = "assertion failed: becomes_current")]
 fn an_added_relay_catches_up_after_all_of_its_witnesses_have_restarted() {
     let (stops, starts) = ([1, 2, 3, 4, 5].map(Stop), [1, 2, 3, 4, 5].map(Start));
     assert!(becomes_current(&[ABSENCE, &[Add, Start(5), WaitMs(1000)], &stops, &starts]));
+}
+
+#[test]
+fn a_snapshot_of_an_added_relay_keeps_no_witness_report() {
+    let (mut world, stops) = (World::start(5), [5, 1, 2, 3, 4].map(Stop));
+    perform_actions(&mut world, &[ABSENCE, &[Add, Start(5), WaitMs(1000)], &stops].concat()).unwrap();
+    let fleet = &mut world.fleet;
+    let (disk, run_record) = (fleet.disks[5].copy_contents(), fleet.run_records[&5].clone());
+    let is_shared =
+        |&index: &usize| [0, 5].iter().all(|home| fleet.rank_relays(&get_tangle(index))[..3].contains(home));
+    let tangle_index = (100..).find(is_shared).unwrap();
+    [0, 5].into_iter().for_each(|home| fleet.start_relay(home));
+    fleet.save_posts(&[5, 0], create_posts(tangle_index, &[1]));
+    [0, 5].into_iter().for_each(|home| fleet.kill_relay(home));
+    fleet.disks[5] = disk.into();
+    fleet.run_records.insert(5, run_record);
+    (1..=5).for_each(|index| fleet.start_relay(index));
+    fleet.insert_posts(5, create_posts(tangle_index, &[]));
+    fleet.assert_never_current(&[5], &get_tangle(tangle_index));
 }
 
 #[test]

@@ -68,6 +68,7 @@ fn wait_for_handoff(directory: &mut NetworkDirectory, relay: &RelayInfo, context
     let mut progress_time = Instant::now() + PROGRESS_INTERVAL;
     loop {
         let status = fetch_newest_roster(directory)?;
+        status.check_roster()?;
         let report = status.find_report(&relay.key).filter(|report| report.relay.is_draining);
         let report = report.ok_or_else(|| OperatorError::NotDraining(relay.address.clone()))?;
         let Some(note) = describe_remaining_work(&status, report) else { return Ok(()) };

@@ -38,9 +38,7 @@ pub fn show_status(directory: &mut NetworkDirectory, wait: Option<Duration>, con
             "stop that process; if it is not yours, remove the relay with --force",
         ));
     }
-    if let Some(version) = status.lost_roster_version {
-        return Err(OperatorError::LostRoster(version).into());
-    }
+    status.check_roster()?;
     match wait {
         _ if status.reachable_count == 0 => Err(OperatorError::Unreachable.into()),
         Some(timeout) if !status.is_fully_replicated => Err(create_error(

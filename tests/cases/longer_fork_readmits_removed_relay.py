@@ -1,0 +1,56 @@
+"""If the sides of a roster fork have different versions, the higher one wins unreported, and readmits a removed relay.
+
+Steps: 5 relays, and two copies of the network directory. While only relays 0 and 1 run, the first copy removes relay 4
+with `--force --without-majority`. While only relays 2 and 3 run, the second copy adds three relays. All five run again.
+Expected: `network status` in the first copy names the fork, and relay 4 stays removed after `reissue-roster` there.
+With the bug: the first copy adopts the other roster without a report, and relay 4 is in service.
+"""
+
+import json
+import shutil
+import socket
+import subprocess
+
+from harness import Network, Node, find_binary, require, run_command, wait_until
+
+
+def run_network_command(directory, *arguments):
+    return json.loads(run_command("tangle", "network", *arguments, "--network-dir", directory, "--json", timeout=60))
+
+
+def list_relay_versions(directory):
+    reports = run_network_command(directory, "status")["relays"]
+    return {report["status"] and report["status"]["roster_version"] for report in reports}
+
+
+def run_only(running_relays):
+    for relay in network.relays:
+        if relay not in running_relays:
+            relay.kill()
+    for relay in running_relays:
+        if not relay.process:
+            relay.start()
+
+
+with Network(5) as network:
+    first_copy, second_copy = network.directory / "config", network.directory / "config-copy"
+    removed_address = run_network_command(first_copy, "status", "--wait", "30s")["relays"][4]["address"]
+    shutil.copytree(first_copy, second_copy)
+    run_only(network.relays[:2])
+    run_network_command(first_copy, "remove-relay", removed_address, "--force", "--without-majority")
+    run_only(network.relays[2:4])
+    for index in range(3):
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            address = f"127.0.0.1:{listener.getsockname()[1]}"
+        config_path = run_network_command(second_copy, "add-relay", address, "--without-majority")["config"]
+        network.relays.append(Node(network.directory / f"added-{index}", ["relay", "--config", config_path]))
+        network.relays[-1].start()
+    run_only(network.relays)
+    wait_until(lambda: list_relay_versions(second_copy) == {4}, "all relays have the second copy's roster", 30)
+    command = [find_binary("tangle"), "network", "status", "--network-dir", first_copy]
+    result = subprocess.run(command, capture_output=True, text=True)
+    require(result.returncode == 1 and "two rosters" in result.stderr, "network status does not report the fork")
+    run_network_command(first_copy, "reissue-roster")
+    for directory in (first_copy, second_copy):
+        addresses = [report["address"] for report in run_network_command(directory, "status")["relays"]]
+        require(len(addresses) == 4 and removed_address not in addresses, "the removed relay is in the roster again")
