@@ -36,7 +36,8 @@ pub fn back_up_store(source: &dyn Disk, destination: Arc<dyn Disk>) -> Result<Ba
     let mut copied_lengths = BTreeMap::new();
     for _ in 0..MAX_BACKUP_ATTEMPTS {
         let (version, roots) = (read_format_version(source)?, read_root_files(source)?);
-        // After `copy_files`, this could name a segment that is newer than the copy.
+        // After `copy_files`, these could name a position or segment that is newer than the copy.
+        let unsynced = read_if_intact(source, FileName::Unsynced, 0)?;
         let recorded_segment = find_recorded_segment(&source.list_files()?);
         copy_files(source, &*destination, &mut copied_lengths)?;
         // A file that a root file needs is deleted only after that one is replaced, and one of an older format only
@@ -48,7 +49,6 @@ pub fn back_up_store(source: &dyn Disk, destination: Arc<dyn Disk>) -> Result<Ba
         if find_last_segment(&source.list_files()?) > find_last_segment(copied_lengths.keys()) {
             continue;
         }
-        let unsynced = read_if_intact(source, FileName::Unsynced, 0)?;
         let mut byte_count = copied_lengths.values().sum();
         for (name, contents) in roots.into_iter().chain(unsynced.map(|contents| (FileName::Unsynced, contents))) {
             destination.replace_file(name, &contents)?;

@@ -12,11 +12,14 @@ use serde::{Deserialize, Serialize};
 use tangle_core::{TangleId, append_serialized};
 
 use crate::disk::{Disk, FileName, read_if_intact};
+use crate::log::frame::LogPosition;
 use crate::log::record::TangleNumber;
 use crate::serialization::encode_value;
 
 /// Followed by a tangle's number. The value is a [`RootCopy`].
 const ROOT_COPY_PREFIX: &[u8] = b"\xffroot/";
+/// The value is the [`LogPosition`] after a durable commit, normally the last one with own posts.
+const DURABLE_END_KEY: &[u8] = b"\xffend";
 const HEADER_BYTES: usize = 8;
 /// The file is rewritten when its garbage exceeds this plus the size of its live records.
 const MIN_GARBAGE_BYTES: usize = 32 << 10;
@@ -131,6 +134,14 @@ impl UnsyncedValues {
 
     pub fn retry_failed_write(&mut self) {
         self.is_write_due |= self.has_unsynced_changes && self.file_bytes.is_none();
+    }
+
+    pub fn get_durable_end(&self) -> Option<LogPosition> {
+        postcard::from_bytes(self.get_value(DURABLE_END_KEY)?).ok()
+    }
+
+    pub fn put_durable_end(&mut self, end: LogPosition) {
+        self.put_value(DURABLE_END_KEY, encode_value(&end));
     }
 
     pub fn get_root_copy(&self, tangle: TangleNumber) -> Option<RootCopy> {

@@ -77,6 +77,11 @@ impl Recovery {
         if let Some(recorded_segment) = find_recorded_segment(files) {
             recovery.check_last_segment(recorded_segment);
         }
+        let end = recovery.index.header.end;
+        if matches!(recovery.tail, LogTail::Torn(_)) && UnsyncedValues::load(&**disk)?.get_durable_end() > Some(end) {
+            let name = FileName::Segment(end.segment);
+            recovery.report_damage(format!("{name} has damaged commits from offset {} to its end", end.offset));
+        }
         if recovery.report.is_damaged {
             recovery.restore_tangle_ids(&UnsyncedValues::load(&**disk)?);
             recovery.remove_unusable_tangles();

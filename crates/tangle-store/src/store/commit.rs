@@ -28,6 +28,7 @@ struct Commit {
     /// The events to emit once the commit is durable.
     events: Vec<StoreEvent>,
     bytes: usize,
+    has_own_posts: bool,
 }
 
 /// Commits are numbered from 1. A failed commit merges into the next one.
@@ -305,6 +306,9 @@ impl Store {
                     self.compute_cheap_digest(&entries.id, entries.first_index + entries.posts.len() as u32);
             }
         }
+        if let Some(commit) = &mut self.commits.in_flight {
+            commit.has_own_posts = task.operations.iter().any(Operation::has_own_posts);
+        }
         Some(Task::Disk { disk: self.disk.clone(), writer, unsynced: self.unsynced.start_write(&self.disk), task })
     }
 
@@ -333,7 +337,7 @@ impl Store {
 
     fn finish_commit(&mut self, changes: Vec<Change>) {
         changes.into_iter().for_each(|change| self.index.apply_change(change));
-        let Some(Commit { events, .. }) = self.commits.in_flight.take() else {
+        let Some(Commit { events, has_own_posts, .. }) = self.commits.in_flight.take() else {
             // Only drops were committed. The rest is retried when maintenance has freed their space.
             (self.commits.is_awaiting_retry, self.maintenance.backoff_commit_count) = (true, 0);
             return;
@@ -348,6 +352,11 @@ impl Store {
             }
         }
         self.counters.commit_count += 1;
+        // After a loss, the recorded end is past the log's, and would make a later torn write count as damage.
+        let end = self.index.header.end;
+        if has_own_posts || self.unsynced.get_durable_end() > Some(end) {
+            self.unsynced.put_durable_end(end);
+        }
         self.unsynced.retry_failed_write();
 
         let commits = &mut self.commits;

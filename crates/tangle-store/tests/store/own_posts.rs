@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tangle_store::{Disk, FileName, MemoryDisk, Store};
+use tangle_store::{Disk, FileName, MemoryDisk, Store, StoreOptions};
 
 use crate::support::*;
 
@@ -102,4 +102,34 @@ fn freed_record_of_a_dropped_tangle_is_not_damage() {
     assert!(find_bytes(&disk, &dropped.posts[SETUP_COUNT].signature().0).is_none());
     assert!(disk.list_files().unwrap().contains(&FileName::Segment(1)), "a compaction removed the freed record");
     assert!(!store.finish_log_check(store.start_log_check().run().unwrap()));
+}
+
+/// Zeroes the first segment from the signature of `feed.posts[index]` to its end.
+fn zero_log_tail(disk: &MemoryDisk, feed: &Feed, index: usize) {
+    let (name, signature) = (FileName::Segment(1), feed.posts[index].signature().0);
+    let contents = disk.read_to_end(name, 0).unwrap();
+    let offset = contents.windows(64).position(|window| window == signature).unwrap();
+    disk.write_at(name, offset as u64, &vec![0; contents.len() - offset]).unwrap();
+}
+
+#[test]
+fn damage_to_the_end_of_the_log_is_reported_and_a_later_torn_write_is_not() {
+    let (disk, feed) = (create_disk(), Feed::new(1, 8, BODY_BYTES));
+    let open_device_store = || Store::open(disk.clone(), StoreOptions::for_device()).unwrap();
+    let mut store = open_device_store();
+    store.set_own_identity(&feed.posts[0].id());
+    commit_without_flushes(store, &feed);
+    zero_log_tail(&disk, &feed, SETUP_COUNT + 1);
+    assert!(open_device_store().get_open_report().is_damaged, "the damage is not reported");
+
+    let mut store = open_device_store();
+    assert!(store.get_open_report().is_damaged, "a crash before the next commit hides the damage");
+    assert_eq!(read_all_posts(&mut store, feed.id).len(), SETUP_COUNT + 1);
+    store.put_value(b"has_lost_data", Vec::new());
+    store.run_until_idle().unwrap();
+    drop(store);
+    let name = FileName::Segment(1);
+    disk.write_at(name, disk.get_length(name).unwrap(), &[0; 100]).unwrap();
+    let store = open_device_store();
+    assert!(store.get_open_report().torn_bytes > 0 && !store.get_open_report().is_damaged);
 }
