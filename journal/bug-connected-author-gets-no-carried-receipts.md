@@ -11,4 +11,4 @@
 **Test.** `a_courier_carries_receipts_for_a_post_from_before_the_detection_of_an_outage`.
 
 **Still open** as the case `isolated_relay_blocks_carried_receipts`: beside one isolated relay, the post stays at one receipt. A guess is that
-the carrier leaves before the author's gateway counts as stalled.
+the carrier leaves before the author's gateway counts as stalled. The case failed in 1 of 6 runs.
