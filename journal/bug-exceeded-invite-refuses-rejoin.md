@@ -10,6 +10,11 @@ notice that the invite is used up stays at the relays, without the requester's e
 **Fix.** Against someone who returns, an admin counts only the uses that precede their first grant or still give a role. The check for excess uses
 also goes by the first grant, or it would revoke the new one. A device that has joined with an invite ignores that invite's used-up notices.
 
-**Cost.** Such a device gets that refusal only once an admin is online. Another device of the person can still take the stale notice for a refusal.
+**Cost.** Such a device gets that refusal only once an admin is online.
 
-**Tests.** `tests/cases/exceeded_invite_refuses_rejoin.py`, and the last two of `tests/device/invites/excess_uses.rs`.
+**Tests.** `tests/cases/exceeded_invite_refuses_rejoin.py`, and `tests/device/invites/excess_uses.rs`.
+
+## Still open: stale_notice_refuses_other_device
+
+Another device of the person does not know that they used the invite, and takes the stale notice for a refusal. No fix was attempted. The Rust
+test of this name is an expected failure.

@@ -51,6 +51,31 @@ fn a_member_serves_a_new_connection_only_if_the_relays_have_no_revocation_of_its
 }
 
 #[test]
+fn a_peer_that_uploads_its_own_grants_is_served_only_if_its_key_is_live() {
+    for variant in 0..8 {
+        let [is_live, is_outbound, is_revoked] = [1, 2, 4].map(|bit| variant & bit != 0);
+        let mut world = World::start();
+        let [owner, admin, phone] = [(); 3].map(|()| world.add_person());
+        let (laptop, feeds) = (world.link_device(phone), [(); 12].map(|()| world.create_feed(owner)));
+        feeds.into_iter().for_each(|feed| world.add_member(owner, feed, admin, Role::Admin));
+        world.network.run_for(TIMEOUT);
+        [laptop, admin].into_iter().for_each(|host| world.set_online(host, false));
+        feeds.into_iter().for_each(|feed| world.add_member(admin, feed, laptop, Role::Writer));
+        world.sync_directly(laptop, admin).unwrap();
+        assert!(!is_revoked || world.revoke_device(phone, laptop).is_confirmed);
+        feeds.into_iter().for_each(|feed| _ = world.publish(owner, feed, 1).unwrap());
+        world.network.run_for(TIMEOUT);
+        let (host, peer) = if is_outbound { (owner, laptop) } else { (laptop, owner) };
+        match is_live {
+            true => discover_peer(&mut world, host, peer),
+            false => assert!(world.sync_directly(host, peer).is_ok() || is_revoked),
+        }
+        let post_counts = feeds.map(|feed| count_posts(&mut world, laptop, feed));
+        assert_eq!(post_counts, [u32::from(!is_revoked); 12], "variant {variant}");
+    }
+}
+
+#[test]
 fn a_revocation_at_the_relays_ends_the_access_of_a_connected_peer() {
     for is_online in [true, false] {
         let mut world = World::start();

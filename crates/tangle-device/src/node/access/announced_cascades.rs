@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tangle_core::limits::MAX_SUBJECTS;
-use tangle_core::{Graph, IdentityId, Issuers, Kind, PublicKey};
+use tangle_core::{Graph, IdentityId, Issuers, KeyLevel, Kind, PublicKey, VerifiedPost};
 use tangle_store::Store;
 use tangle_sync::Time;
 
@@ -29,8 +29,8 @@ pub(super) fn announce_cascade(context: &mut Context, now: Time, keys: &[PublicK
 pub(super) struct AnnouncedCascades(BTreeMap<(IdentityId, PublicKey), Vec<PublicKey>>);
 
 impl AnnouncedCascades {
-    /// A thief could name a retired device, so it omits the signers that `feed` or `own_log` revokes, and those that a
-    /// cascade against `issuers` would.
+    /// A thief could name a retired device, so it omits the signers that `feed` or `own_log` revokes, unless they were
+    /// retired after the record, and those that a cascade against `issuers` would revoke.
     pub fn from_feed(feed: &Graph, own_log: &Graph, issuers: &[Issuers]) -> Self {
         let mut suspect_keys = BTreeSet::new();
         for issuers in issuers {
@@ -40,13 +40,22 @@ impl AnnouncedCascades {
             }
         }
         let mut cascades = BTreeMap::<_, Vec<_>>::new();
-        for post in feed.iterate_control_posts(0..feed.len()).filter(|post| *post.kind() == Kind::IdentityMerge) {
+        let records = list_records(feed);
+        let mut stolen_keys = BTreeSet::new();
+        for (post, keys) in records.iter().chain(&list_records(own_log)) {
+            stolen_keys.extend(keys.iter().map(|key| (post.tangle(), *key)));
+        }
+        for (post, keys) in records.iter().filter(|(post, _)| feed.has_been_admin(&post.tangle())) {
             let (identity, signer) = (post.tangle(), post.header().key);
-            let is_suspect = identity == own_log.tangle()
-                && (suspect_keys.contains(&signer) || own_log.get_principal(&signer).is_err());
-            if !is_suspect && feed.has_been_admin(&identity) && feed.find_write_revocation(&identity, &signer).is_none()
+            let is_own = identity == own_log.tangle();
+            let is_live = feed.find_write_revocation(&identity, &signer).is_none()
+                && (!is_own || own_log.get_principal(&signer).is_ok());
+            let is_suspect = |key: &PublicKey| is_own && suspect_keys.contains(key);
+            let is_stolen = |key: &PublicKey| is_suspect(key) || stolen_keys.contains(&(identity, *key));
+            if !is_suspect(&signer)
+                && (is_live || is_signer_retired(if is_own { own_log } else { feed }, post, is_stolen))
             {
-                for key in ProfileRecord::decode(post).cascade_keys.iter().filter_map(|key| key.parse().ok()) {
+                for &key in keys {
                     if feed.find_write_revocation(&identity, &key).is_some() {
                         cascades.entry((identity, signer)).or_default().push(key);
                     }
@@ -59,4 +68,26 @@ impl AnnouncedCascades {
     pub fn list_issuers(&self) -> Vec<Issuers<'_>> {
         self.0.iter().map(|(&(identity, trusted_key), keys)| Issuers::Keys { identity, keys, trusted_key }).collect()
     }
+}
+
+/// Lists the posts of `graph` that announce a cascade, each with its keys.
+fn list_records(graph: &Graph) -> Vec<(&VerifiedPost, Vec<PublicKey>)> {
+    let merges = graph.iterate_control_posts(0..graph.len()).filter(|post| *post.kind() == Kind::IdentityMerge);
+    let parse_keys =
+        |post| Vec::from_iter(ProfileRecord::decode(post).cascade_keys.iter().filter_map(|key| key.parse().ok()));
+    merges.map(|post| (post, parse_keys(post))).filter(|(_, keys)| !keys.is_empty()).collect()
+}
+
+/// Tells whether a device has revoked the signer of `record` after that post, and `is_stolen` selects neither the signer nor a
+/// key that added it. A recovery does not say which keys were stolen.
+fn is_signer_retired(graph: &Graph, record: &VerifiedPost, is_stolen: impl Fn(&PublicKey) -> bool) -> bool {
+    let keys = BTreeMap::from_iter(graph.list_keys(&record.tangle()).into_iter().map(|info| (info.key, info)));
+    let signer = keys.get(&record.header().key);
+    let revocation = signer.and_then(|info| graph.get_index(&info.revoked_by?));
+    let Some((revocation, record_index)) = revocation.zip(graph.get_index(&record.id())) else { return false };
+    let revoker = graph.get_control_post(revocation).and_then(|post| keys.get(&post.header().key));
+    let mut chain = std::iter::successors(signer, |info| keys.get(&info.added_by)).take(keys.len());
+    graph.is_in_past_of_any(record_index, &[revocation])
+        && revoker.is_some_and(|info| info.level != KeyLevel::Recovery)
+        && !chain.any(|info| is_stolen(&info.key))
 }

@@ -134,7 +134,7 @@ pub(super) fn list_former_members(
 ) -> Result<Vec<Membership>> {
     let (keys, own_identity) = (BTreeSet::from_iter(select_device_keys(context, keys)), context.identity.id);
     let added_members = BTreeSet::from_iter(added_members.iter().map(|member| (member.feed, member.identity)));
-    let mut members = Vec::new();
+    let (mut members, own_key) = (Vec::new(), context.key);
     for &feed in feed_list.followed.union(&feed_list.unfollowed).filter(|_| !keys.is_empty()) {
         let is_suspect =
             |(author, key)| author == own_identity && keys.contains(&key) || added_members.contains(&(feed, author));
@@ -149,8 +149,10 @@ pub(super) fn list_former_members(
                     subjects.extend(identities.iter().copied().filter(|subject| *subject != post.identity()));
                 }
             }
-            let describe =
-                |identity| Some(Membership { feed, identity, role: find_taken_role(graph, &identity, is_suspect)? });
+            let describe = |identity| {
+                let cascade_key = added_members.contains(&(feed, identity)).then_some(own_key);
+                Some(Membership { feed, identity, role: find_taken_role(graph, &identity, cascade_key, is_suspect)? })
+            };
             Vec::from_iter(subjects.into_iter().filter_map(describe))
         })?);
     }
@@ -158,14 +160,23 @@ pub(super) fn list_former_members(
 }
 
 /// Returns the role that `identity` had when an author that `is_suspect` selects lowered it, unless it has that role again or
-/// another author has decided on its role since.
+/// another author has decided on its role since. A final removal by `cascade_key` is no such decision, unless the first grant is
+/// suspect too.
 fn find_taken_role(
     graph: &Graph,
     identity: &IdentityId,
+    cascade_key: Option<PublicKey>,
     is_suspect: impl Fn((IdentityId, PublicKey)) -> bool,
 ) -> Option<Role> {
     let (mut granted_role, mut taken_role) = (None, None);
-    for post in graph.list_role_changes(identity).into_iter().filter_map(|index| graph.get_control_post(index)) {
+    let mut posts =
+        Vec::from_iter(graph.list_role_changes(identity).into_iter().filter_map(|index| graph.get_control_post(index)));
+    if posts.first().is_some_and(|post| !is_suspect((post.identity(), post.header().key))) {
+        posts.pop_if(|post| {
+            matches!(post.kind(), Kind::Revoke { kept_role: None, .. }) && Some(post.header().key) == cascade_key
+        });
+    }
+    for post in posts {
         match *post.kind() {
             Kind::Grant { role, .. } => granted_role = granted_role.max(Some(role)),
             Kind::Revoke { kept_role, .. } => {

@@ -161,8 +161,7 @@ fn decide_request(
     let other_use_count =
         record.count_uses().saturating_add(new_use_count) - u32::from(record.admitted.contains(&identity));
     let may_return = |graph: &Graph| {
-        count_competing_uses(graph, record, &identity).saturating_add(admitted.len() as u32)
-            < record.terms.max_use_count
+        count_competing_uses(graph, record, &identity, admitted.keys().copied()) < record.terms.max_use_count
     };
     let has_use = other_use_count < record.terms.max_use_count
         || record.admitted.contains(&identity)

@@ -35,8 +35,12 @@ pub(super) struct Announcement {
 impl Announcement {
     /// The ID covers `issuer_key`, so no other key can announce other terms for an invite.
     pub fn compute_id(&self, feed: &TangleId, issuer_key: &PublicKey) -> InviteId {
-        blake3::derive_key("tangle v2 invite ID", &encode_record(&(feed, issuer_key, self.request_key)))
+        compute_invite_id(feed, issuer_key, &self.request_key)
     }
+}
+
+pub(super) fn compute_invite_id(feed: &TangleId, issuer_key: &PublicKey, request_key: &PublicKey) -> InviteId {
+    blake3::derive_key("tangle v2 invite ID", &encode_record(&(feed, issuer_key, request_key)))
 }
 
 pub(super) enum InviteBody {

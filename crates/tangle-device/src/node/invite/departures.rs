@@ -5,12 +5,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tangle_core::{Role, TangleId};
+use tangle_core::{PublicKey, Role, TangleId};
 use tangle_store::Store;
 use tangle_sync::Time;
 
 use super::Connectivity;
-use super::uses::find_used_invite;
+use super::uses::{find_used_invite, is_grant_for_request};
 use crate::Result;
 use crate::error::log_failure;
 use crate::node::Context;
@@ -19,6 +19,15 @@ use crate::node::values::Table;
 
 /// By feed.
 const DEPARTURES: Table<Departure> = Table::new("departure/1/");
+/// By feed: the request keys of the invites with which this device has asked to join, the latest first.
+const REQUEST_KEYS: Table<Vec<PublicKey>> = Table::new("request-keys/1/");
+const MAX_REQUEST_KEYS: usize = 32;
+
+pub(super) fn record_request_key(store: &mut Store, feed: &TangleId, request_key: PublicKey) {
+    let earlier_keys = REQUEST_KEYS.get(store, feed.as_bytes()).into_iter().flatten().filter(|key| *key != request_key);
+    let keys = [request_key].into_iter().chain(earlier_keys).take(MAX_REQUEST_KEYS).collect();
+    REQUEST_KEYS.put(store, feed.as_bytes(), &keys);
+}
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Departure {
@@ -113,12 +122,18 @@ impl Departure {
             return Ok(self);
         }
         let identity = context.identity.id;
+        // An earlier release stored no request keys. Any invite's grant then counts, until the expiry.
+        let request_keys = REQUEST_KEYS.get(context.get_store(), feed.as_bytes());
         let (role, is_invited) = context.get_store_mut().read_uncommitted_graph(&feed, |graph| {
             let last_change = graph.list_role_changes(&identity).into_iter().max();
-            let invite = last_change.and_then(|index| find_used_invite(graph.get_control_post(index)?));
-            (graph.get_role(&identity), invite.is_some())
+            let is_invited = last_change.and_then(|index| graph.get_control_post(index)).is_some_and(|post| {
+                request_keys
+                    .as_ref()
+                    .map_or(find_used_invite(post).is_some(), |keys| is_grant_for_request(graph, post, keys))
+            });
+            (graph.get_role(&identity), is_invited)
         })?;
-        // A later grant by name is an admin's decision, which the person has not declined.
+        // The person has declined neither a later grant by name, nor one for another device's invite.
         if role.is_some_and(|role| role != Role::Owner)
             && feed_list.is_left(&feed)
             && (self.may_lack_grant || is_invited)
@@ -131,7 +146,9 @@ impl Departure {
             return Ok(self);
         }
         // An admin may upload a grant long after the expiry. A stored feed cannot be deleted while it is synced.
-        let ignores_expiry = feed_list.is_left(&feed) && context.get_store().get_committed_log(&feed).is_empty();
+        let ignores_expiry = request_keys.is_some()
+            && feed_list.is_left(&feed)
+            && context.get_store().get_committed_log(&feed).is_empty();
         let request_expires_ms =
             self.request_expires_ms.filter(|&time_ms| ignores_expiry || !context.clock.has_passed(now, time_ms));
         Ok(Self { may_lack_grant: false, request_expires_ms })

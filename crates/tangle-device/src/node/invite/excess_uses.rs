@@ -110,8 +110,14 @@ fn list_excess_uses(
 }
 
 /// Counts the other people's uses that keep `identity` from returning with an exceeded invite: those in the past of its first
-/// grant, and those that still give a role. It is at least what [`list_excess_uses`] counts against the new grant.
-pub(super) fn count_competing_uses(graph: &Graph, record: &InviteRecord, identity: &IdentityId) -> u32 {
+/// grant, those that still give a role, and those of `batch_identities`, who are about to get one. It is at least what
+/// [`list_excess_uses`] counts against the new grant.
+pub(super) fn count_competing_uses(
+    graph: &Graph,
+    record: &InviteRecord,
+    identity: &IdentityId,
+    batch_identities: impl Iterator<Item = IdentityId>,
+) -> u32 {
     let (own_uses, other_uses): (Vec<_>, Vec<_>) =
         list_uses(graph, record.compute_id()).into_iter().partition(|(other, _)| other == identity);
     let first_grant = own_uses.first().map(|(_, indexes)| indexes[0]);
@@ -121,7 +127,8 @@ pub(super) fn count_competing_uses(graph: &Graph, record: &InviteRecord, identit
                 || graph.list_role_cancellers(other, index).is_empty()
         })
     });
-    record.terms.migrated_use_count.unwrap_or(0).saturating_add(competing_uses.count() as u32)
+    let identities = BTreeSet::from_iter(competing_uses.map(|(other, _)| *other).chain(batch_identities));
+    record.terms.migrated_use_count.unwrap_or(0).saturating_add(identities.len() as u32)
 }
 
 /// Lists each person who has used the invite `id` with the entries of those grants, in the display order of the first.

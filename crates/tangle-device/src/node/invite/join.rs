@@ -11,6 +11,7 @@ use tangle_sync::{ConnectionId, ControlMessage, Io, MailboxId, Time, send_contro
 
 use super::Connectivity;
 use super::cancellations::Cancellations;
+use super::departures::record_request_key;
 use super::mailbox::RepeatTimer;
 use super::message::{Answer, JoinRequest, NoticeSecret};
 use super::policy::list_departures;
@@ -153,10 +154,13 @@ impl Joins {
         // A pending request for another invite stays in its mailbox, so a refusal of this one must not unfollow the feed.
         let is_repeated = |join: &Join| join.outcome.is_none() && join.ticket.answer_key == ticket.answer_key;
         let repeated = self.joins.get(&feed).filter(|join| is_repeated(join));
-        let is_new_feed = !feed_list.is_followed(&feed) || repeated.is_some_and(|join| join.is_new_feed);
+        let is_new_feed = !feed_list.is_followed(&feed)
+            || repeated.is_some_and(|join| join.is_new_feed)
+                && !feed_list.is_followed_by_other_device(context, &feed)?;
         let had_role = context.find_role(feed)? >= Some(ticket.offer.role);
         // The entry also tells the person's other devices that a refusal of their requests must not unfollow the feed.
         feed_list.write_follow(context, now, feed)?;
+        record_request_key(context.get_store_mut(), &feed, ticket.derive_request_key().public_key());
         self.attempts.insert(feed, Attempt::new(&ticket));
         // One cancellation covers all requests with the same reply key.
         let reply_key = repeated.map_or(SecretKey::from_bytes(context.rng.random()), |join| join.reply_key.clone());

@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tangle_core::{Graph, Kind, TangleId, VerifiedPost};
+use tangle_core::{Graph, Kind, PublicKey, TangleId, VerifiedPost};
 use tangle_store::Store;
 
-use super::body::{InviteBody, InviteId};
+use super::body::{InviteBody, InviteId, compute_invite_id};
 use crate::Result;
 
 /// The posts whose bodies are in memory at a time.
@@ -22,6 +22,14 @@ pub(in crate::node) fn list_announcement_candidates(graph: &Graph, post: &Verifi
     let index = find_used_invite(post).and_then(|_| graph.get_index(&post.id()));
     let parents = index.into_iter().flat_map(|index| graph.get_parents(index)).copied();
     parents.filter(|&parent| !graph.is_content(parent) && !graph.is_control(parent)).collect()
+}
+
+/// Tells whether `post` is a grant for an invite with one of `request_keys`.
+pub(super) fn is_grant_for_request(graph: &Graph, post: &VerifiedPost, request_keys: &[PublicKey]) -> bool {
+    list_announcement_candidates(graph, post).into_iter().any(|index| {
+        let compute_id = |key| compute_invite_id(&graph.tangle(), &graph.get_author(index).1, key);
+        request_keys.iter().any(|key| find_used_invite(post) == Some(compute_id(key)))
+    })
 }
 
 /// Maps the entries of the grants that answer invites to those of the committed announcements.

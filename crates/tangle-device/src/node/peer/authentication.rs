@@ -102,10 +102,10 @@ impl Peers {
             match result {
                 Ok(reader) if reader == state.reader => {}
                 Ok(reader) => {
-                    scope.context.engine.set_reader(scope.io, connection, &reader);
                     self.overlay.neighbors.set_reader(peer.key, &reader);
                     self.overlay.schedule_update(scope.now.monotonic);
                     state.reader = reader;
+                    peer.update_channel_readers(scope, connection);
                 }
                 Err(refusal) => refusals.push((connection, refusal)),
             }

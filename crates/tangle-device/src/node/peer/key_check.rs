@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use tangle_core::{IdentityId, TangleId};
-use tangle_sync::ConnectionId;
+use tangle_sync::{ConnectionId, Reader};
 
 use super::{Mode, Peer, PeerEvent, Peers, Scope};
 
@@ -28,6 +28,16 @@ impl KeyCheck {
 }
 
 impl Peer {
+    /// Sets the `Reader` of the open channels. Those that predate the peer's grant serve no feed while the check is pending.
+    pub(super) fn update_channel_readers(&self, scope: &mut Scope, connection: ConnectionId) {
+        let Some(state) = &self.authentication else { return };
+        let reader = match (state.reader.clone(), self.key_check) {
+            (Reader::Key(principal), KeyCheck::Pending { .. }) => Reader::UnconfirmedKey(principal),
+            (reader, _) => reader,
+        };
+        scope.context.engine.set_reader(scope.io, connection, &reader);
+    }
+
     /// Returns the identity whose log this connection needs from the gateway.
     pub(super) fn get_checked_identity(&self) -> Option<IdentityId> {
         self.authentication.as_ref().filter(|_| self.key_check != KeyCheck::Unstarted).map(|state| state.identity)
@@ -62,6 +72,7 @@ impl Peers {
                     false => KeyCheck::Ended,
                 };
                 self.events.push_back(PeerEvent::KeyCheckChanged(state.identity));
+                peer.update_channel_readers(scope, connection);
             }
             if peer.key_check != KeyCheck::Unstarted {
                 return peer.key_check != KeyCheck::Ended;
@@ -80,6 +91,7 @@ impl Peers {
             !is_answered && scope.gateway.is_catch_up_expected() || self.parking.tangles.contains(&identity);
         if !is_waiting || scope.now.monotonic >= deadline {
             peer.key_check = KeyCheck::Ended;
+            peer.update_channel_readers(scope, connection);
             self.resume_connection(scope, connection);
         }
     }

@@ -4,12 +4,22 @@ use tangle_device::{AccessChange, PublishRequest};
 
 use super::*;
 
-fn find_member_role(world: &mut World, host: HostId, feed: TangleId, member: HostId) -> Option<Role> {
+pub(super) fn find_member_role(world: &mut World, host: HostId, feed: TangleId, member: HostId) -> Option<Role> {
     let identity = world.get_node(member).get_identity();
     world.find_role(host, feed, identity)
 }
 
-fn run_key_cascade(world: &mut World, host: HostId, subject: HostId) {
+pub(super) fn sign_cascade_record(world: &mut World, thief: HostId, retired: HostId) {
+    // A changed program signs the record without the removals.
+    let body = serde_json::json!({ "cascade_keys": [world.get_node(retired).get_key().to_string()] }).to_string();
+    let (identity, secret_key) = (world.get_node(thief).get_identity(), world.get_secret_key(thief));
+    crate::revocations::sign_directly(world, thief, &secret_key, identity, |composer, _| {
+        composer.compose_identity_post(tangle_core::Kind::IdentityMerge, body.clone().into()).unwrap()
+    });
+    world.network.run_for(TIMEOUT);
+}
+
+pub(super) fn run_key_cascade(world: &mut World, host: HostId, subject: HostId) {
     let keys = vec![world.get_node(subject).get_key()];
     world.change_access(host, AccessChange::RevokeKeys { keys, is_cascading: true }).unwrap();
 }
@@ -276,7 +286,7 @@ fn a_cascade_spares_the_additions_of_an_admin_who_was_restored_after_an_earlier_
 /// root ─┬─ owner's laptop: grant(member) ── admin's laptop: grant(member)
 ///       └─ owner, offline: merge that links revoke_key(its laptop)
 /// ```
-fn grant_with_two_laptops(cascade_flags: &[bool]) -> (World, TangleId, [HostId; 2], [HostId; 2], HostId) {
+pub(super) fn grant_with_two_laptops(cascade_flags: &[bool]) -> (World, TangleId, [HostId; 2], [HostId; 2], HostId) {
     let (mut world, owner, feed) = start_feed();
     let (admin, member) = (add_synced_member(&mut world, owner, feed, Role::Admin), world.add_person());
     let laptops = [owner, admin].map(|host| add_synced_device(&mut world, host));
@@ -342,13 +352,7 @@ fn a_cascade_of_a_stolen_key_or_of_one_that_it_added_removes_no_member_later() {
         world.set_online(phone, !is_late);
         reconnect_device(&mut world, thief);
         world.add_member(thief, feed, member, Role::Writer);
-        // A changed program signs the record without the removals.
-        let body = serde_json::json!({ "cascade_keys": [world.get_node(retired).get_key().to_string()] }).to_string();
-        let (identity, secret_key) = (world.get_node(thief).get_identity(), world.get_secret_key(thief));
-        crate::revocations::sign_directly(&mut world, thief, &secret_key, identity, |composer, _| {
-            composer.compose_identity_post(tangle_core::Kind::IdentityMerge, body.clone().into()).unwrap()
-        });
-        world.network.run_for(TIMEOUT);
+        sign_cascade_record(&mut world, thief, retired);
         world.restart_device(thief, true);
         world.network.run_for(TIMEOUT);
         world.publish(thief, feed, 1).unwrap();

@@ -180,3 +180,36 @@ fn leaving_on_another_device_cancels_the_request_at_the_admins() {
     reconnect_device(&mut world, owner);
     assert_eq!(add_newcomer(&mut world, &ticket).1, JOINED);
 }
+
+#[test]
+fn a_cancelled_request_keeps_the_role_from_another_devices_invite() {
+    for delay in [TIMEOUT, 2 * LIFETIME] {
+        let (mut world, owner, feed, phone, _) = start_pending_join();
+        let laptop = add_synced_device(&mut world, phone);
+        cancel_join(&mut world, phone, feed, true);
+        world.network.run_for(delay);
+        reconnect_device(&mut world, owner);
+        let ticket = issue_invite(&mut world, owner, feed, 1);
+        [owner, laptop].into_iter().for_each(|host| world.set_online(host, false));
+        super::excess_uses::join_directly(&mut world, laptop, owner, &ticket);
+        reconnect_device(&mut world, owner);
+        assert_eq!(find_role(&mut world, owner, feed, phone), Some(Role::Writer));
+    }
+}
+
+#[test]
+fn the_refusal_of_a_repeated_request_unfollows_only_without_another_devices_request() {
+    for has_other_request in [false, true] {
+        let (mut world, owner, feed, phone, ticket) = start_pending_join();
+        let laptop = add_synced_device(&mut world, phone);
+        if has_other_request {
+            let options = InviteOptions { max_use_count: 1, lifetime: 3 * LIFETIME, role: Role::Writer };
+            let other_ticket = issue_invite_with(&mut world, owner, feed, options);
+            assert_eq!(use_invite(&mut world, laptop, &other_ticket), Ok(JoinState::Pending));
+        }
+        assert_eq!(use_invite(&mut world, phone, &ticket), Ok(JoinState::Pending));
+        world.network.run_for(LIFETIME);
+        assert_eq!(get_join_state(&mut world, phone), create_refusal(JoinRefusal::Expired));
+        assert_eq!(world.get_node(laptop).is_feed_followed(&feed), has_other_request);
+    }
+}

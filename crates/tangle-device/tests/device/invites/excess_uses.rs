@@ -9,6 +9,16 @@ use tangle_device::InviteState;
 
 use super::*;
 
+pub(super) fn join_directly(world: &mut World, newcomer: HostId, admin: HostId, ticket: &str) {
+    world.call(newcomer, |node, now| node.start_join(now, ticket)).unwrap();
+    let event = tangle_sync::Event::Discovered { address: crate::support::get_address(admin) };
+    world.network.call_node(newcomer, |node: &mut tangle_device::DeviceNode, now, io| {
+        tangle_sync::Node::handle_event(node, now, event, io)
+    });
+    world.network.run_for(TIMEOUT);
+    assert_eq!(get_join_state(world, newcomer), JOINED);
+}
+
 /// Returns the feed, its owner and another admin, the person whom each has admitted, and the ticket. All four are offline.
 /// The second of these people had `previous_role` before. The one at `rejoining_index` has left and used the invite again.
 fn exceed_invite(
@@ -24,13 +34,7 @@ fn exceed_invite(
     let ticket = issue_invite(&mut world, issuer, feed, 1);
     admins.into_iter().chain(newcomers).for_each(|host| world.set_online(host, false));
     for (index, (admin, newcomer)) in admins.into_iter().zip(newcomers).enumerate() {
-        world.call(newcomer, |node, now| node.start_join(now, &ticket)).unwrap();
-        let event = tangle_sync::Event::Discovered { address: crate::support::get_address(admin) };
-        world.network.call_node(newcomer, |node: &mut tangle_device::DeviceNode, now, io| {
-            tangle_sync::Node::handle_event(node, now, event, io)
-        });
-        world.network.run_for(TIMEOUT);
-        assert_eq!(get_join_state(&mut world, newcomer), JOINED);
+        join_directly(&mut world, newcomer, admin, &ticket);
         if rejoining_index == Some(index) {
             remove_member(&mut world, newcomer, feed, newcomer);
             assert_eq!(find_role(&mut world, admin, feed, newcomer), None);
@@ -125,4 +129,36 @@ fn only_one_of_two_people_who_left_returns_with_an_exceeded_invite() {
     }
     world.network.run_for(2 * TIMEOUT);
     assert_eq!(newcomers.into_iter().filter_map(|host| find_role(&mut world, admins[0], feed, host)).count(), 1);
+}
+
+#[test]
+fn all_remaining_members_of_an_exceeded_invite_return_in_one_batch() {
+    let (mut world, owner, feed) = start_feed();
+    let admin = add_synced_member(&mut world, owner, feed, Role::Admin);
+    let (ticket, excess_member) = (issue_invite(&mut world, owner, feed, 5), world.add_person());
+    [admin, excess_member].into_iter().for_each(|host| world.set_online(host, false));
+    let members = [(); 5].map(|()| add_newcomer(&mut world, &ticket).0);
+    join_directly(&mut world, excess_member, admin, &ticket);
+    remove_member(&mut world, admin, feed, excess_member);
+    reconnect_device(&mut world, admin);
+    members.into_iter().for_each(|member| remove_member(&mut world, member, feed, member));
+    [owner, admin].into_iter().for_each(|host| world.set_online(host, false));
+    for member in members {
+        assert_eq!(use_invite(&mut world, member, &ticket), Ok(JoinState::Pending));
+    }
+    reconnect_device(&mut world, owner);
+    assert_eq!(members.map(|member| get_join_state(&mut world, member)), [JOINED; 5]);
+}
+
+/// An expected failure: journal/bug-exceeded-invite-refuses-rejoin.md.
+#[test]
+#[should_panic(expected = "a stale notice refuses the other device")]
+fn stale_notice_refuses_other_device() {
+    let (mut world, feed, admins, newcomers, ticket) = exceed_invite(None, None);
+    admins.into_iter().rev().chain(newcomers).for_each(|host| reconnect_device(&mut world, host));
+    let laptop = add_synced_device(&mut world, newcomers[0]);
+    remove_member(&mut world, newcomers[0], feed, newcomers[0]);
+    admins.into_iter().for_each(|admin| world.set_online(admin, false));
+    let state = use_invite(&mut world, laptop, &ticket);
+    assert_ne!(state, Ok(create_refusal(JoinRefusal::UsedUp)), "a stale notice refuses the other device");
 }

@@ -1,6 +1,7 @@
 //! Feed invites.
 
 mod admins;
+mod cascade_records;
 mod cascades;
 mod clocks;
 mod departures;
