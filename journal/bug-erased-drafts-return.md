@@ -6,6 +6,6 @@
 
 **Cause.** The erasure deleted the snapshot, so nothing was newer than the reverted records.
 
-**Fix.** It writes an empty snapshot, which also lacks their keys.
+**Fix.** It writes an empty snapshot, whose revision is the time of the erasure.
 
 **Test.** "erased drafts do not return when a crash reverts local storage" in `tests/clients/draft-storage.test.js`.

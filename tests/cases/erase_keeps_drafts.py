@@ -18,7 +18,6 @@ import threading
 import time
 
 from browser import APP_DIRECTORY
-from devtools import READ_STORAGE_SCRIPT
 from harness import Network, require, wait_until
 
 IS_CONTROL = "--control" in sys.argv
@@ -109,5 +108,5 @@ with Network(3) as network, Browser(network.directory / "profile") as browser:
     browser.evaluate_script("import('/js/backend.js').then(({ backend }) => backend.eraseDevice())")
     wait_until(lambda: browser.find_element(".setup"), "setup: the device is erased", 20)
     time.sleep(2)
-    storage = browser.evaluate_script(READ_STORAGE_SCRIPT)
+    storage = browser.evaluate_script("JSON.stringify(localStorage)")
     require("private text" not in storage, "the local storage has a post's text after the erasure")

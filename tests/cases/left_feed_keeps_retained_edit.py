@@ -12,7 +12,7 @@ import json
 import sys
 import time
 
-from devtools import READ_STORAGE_SCRIPT, Browser
+from devtools import Browser
 from harness import ApiError, Network, require, run_command, wait_until
 
 RETENTION_S, SECRET = 15, "door code 4711"
@@ -45,7 +45,9 @@ with Network(3) as network, Browser(network.directory / "profile") as browser:
     browser.call_method("Input.insertText", text="!")
 
     def read_storage():
-        return browser.evaluate_script(READ_STORAGE_SCRIPT)
+        return browser.evaluate_script(
+            "JSON.stringify(Object.entries(localStorage).filter(([key]) => key.includes('draft')))"
+        )
 
     require(SECRET in read_storage(), "setup: the edit is not stored")
     run_command("tangle", "delete", post_id, "--data-dir", phone.data_directory)

@@ -13,8 +13,6 @@ import {
   openGarden,
   openSecondTab,
   publishPost,
-  readLocalStorage,
-  waitUntilSnapshotIsEmpty,
 } from "./page-support.js";
 import { waitUntil } from "./support.js";
 
@@ -127,13 +125,13 @@ test("a refused post blocks no other and can be discarded, and a deleted text le
   await device.callApi("DELETE", `/posts/${ids[0]}`);
   await page.getByText("Editing your post").waitFor({ state: "detached" });
   assert.equal(await input.inputValue(), "");
-  assert.deepEqual(await page.evaluate("Object.keys(localStorage).sort()"), [
-    "tangle.draftChainIndex",
-    "tangle.draftRevision",
-    "tangle.token",
-  ]);
+  assert.deepEqual(await page.evaluate("Object.keys(localStorage).sort()"), ["tangle.draftRevision", "tangle.token"]);
   assert.match(await page.evaluate("localStorage['tangle.draftRevision']"), /^\d+$/);
-  await waitUntilSnapshotIsEmpty(page);
+  const readSnapshot = `import("/js/database.js").then(({ openDatabase }) =>
+    openDatabase("tangle.drafts", "snapshots")("readonly", (store) => store.get("latest")))`;
+  const isSnapshotEmpty = async () =>
+    page.evaluate(`${readSnapshot}.then(({ records }) => !Object.keys(records).length)`);
+  await waitUntil("the snapshot has no record", async () => Boolean(await isSnapshotEmpty()));
 });
 
 test("a queued post is still offered after its feed is unfollowed", async (context) => {
@@ -157,7 +155,7 @@ test("a typed rewrite outlasts an admin's removal of its post", async (context) 
   await page.getByText("Editing your post").waitFor({ state: "detached" });
   await page.reload();
   await page.getByText("Unsent edit: Rewritten").waitFor();
-  assert.doesNotMatch(await readLocalStorage(page), /Post 1/);
+  assert.doesNotMatch(await page.evaluate("JSON.stringify(localStorage)"), /Post 1/);
 });
 
 test("the queued posts of release 7edd28b are sent", async (context) => {

@@ -6,7 +6,7 @@
 import assert from "node:assert/strict";
 import { join } from "node:path";
 import { chromium } from "playwright-core";
-import { Harness, REPOSITORY, TIMEOUT_MS, findChromium, waitUntil } from "./support.js";
+import { Harness, REPOSITORY, TIMEOUT_MS, findChromium } from "./support.js";
 
 /** @type {(page: Page, name: string) => Promise<void>} */
 export const clickButton = (page, name) => page.getByRole("button", { name, exact: true }).last().click();
@@ -101,26 +101,3 @@ export const attachFile = (page, name, buffer) =>
 export async function closeDialogs(page) {
   while ((await page.locator("dialog[open]").count()) > 0) await page.keyboard.press("Escape");
 }
-
-/** @type {(page: Page) => Promise<string>} Returns local storage and its decrypted records as JSON. */
-export const readLocalStorage = (page) =>
-  page.evaluate(`import("/js/draft-storage.js").then(async ({ listKeys, readRecord, snapshotRestoration }) => {
-  await snapshotRestoration;
-  return JSON.stringify([localStorage, ["tangle.draft.", "tangle.pending."].flatMap(listKeys).map(readRecord)]);
-})`);
-
-/** @type {(page: Page, directoryName: string) => Promise<string[]>} Returns the content of each file. */
-export const readPrivateFiles = (page, directoryName) =>
-  page.evaluate(`navigator.locks.request("tangle.lock.snapshot", async () => {
-    const directory = await (await navigator.storage.getDirectory()).getDirectoryHandle("${directoryName}", { create: true });
-    return Array.fromAsync(directory.values(), (handle) => handle.getFile().then((file) => file.text()).catch(String));
-  })`);
-
-/** @param {Page} page Waits until the only snapshot is that of the last write, and has no record and no record's key. */
-export const waitUntilSnapshotIsEmpty = (page) =>
-  waitUntil("the snapshot is empty", async () => {
-    const revision = await page.evaluate("localStorage['tangle.draftRevision']");
-    const snapshots = (await readPrivateFiles(page, "tangle.draft-snapshots")).filter(Boolean);
-    const expectedFields = ['"keys":{}', '"records":{}', `"revision":${revision},`];
-    return snapshots.length === 1 && expectedFields.every((field) => snapshots[0].includes(field));
-  });

@@ -8,15 +8,7 @@ import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { findFreePort } from "./browser-support.js";
-import {
-  DESKTOP,
-  clickButton,
-  clickPostAction,
-  closeDialogs,
-  findPost,
-  readLocalStorage,
-  startBrowser,
-} from "./page-support.js";
+import { DESKTOP, clickButton, clickPostAction, closeDialogs, findPost, startBrowser } from "./page-support.js";
 import { BINARY, Harness, waitUntil } from "./support.js";
 
 /** @param {TestContext} context The owner has a phone and a laptop, and Li Na is a writer. */
@@ -92,7 +84,7 @@ test("keeping a revoked device's deletion confirms it", async (context) => {
 });
 
 /** @type {(page: Page) => Promise<boolean>} */
-const hasStoredRewrite = async (page) => (await readLocalStorage(page)).includes("Rewritten");
+const hasStoredRewrite = (page) => page.evaluate("JSON.stringify(localStorage).includes('Rewritten')");
 
 for (const isQueued of [false, true]) {
   test(`a ${isQueued ? "queued" : "typed"} edit returns when a thief's deletion is undone`, async (context) => {

@@ -12,18 +12,11 @@ import threading
 from browser import APP_DIRECTORY
 from harness import require, wait_until
 
-# Gives local storage and its decrypted records as JSON.
-READ_STORAGE_SCRIPT = """import("/js/draft-storage.js").then(async ({ listKeys, readRecord, snapshotRestoration }) => {
-  await snapshotRestoration;
-  return JSON.stringify([localStorage, ["tangle.draft.", "tangle.pending."].flatMap(listKeys).map(readRecord)]);
-})"""
-
 
 class Browser:
     """Controls headless Chromium through the DevTools pipe. It resolves no host name."""
 
     def __init__(self, profile_directory):
-        self.profile_directory = profile_directory
         executable = shutil.which("chromium")
         require(executable, "setup: chromium is not installed")
         request_reader, self.request_writer = os.pipe()
@@ -45,21 +38,6 @@ class Browser:
     def __exit__(self, *_):
         os.killpg(self.process.pid, signal.SIGKILL)
         self.process.wait()
-
-    def close_and_search_profile(self, texts):
-        """Closes the browser after the page's writes, and lists the profile's files that have one of texts."""
-        is_idle = "navigator.locks.query().then((locks) => !/lock.(snapshot|file|outbox)/.test(JSON.stringify(locks)))"
-        wait_until(lambda: self.evaluate_script(is_idle), "setup: the page's writes have ended", 60)
-        self.session = {}
-        self.call_method("Browser.close")
-        # WNOWAIT keeps the process group, which `__exit__` signals.
-        os.waitid(os.P_PID, self.process.pid, os.WEXITED | os.WNOWAIT)
-        patterns = [text.encode(encoding) for text in texts for encoding in ("utf-8", "utf-16le")]
-        return [
-            str(file.relative_to(self.profile_directory))
-            for file in self.profile_directory.rglob("*")
-            if file.is_file() and any(pattern in file.read_bytes() for pattern in patterns)
-        ]
 
     def call_method(self, method, **parameters):
         self.request_count += 1

@@ -1,8 +1,8 @@
 // Transactions on an IndexedDB database with one object store.
 
 /**
- * Resolves after the commit.
- * @typedef {<T>(mode: IDBTransactionMode, createRequest: (store: IDBObjectStore) => IDBRequest<T>) => Promise<T>} TransactionRunner
+ * Resolves after the commit. A failure is logged, and gives undefined.
+ * @typedef {<T>(mode: IDBTransactionMode, createRequest: (store: IDBObjectStore) => IDBRequest<T>) => Promise<T | void>} TransactionRunner
  */
 
 /** @type {<T>(request: IDBRequest<T>) => Promise<T>} */
@@ -17,20 +17,24 @@ function waitForResult(request) {
 export function openDatabase(name, storeName, options) {
   const opening = indexedDB.open(name);
   opening.onupgradeneeded = () => opening.result.createObjectStore(storeName);
-  const database = waitForResult(opening);
-  database.catch(console.warn);
+  const database = waitForResult(opening).catch(console.warn);
   return async (mode, createRequest) => {
-    const transaction = (await database).transaction(storeName, mode, options);
-    const request = createRequest(transaction.objectStore(storeName));
-    transaction.commit();
-    // For a large value, Chromium completes the transaction before the request has its result.
-    await Promise.all([
-      new Promise((resolve, reject) => {
-        transaction.oncomplete = resolve;
-        transaction.onabort = () => reject(transaction.error);
-      }),
-      waitForResult(request),
-    ]);
-    return request.result;
+    try {
+      const transaction = (await database)?.transaction(storeName, mode, options);
+      if (!transaction) return;
+      const request = createRequest(transaction.objectStore(storeName));
+      transaction.commit();
+      // For a large value, Chromium completes the transaction before the request has its result.
+      await Promise.all([
+        new Promise((resolve, reject) => {
+          transaction.oncomplete = resolve;
+          transaction.onabort = () => reject(transaction.error);
+        }),
+        waitForResult(request),
+      ]);
+      return request.result;
+    } catch (error) {
+      console.warn(error);
+    }
   };
 }

@@ -34,7 +34,6 @@ import { recordSentDraft, removeSentContent, waitForStorageEvents } from "./sent
 export const draftEvents = new EventTarget();
 export const announceChange = () => draftEvents.dispatchEvent(new Event("change"));
 window.addEventListener("storage", ({ key }) => key?.startsWith(LOCK_PREFIX) || announceChange());
-window.addEventListener("recordkeys", announceChange);
 
 /** @type {() => Draft} */
 const createDraft = () => ({

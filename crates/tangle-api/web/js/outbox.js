@@ -4,7 +4,7 @@
 /** @import { StoredFile } from "./file-store.js" */
 import { ApiError, callApi } from "./api.js";
 import { describeError } from "./dialog.js";
-import { canReadAllRecords, refreshSnapshot, snapshotRestoration } from "./draft-storage.js";
+import { snapshotRestoration } from "./draft-storage.js";
 import {
   announceChange,
   deduplicateDraft,
@@ -153,7 +153,6 @@ async function prepareFile(storedFile, keepsOriginal) {
 export async function refreshOutbox(identity, feedIds) {
   await storageWait;
   if (!isStorageLoaded) return;
-  refreshSnapshot();
   const draftFeedIds = listDraftFeedIds().filter((feedId) => feedIds.includes(feedId));
   for (const feedId of draftFeedIds) migrateDraft(feedId, identity);
   sendPendingPosts(identity);
@@ -162,4 +161,4 @@ export async function refreshOutbox(identity, feedIds) {
 }
 
 const listUsedFiles = () => [...listDraftFeedIds().map(getDraft), ...listPendingPosts()].flatMap(({ files }) => files);
-void snapshotRestoration.then(async () => canReadAllRecords() && deleteOrphanedFiles(listUsedFiles));
+void snapshotRestoration.then(() => deleteOrphanedFiles(listUsedFiles));

@@ -3,7 +3,6 @@
 
 /** @import { PendingPost } from "./drafts.js" */
 import { PENDING_PREFIX } from "./draft-storage.js";
-import { decryptRecord } from "./record-keys.js";
 
 /** @type {Map<string, PendingPost>} The first post of each draft, by the draft's ID. It may have left the queue. */
 const firstPosts = new Map();
@@ -16,7 +15,7 @@ export function recordSentDraft(post) {
 }
 
 window.addEventListener("storage", ({ key, newValue }) => {
-  if (key?.startsWith(PENDING_PREFIX) && newValue) recordSentDraft(JSON.parse(decryptRecord(newValue) ?? "null"));
+  if (key?.startsWith(PENDING_PREFIX) && newValue) recordSentDraft(JSON.parse(newValue));
 });
 
 /**
