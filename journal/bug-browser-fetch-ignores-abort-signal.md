@@ -8,4 +8,7 @@
 
 **Fix.** An abort rejects the call, keeps an unsent request from the device, and cancels the response's stream.
 
+**Incomplete attempt.** `pipeThrough` with the signal finishes its pending write first, so a response with an unread chunk stayed
+open (`abort_leaves_unread_stream_open`). An abort listener now errors the stream.
+
 **Test.** The test of the package's example in `tests/clients/browser.test.js`.

@@ -32,6 +32,39 @@ async function registerTab(name) {
   await holdLock(key, "shared");
 }
 
+/**
+ * An abort of `signal` errors the stream and calls `cancelResponse`, also while a chunk is unread.
+ * @param {() => Promise<Uint8Array | undefined>} readChunk Gives undefined at the end of the body.
+ * @param {() => void} cancelResponse
+ * @param {AbortSignal | null} [signal]
+ */
+function createBodyStream(readChunk, cancelResponse, signal) {
+  const listenerRemoval = new AbortController();
+  return new ReadableStream({
+    start: (controller) => {
+      const handleAbort = () => {
+        controller.error(signal?.reason);
+        cancelResponse();
+      };
+      if (signal?.aborted) handleAbort();
+      else signal?.addEventListener("abort", handleAbort, { signal: listenerRemoval.signal });
+    },
+    pull: async (controller) => {
+      let chunk;
+      try {
+        chunk = await readChunk();
+      } finally {
+        if (!chunk) listenerRemoval.abort();
+      }
+      return chunk ? controller.enqueue(chunk) : controller.close();
+    },
+    cancel: () => {
+      listenerRemoval.abort();
+      cancelResponse();
+    },
+  });
+}
+
 class WorkerClient {
   #tab;
   #channel;
@@ -89,15 +122,11 @@ class WorkerClient {
     const worker = await this.#worker.promise;
     signal?.throwIfAborted();
     const { status, contentType = "" } = await this.#callWorker({ tab, type: "request", worker, id, ...details });
-    const chunks = new ReadableStream({
-      pull: async (controller) => {
-        if (worker !== (await this.#worker.promise)) throw new TypeError("the device has restarted");
-        const { chunk } = await this.#callWorker({ tab, type: "read", id });
-        return chunk ? controller.enqueue(chunk) : controller.close();
-      },
-      cancel: () => this.#sendMessage({ tab, type: "cancel", id }),
-    });
-    const stream = signal ? chunks.pipeThrough(new TransformStream(), { signal }) : chunks;
+    const readChunk = async () => {
+      if (worker !== (await this.#worker.promise)) throw new TypeError("the device has restarted");
+      return (await this.#callWorker({ tab, type: "read", id })).chunk;
+    };
+    const stream = createBodyStream(readChunk, () => this.#sendMessage({ tab, type: "cancel", id }), signal);
     return new Response(status === 204 ? null : stream, { status, headers: { "Content-Type": contentType } });
   }
 

@@ -175,9 +175,12 @@ test("the package's example keeps its notes, and a signal aborts a request", asy
     const early = await getOutcome(device.fetch("/v1/status", { signal: AbortSignal.abort() }));
     if (early === "resolved") return [early];
     const response = await device.fetch("/v1/events", { signal: controller.signal });
+    const unread = await device.fetch("/v1/status", { signal: controller.signal });
+    await (await device.fetch("/v1/status")).json();
     const pending = [response.body.pipeTo(new WritableStream()), device.fetch("/v1/status", { signal: controller.signal })].map(getOutcome);
     controller.abort();
+    pending.push(getOutcome(unread.body.getReader().read()));
     return [early, response.status, ...(await Promise.all(pending)), (await device.fetch("/v1/status")).status];
   })`);
-  assert.deepEqual(outcomes, ["AbortError", 200, "AbortError", "AbortError", 200]);
+  assert.deepEqual(outcomes, ["AbortError", 200, "AbortError", "AbortError", "AbortError", 200]);
 });
