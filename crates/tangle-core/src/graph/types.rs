@@ -85,6 +85,17 @@ pub enum ReadAccess {
     None,
 }
 
+impl ReadAccess {
+    /// Tells whether the log entry `index` of `graph` is readable.
+    pub fn includes_entry(&self, graph: &super::Graph, index: u32) -> bool {
+        match self {
+            Self::Full => true,
+            Self::Past(revocations) => graph.is_in_past_of_any(index, revocations),
+            Self::None => false,
+        }
+    }
+}
+
 /// Whether a key can write in a tangle, given every valid post. It decides a relay's admission.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum WriteStatus {

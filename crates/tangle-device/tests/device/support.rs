@@ -38,7 +38,7 @@ pub fn get_address(host: HostId) -> String {
     format!("host{}:1", host.0)
 }
 
-fn get_relay_key(host: HostId) -> SecretKey {
+pub fn get_relay_key(host: HostId) -> SecretKey {
     SecretKey::from_bytes([200 + host.0 as u8; 32])
 }
 
@@ -167,7 +167,7 @@ impl World {
         self.network.start_node(host, key.public_key(), node.unwrap());
     }
 
-    fn create_options(&mut self, host: HostId, is_online: bool) -> NodeOptions {
+    pub fn create_options(&mut self, host: HostId, is_online: bool) -> NodeOptions {
         NodeOptions { rng_seed: self.draw_seed(), is_online, listen_addresses: vec![get_address(host)] }
     }
 

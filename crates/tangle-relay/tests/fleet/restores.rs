@@ -68,6 +68,30 @@ fn a_restore_through_a_home_with_a_new_disk_is_saved_only_with_its_text() {
     }
 }
 
+impl Fixture {
+    /// Applies `erasure`, and leaves `restorer` offline with relay 0 as its gateway, whose retained copy has expired.
+    fn expire_gateway_copy(&mut self, restorer: HostId, erasure: PostChange) {
+        self.set_retention(0, Duration::from_secs(1));
+        self.change_post(restorer, erasure);
+        self.skip_time(Duration::from_hours(3));
+        self.restrict_gateway(restorer, 0);
+    }
+
+    /// Asserts that `restore` stays unsaved while relay 0 is the gateway, and brings the text back through another one.
+    #[track_caller]
+    fn assert_restore_awaits_other_home(&mut self, restorer: HostId, restore: PostChange) {
+        [self.owner, self.author].into_iter().for_each(|host| self.fleet.set_online(host, false));
+        self.change_post(restorer, restore);
+        self.fleet.set_online(restorer, true);
+        self.fleet.assert_during(CONVERGENCE_TIMEOUT, |fleet| fleet.get_device(restorer).get_unsaved_count() == 1);
+        self.fleet.network.heal_links();
+        self.fleet.kill_relay(0);
+        self.fleet.wait_until_saved(restorer);
+        self.fleet.network.stop_node(self.author, Stop::Kill);
+        self.assert_owner_has_text_when_current();
+    }
+}
+
 #[test]
 fn a_restore_is_not_saved_while_only_other_homes_than_the_serving_one_retain_its_text() {
     let mut fixture @ Fixture { owner, author, .. } = Fixture::start(3, true);
@@ -84,6 +108,26 @@ fn a_restore_is_not_saved_while_only_other_homes_than_the_serving_one_retain_its
     fixture.fleet.kill_relay(0);
     fixture.stop_author_when_saved();
     fixture.assert_owner_has_text_when_current();
+}
+
+#[test]
+fn an_admins_restore_awaits_the_retained_text_of_a_post_that_its_author_once_restored() {
+    let mut fixture @ Fixture { owner, author, .. } = Fixture::start(3, false);
+    fixture.change_post(author, PostChange::Delete);
+    fixture.change_post(author, PostChange::Restore);
+    fixture.expire_gateway_copy(owner, PostChange::Remove);
+    assert_eq!(fixture.list_holders(), [1, 2]);
+    fixture.assert_restore_awaits_other_home(owner, PostChange::SetHidden { is_hidden: false });
+}
+
+#[test]
+fn a_removed_members_restore_awaits_the_retained_text() {
+    let mut fixture @ Fixture { owner, author, feed, .. } = Fixture::start_with(Fleet::start(3), false, false);
+    fixture.expire_gateway_copy(author, PostChange::Delete);
+    let identities = vec![fixture.fleet.get_device(author).get_identity()];
+    fixture.fleet.call_device(owner, |node, now| node.revoke_members(now, feed, identities)).unwrap();
+    fixture.fleet.wait_until_saved(owner);
+    fixture.assert_restore_awaits_other_home(author, PostChange::Restore);
 }
 
 /// ```text

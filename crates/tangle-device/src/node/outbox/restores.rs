@@ -3,7 +3,7 @@
 //! A home's receipt for a restore covers the message and its edits. So a device that uploads any of those awaits the
 //! restore's receipts, whoever signed it. A receipt for the message itself could date from the ban.
 
-use tangle_core::{Graph, Receipt, TangleId};
+use tangle_core::{Graph, PrincipalError, Receipt, TangleId};
 
 use super::Outbox;
 use super::posts::UnsavedPost;
@@ -48,8 +48,14 @@ pub(super) fn is_upload_exhausted(
     let may_lack_edits = subscriptions.lacks_access(tangle)
         && subscriptions.is_delivered(&context.engine, tangle)
         && subscriptions.get_refusal(tangle).is_none();
+    let reader = match &context.identity.principal {
+        Ok(principal) => Some(principal.clone()),
+        Err(PrincipalError::Revoked) => None,
+        // The key may fetch retained copies again once its identity log is repaired.
+        Err(PrincipalError::Unknown) => return Ok(false),
+    };
     let store = context.get_store_mut();
     let lacks_bytes = !store.has_erasable_coverage(tangle, index)?
         || may_lack_edits && store.list_erasable_coverage(tangle, index)?.iter().any(|&covered| covered != index);
-    Ok(lacks_bytes && store.check_content_claims(tangle, index, receipt, !subscriptions.lacks_access(tangle))?)
+    Ok(lacks_bytes && store.check_content_claims(tangle, index, receipt, reader.as_ref())?)
 }

@@ -41,6 +41,7 @@ pub(super) struct Courier {
 }
 
 /// Whether this device has all content of an entry, by tangle and log index. It lets a parked check keep its progress.
+/// The content of a restore includes its message and the edits.
 #[derive(Default)]
 struct ContentCache(BTreeMap<(TangleId, u32), bool>);
 
@@ -48,7 +49,9 @@ impl ContentCache {
     fn has_content(&mut self, store: &mut Store, tangle: TangleId, index: u32) -> Result<bool, StoreError> {
         Ok(match self.0.entry((tangle, index)) {
             Entry::Occupied(entry) => *entry.get(),
-            Entry::Vacant(entry) => *entry.insert(store.has_all_parts(&tangle, index)?),
+            Entry::Vacant(entry) => {
+                *entry.insert(store.has_all_parts(&tangle, index)? && store.has_erasable_coverage(&tangle, index)?)
+            }
         })
     }
 

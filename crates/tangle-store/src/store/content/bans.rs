@@ -92,6 +92,17 @@ impl MessageState {
         self.winners.iter().any(|winner| winner.kind == kind)
     }
 
+    /// Tells whether `reader` may fetch the retained bytes of those entries that its read access includes.
+    pub fn is_fetchable_by(&self, graph: &Graph, reader: &Principal) -> bool {
+        let is_only_removed = !self.has_winner(ChangeKind::Delete)
+            && (self.is_banned() || self.last_erasing_change.is_some_and(|last| last.kind == ChangeKind::Remove));
+        match reader.level {
+            KeyLevel::App => graph.get_author(self.indexes[0]).1 == reader.key,
+            _ if reader.identity == self.author => true,
+            _ => is_only_removed && graph.get_role(&reader.identity) >= Some(Role::Admin),
+        }
+    }
+
     /// Tells whether the bytes of the banned message are kept, on a relay or on the device `owner`.
     pub fn is_retained_by(&self, graph: &Graph, owner: Option<Owner>) -> bool {
         let mut erasing_winners = self.winners.iter().filter(|winner| winner.kind.is_erasing());
@@ -222,13 +233,7 @@ impl Store {
         let Some(message_index) = self.find_withheld_message(tangle, state)? else { return Ok(false) };
         self.index_changes(tangle)?;
         let message = self.read_message_state(tangle, message_index)?;
-        let is_only_removed = !message.has_winner(ChangeKind::Delete)
-            && (message.is_banned() || message.last_erasing_change.is_some_and(|last| last.kind == ChangeKind::Remove));
-        self.read_graph(tangle, |graph| match reader.level {
-            KeyLevel::App => graph.get_author(message_index).1 == reader.key,
-            _ if reader.identity == message.author => true,
-            _ => is_only_removed && graph.get_role(&reader.identity) >= Some(Role::Admin),
-        })
+        self.read_graph(tangle, |graph| message.is_fetchable_by(graph, reader))
     }
 
     /// Returns the log index of the message to which the withheld bytes of `state` belong.

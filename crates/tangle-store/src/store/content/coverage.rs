@@ -2,9 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tangle_core::{
-    ChangeKind, ChangedValue, ContentClaim, IdentityId, PartSlice, PostId, Receipt, Role, SliceId, TangleId,
-};
+use tangle_core::{ChangeKind, ContentClaim, IdentityId, PartSlice, PostId, Principal, Receipt, SliceId, TangleId};
 
 use super::bans::MessageState;
 use super::state::EntryState;
@@ -53,32 +51,32 @@ impl Store {
     }
 
     /// Tells whether, by the claims of its `receipt` for entry `index`, a relay serves all covered bytes that this device
-    /// has. With `has_read_access`, it must also retain none that this device still demands and may fetch.
+    /// has. It must also retain none that this device still demands and may fetch as `reader`.
     pub fn check_content_claims(
         &mut self,
         tangle: &TangleId,
         index: u32,
         receipt: &Receipt,
-        has_read_access: bool,
+        reader: Option<&Principal>,
     ) -> Result<bool> {
-        let ((mut indexes, message), owner) = (self.read_erasable_coverage(tangle, index)?, self.get_owner());
-        let may_fetch = self.read_graph(tangle, |graph| {
+        let (mut indexes, message) = self.read_erasable_coverage(tangle, index)?;
+        let fetchable_indexes = self.read_graph(tangle, |graph| {
             // The relays may never admit an edit outside the past of `index`.
             indexes.retain(|&covered| covered == index || graph.is_in_past(covered, index));
-            message.zip(owner).filter(|_| has_read_access).is_some_and(|(message, owner)| {
-                let is_only_removed =
-                    message.winners.iter().all(|winner| winner.kind.get_value() == ChangedValue::Visibility);
-                owner.identity == message.author
-                    || (is_only_removed && graph.get_role(&owner.identity) >= Some(Role::Admin))
-            })
+            remove_oldest_edits(&mut indexes, MAX_CHECKED_EDIT_CLAIMS);
+            let access = match message.zip(reader) {
+                Some((message, reader)) if message.is_fetchable_by(graph, reader) => graph.get_read_access(reader),
+                _ => return BTreeSet::new(),
+            };
+            indexes.iter().copied().filter(|&covered| access.includes_entry(graph, covered)).collect()
         })?;
-        remove_oldest_edits(&mut indexes, MAX_CHECKED_EDIT_CLAIMS);
         let is_claimed = |claim: ContentClaim| receipt.post_ids.contains(&claim.compute_id());
         Ok(self.read_states(tangle, indexes, usize::MAX)?.iter().all(|state| {
             let is_retained =
                 |includes_files| is_claimed(ContentClaim { post: state.id, includes_files, is_withheld: true });
-            let awaits_retained_bytes =
-                may_fetch && state.is_restored_here() && (is_retained(false) || is_retained(true));
+            let awaits_retained_bytes = fetchable_indexes.contains(&state.index)
+                && state.is_restored_here()
+                && (is_retained(false) || is_retained(true));
             let mut served = state.list_content_claims().into_iter().filter(|claim| !claim.is_withheld);
             !awaits_retained_bytes && served.all(is_claimed)
         }))

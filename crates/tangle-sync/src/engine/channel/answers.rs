@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tangle_core::{Graph, IdPrefix, Principal, ReadAccess, SliceId};
+use tangle_core::{Graph, IdPrefix, Principal, SliceId};
 use tangle_store::{Audience, SliceAnswer};
 
 use super::ranges::RangeQueue;
@@ -184,13 +184,7 @@ impl Channel {
         let is_serving = self.scope == Scope::Readable
             && self.sender.announcement != Announcement::Refused
             && self.sender.first_withheld_index.is_none_or(|first_index| index < first_index);
-        match &self.sender.access {
-            AccessCheck::Fresh(ReadAccess::Full) => is_serving,
-            AccessCheck::Fresh(ReadAccess::Past(revocations)) => {
-                is_serving && graph.is_in_past_of_any(index, revocations)
-            }
-            AccessCheck::Fresh(ReadAccess::None) | AccessCheck::Stale(_) => false,
-        }
+        is_serving && matches!(&self.sender.access, AccessCheck::Fresh(access) if access.includes_entry(graph, index))
     }
 }
 
