@@ -16,7 +16,7 @@ const SECOND: Duration = Duration::from_secs(1);
 const SEGMENT: FileName = FileName::Segment(1);
 
 /// Returns the file and the offset at which `bytes` are stored.
-fn find_bytes(disk: &MemoryDisk, bytes: &[u8]) -> (FileName, u64) {
+pub fn find_bytes(disk: &MemoryDisk, bytes: &[u8]) -> (FileName, u64) {
     let find_in_file = |name| {
         let offset = disk.read_to_end(name, 0).unwrap().windows(bytes.len()).position(|window| window == bytes)?;
         Some((name, offset as u64))

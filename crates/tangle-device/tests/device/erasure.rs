@@ -256,3 +256,28 @@ fn an_edit_of_version_0_1_is_erased_with_its_post_and_its_header_holds_up_no_new
     fixture.change_post(phone, PostChange::Restore);
     assert_eq!(fixture.world.get_node(tablet).get_post(feed, post).unwrap().stored.unwrap().0.text, "text in the body");
 }
+
+/// An expected failure: journal/bug-lost-deletion-keeps-ban.md.
+#[test]
+#[should_panic(expected = "the phone does not fetch the text")]
+fn lost_deletion_keeps_ban() {
+    let mut fixture @ Fixture { phone, laptop, feed, post, .. } = Fixture::start();
+    fixture.world.set_online(phone, false);
+    fixture.change_post(phone, PostChange::Delete);
+    let posts = fixture.world.get_node(phone).get_store_mut().read_posts(&feed, 0..u32::MAX, usize::MAX).unwrap();
+    let deletion = posts.last().unwrap();
+    fixture.world.network.stop_node(phone, Stop::Kill);
+    let disk = fixture.world.devices[&phone].1.clone();
+    let (name, offset) = crate::damage::find_bytes(&disk, deletion.body().bytes_or_empty());
+    disk.write_at(name, offset, &[0; 16]).unwrap();
+
+    fixture.world.start_device(phone, true);
+    fixture.world.network.run_for(2 * TIMEOUT);
+    fixture.assert_state(&[laptop], TextState::Edited);
+    let node = fixture.world.get_node(phone);
+    assert!(!node.get_store_mut().read_graph(&feed, |graph| graph.contains(&deletion.id())).unwrap());
+    let state = node.get_post(feed, post).unwrap().stored.unwrap().0.state;
+    fixture.change_post(phone, PostChange::Delete);
+    fixture.assert_state(&[phone, laptop], TextState::Deleted);
+    assert_ne!(state, TextState::Missing, "the phone does not fetch the text");
+}

@@ -182,12 +182,17 @@ impl Home {
         self.receipts.send_receipts(context, key);
     }
 
+    pub fn release_deferred_receipts(&mut self, context: &mut Context) {
+        self.receipts.release_deferred_tangles(context);
+    }
+
     pub fn handle_tick(&mut self, context: &mut Context, replication: &mut Replication) {
         self.control_posts.handle_tick(context, &mut self.admission);
         self.authenticator.retry_confirmations(context, replication);
         self.mailboxes.send_offers(context);
         self.update_retention(context);
         self.signer_logs.handle_tick(context, replication);
+        self.release_deferred_receipts(context);
         self.receipts.remove_expired_requests(context.now.monotonic);
         self.admission.handle_tick(context.engine.get_store_mut(), (context.now, &context.options.limits));
     }

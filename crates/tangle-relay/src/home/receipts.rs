@@ -1,6 +1,6 @@
 //! Receipts: signed only for posts in the durable prefix of a log, which includes their causal pasts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::task::{Poll, ready};
 use std::time::Duration;
@@ -86,6 +86,8 @@ pub(super) struct ReceiptIssuer {
     rotation_time: Duration,
     /// The durable posts that the next flush signs for.
     due_posts: BTreeMap<Client, Vec<(TangleId, PostId)>>,
+    /// The tangles whose requests are parked because former homes may still call them current.
+    deferred_tangles: BTreeSet<TangleId>,
 }
 
 impl ReceiptIssuer {
@@ -141,12 +143,26 @@ impl ReceiptIssuer {
         }
     }
 
+    /// Checks the parked requests of the `deferred_tangles` whose former homes are no longer a quorum.
+    pub fn release_deferred_tangles(&mut self, context: &mut Context) {
+        let is_released = |tangle: &TangleId| !context.mesh.may_have_former_quorum(&tangle.0);
+        for tangle in Vec::from_iter(self.deferred_tangles.iter().copied().filter(is_released)) {
+            self.deferred_tangles.remove(&tangle);
+            self.check_loaded_tangle(context, &tangle);
+        }
+    }
+
     /// Signs one receipt for each client and coverage.
     pub fn send_receipts(&mut self, context: &mut Context, key: &SecretKey) {
         for (client, posts) in std::mem::take(&mut self.due_posts) {
             let mut drafts = [Coverage::CausalPast, Coverage::NamedPosts, Coverage::Headers]
                 .map(|coverage| ReceiptDraft { coverage, post_ids: Vec::new(), claim_ids: Vec::new() });
             for (tangle, post) in posts {
+                if context.mesh.may_have_former_quorum(&tangle.0) {
+                    self.deferred_tangles.insert(tangle);
+                    self.generations[0].add_request(client, (tangle, post), true);
+                    continue;
+                }
                 let (coverage, claim_ids) = match read_coverage_and_claims(context, &tangle, &post) {
                     Poll::Ready(Ok(Some(result))) => result,
                     // The author asks again.

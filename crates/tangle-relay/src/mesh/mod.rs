@@ -4,6 +4,7 @@ mod absence;
 mod connections;
 mod duplicates;
 mod latency;
+mod roster_transition;
 mod selection;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -18,6 +19,7 @@ use tangle_sync::{ConnectionId, Features, Io, Salt, send_relay_message};
 use self::absence::{Absence, AbsenceStage};
 use self::duplicates::DuplicateDetector;
 use self::latency::{LocalLatency, PeerLatency};
+use self::roster_transition::RosterTransition;
 pub(crate) use self::selection::{CachedHomes, CopyReason, Targets};
 use crate::limits::{HOME_COUNT, JOINT_SILENCE_WINDOW, MAX_FORMER_PLACEMENTS};
 use crate::message::{Health, RelayMessage};
@@ -80,6 +82,8 @@ struct Peer {
     is_draining: bool,
     peer_connection: Option<PeerConnection>,
     health: Health,
+    /// The roster version that the relay last reported; 0 before its first report.
+    roster_version: u64,
     attempt: Option<Attempt>,
     /// The timeout of `attempt` or, without one, the time of the next.
     dial_time: Duration,
@@ -104,6 +108,7 @@ pub(crate) struct Mesh {
     roster_generation: u32,
     /// The versions of the rosters that this relay has used before since its start, with their placements.
     former_placements: VecDeque<(u64, Placement)>,
+    roster_transitions: Vec<RosterTransition>,
     /// The relays that the last roster change has put into service, or into another zone.
     added_relays: Vec<RelayId>,
     /// In roster order.
@@ -131,6 +136,7 @@ impl Peer {
             is_draining: false,
             peer_connection: None,
             health: Health::default(),
+            roster_version: 0,
             attempt: None,
             dial_time: now,
             failure_count: 0,
@@ -165,6 +171,7 @@ impl Mesh {
             connections: HashMap::from_iter([(ConnectionId::LOOPBACK, RelayId::LOCAL)]),
             roster_generation: 1,
             former_placements: VecDeque::new(),
+            roster_transitions: Vec::new(),
             added_relays: Vec::new(),
             roster_relays: Vec::new(),
             incarnation: rng.random(),
@@ -196,6 +203,7 @@ impl Mesh {
         self.former_placements.push_back((previous.version, std::mem::take(&mut self.placement)));
         self.former_placements.drain(..self.former_placements.len().saturating_sub(MAX_FORMER_PLACEMENTS));
         self.roster_generation += 1;
+        self.start_roster_transition(now);
         self.index_roster(now);
         let in_service = previous.relays.iter().filter(|relay| !relay.is_draining);
         let zones: BTreeMap<_, _> = in_service.map(|relay| (relay.key, &relay.zone)).collect();

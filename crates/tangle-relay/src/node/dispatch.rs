@@ -91,9 +91,10 @@ impl Roles {
                 // An unlisted key stays unassigned: it may be a new relay, which is about to send a newer roster.
                 let relay = context.mesh.find_listed_relay(&info.peer_key).filter(|&id| id != RelayId::LOCAL);
                 let (io, options, hello) = (&mut *context.io, context.options, (incarnation, features, health));
-                if relay.is_some_and(|relay| {
-                    context.mesh.accept_peer(context.now.monotonic, io, options, relay, (connection, &info), hello)
-                }) {
+                if let Some(relay) = relay
+                    && context.mesh.accept_peer(context.now.monotonic, io, options, relay, (connection, &info), hello)
+                {
+                    self.record_roster_version(context, relay, roster_version);
                     self.connections.remove_connection(connection);
                 }
                 compare_roster_versions(context, connection, roster_version);
@@ -196,7 +197,10 @@ impl Roles {
                 self.replication.apply_health(context.mesh, relay);
             }
             RelayMessage::Unknown => {}
-            RelayMessage::RosterVersion(version) => compare_roster_versions(context, peer_connection, version),
+            RelayMessage::RosterVersion(version) => {
+                self.record_roster_version(context, relay, version);
+                compare_roster_versions(context, peer_connection, version);
+            }
             RelayMessage::Roster(roster) => drop(self.offer_roster(context, roster)?),
             RelayMessage::PeerHello { .. }
             | RelayMessage::IncarnationRequest

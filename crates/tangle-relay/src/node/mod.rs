@@ -348,6 +348,8 @@ impl Roles {
         let now = context.now.monotonic;
         if let Some(time) = previous_call_time {
             tracing::warn!(duration = ?(now - time), "the relay was paused; catching up before it calls anything current");
+        } else {
+            context.mesh.start_roster_transition(now);
         }
         context.mesh.restart_connections(now, context.io);
         self.monitor.restart();
@@ -367,6 +369,7 @@ impl Roles {
         let lateness = now - std::mem::replace(&mut self.tick_time, now + TICK_INTERVAL);
         self.update_slowness(context, lateness);
         self.roster_reservation.take_if(|(_, timeout)| *timeout <= now);
+        context.mesh.expire_roster_transitions(now, context.options);
         self.read_monitor.handle_tick(now, context.engine.get_store_mut(), context.mesh);
         self.update_disk_state(context);
         if self.replication.is_completeness_durable() {

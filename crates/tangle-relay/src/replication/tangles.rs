@@ -241,8 +241,12 @@ impl TangleTable {
     pub fn list_moved_tangles(&mut self, mesh: &Mesh) -> Vec<TangleId> {
         let find_moved = |(tangle, state): (&TangleId, &mut TangleState)| {
             let previous = state.homes.clone();
-            let is_home = mesh.get_homes(&tangle.0, &mut state.homes).contains(&RelayId::LOCAL);
-            (!is_home || state.targets.reason.is_some() || !state.homes.has_same_homes(&previous)).then_some(*tangle)
+            let homes = mesh.get_homes(&tangle.0, &mut state.homes);
+            let is_home = homes.contains(&RelayId::LOCAL);
+            // An empty copy has no `targets`, but may have channels to substitutes.
+            let has_substitutes =
+                state.targets.reason.is_some() || state.peers.iter().any(|peer| !homes.contains(&peer.relay));
+            (!is_home || has_substitutes || !state.homes.has_same_homes(&previous)).then_some(*tangle)
         };
         self.states.iter_mut().filter_map(find_moved).collect()
     }

@@ -199,3 +199,44 @@ fn a_suspended_home_that_returns_to_a_majority_hides_no_post() {
     fleet.start_relay(absent);
     fixture.assert_unseen_save_is_awaited(true);
 }
+
+#[test]
+fn a_second_new_disk_does_not_make_a_witness_of_a_home_that_ran_unseen() {
+    let (Fixture { mut fleet, absent, wiped, third }, tangle) = (Fixture::start(3), get_tangle(0));
+    fleet.kill_relay(absent);
+    fleet.network.run_for(FAULT_INTERVAL);
+    fleet.partition_relays(&[third]);
+    fleet.start_relay(absent);
+    fleet.insert_posts(wiped, create_posts(0, &[1, 2]));
+    fleet.wait_until(|fleet| [wiped, absent].iter().all(|&home| fleet.get_post_count(home, &tangle) == 3));
+    fleet.kill_relay(absent);
+    fleet.wipe_relay(wiped);
+    fleet.network.heal_links();
+    fleet.start_relay(wiped);
+    fleet.network.run_for(FAULT_INTERVAL);
+    fleet.network.set_paused(fleet.hosts[wiped], true);
+    fleet.network.run_for(FAULT_INTERVAL);
+    fleet.wipe_relay(wiped);
+    fleet.start_relay(wiped);
+    wait_for_suspension(&mut fleet);
+    fleet.assert_never_current(&[wiped, third], &tangle);
+    fleet.start_relay(absent);
+    fleet.wait_until_current(third, &tangle, 3);
+}
+
+/// An expected failure: journal/bug-new-disks-end-suspension.md.
+#[test]
+#[should_panic(expected = "the last home is not current after the last new disk")]
+fn new_disks_end_suspension() {
+    let (Fixture { mut fleet, absent, wiped: second_absent, third }, tangle) = (Fixture::start(5), get_tangle(0));
+    fleet.network.run_for(FAULT_INTERVAL);
+    fleet.kill_relay(absent);
+    fleet.network.run_for(FAULT_INTERVAL);
+    fleet.kill_relay(second_absent);
+    for (index, label) in fleet.rank_relays(&tangle).into_iter().skip(3).zip(["first", "last"]) {
+        fleet.wipe_relay(index);
+        fleet.start_relay(index);
+        wait_for_suspension(&mut fleet);
+        assert!(fleet.is_current(third, &tangle), "the last home is not current after the {label} new disk");
+    }
+}

@@ -191,10 +191,8 @@ fn a_home_does_not_vouch_for_a_lost_one_that_still_reached_the_silent_third() {
     fleet.wait_until_current(first, &tangle, 2);
 }
 
-/// An expected failure: journal/bug-former-homes-claim-current-before-timeout.md.
-#[test]
-#[should_panic(expected = "the former homes call the feed current without the saved post")]
-fn former_homes_claim_current_before_timeout() {
+/// A partition keeps a drain from two homes. With `restarts_new_homes`, those restart before the save.
+fn check_former_homes(restarts_new_homes: bool) {
     let mut fleet = Fleet::start(5);
     let (author, feeds) = fleet.start_author(10);
     let readers = [(); 10].map(|()| fleet.start_follower(&feeds));
@@ -204,8 +202,10 @@ fn former_homes_claim_current_before_timeout() {
         (0..5).find(|&index| crate::fleet::create_relay_info(index).address == address).unwrap()
     };
     let gateway = find_gateway(&mut fleet, author);
-    let feed = feeds.into_iter().find(|feed| fleet.rank_relays(feed)[..3].contains(&gateway)).unwrap();
-    let minority = Vec::from_iter(fleet.rank_relays(&feed).into_iter().take(3).filter(|&index| index != gateway));
+    let feed =
+        feeds.into_iter().find(|feed| fleet.rank_relays(feed)[..3].contains(&gateway) != restarts_new_homes).unwrap();
+    let minority =
+        Vec::from_iter(fleet.rank_relays(&feed).into_iter().take(3).rev().filter(|&index| index != gateway).take(2));
     let reader = readers.into_iter().find(|&reader| minority.contains(&find_gateway(&mut fleet, reader))).unwrap();
     fleet.set_online(reader, false);
     fleet.network.partition_hosts(&[fleet.hosts[minority[0]], fleet.hosts[minority[1]], reader]);
@@ -214,6 +214,11 @@ fn former_homes_claim_current_before_timeout() {
         relays.iter_mut().for_each(|relay| relay.is_draining = relay.key == drained_key)
     });
     fleet.network.run_for(Duration::from_millis(300));
+    for index in (0..5).filter(|index| restarts_new_homes && *index != gateway && !minority.contains(index)) {
+        fleet.kill_relay(index);
+        fleet.start_relay(index);
+        fleet.network.run_for(Duration::from_millis(300));
+    }
     fleet.publish_post(author, feed, 10);
     fleet.wait_until_saved(author);
 
@@ -224,4 +229,29 @@ fn former_homes_claim_current_before_timeout() {
         assert!(!is_stale, "the former homes call the feed current without the saved post");
         true
     });
+}
+
+#[test]
+fn former_homes_are_not_current_without_a_post_that_the_new_homes_have_saved() {
+    check_former_homes(false);
+}
+
+#[test]
+fn former_homes_are_not_current_without_a_post_that_restarted_new_homes_have_saved() {
+    check_former_homes(true);
+}
+
+#[test]
+fn a_roster_change_delays_saves_only_if_two_former_homes_miss_it() {
+    for (absent_count, max_delay_ms) in [(0, 150), (1, 150), (2, 3400)] {
+        let mut fleet = Fleet::start(6);
+        let (author, feeds) = fleet.start_author(1);
+        let relays = fleet.rank_relays(&feeds[0]);
+        relays[..absent_count].iter().for_each(|&index| fleet.kill_relay(index));
+        fleet.network.run_for(Duration::from_secs(20));
+        fleet.change_roster(|_| {});
+        fleet.publish_post(author, feeds[0], 10);
+        fleet.network.run_for(Duration::from_millis(max_delay_ms));
+        assert_eq!(fleet.get_device(author).get_unsaved_count(), 0, "absent_count {absent_count}");
+    }
 }

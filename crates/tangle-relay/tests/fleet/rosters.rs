@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use tangle_core::TangleId;
+use tangle_core::{Post, Signature, TangleId, VerifiedPost};
+use tangle_store::Source;
 
 use crate::fleet::{Fleet, create_posts, get_tangle};
 
@@ -191,4 +192,31 @@ fn a_returning_device_finds_the_last_relay_that_it_knew() {
     fleet.set_online(author, true);
     fleet.network.run_for(Duration::from_secs(20));
     assert!(fleet.get_device(author).is_current() && fleet.get_device(author).get_unsaved_count() == 0);
+}
+
+/// An upload opens channels to the substitutes. Its signature is invalid, so the tangle stays empty.
+#[test]
+fn a_home_closes_its_channel_of_an_empty_tangle_to_a_draining_substitute() {
+    let (mut fleet, tangle) = (Fleet::start(6), get_tangle(0));
+    let relays = fleet.rank_relays(&tangle);
+    let uploader = fleet.start_follower(&[tangle]);
+    fleet.wait_until_saved(uploader);
+    fleet.set_online(uploader, false);
+    for &index in &relays[1..3] {
+        fleet.kill_relay(index);
+        fleet.network.run_for(Duration::from_secs(16 * 60));
+    }
+    let root = create_posts(0, &[]).remove(0);
+    let forged = Post::new(root.header().clone(), root.body().clone(), Signature([1; 64])).unwrap();
+    let posts = vec![VerifiedPost::from_trusted_storage(forged)];
+    fleet.call_device(uploader, |node, _| node.get_store_mut().insert_verified(tangle, posts, Source(0))).unwrap();
+    fleet.network.run_for(Duration::from_secs(1));
+    fleet.set_online(uploader, true);
+    fleet.network.run_for(Duration::from_secs(1));
+    fleet.set_online(uploader, false);
+    fleet.network.run_for(Duration::from_secs(8));
+    let substitute = *relays[3..].iter().find(|&&index| fleet.get_status(index).channel_count > 0).unwrap();
+    fleet.drain_relay(substitute);
+    fleet.network.run_for(Duration::from_secs(5));
+    assert_eq!(fleet.get_status(substitute).channel_count, 0);
 }

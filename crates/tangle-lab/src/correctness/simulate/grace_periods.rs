@@ -27,6 +27,8 @@ pub struct GracePeriods {
     offered_entries: BTreeSet<(HostId, TangleId, PostId)>,
     /// The posts that their own device stored after a revocation that cancels them. They are beyond its final heads.
     late_posts: BTreeSet<PostId>,
+    /// The revocations that each device has ever stored, by log. A rollback does not let its key name new final heads.
+    stored_revocations: BTreeSet<(HostId, TangleId, PostId)>,
     /// The entries that all homes had before any revocation of their proofs existed.
     settled_entries: BTreeSet<(TangleId, PostId)>,
     expired: BTreeSet<(TangleId, GracePeriod)>,
@@ -41,12 +43,14 @@ impl World {
                     !is_new
                         && [tangle, &post.identity()]
                             .iter()
-                            .any(|log| self.ledger.get_ids(host, log).contains(revocation))
+                            .any(|log| self.grace_periods.stored_revocations.contains(&(host, **log, *revocation)))
                 };
                 self.is_signed_on(host, post) && self.list_concurrent_revocations(&post.id()).iter().any(is_stored)
             };
             let late_posts = Vec::from_iter(entries.iter().filter(is_late).map(|(_, post)| post.id()));
             self.grace_periods.late_posts.extend(late_posts);
+            let revocations = entries.iter().filter(|(_, post)| post.kind().is_revocation());
+            self.grace_periods.stored_revocations.extend(revocations.map(|(tangle, post)| (host, *tangle, post.id())));
             let entries = entries.iter().map(|(tangle, post)| (*tangle, post.id()));
             self.grace_periods.offline_entries.entry(host).or_default().extend(entries);
         }
