@@ -120,3 +120,7 @@ by minutes.
 `chaos` passed at 16 to 24 devices, and failed 15 of 20 runs at 200. The late devices appeared with the bandwidth limits, and we
 suspect that TCP keeps the low rate after healing. In seeds 409 and 420 a revoked key was welcomed as live during faults, probably
 by a relay that lacked its identity log. Neither cause is confirmed.
+
+Two later seeds miss a save's timeout behind other data. In 10028190 at 4971431, a post carries a flooded identity log into a feed through
+a gateway whose commits take 362 ms, and the transfer progresses throughout. In 11109523, a device's direct peers share its link of
+50 kbit/s. It leaves its gateway after 11 s without progress, and that connection's queue still drains 35 s later. The second is not traced further.
