@@ -10,3 +10,4 @@
 | 11009910 | A current feed lacked a post "that all homes had before the round" | The device was committing an unfollowed feed, which convergence checks only if it is current. The post was saved after the connection began | Convergence waits for the devices' pending posts |
 | 9801839 at 63256e0 | A shown text became `awaiting_key` | An unfollow had evicted it, so it was `missing` before an edit without its key arrived | A text that is rightly `missing` no longer counts as shown |
 | 10010387 | A removed member's own post stayed unsaved | Its device was rolled back to before the removal, and signed after its grace period. That is a [second copy](../docs/authorization.md#late-posts) of the device | A revocation that a device has ever stored ends its final heads |
+| 11201797 | A message had no event | The client took a batch whose deferrals were not committed, just before a power loss. The API waits for that commit | Clients take no batch before its barrier |

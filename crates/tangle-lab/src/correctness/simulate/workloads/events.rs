@@ -48,10 +48,11 @@ fn record_personal_feeds(world: &mut World) {
 fn read_events(world: &mut World, host: HostId) -> Result<()> {
     let Machine { address, disk_generation, .. } = &world.machines[host.0];
     let client = world.state.events.clients.entry((host, *disk_generation)).or_default();
-    // After an error, which an injected fault can cause, the client resumes later.
-    while let Ok(batch) =
-        world.network.call_node(host, |node: &mut DeviceNode, _, _| node.list_events(client.cursor, None))
-    {
+    // After an error, which an injected fault can cause, the client resumes later. So it does if the batch needs a
+    // barrier, since a crash may come first.
+    while let Ok((batch, None)) = world.network.call_node(host, |node: &mut DeviceNode, _, _| {
+        node.read_with_barrier(|node| node.list_events(client.cursor, None))
+    }) {
         for post in batch.events.iter().filter(|event| event.kind == EventKind::Post).map(|event| &event.post) {
             ensure!(client.received_posts.insert(post.id), "{address} repeats the event of post {}", post.id);
             let signed_post = world.ledger.model.get_valid_post(&post.id);
