@@ -49,12 +49,9 @@ fn parse_version(contents: &[u8]) -> Option<u32> {
 /// Fails unless this program can open or migrate the store. The `format` file has no checksum, so the checksummed files
 /// decide between the supported versions wherever the presence of a catalog does not confirm it.
 pub(crate) fn read_format_version(disk: &dyn Disk) -> Result<u32> {
-    let contents = read_if_intact(disk, FileName::Format, 0)?.ok_or(StoreError::NotAStore)?;
+    let declared_version = read_declared_version(disk)?;
     let files = disk.list_files()?;
-    match (parse_version(&contents), files.contains(&FileName::Catalog)) {
-        (Some(found), _) if found > FORMAT_VERSION => {
-            Err(StoreError::UnsupportedVersion { found, supported: FORMAT_VERSION })
-        }
+    match (declared_version, files.contains(&FileName::Catalog)) {
         (Some(version @ (2 | FORMAT_VERSION)), true) => Ok(version),
         _ if has_version_1_data(disk, &files)? => Ok(1),
         (Some(version), false) => Ok(version),
@@ -63,6 +60,17 @@ pub(crate) fn read_format_version(disk: &dyn Disk) -> Result<u32> {
             let header = Catalog::read_file(disk, Marker::default())?.header;
             header.map(|_| FORMAT_VERSION).ok_or(StoreError::NotAStore)
         }
+    }
+}
+
+/// Reads only the `format` file, and returns `None` if it cannot be parsed. Fails for a version above `FORMAT_VERSION`.
+pub(crate) fn read_declared_version(disk: &dyn Disk) -> Result<Option<u32>> {
+    let contents = read_if_intact(disk, FileName::Format, 0)?.ok_or(StoreError::NotAStore)?;
+    match parse_version(&contents) {
+        Some(found) if found > FORMAT_VERSION => {
+            Err(StoreError::UnsupportedVersion { found, supported: FORMAT_VERSION })
+        }
+        version => Ok(version),
     }
 }
 

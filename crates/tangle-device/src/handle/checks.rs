@@ -7,10 +7,13 @@ use std::time::Duration;
 use super::Device;
 use super::directory::KEY_FILE_NAME;
 use super::driver::run_blocking;
+use crate::error::DiskError;
 use crate::{AccessWarning, Check, DeviceNode, Result, Status};
 
 /// How long the checks wait for a device that has just started to reach a relay and save its posts.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(6);
+/// How long `repair_posts` waits for the store's repairs before it fails with [`DiskError::Repairing`].
+const STORE_REPAIR_TIMEOUT: Duration = Duration::from_secs(60);
 /// Less free space than this fails the disk check.
 const MIN_FREE_BYTES: u64 = 64 << 20;
 
@@ -60,10 +63,23 @@ impl Device {
         .await
     }
 
-    /// Catches up, and then does what [`DeviceNode::repair_posts`] does.
+    /// Checks the log, lets the store repair it, catches up, and then does what [`DeviceNode::repair_posts`] does.
     pub async fn repair_posts(&self) -> Result<crate::RepairReport> {
+        self.check_log().await?;
+        self.wait_for_store_repairs().await?;
         self.catch_up(|node| node.is_current()).await?;
         self.call_and_commit(|node, now| node.repair_posts(now)).await
+    }
+
+    /// Returns once the repairs are committed, so that the descendants of lost posts are held and their feeds sync again.
+    async fn wait_for_store_repairs(&self) -> Result<()> {
+        let is_writable = |node: &DeviceNode| node.get_store().get_write_error().is_none();
+        self.wait_while(STORE_REPAIR_TIMEOUT, is_writable, |node| node.get_store().find_pending_repair().is_none())
+            .await?;
+        match self.call_and_commit(|node, _| Ok(node.get_store().find_pending_repair())).await? {
+            Some(tangle) => Err(DiskError::Repairing { tangle }.into()),
+            None => Ok(()),
+        }
     }
 
     /// Checks all records and posts off the device's thread, and returns the number of posts. The store repairs the

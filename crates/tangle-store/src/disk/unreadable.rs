@@ -7,7 +7,7 @@ use std::path::PathBuf;
 
 use super::{Disk, FileDisk, FileName, SECTOR_BYTES};
 use crate::Result;
-use crate::format::read_format_version;
+use crate::format::read_declared_version;
 use crate::limits::MAX_MAINTENANCE_STEP_BYTES;
 
 const SECTOR_READ_ATTEMPTS: usize = 3;
@@ -49,7 +49,7 @@ impl FileDisk {
             )
         })?;
         // If the whole device has stopped answering, this read fails too, and the file stays.
-        read_format_version(self)?;
+        read_declared_version(self)?;
         let original_path = self.link_original(name)?;
         self.rename_file(FileName::Temporary, name)?;
         self.sync_directory()?;

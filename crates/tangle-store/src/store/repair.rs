@@ -131,6 +131,15 @@ impl Store {
         self.damaged_tangles.contains(tangle)
     }
 
+    /// Returns a damaged tangle whose repair is pending, which excludes those that are too large to repair.
+    pub fn find_pending_repair(&self) -> Option<TangleId> {
+        let oversized_tangles = &self.maintenance.repair.oversized_tangles;
+        self.damaged_tangles
+            .iter()
+            .copied()
+            .find(|tangle| self.tangles[tangle].number.is_none_or(|number| !oversized_tangles.contains(&number)))
+    }
+
     /// Names the author of whose posts this store may have the only copy. Their records get a copy of the
     /// head. The setting is stored like a value.
     pub fn set_own_identity(&mut self, identity: &IdentityId) {

@@ -1,5 +1,7 @@
 //! The command line's next step for each error of the library.
 
+use std::io;
+
 const NEW_DEVICE_HINT: &str = "run `tangle init --link TICKET` or `tangle init --recover` with another --data-dir";
 
 /// By `tangle_device::Error::get_cause`.
@@ -29,7 +31,19 @@ const HINTS: &[(&str, &str)] = &[
     ("too_many_invites", "`tangle feed withdraw FEED ID` withdraws one, and `--uses` admits several people"),
 ];
 
-pub fn find_hint(cause: &str) -> Option<&'static str> {
+/// Tells whether `detail` names the OS error of a full disk or quota. The API carries that code only in the text.
+fn is_disk_full(detail: &str) -> bool {
+    let code = detail.rsplit_once("(os error ").and_then(|(_, suffix)| suffix.split_once(')')?.0.parse().ok());
+    matches!(
+        code.map(|code| io::Error::from_raw_os_error(code).kind()),
+        Some(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+    )
+}
+
+pub fn find_hint(cause: &str, detail: &str) -> Option<&'static str> {
+    if cause == "store_failed" && is_disk_full(detail) {
+        return Some("free some disk space, and repeat the command");
+    }
     HINTS.iter().find(|(name, _)| *name == cause).map(|(_, hint)| *hint)
 }
 

@@ -58,7 +58,7 @@ pub fn report_error(error: &anyhow::Error, is_json: bool) -> ExitCode {
     }
     let message = format!("{error:#}");
     let hint = error.chain().find_map(|cause| cause.downcast_ref::<HintedError>()).map(|error| error.hint.as_str());
-    let hint = hint.or_else(|| find_hint(error.downcast_ref::<tangle_device::Error>()?.get_cause()));
+    let hint = hint.or_else(|| find_hint(error.downcast_ref::<tangle_device::Error>()?.get_cause(), &message));
     if is_json {
         print_json_error(&message, hint);
     } else {

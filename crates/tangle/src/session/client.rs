@@ -111,7 +111,7 @@ impl Client {
             return Ok(response.into_body());
         }
         let problem: Problem = read_json(response.into_body()).await.with_context(|| format!("{path}: {status}"))?;
-        let hint = find_hint(&problem.cause).or(problem.hint.as_deref());
+        let hint = find_hint(&problem.cause, &problem.detail).or(problem.hint.as_deref());
         let error = ApiProblem { cause: problem.cause, detail: problem.detail };
         match hint {
             Some(hint) => Err(error).with_hint(hint),
