@@ -8,13 +8,15 @@ passed, and `unsaved_count` was 0.
 **Cause.** Recovery took any gap that reaches the end of the last segment for a torn write. The empty frame that confirms a commit
 usually shares its block.
 
-**Fix.** After a commit of own posts, the store writes the log's position to `unsynced`. A torn tail that starts before that position is
-damage. The next commit lowers the position again, and a backup reads it before the log.
+**Fix.** After a commit of own posts, the store writes the log's position to `unsynced`. A log that ends before that position is
+damaged. The next commit lowers the position again, and a backup reads it before the log.
 
-**Rejected.** Counting a zeroed sector as damage: a torn write that extends the file leaves zeros too.
+**Rejected.** Counting a zeroed sector as damage: a torn write that extends the file leaves zeros too. Comparing the position only for a torn
+tail, as the first fix did: a model that tested it lost six posts unreported, by a block that kept its earlier contents.
 
-**Test.** `damage_to_the_end_of_the_log_is_reported_and_a_later_torn_write_is_not`.
+**Test.** `damage_to_the_end_of_the_log_is_reported_and_a_later_torn_write_is_not` and `a_lost_write_of_own_posts_is_reported`.
 
-**Cost.** One write of about 20 bytes, without a sync, for each such commit.
+**Cost.** One write of about 20 bytes, without a sync, for each such commit. A plain copy of a running device reports a loss if the
+device published between the copying of its log and that of `unsynced`.
 
 **Limit.** A power loss can take the position. `power_loss_hides_damage_to_last_commit` has what follows from that.

@@ -78,9 +78,9 @@ impl Recovery {
             recovery.check_last_segment(recorded_segment);
         }
         let end = recovery.index.header.end;
-        if matches!(recovery.tail, LogTail::Torn(_)) && UnsyncedValues::load(&**disk)?.get_durable_end() > Some(end) {
+        if UnsyncedValues::load(&**disk)?.get_durable_end() > Some(end) {
             let name = FileName::Segment(end.segment);
-            recovery.report_damage(format!("{name} has damaged commits from offset {} to its end", end.offset));
+            recovery.report_damage(format!("{name} has lost its commits from offset {}", end.offset));
         }
         if recovery.report.is_damaged {
             recovery.restore_tangle_ids(&UnsyncedValues::load(&**disk)?);

@@ -133,3 +133,18 @@ fn damage_to_the_end_of_the_log_is_reported_and_a_later_torn_write_is_not() {
     let store = open_device_store();
     assert!(store.get_open_report().torn_bytes > 0 && !store.get_open_report().is_damaged);
 }
+
+#[test]
+fn a_lost_write_of_own_posts_is_reported() {
+    let (disk, feed) = (create_disk(), Feed::new(1, 8, BODY_BYTES));
+    let mut store = Store::open(disk.clone(), StoreOptions::for_device()).unwrap();
+    store.set_own_identity(&feed.posts[0].id());
+    ingest_posts(&mut store, feed.id, feed.get_posts(..SETUP_COUNT));
+    let earlier_contents = disk.read_to_end(FileName::Segment(1), 0).unwrap();
+    commit_without_flushes(store, &feed);
+    disk.replace_file(FileName::Segment(1), &earlier_contents).unwrap();
+
+    let mut store = Store::open(disk, StoreOptions::for_device()).unwrap();
+    assert_eq!((read_all_posts(&mut store, feed.id).len(), store.get_open_report().torn_bytes), (SETUP_COUNT, 0));
+    assert!(store.get_open_report().is_damaged, "the loss is not reported");
+}
