@@ -52,5 +52,7 @@ with Network(5) as network:
     require(result.returncode == 1 and "two rosters" in result.stderr, "network status does not report the fork")
     run_network_command(first_copy, "reissue-roster")
     for directory in (first_copy, second_copy):
-        addresses = [report["address"] for report in run_network_command(directory, "status")["relays"]]
-        require(len(addresses) == 4 and removed_address not in addresses, "the removed relay is in the roster again")
+        reports = run_network_command(directory, "status")["relays"]
+        require(all(report["address"] != removed_address for report in reports), "the removed relay is listed again")
+        draining_flags = [report["is_draining"] for report in reports]
+        require(draining_flags == [False] * 4 + [True] * 3, "expected 4 relays in service and the added 3 draining")

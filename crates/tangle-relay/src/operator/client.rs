@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::mpsc;
 use std::time::Duration;
 
-use tangle_core::{RelayInfo, SecretKey, SignedRoster};
+use tangle_core::{PublicKey, RelayInfo, SecretKey, SignedRoster};
 use tangle_net::{NetError, Transport, TransportOptions};
 use tangle_sync::{ConnectionId, Event, Frame, Io, Node, Time, send_relay_message};
 
@@ -21,8 +21,8 @@ enum Answer {
 
 struct OperatorNode {
     roster: SignedRoster,
-    /// Sent to each relay ahead of the status request.
-    command: Option<RelayMessage>,
+    /// What each relay is sent ahead of the status request.
+    commands: BTreeMap<PublicKey, RelayMessage>,
     /// The roster index of each connection; `None` before the first flush.
     indexes: Option<BTreeMap<ConnectionId, usize>>,
     /// What each connection has sent ahead of its status.
@@ -71,7 +71,7 @@ impl Node for OperatorNode {
         let connect = |(index, relay): (usize, &RelayInfo)| {
             let connection = io.connect(&relay.address, Some(relay.key));
             send_relay_message(io, connection, &RelayMessage::RosterVersion(self.roster.roster.version));
-            self.command.iter().for_each(|command| send_relay_message(io, connection, command));
+            self.commands.get(&relay.key).into_iter().for_each(|command| send_relay_message(io, connection, command));
             send_relay_message(io, connection, &RelayMessage::StatusRequest);
             (connection, index)
         };
@@ -88,17 +88,19 @@ impl Node for OperatorNode {
 /// Connects to every relay of `roster` with `key`, which must be the operator's, and gives `roster` to those with an
 /// older one. Returns their statuses, and a newer roster if one of them has it.
 pub fn query_relays(key: &SecretKey, roster: &SignedRoster) -> Result<(NetworkStatus, Option<SignedRoster>), NetError> {
-    send_command(key, roster, None)
+    send_command(key, roster, |_| None)
 }
 
-/// Like [`query_relays`], and sends `command` first.
+/// Like [`query_relays`], and first sends each relay the result of `create_command` for its key.
 pub(super) fn send_command(
     key: &SecretKey,
     roster: &SignedRoster,
-    command: Option<RelayMessage>,
+    create_command: impl Fn(&PublicKey) -> Option<RelayMessage>,
 ) -> Result<(NetworkStatus, Option<SignedRoster>), NetError> {
     let (answers, receiver) = mpsc::channel();
-    let node = OperatorNode { roster: roster.clone(), command, indexes: None, details: BTreeMap::new(), answers };
+    let commands =
+        roster.roster.relays.iter().filter_map(|relay| Some((relay.key, create_command(&relay.key)?))).collect();
+    let node = OperatorNode { roster: roster.clone(), commands, indexes: None, details: BTreeMap::new(), answers };
     let running = Transport::bind(TransportOptions::new(key.clone()))?.start(node)?;
     let error = Some(format!("no answer within {QUERY_TIMEOUT:?}"));
     let create_report = |relay: &RelayInfo| RelayReport { relay: relay.clone(), status: None, error: error.clone() };
@@ -161,7 +163,8 @@ mod tests {
             let (relay_host, operator_host) = (network.add_host(&relay.address), network.add_host("operator:1"));
             network.start_node(relay_host, key, MockRelay(details));
             let ((answers, receiver), roster) = (mpsc::channel(), sign_roster(1));
-            let node = OperatorNode { roster, command: None, indexes: None, details: BTreeMap::new(), answers };
+            let node =
+                OperatorNode { roster, commands: BTreeMap::new(), indexes: None, details: BTreeMap::new(), answers };
             network.start_node(operator_host, operator_key.public_key(), node);
             network.run_for(QUERY_TIMEOUT);
             let Ok(Answer::Status(_, Ok(status))) = receiver.try_recv() else { panic!("the relay sent no status") };

@@ -73,7 +73,7 @@ pub struct NetworkDirectory {
     operator_key: SecretKey,
     roster: SignedRoster,
     /// The relays that only earlier rosters of this directory list. No successor of `roster` lists one.
-    removed_keys: Vec<PublicKey>,
+    pub(super) removed_keys: Vec<PublicKey>,
     needs_majority: bool,
 }
 
@@ -171,7 +171,8 @@ impl NetworkDirectory {
             let (status, newer_roster) = query_relays(&self.operator_key, &self.roster)?;
             match newer_roster {
                 Some(signed) if self.removed_keys.iter().any(|key| signed.roster.find_relay(key).is_some()) => {
-                    return Ok(NetworkStatus { forked_roster_version: Some(signed.roster.version), ..status });
+                    let (forked_roster_version, forked_relays) = (Some(signed.roster.version), signed.roster.relays);
+                    return Ok(NetworkStatus { forked_roster_version, forked_relays, ..status });
                 }
                 Some(roster) => self.save_roster(roster)?,
                 None => return Ok(status),
@@ -213,7 +214,7 @@ impl NetworkDirectory {
         let (version, roster) = (roster.version, SignedRoster::sign(roster, &self.operator_key)?);
         let voter_count = self.count_voters(status, lost_key);
         check_majority(status.reachable_count, voter_count)?;
-        self.reserve_version(get_reservation_version(status), voter_count)?;
+        self.reserve_version(status, voter_count)?;
         prepare(&roster)?;
         self.save_roster(roster)?;
         let answers = self.exchange_rosters()?;
@@ -235,10 +236,12 @@ impl NetworkDirectory {
     }
 
     /// Excludes commands on other copies of this directory, by a majority of `voter_count` relays.
-    fn reserve_version(&self, version: u64, voter_count: usize) -> Result<(), OperatorError> {
+    fn reserve_version(&self, status: &NetworkStatus, voter_count: usize) -> Result<(), OperatorError> {
         let reservation_id = rand::random();
-        let command = RelayMessage::ReserveRoster { version, reservation_id };
-        let (status, _) = send_command(&self.operator_key, &self.roster, Some(command))?;
+        let create_command = |key: &PublicKey| {
+            Some(RelayMessage::ReserveRoster { version: get_reservation_version(status, key), reservation_id })
+        };
+        let (status, _) = send_command(&self.operator_key, &self.roster, create_command)?;
         let ids = status.relays.iter().filter_map(|report| report.status.as_ref()?.roster_reservation_id);
         let has_majority = 2 * ids.filter(|id| *id == reservation_id).count() > voter_count;
         if has_majority { Ok(()) } else { Err(OperatorError::ConcurrentChange) }
@@ -246,7 +249,7 @@ impl NetworkDirectory {
 
     /// Tells the reachable relays that the network is new, so that they do not wait for those that never started.
     pub fn bootstrap_relays(&self) -> Result<NetworkStatus, OperatorError> {
-        Ok(send_command(&self.operator_key, &self.roster, Some(RelayMessage::Bootstrap))?.0)
+        Ok(send_command(&self.operator_key, &self.roster, |_| Some(RelayMessage::Bootstrap))?.0)
     }
 
     /// Signs a roster with one more relay, and writes its configuration. Returns that file and the relay's key.

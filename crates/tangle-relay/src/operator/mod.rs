@@ -58,6 +58,11 @@ pub enum OperatorError {
          reissue-roster` to keep this directory's relays, or use the network directory that signed roster {0}"
     )]
     ForkedRoster(u64),
+    #[error(
+        "the reissued roster would {0}; repeat this directory's removals in the network directory that signed the \
+         other roster, or pass --force"
+    )]
+    UnsafeReissue(String),
     #[error("the relay {0} is unreachable, and must answer to return to service; start it first")]
     DrainingRelayUnreachable(String),
     #[error("the relay {0} is not draining; its removal was never started, or was cancelled")]

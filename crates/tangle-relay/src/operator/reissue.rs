@@ -1,26 +1,59 @@
 //! Replacing a lost or forked roster.
 
-use tangle_core::Roster;
+use tangle_core::{PublicKey, RelayInfo, Roster};
 
 use super::{NetworkDirectory, NetworkStatus, OperatorError};
+use crate::limits::QUORUM_COUNT;
 
 impl NetworkDirectory {
     /// Signs this directory's relays again. The version is at least the Unix time in seconds, so that it also exceeds
     /// the lost versions that nobody has reported, including those of an earlier reissue.
-    pub fn reissue_roster(&mut self) -> Result<(), OperatorError> {
+    pub fn reissue_roster(&mut self, is_forced: bool) -> Result<(), OperatorError> {
         let (_lock, status) = self.begin_change()?;
         let signed_version = status.lost_roster_version.max(status.forked_roster_version);
         let next_version = signed_version.unwrap_or(status.roster_version) + 1;
         let version = next_version.max(tangle_net::get_time().unix_ms / 1000);
-        self.issue_roster(Roster { version, ..self.get_roster().roster.clone() }, &status, None, |_| Ok(()))
+        let relays = self.merge_relays(&status.forked_relays, is_forced)?;
+        self.issue_roster(Roster { version, relays }, &status, None, |_| Ok(()))
+    }
+
+    /// Returns this directory's relays, and as draining the other `forked_relays` that it has not removed.
+    /// Unless `is_forced`, fails if that may undo a removal or drop every copy of a saved post.
+    fn merge_relays(&self, forked_relays: &[RelayInfo], is_forced: bool) -> Result<Vec<RelayInfo>, OperatorError> {
+        let roster = &self.get_roster().roster;
+        let (removed, added): (Vec<_>, Vec<_>) = forked_relays
+            .iter()
+            .filter(|relay| roster.find_relay(&relay.key).is_none())
+            .partition(|relay| self.removed_keys.contains(&relay.key));
+        if !is_forced && !forked_relays.is_empty() {
+            let is_unlisted = |relay: &&RelayInfo| forked_relays.iter().all(|other| other.key != relay.key);
+            let readmitted = Vec::from_iter(roster.relays.iter().filter(is_unlisted));
+            // `--force` waives both checks, so one error names both risks.
+            let mut risks = Vec::new();
+            if !readmitted.is_empty() {
+                risks.push(format!(
+                    "trust {}, which the other roster may have removed as compromised",
+                    join_addresses(&readmitted)
+                ));
+            }
+            if removed.len() >= QUORUM_COUNT {
+                risks.push(format!("lose the posts that only {} have saved", join_addresses(&removed)));
+            }
+            if !risks.is_empty() {
+                return Err(OperatorError::UnsafeReissue(risks.join(", and ")));
+            }
+        }
+        let draining = added.into_iter().map(|relay| RelayInfo { is_draining: true, ..relay.clone() });
+        Ok(roster.relays.iter().cloned().chain(draining).collect())
     }
 }
 
-/// A relay reserves only the successor of its own roster. In a fork, a majority can share only the median version.
-pub(super) fn get_reservation_version(status: &NetworkStatus) -> u64 {
-    let statuses = status.relays.iter().filter_map(|report| report.status.as_ref());
-    let mut versions: Vec<_> = statuses.map(|found| found.roster_version).collect();
-    versions.sort_unstable();
-    let median_version = versions.get(versions.len() / 2).copied();
-    median_version.min(status.forked_roster_version).unwrap_or(status.roster_version) + 1
+fn join_addresses(relays: &[&RelayInfo]) -> String {
+    Vec::from_iter(relays.iter().map(|relay| relay.address.as_str())).join(", ")
+}
+
+/// A relay reserves only the successor of its own roster, whose version differs between the sides of a fork.
+pub(super) fn get_reservation_version(status: &NetworkStatus, key: &PublicKey) -> u64 {
+    let relay_version = status.find_report(key).and_then(|report| Some(report.status.as_ref()?.roster_version));
+    relay_version.min(status.forked_roster_version).unwrap_or(status.roster_version) + 1
 }

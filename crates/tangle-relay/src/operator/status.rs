@@ -40,6 +40,9 @@ pub struct NetworkStatus {
     pub lost_roster_version: Option<u64>,
     /// The version of a newer roster that a relay has, and that lists a key which the network directory has removed.
     pub forked_roster_version: Option<u64>,
+    /// The relays of the roster `forked_roster_version`.
+    #[serde(skip)]
+    pub forked_relays: Vec<RelayInfo>,
     pub reachable_count: usize,
     /// The tangles with fewer than three confirmed copies on reachable relays.
     pub under_replicated_count: u64,
@@ -116,6 +119,7 @@ impl NetworkStatus {
             roster_version: roster.version,
             lost_roster_version: device_roster_version.filter(|&version| version > roster.version),
             forked_roster_version: None,
+            forked_relays: Vec::new(),
             reachable_count,
             under_replicated_count,
             may_have_unreachable_tangles,

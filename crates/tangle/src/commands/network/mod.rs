@@ -89,10 +89,14 @@ enum Command {
     },
     /// Sign this directory's roster with a new version, to replace a lost or forked one
     ///
-    /// Relays that only the replaced roster lists leave the network without a handoff.
+    /// Relays that a fork with a higher version has added stay as draining. Other relays that only the replaced roster
+    /// lists leave without a handoff, and posts that only they have are lost.
     ReissueRoster {
         #[command(flatten)]
         directory: ChangeArguments,
+        /// Replace a fork with a higher version even if that may undo its removals or lose saved posts
+        #[arg(long)]
+        force: bool,
     },
 }
 
@@ -149,7 +153,7 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
         Command::Status { directory, wait } => status::show_status(&mut directory.open()?, wait, context),
         Command::Homes { directory, id } => show_homes(&mut directory.open()?, &id, context),
         Command::AddRelay { directory, address } => add_relay(&mut directory.open()?, &address, context),
-        Command::ReissueRoster { directory } => reissue_roster(&mut directory.open()?, context),
+        Command::ReissueRoster { directory, force } => reissue_roster(&mut directory.open()?, force, context),
         Command::RemoveRelay { directory, relay, cancel: true, .. } => {
             removal::cancel_removal(&mut directory.open()?, &relay, context)
         }
@@ -175,6 +179,7 @@ fn check_majority(status: &NetworkStatus) -> anyhow::Result<()> {
 
 fn bootstrap_network(directory: &mut NetworkDirectory, context: &Context) -> anyhow::Result<()> {
     let status = fetch_newest_roster(directory)?;
+    status.check_roster()?;
     check_majority(&status)?;
     let has_new_disk = |report: &RelayReport| report.status.as_ref().is_some_and(|found| !found.is_store_complete);
     let status = if status.relays.iter().any(has_new_disk) { directory.bootstrap_relays()? } else { status };
@@ -191,7 +196,9 @@ fn bootstrap_network(directory: &mut NetworkDirectory, context: &Context) -> any
 }
 
 fn show_homes(directory: &mut NetworkDirectory, tangle: &TangleId, context: &Context) -> anyhow::Result<()> {
-    if !context.is_offline && directory.update_roster()?.reachable_count == 0 {
+    let status = (!context.is_offline).then(|| directory.update_roster()).transpose()?;
+    status.iter().try_for_each(NetworkStatus::check_roster)?;
+    if status.is_some_and(|status| status.reachable_count == 0) {
         context.output.print_note("No relay answered, so these are the homes by the roster of the network directory.");
     }
     let roster = &directory.get_roster().roster;
@@ -206,11 +213,14 @@ fn fetch_newest_roster(directory: &mut NetworkDirectory) -> anyhow::Result<Netwo
     if status.reachable_count == 0 { Err(OperatorError::Unreachable.into()) } else { Ok(status) }
 }
 
-fn reissue_roster(directory: &mut NetworkDirectory, context: &Context) -> anyhow::Result<()> {
-    directory.reissue_roster()?;
+fn reissue_roster(directory: &mut NetworkDirectory, is_forced: bool, context: &Context) -> anyhow::Result<()> {
+    directory.reissue_roster(is_forced)?;
     let (roster_version, network) = (directory.get_roster().roster.version, directory.get_ticket().to_string());
     context.output.print_result(&json!({ "roster_version": roster_version, "network": network }), || {
-        format!("Signed roster {roster_version}. Repeat each addition and removal that only the replaced roster had.")
+        format!(
+            "Signed roster {roster_version}. Repeat each addition and removal that only the replaced roster had, \
+             and run `tangle network remove-relay` for each draining relay."
+        )
     })
 }
 
