@@ -35,4 +35,16 @@ The same city run at 3ac747a:
 The run with the highest latencies also waited longest for the host's CPUs. We did not profile the devices' extra CPU time. The
 likeliest cause is the write for each batch of events in [rejoin_skips_post_events](bug-rejoin-skips-post-events.md).
 
+And at 3cfa422, which adds a second sync and a small write to each commit of own posts:
+
+| | 7edd28b | 3cfa422 |
+| --- | --- | --- |
+| Reconnect p99, ms | 130.0 (129.5 to 140.0) | 133.7 (130.1 to 133.8) |
+| Saved p99, ms | 65.3 (64.5 to 65.3) | 66.7 (64.5 to 68.9) |
+| Shown p99, ms | 81.9 (76.8 to 84.6) | 81.9 (79.3 to 83.7) |
+| Deliveries for each CPU-second of a relay | 8,149 (7,975 to 8,149) | 7,775 (7,504 to 7,818) |
+| The devices' CPU time, s | 52.3 (51.9 to 52.7) | 59.9 (59.3 to 60.5) |
+| A device's peak RSS, MB | 32.0 (32.0 to 32.0) | 34.6 (34.6 to 34.7) |
+| A relay's peak RSS, MB | 63.5 (63.3 to 63.6) | 66.0 (61.0 to 69.9) |
+
 Each bug's file has the costs in availability and traffic.
