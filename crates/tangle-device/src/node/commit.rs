@@ -24,6 +24,8 @@ pub(super) struct Commits {
     /// store and the channels report no end of either.
     pub awaited_transfers: BTreeSet<TangleId>,
     is_erasure_awaited: bool,
+    /// Whether a repair was pending at the last flush. One that finds no damage ends without an event.
+    had_pending_repair: bool,
     pub received_post_count: u64,
     /// Since when commits fail.
     pub write_failure_ms: Option<u64>,
@@ -42,13 +44,16 @@ impl Commits {
         }
     }
 
-    /// Wakes the callers whose awaited transfers or erasures have ended.
+    /// Wakes the callers whose awaited transfers, erasures or repairs have ended.
     pub fn report_ended_work(&mut self, context: &mut Context) {
         let ended_count =
             self.awaited_transfers.extract_if(.., |feed| !context.engine.is_transferring_bodies(feed)).count();
         let has_ended_erasure = self.is_erasure_awaited && !context.get_store().is_erasing();
         self.is_erasure_awaited &= !has_ended_erasure;
-        if ended_count > 0 || has_ended_erasure {
+        let has_pending_repair = context.get_store().find_pending_repair().is_some();
+        let has_ended_repair =
+            std::mem::replace(&mut self.had_pending_repair, has_pending_repair) && !has_pending_repair;
+        if ended_count > 0 || has_ended_erasure || has_ended_repair {
             context.record_change();
         }
     }

@@ -35,10 +35,7 @@ pub fn check_commit(world: &mut World, host: HostId) -> Result<()> {
                 // A device also syncs feeds that it has yet to follow, and evicts their texts.
                 _ if !node.is_feed_followed(&feed) => _ = shown_ids.remove(&post.id),
                 TextState::Original | TextState::Edited => _ = shown_ids.insert(post.id),
-                // A pending edit may later turn this placeholder into `AwaitingKey`.
-                TextState::Missing if may_evict || ledger.has_erasing_change(&feed, &post.id) => {
-                    shown_ids.remove(&post.id);
-                }
+                TextState::Missing if may_evict || ledger.has_erasing_change(&feed, &post.id) => {}
                 TextState::Missing | TextState::AwaitingKey => ensure!(
                     !shown_ids.contains(&post.id) || ledger.has_deleted_post(host, &post.id),
                     "post {} of feed {feed} was shown with its text, and is now {:?}",
