@@ -15,3 +15,15 @@
 **Test.** `tests/cases/unfollowed_admin_keeps_deleted_text.py`.
 
 **Cost.** The texts are still downloaded before they are evicted.
+
+## A second trigger: an outage
+
+**Found by** a model that tested the fixes of LAN delivery. A regression of d9991a61.
+
+**Symptom.** In an outage, an admin with an open invite downloads the unfollowed feed's new texts from peers. After the relay's return it neither evicts them nor gets their deletions, until a restart.
+
+**Cause.** Nothing resumed the sweep when the feed left `FeedList::temporary_feeds`.
+
+**Fix.** That now calls `update_subscription`, and so does a later commit from a channel, which can outlast it.
+
+**Test.** `an_admin_evicts_the_texts_of_an_unfollowed_feed_that_peers_sent_during_an_outage`. It fails without the first call. No test needs the second one.

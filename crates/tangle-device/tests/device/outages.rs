@@ -74,6 +74,35 @@ fn an_admin_without_a_relay_answers_an_invite_of_an_unfollowed_feed() {
 }
 
 #[test]
+fn an_admin_evicts_the_texts_of_an_unfollowed_feed_that_peers_sent_during_an_outage() {
+    // Late posts are published while the admin reconnects and its peer's channel closes.
+    for late_post_count in [0, 40] {
+        let mut world = World::start();
+        let (hosts @ [admin, author], feed) = start_offline_members(&mut world);
+        world.call(admin, |node, now| node.invite_to_feed(now, feed, INVITE_OPTIONS)).unwrap();
+        world.set_online(admin, true);
+        world.call(admin, |node, now| node.unfollow_feed(now, feed)).unwrap();
+        world.network.run_for(TIMEOUT);
+        world.set_online(admin, false);
+        announce_to_each_other(&mut world, &hosts);
+        let mut posts = world.publish(author, feed, 1).unwrap();
+        world.network.run_for(TIMEOUT);
+        assert!(world.get_node(admin).get_signed_text(feed, posts[0]).unwrap().is_some());
+
+        world.set_online(author, true);
+        world.network.run_for(TIMEOUT);
+        world.set_online(admin, true);
+        for _ in 0..late_post_count {
+            posts.extend(world.publish(author, feed, 1).unwrap());
+            world.network.run_for(std::time::Duration::from_millis(20));
+        }
+        world.network.run_for(TIMEOUT);
+        posts.retain(|post| matches!(world.get_node(admin).get_signed_text(feed, *post), Ok(Some(_))));
+        assert_eq!(posts, [], "late_post_count: {late_post_count}");
+    }
+}
+
+#[test]
 fn a_restored_post_has_a_peer_copy_only_once_a_peer_has_its_file() {
     let mut world = World::start();
     let (hosts @ [author, member], feed) = start_offline_members(&mut world);

@@ -30,6 +30,13 @@ impl DeviceNode {
                     });
                     let is_partial_download = self.subscriptions.is_partial_download(&tangle, source);
                     self.process_received_entries(now, tangle, range, is_partial_download);
+                    // A peer's channel and its commits can outlast the temporary sync of an unfollowed feed.
+                    if source != IMPORT_SOURCE
+                        && self.feed_list.unfollowed.contains(&tangle)
+                        && !self.feed_list.is_temporary_feed(&tangle)
+                    {
+                        self.update_subscription(tangle);
+                    }
                 }
             }
             StoreEvent::Damaged { tangle } => {

@@ -103,9 +103,16 @@ impl FeedList {
         self.followed.union(&self.temporary_feeds).copied()
     }
 
-    pub fn set_temporary_feeds(&mut self, feeds: BTreeSet<TangleId>) {
+    pub fn is_temporary_feed(&self, feed: &TangleId) -> bool {
+        self.temporary_feeds.contains(feed)
+    }
+
+    /// Returns the feeds that are no longer temporary.
+    pub fn set_temporary_feeds(&mut self, feeds: BTreeSet<TangleId>) -> BTreeSet<TangleId> {
         self.generation += u64::from(self.temporary_feeds != feeds);
+        let removed_feeds = &self.temporary_feeds - &feeds;
         self.temporary_feeds = feeds;
+        removed_feeds
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {

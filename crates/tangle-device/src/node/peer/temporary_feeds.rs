@@ -16,6 +16,9 @@ impl DeviceNode {
             .then(|| invites.list_feeds_to_answer(context, now, feed_list, gateway.is_relay_expected()));
         let is_unfollowed = |feed: &TangleId| !self.is_tangle_followed(feed) && !self.is_feed_list(feed);
         let feeds = unsaved_feeds.chain(invite_feeds.into_iter().flatten()).filter(is_unfollowed).collect();
-        self.feed_list.set_temporary_feeds(feeds);
+        for feed in self.feed_list.set_temporary_feeds(feeds) {
+            // This evicts the texts that peers have sent, since their deletions no longer arrive.
+            self.update_subscription(feed);
+        }
     }
 }
