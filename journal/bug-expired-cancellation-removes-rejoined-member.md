@@ -9,6 +9,6 @@ person.
 that beyond the expiry, so this is a regression.
 
 **Fix.** A device stores the request keys of its last 32 invites for each feed, and gives up only their grants, also before the expiry. A
-request of an earlier release has no such record, and ends with the expiry.
+request of an earlier release has no such record, and ends with the expiry. This was [too narrow](bug-leave-keeps-other-devices-request.md).
 
 **Test.** `a_cancelled_request_keeps_the_role_from_another_devices_invite`, which failed before the fix.

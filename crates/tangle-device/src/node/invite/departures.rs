@@ -20,8 +20,16 @@ use crate::node::values::Table;
 /// By feed.
 const DEPARTURES: Table<Departure> = Table::new("departure/1/");
 /// By feed: the request keys of the invites with which this device has asked to join, the latest first.
-const REQUEST_KEYS: Table<Vec<PublicKey>> = Table::new("request-keys/1/");
+pub(super) const REQUEST_KEYS: Table<Vec<PublicKey>> = Table::new("request-keys/1/");
 const MAX_REQUEST_KEYS: usize = 32;
+/// The feeds for which the person may have a pending request that [`REQUEST_KEYS`] lacks.
+pub(super) const UNKNOWN_REQUESTS: Table<()> = Table::new("unknown-request/1/");
+
+pub(super) fn record_unknown_request(store: &mut Store, feed: &TangleId) {
+    if UNKNOWN_REQUESTS.get(store, feed.as_bytes()).is_none() {
+        UNKNOWN_REQUESTS.put(store, feed.as_bytes(), &());
+    }
+}
 
 pub(super) fn record_request_key(store: &mut Store, feed: &TangleId, request_key: PublicKey) {
     let earlier_keys = REQUEST_KEYS.get(store, feed.as_bytes()).into_iter().flatten().filter(|key| *key != request_key);
@@ -122,23 +130,26 @@ impl Departure {
             return Ok(self);
         }
         let identity = context.identity.id;
-        // An earlier release stored no request keys. Any invite's grant then counts, until the expiry.
+        // The request keys of an earlier release or another device are unknown. Any invite's grant then counts, until the expiry.
         let request_keys = REQUEST_KEYS.get(context.get_store(), feed.as_bytes());
+        let has_unknown_request = UNKNOWN_REQUESTS.get(context.get_store(), feed.as_bytes()).is_some();
         let (role, is_invited) = context.get_store_mut().read_uncommitted_graph(&feed, |graph| {
             let last_change = graph.list_role_changes(&identity).into_iter().max();
             let is_invited = last_change.and_then(|index| graph.get_control_post(index)).is_some_and(|post| {
                 request_keys
                     .as_ref()
+                    .filter(|_| !has_unknown_request)
                     .map_or(find_used_invite(post).is_some(), |keys| is_grant_for_request(graph, post, keys))
             });
             (graph.get_role(&identity), is_invited)
         })?;
-        // The person has declined neither a later grant by name, nor one for another device's invite.
+        // The person has declined neither a later grant by name, nor one for another device's later request.
         if role.is_some_and(|role| role != Role::Owner)
             && feed_list.is_left(&feed)
             && (self.may_lack_grant || is_invited)
         {
             context.sign_posts(now, feed, None, |composer, graph| composer.compose_removals(graph, &[identity]))?;
+            UNKNOWN_REQUESTS.delete(context.get_store_mut(), feed.as_bytes());
             // Admins refuse every request that does not name this departure.
             return Ok(Self::default());
         }
@@ -149,8 +160,12 @@ impl Departure {
         let ignores_expiry = request_keys.is_some()
             && feed_list.is_left(&feed)
             && context.get_store().get_committed_log(&feed).is_empty();
-        let request_expires_ms =
-            self.request_expires_ms.filter(|&time_ms| ignores_expiry || !context.clock.has_passed(now, time_ms));
+        let is_expired = self.request_expires_ms.is_some_and(|time_ms| context.clock.has_passed(now, time_ms));
+        if is_expired && has_unknown_request {
+            UNKNOWN_REQUESTS.delete(context.get_store_mut(), feed.as_bytes());
+            context.record_change();
+        }
+        let request_expires_ms = self.request_expires_ms.filter(|_| ignores_expiry || !is_expired);
         Ok(Self { may_lack_grant: false, request_expires_ms })
     }
 }

@@ -11,7 +11,7 @@ use tangle_sync::{ConnectionId, ControlMessage, Io, MailboxId, Time, send_contro
 
 use super::Connectivity;
 use super::cancellations::Cancellations;
-use super::departures::record_request_key;
+use super::departures::{REQUEST_KEYS, UNKNOWN_REQUESTS, record_request_key, record_unknown_request};
 use super::mailbox::RepeatTimer;
 use super::message::{Answer, JoinRequest, NoticeSecret};
 use super::policy::list_departures;
@@ -158,6 +158,11 @@ impl Joins {
             || repeated.is_some_and(|join| join.is_new_feed)
                 && !feed_list.is_followed_by_other_device(context, &feed)?;
         let had_role = context.find_role(feed)? >= Some(ticket.offer.role);
+        let replaces_old_request = REQUEST_KEYS.get(context.get_store(), feed.as_bytes()).is_none()
+            && self.joins.get(&feed).is_some_and(|join| !matches!(join.outcome, Some(Ok(_))));
+        if replaces_old_request || !is_new_feed && feed_list.is_followed_by_other_device(context, &feed)? {
+            record_unknown_request(context.get_store_mut(), &feed);
+        }
         // The entry also tells the person's other devices that a refusal of their requests must not unfollow the feed.
         feed_list.write_follow(context, now, feed)?;
         record_request_key(context.get_store_mut(), &feed, ticket.derive_request_key().public_key());
@@ -288,6 +293,7 @@ impl Joins {
             join.outcome = Some(outcome);
             if outcome.is_ok() && !join.had_role {
                 USED_INVITES.put(context.get_store_mut(), feed.as_bytes(), &join.ticket.answer_key);
+                UNKNOWN_REQUESTS.delete(context.get_store_mut(), feed.as_bytes());
             }
             if outcome == Err(JoinRefusal::Cancelled) {
                 self.cancelled_requests.push((feed, join.ticket.offer.rendezvous.expires_ms));
@@ -331,6 +337,9 @@ impl Attempt {
             }
         } else if !feed_list.is_followed(&feed) {
             return Ok(Some(Err(JoinRefusal::Cancelled)));
+        }
+        if feed_list.is_followed_by_other_device(context, &feed)? {
+            record_unknown_request(context.get_store_mut(), &feed);
         }
         if let Some(outcome) = self.find_outcome(context, now, connectivity, join)? {
             return Ok(Some(outcome));

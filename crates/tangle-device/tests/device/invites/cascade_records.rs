@@ -49,6 +49,22 @@ fn a_thiefs_cascade_record_does_not_count_in_another_persons_cascade() {
     }
 }
 
+#[test]
+fn a_cascade_record_does_not_count_if_a_stolen_key_revoked_its_signer() {
+    let (mut world, phone, feed) = start_feed();
+    let retired = add_synced_device(&mut world, phone);
+    let member = add_synced_member(&mut world, retired, feed, Role::Writer);
+    world.revoke_device(phone, retired);
+    let [signer, revoker] = [(); 2].map(|()| world.link_device_with(phone, KeyLevel::Manage));
+    world.network.run_for(TIMEOUT);
+    sign_cascade_record(&mut world, signer, retired);
+    world.revoke_device(revoker, signer);
+    world.add_member(revoker, feed, member, Role::Writer);
+    world.network.run_for(TIMEOUT);
+    run_key_cascade(&mut world, phone, revoker);
+    assert_eq!(find_member_role(&mut world, phone, feed, member), Some(Role::Writer));
+}
+
 /// An expected failure: journal/bug-cascade-hides-regranted-members.md.
 #[test]
 #[should_panic(expected = "the member cannot be restored")]

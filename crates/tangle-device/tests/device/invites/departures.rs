@@ -197,6 +197,22 @@ fn a_cancelled_request_keeps_the_role_from_another_devices_invite() {
     }
 }
 
+/// An expected failure: journal/bug-leave-keeps-other-devices-request.md.
+#[test]
+#[should_panic(expected = "the role from the later request is gone")]
+fn cancelled_requests_remove_rejoined_member() {
+    let (mut world, owner, feed, phone, ticket) = start_pending_join();
+    let laptop = add_synced_device(&mut world, phone);
+    assert_eq!(use_invite(&mut world, laptop, &ticket), Ok(JoinState::Pending));
+    cancel_join(&mut world, phone, feed, true);
+    reconnect_device(&mut world, owner);
+    let ticket = issue_invite(&mut world, owner, feed, 1);
+    [owner, laptop].into_iter().for_each(|host| world.set_online(host, false));
+    super::excess_uses::join_directly(&mut world, laptop, owner, &ticket);
+    reconnect_device(&mut world, owner);
+    assert!(find_role(&mut world, owner, feed, phone).is_some(), "the role from the later request is gone");
+}
+
 #[test]
 fn the_refusal_of_a_repeated_request_unfollows_only_without_another_devices_request() {
     for has_other_request in [false, true] {
@@ -212,4 +228,58 @@ fn the_refusal_of_a_repeated_request_unfollows_only_without_another_devices_requ
         assert_eq!(get_join_state(&mut world, phone), create_refusal(JoinRefusal::Expired));
         assert_eq!(world.get_node(laptop).is_feed_followed(&feed), has_other_request);
     }
+}
+
+#[test]
+fn leaving_gives_up_the_grant_for_a_stopped_devices_earlier_request() {
+    for is_phone_first in [true, false] {
+        let (mut world, owner, feed) = start_feed();
+        let laptop = world.add_person();
+        let phone = add_synced_device(&mut world, laptop);
+        let tickets = [(); 2].map(|()| issue_invite(&mut world, owner, feed, 1));
+        world.set_online(owner, false);
+        let hosts = if is_phone_first { [phone, laptop] } else { [laptop, phone] };
+        for (host, ticket) in hosts.into_iter().zip(tickets) {
+            assert_eq!(use_invite(&mut world, host, &ticket), Ok(JoinState::Pending));
+        }
+        world.set_online(phone, false);
+        cancel_join(&mut world, laptop, feed, true);
+        reconnect_device(&mut world, owner);
+        assert_eq!(find_role(&mut world, owner, feed, laptop), None);
+    }
+}
+
+#[test]
+fn leaving_gives_up_the_grant_for_a_replaced_request_of_an_earlier_release() {
+    let (mut world, owner, feed, phone, _) = start_pending_join();
+    let record_key = [b"request-keys/1/".as_slice(), feed.as_bytes()].concat();
+    world.call(phone, |node, _| node.get_store_mut().delete_value(&record_key));
+    let ticket = issue_invite(&mut world, owner, feed, 1);
+    assert_eq!(use_invite(&mut world, phone, &ticket), Ok(JoinState::Pending));
+    cancel_join(&mut world, phone, feed, true);
+    reconnect_device(&mut world, owner);
+    assert_eq!(find_role(&mut world, owner, feed, phone), None);
+}
+
+/// An earlier release signs such a grant for a migrated invite that it has not announced yet.
+#[test]
+fn leaving_gives_up_a_grant_that_does_not_link_its_announcement() {
+    let (mut world, owner, feed) = start_feed();
+    let ticket = issue_invite(&mut world, owner, feed, 2);
+    let member = add_newcomer(&mut world, &ticket).0;
+    world.set_online(owner, false);
+    let phone = add_newcomer(&mut world, &ticket).0;
+    cancel_join(&mut world, phone, feed, true);
+    let [member, identity] = [member, phone].map(|host| world.get_node(host).get_identity());
+    let secret_key = world.get_secret_key(owner);
+    world.publish(owner, feed, 1).unwrap();
+    crate::revocations::sign_directly(&mut world, owner, &secret_key, feed, |composer, graph| {
+        let grant = graph.get_control_post(graph.list_role_changes(&member)[0]).unwrap();
+        let body = grant.body().bytes_or_empty().to_vec().into();
+        composer.compose_grant_after(graph, [identity].into(), Role::Writer, &[], body, &[]).unwrap()
+    });
+    world.network.run_for(TIMEOUT);
+    assert_eq!(find_role(&mut world, owner, feed, phone), Some(Role::Writer));
+    reconnect_device(&mut world, owner);
+    assert_eq!(find_role(&mut world, owner, feed, phone), None);
 }
