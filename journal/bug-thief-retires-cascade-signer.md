@@ -1,4 +1,4 @@
-# thief_retires_cascade_signer
+# thief_retires_cascade_signer (open)
 
 **Found by** a model that tested the fixes of revocations and invites, with real processes.
 
@@ -7,6 +7,8 @@ her role again. The owner's cascade against the second key removed that member.
 
 **Cause.** The [check for a retired signer](bug-retired-announcer-spares-accomplice.md) trusted any revoker. This is a regression of that fix.
 
-**Fix.** The record does not count if a cascade names the revoker, or a key that added it.
+**Failed attempt.** The record did not count if a cascade named the revoker, or a key that added it. A model that tested this stole a phone
+that had honestly retired the signer. That voided an honest record, so an accomplice stayed without a warning. We undid the attempt, since
+the wrong removal is at least reported.
 
-**Test.** `a_cascade_record_does_not_count_if_a_stolen_key_revoked_its_signer`, which failed before the fix.
+**Tests.** The expected failure of this name. The case `stolen_revoker_voids_cascade_record` fails with the attempt.

@@ -270,8 +270,11 @@ impl NetworkDirectory {
 
     /// Finds a relay by its address or key.
     pub fn find_relay(&self, name: &str) -> Result<RelayInfo, OperatorError> {
-        let relay = self.roster.roster.relays.iter().find(|relay| is_named(relay, name));
-        relay.cloned().ok_or_else(|| OperatorError::UnknownRelay(name.to_owned()))
+        match Vec::from_iter(self.roster.roster.relays.iter().filter(|relay| is_named(relay, name)))[..] {
+            [] => Err(OperatorError::UnknownRelay(name.to_owned())),
+            [relay] => Ok(relay.clone()),
+            _ => Err(OperatorError::AmbiguousRelay(name.to_owned())),
+        }
     }
 
     /// Signs a roster in which the relay hands off its copies and takes no devices.

@@ -31,6 +31,8 @@ pub enum OperatorError {
     RepeatedAddress(String),
     #[error("the roster has no relay with the address or key {0:?}; `tangle network status` lists them")]
     UnknownRelay(String),
+    #[error("{0} names several relays; use a whole key from `network status --json`")]
+    AmbiguousRelay(String),
     #[error("a network needs two relays in service to save a post; add another relay first")]
     TooFewRelays,
     #[error("no relay of the roster answered; start the relays, or check the network")]

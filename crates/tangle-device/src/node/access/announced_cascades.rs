@@ -78,18 +78,16 @@ fn list_records(graph: &Graph) -> Vec<(&VerifiedPost, Vec<PublicKey>)> {
     merges.map(|post| (post, parse_keys(post))).filter(|(_, keys)| !keys.is_empty()).collect()
 }
 
-/// Tells whether a device has revoked the signer of `record` after that post, and `is_stolen` selects neither the signer, nor
-/// the revoker, nor a key that added one of them. A recovery does not say which keys were stolen.
+/// Tells whether a device has revoked the signer of `record` after that post, and `is_stolen` selects neither the signer nor a
+/// key that added it. A recovery does not say which keys were stolen.
 fn is_signer_retired(graph: &Graph, record: &VerifiedPost, is_stolen: impl Fn(&PublicKey) -> bool) -> bool {
     let keys = BTreeMap::from_iter(graph.list_keys(&record.tangle()).into_iter().map(|info| (info.key, info)));
     let signer = keys.get(&record.header().key);
     let revocation = signer.and_then(|info| graph.get_index(&info.revoked_by?));
     let Some((revocation, record_index)) = revocation.zip(graph.get_index(&record.id())) else { return false };
     let revoker = graph.get_control_post(revocation).and_then(|post| keys.get(&post.header().key));
-    let mut chains = [signer, revoker]
-        .into_iter()
-        .flat_map(|first| std::iter::successors(first, |info| keys.get(&info.added_by)).take(keys.len()));
+    let mut chain = std::iter::successors(signer, |info| keys.get(&info.added_by)).take(keys.len());
     graph.is_in_past_of_any(record_index, &[revocation])
         && revoker.is_some_and(|info| info.level != KeyLevel::Recovery)
-        && !chains.any(|info| is_stolen(&info.key))
+        && !chain.any(|info| is_stolen(&info.key))
 }

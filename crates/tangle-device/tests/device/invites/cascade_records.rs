@@ -49,8 +49,10 @@ fn a_thiefs_cascade_record_does_not_count_in_another_persons_cascade() {
     }
 }
 
+/// An expected failure: journal/bug-thief-retires-cascade-signer.md.
 #[test]
-fn a_cascade_record_does_not_count_if_a_stolen_key_revoked_its_signer() {
+#[should_panic(expected = "the honest member is removed")]
+fn thief_retires_cascade_signer() {
     let (mut world, phone, feed) = start_feed();
     let retired = add_synced_device(&mut world, phone);
     let member = add_synced_member(&mut world, retired, feed, Role::Writer);
@@ -62,7 +64,7 @@ fn a_cascade_record_does_not_count_if_a_stolen_key_revoked_its_signer() {
     world.add_member(revoker, feed, member, Role::Writer);
     world.network.run_for(TIMEOUT);
     run_key_cascade(&mut world, phone, revoker);
-    assert_eq!(find_member_role(&mut world, phone, feed, member), Some(Role::Writer));
+    assert_eq!(find_member_role(&mut world, phone, feed, member), Some(Role::Writer), "the honest member is removed");
 }
 
 /// An expected failure: journal/bug-cascade-hides-regranted-members.md.
