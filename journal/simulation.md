@@ -139,3 +139,27 @@ Only the dev profile checks that no node's thread waits for the disk. Two of its
 waits while it answers requests to join (9101001), and a relay's index keeps an erased body (9100359).
 
 Seeds 0 to 999 find each of the 19 planted bugs, and pass without them.
+
+## The runs at 63256e0, c11a8b3 and 4971431
+
+At 63256e0, 5 of the seeds 9,800,000 to 9,819,999 fail in the release profile.
+
+| Failure | Seed | Cause |
+| --- | --- | --- |
+| An identity post counts as saved by a feed's homes | 9812041 | [Fixed since](bug-feed-receipts-save-identity-post.md) |
+| A shown text turns into `awaiting_key` when its feed is followed again after an edit | 9801839 | Not traced |
+| A device lacks a body 10 s after healing | 9800652 | Not traced |
+| A request to join has no answer 10 s after healing | 9810129 | Not traced |
+| A relay's store stays incomplete for 20 s | 9819740 | Not traced |
+
+At c11a8b3, 10 of the seeds 10,000,000 to 10,029,999 fail, and none is traced.
+
+| Failure | Seeds |
+| --- | --- |
+| A device lacks a body or a file after 10 s | 10007473, 10011671, 10020440, 10026553 |
+| An own post is not saved in time | 10001323, 10010387, 10011621, 10028190 |
+| A relay's store stays incomplete for 20 s | 10020436 |
+| The setup of `stolen-disks` meets a busy store | 10013991 |
+
+At 4971431, 18 of the seeds 11,000,000 to 11,059,999 failed. The files of the bugs name the seeds that were traced, as does
+[the list of false failures](bug-simulator-false-failures.md). Seed 11056349, in which damage cost a device five posts, was not.
