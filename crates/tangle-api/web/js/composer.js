@@ -10,6 +10,7 @@ import {
   draftEvents,
   getDraft,
   listPendingPosts,
+  markDraftWriteProvisional,
   removePendingPost,
   updateDraft,
   updatePendingPost,
@@ -259,6 +260,8 @@ export class Composer {
       if (mode.editedId) discardEdit(draft, mode.editedId);
       else Object.assign(draft, { text: "", mode: {}, files: [], keepsOriginals: false });
     });
+    // A busy tab has cleared its outdated copy, and with it any draft that another tab has written since.
+    markDraftWriteProvisional(feedId);
     this.#input.focus();
     sendPendingPosts(identity);
   }
