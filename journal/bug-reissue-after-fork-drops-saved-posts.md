@@ -8,6 +8,6 @@
 
 **Fix.** The other side's added relays stay as draining. Readmitting a relay, or dropping two or more removed ones, needs `--force`.
 
-**Open.** At equal versions the operator never receives the other roster, so its relays still leave without a handoff. Left to try: send it in the status.
+[Equal versions](bug-reissue-of-equal-fork-drops-saved-posts.md) needed a second fix.
 
 **Test.** `tests/cases/reissue_after_fork_drops_saved_posts.py`.

@@ -11,13 +11,16 @@ With the bug: each lists another fifth relay under version 2.
 import json
 import shutil
 import socket
+import subprocess
 import sys
 
-from harness import Network, require, run_command
+from harness import Network, find_binary, require, run_command
 
 
 def list_addresses(directory):
-    status = json.loads(run_command("tangle", "network", "status", "--network-dir", directory, "--json"))
+    """The command prints the status, and exits 1 if a relay has detected the fork."""
+    command = [find_binary("tangle"), "network", "status", "--network-dir", directory, "--json"]
+    status = json.loads(subprocess.run(command, stdout=subprocess.PIPE, timeout=60).stdout)
     return {report["address"] for report in status["relays"]}
 
 

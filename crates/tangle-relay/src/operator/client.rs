@@ -16,6 +16,7 @@ const QUERY_TIMEOUT: Duration = Duration::from_secs(4);
 
 enum Answer {
     Status(usize, Result<Box<RelayStatus>, String>),
+    /// Also another roster of the same version.
     NewerRoster(SignedRoster),
 }
 
@@ -50,9 +51,9 @@ impl Node for OperatorNode {
                         return send_relay_message(io, connection, &RelayMessage::StatusRequest);
                     }
                     Ok(RelayMessage::Roster(roster))
-                        if roster
-                            .verify(&self.roster.operator_key)
-                            .is_ok_and(|found| found.version > self.roster.roster.version) =>
+                        if roster.verify(&self.roster.operator_key).is_ok_and(|found| {
+                            found.version >= self.roster.roster.version && *found != self.roster.roster
+                        }) =>
                     {
                         return drop(self.answers.send(Answer::NewerRoster(roster)));
                     }
@@ -86,7 +87,7 @@ impl Node for OperatorNode {
 }
 
 /// Connects to every relay of `roster` with `key`, which must be the operator's, and gives `roster` to those with an
-/// older one. Returns their statuses, and a newer roster if one of them has it.
+/// older one. Returns their statuses, and a newer roster, or another of the same version, if one of them has it.
 pub fn query_relays(key: &SecretKey, roster: &SignedRoster) -> Result<(NetworkStatus, Option<SignedRoster>), NetError> {
     send_command(key, roster, |_| None)
 }

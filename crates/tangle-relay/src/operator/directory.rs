@@ -170,7 +170,7 @@ impl NetworkDirectory {
         loop {
             let (status, newer_roster) = query_relays(&self.operator_key, &self.roster)?;
             match newer_roster {
-                Some(signed) if self.removed_keys.iter().any(|key| signed.roster.find_relay(key).is_some()) => {
+                Some(signed) if self.is_fork(&signed.roster) => {
                     let (forked_roster_version, forked_relays) = (Some(signed.roster.version), signed.roster.relays);
                     return Ok(NetworkStatus { forked_roster_version, forked_relays, ..status });
                 }
@@ -178,6 +178,12 @@ impl NetworkDirectory {
                 None => return Ok(status),
             }
         }
+    }
+
+    /// Tells whether `other`, which differs from this directory's roster and is not older, cannot be its successor.
+    fn is_fork(&self, other: &Roster) -> bool {
+        other.version == self.roster.roster.version
+            || self.removed_keys.iter().any(|key| other.find_relay(key).is_some())
     }
 
     /// Applies `change` to the network's newest roster, calls `prepare` with the signed result, and distributes that.

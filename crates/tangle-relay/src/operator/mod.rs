@@ -56,13 +56,13 @@ pub enum OperatorError {
     )]
     LostRoster(u64),
     #[error(
-        "there are two rosters: the newer roster {0} lists a relay that this directory has removed; run `tangle network \
-         reissue-roster` to keep this directory's relays, or use the network directory that signed roster {0}"
+        "there are two rosters: a relay has a roster {0} that lacks changes of this directory; run `tangle network \
+         reissue-roster` to keep this directory's relays, or use the network directory that signed the other roster"
     )]
     ForkedRoster(u64),
     #[error(
-        "the reissued roster would {0}; repeat this directory's removals in the network directory that signed the \
-         other roster, or pass --force"
+        "the reissued roster would {0}; pass --force or, if the other roster has a higher version, repeat this \
+         directory's removals in the network directory that signed it"
     )]
     UnsafeReissue(String),
     #[error("the relay {0} is unreachable, and must answer to return to service; start it first")]

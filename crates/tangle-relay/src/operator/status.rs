@@ -38,7 +38,7 @@ pub struct NetworkStatus {
     pub roster_version: u64,
     /// The version of a newer roster that devices have, and no answering relay.
     pub lost_roster_version: Option<u64>,
-    /// The version of a newer roster that a relay has, and that lists a key which the network directory has removed.
+    /// The version of another roster that a relay has, if it is `roster_version` or lists a key that was removed.
     pub forked_roster_version: Option<u64>,
     /// The relays of the roster `forked_roster_version`.
     #[serde(skip)]

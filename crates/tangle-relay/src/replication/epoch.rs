@@ -350,8 +350,7 @@ impl Replication {
     pub fn find_problem(&self, mesh: &Mesh) -> Option<&'static str> {
         if self.epoch.forked_roster.is_some() {
             Some(
-                "two rosters have this version; run `tangle network reissue-roster` in the directory whose roster should stay, \
-                 which loses the posts that only relays outside that roster have",
+                "two rosters have this version; run `tangle network reissue-roster` in the directory whose roster should stay",
             )
         } else if self.epoch.is_isolated {
             Some("at least half of the relays are silent")

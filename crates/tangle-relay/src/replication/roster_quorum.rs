@@ -53,6 +53,10 @@ impl Replication {
         }
     }
 
+    pub fn get_forked_roster(&self) -> Option<&SignedRoster> {
+        self.epoch.forked_roster.as_ref()
+    }
+
     /// Changes without a majority can give two rosters one version. Their relays disagree on the homes, so the roster
     /// stays unconfirmed until a newer one replaces both. The new epoch passes `roster` on to the other relays.
     pub(super) fn record_forked_roster(&mut self, context: &mut Context, roster: SignedRoster) {

@@ -89,12 +89,12 @@ enum Command {
     },
     /// Sign this directory's roster with a new version, to replace a lost or forked one
     ///
-    /// Relays that a fork with a higher version has added stay as draining. Other relays that only the replaced roster
+    /// Relays that the other side of a fork has added stay as draining. Other relays that only the replaced roster
     /// lists leave without a handoff, and posts that only they have are lost.
     ReissueRoster {
         #[command(flatten)]
         directory: ChangeArguments,
-        /// Replace a fork with a higher version even if that may undo its removals or lose saved posts
+        /// Replace a fork even if that may undo its removals or lose saved posts
         #[arg(long)]
         force: bool,
     },
