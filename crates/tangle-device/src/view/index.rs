@@ -14,6 +14,9 @@ use super::reader::FeedReader;
 use crate::Result;
 use crate::profile::get_display_name;
 
+/// The key of the `ScannedCount` row. A new value makes each feed's next read compute its rows again.
+const INDEX_VERSION: u8 = 2;
+
 /// The first byte of a row's key. The graph uses those below 0x80.
 #[derive(Clone, Copy)]
 pub(super) enum Table {
@@ -21,7 +24,7 @@ pub(super) enum Table {
     ScannedCount = 0x80,
     /// By identity.
     Names,
-    /// By the hash of a name's skeleton.
+    /// By the hash of each of a name's skeletons.
     Namesakes,
 }
 
@@ -103,7 +106,7 @@ impl FeedReader<'_> {
         if self.cache.version != version {
             *self.cache = OutcomeCache { version, outcomes: BTreeMap::new() };
         }
-        let mut scanned_count = self.get_row(Table::ScannedCount, &[])?.unwrap_or(0);
+        let mut scanned_count = self.get_row(Table::ScannedCount, &[INDEX_VERSION])?.unwrap_or(0);
         let mut named_identities = BTreeSet::new();
         loop {
             let indexes: Vec<u32> = self.read_graph(|graph| {
@@ -112,7 +115,7 @@ impl FeedReader<'_> {
             let Some(last_index) = indexes.last() else { return Ok(()) };
             self.index_names(&indexes, &mut named_identities)?;
             scanned_count = last_index + 1;
-            self.put_row(Table::ScannedCount, &[], Some(&scanned_count));
+            self.put_row(Table::ScannedCount, &[INDEX_VERSION], Some(&scanned_count));
         }
     }
 

@@ -22,39 +22,46 @@ struct NameRow {
 }
 
 impl NameRow {
-    fn get_namesakes_key(&self) -> [u8; 16] {
-        self.skeleton_hash.unwrap_or_default()
+    /// A capital can look like another letter although its lowercase form does not, as Greek `Ζ` does. The second key
+    /// therefore replaces look-alikes before it ignores the case.
+    fn list_namesakes_keys(&self) -> BTreeSet<[u8; 16]> {
+        let appearance: String = unicode_security::skeleton(&self.name).collect();
+        [self.skeleton_hash.unwrap_or_default()].into_iter().chain(hash_skeleton(&appearance)).collect()
     }
 }
 
 impl FeedReader<'_> {
     pub fn set_name(&mut self, identity: IdentityId, name: Option<String>) -> Result<()> {
         if let Some(old_row) = self.get_row::<NameRow>(Table::Names, &identity.0)? {
-            let mut namesakes = self.list_namesakes(&old_row)?;
-            namesakes.remove(&identity);
-            self.put_row(
-                Table::Namesakes,
-                &old_row.get_namesakes_key(),
-                Some(&namesakes).filter(|set| !set.is_empty()),
-            );
+            for key in old_row.list_namesakes_keys() {
+                let mut namesakes = self.get_namesakes(&key)?;
+                namesakes.remove(&identity);
+                self.put_row(Table::Namesakes, &key, Some(&namesakes).filter(|set| !set.is_empty()));
+            }
         }
         let row = name.map(|name| {
             let name: String = name.trim().chars().take(MAX_SHOWN_NAME_CHARACTERS).collect();
-            let skeleton = compute_skeleton(&name);
-            let skeleton_hash = blake3::hash(skeleton.as_bytes()).as_bytes().first_chunk().copied();
-            NameRow { identity, name, skeleton_hash: skeleton_hash.filter(|_| !skeleton.is_empty()) }
+            NameRow { identity, skeleton_hash: hash_skeleton(&name), name }
         });
         self.put_row(Table::Names, &identity.0, row.as_ref());
-        if let Some(row) = row {
-            let mut namesakes = self.list_namesakes(&row)?;
+        for key in row.iter().flat_map(NameRow::list_namesakes_keys) {
+            let mut namesakes = self.get_namesakes(&key)?;
             namesakes.insert(identity);
-            self.put_row(Table::Namesakes, &row.get_namesakes_key(), Some(&namesakes));
+            self.put_row(Table::Namesakes, &key, Some(&namesakes));
         }
         Ok(())
     }
 
+    fn get_namesakes(&mut self, key: &[u8; 16]) -> Result<BTreeSet<IdentityId>> {
+        Ok(self.get_row(Table::Namesakes, key)?.unwrap_or_default())
+    }
+
     fn list_namesakes(&mut self, row: &NameRow) -> Result<BTreeSet<IdentityId>> {
-        Ok(self.get_row(Table::Namesakes, &row.get_namesakes_key())?.unwrap_or_default())
+        let mut namesakes = BTreeSet::new();
+        for key in row.list_namesakes_keys() {
+            namesakes.append(&mut self.get_namesakes(&key)?);
+        }
+        Ok(namesakes)
     }
 
     /// Returns the name, followed by a prefix of the identity's ID if the name could be taken for another person's.
@@ -97,6 +104,11 @@ impl FeedReader<'_> {
         let rows = self.scan_rows::<NameRow>(Table::Names, &[])?;
         Ok(rows.iter().filter(|row| is_match(&row.identity, &row.name)).map(|row| row.identity).collect())
     }
+}
+
+fn hash_skeleton(name: &str) -> Option<[u8; 16]> {
+    let skeleton = compute_skeleton(name);
+    blake3::hash(skeleton.as_bytes()).as_bytes().first_chunk().copied().filter(|_| !skeleton.is_empty())
 }
 
 /// Maps names that look alike to one string: by Unicode's confusables, and without case, spacing or a forged suffix.
