@@ -131,6 +131,7 @@ impl From<tangle_device::Status> for Status {
             is_current: status.is_current,
             unsaved_count: status.unsaved_count,
             is_uploading: false,
+            is_syncing_with_peers: false,
             bytes_sent: status.bytes_sent,
             bytes_received: status.bytes_received,
             feed_count: status.feed_count as u64,

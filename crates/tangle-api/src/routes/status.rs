@@ -29,10 +29,11 @@ pub async fn get_status(caller: Caller, Query(query): Query<StatusQuery>) -> Api
         status.access_warnings = caller.device.call(describe).await?;
     }
     let Some(app) = caller.app else {
-        let is_uploading = |node: &mut DeviceNode, _| {
-            Ok(node.is_renaming() || node.is_uploading() || node.is_delivering_revocations())
+        let add_transfers = move |node: &mut DeviceNode, _| {
+            let is_uploading = node.is_renaming() || node.is_uploading() || node.is_delivering_revocations();
+            Ok(Status { is_uploading, is_syncing_with_peers: node.is_syncing_with_peers(), ..status })
         };
-        return Ok(Json(Status { is_uploading: caller.device.call(is_uploading).await?, ..status }));
+        return Ok(Json(caller.device.call(add_transfers).await?));
     };
     let scope = app.scope.clone();
     let count_unsaved =

@@ -58,6 +58,9 @@ pub struct Status {
     /// Whether posts, files, revocations or a new name are on their way to the relays, other people's posts included.
     #[serde(default)]
     pub is_uploading: bool,
+    /// Whether an exchange of posts with a device on the local network is unfinished.
+    #[serde(default)]
+    pub is_syncing_with_peers: bool,
     /// The number of unsaved posts of which another device has reported a copy.
     #[serde(default)]
     pub peer_copy_count: u64,

@@ -57,6 +57,11 @@ impl DeviceNode {
         }
     }
 
+    /// Tells whether an exchange of posts with a device on the local network is unfinished.
+    pub fn is_syncing_with_peers(&self) -> bool {
+        self.peers.has_live_transfer(&self.context.engine)
+    }
+
     /// Returns the person's display name.
     pub fn get_display_name(&self) -> Option<&str> {
         self.context.identity.name.as_deref()

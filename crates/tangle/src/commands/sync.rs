@@ -28,7 +28,9 @@ const CARRIED_RECEIPT_TIMEOUT: Duration = Duration::from_secs(15);
 /// A sync on the local network ends after this long without progress. It covers discovery and the probes of 200 devices.
 const LOCAL_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Transferring this much counts as progress. Heartbeats take minutes to reach it.
-const LOCAL_PROGRESS_BYTES: u64 = 64 * 1024;
+const LOCAL_PROGRESS_BYTES: u64 = 16 * 1024;
+/// An unfinished exchange fails after this long without progress.
+const LOCAL_STALL_TIMEOUT: Duration = Duration::from_secs(15);
 /// Ends the sync in a feed whose posts never pause.
 const LOCAL_TIMEOUT: Duration = Duration::from_secs(60);
 const PROVISIONAL_NOTE: &str = "only a provisional relay is reachable; it forwards posts, and cannot save them";
@@ -144,7 +146,7 @@ async fn sync_with_relays(session: &Session, is_discovery_enabled: bool) -> anyh
         let feeds = format_count(status.feed_count, "feed");
         return session.output.print_result(&status, || format!("{feeds} current; all of your posts are saved."));
     }
-    if is_discovery_enabled && session.device.is_some() && !status.is_connected {
+    if (is_discovery_enabled || status.local_peer_count > 0) && !status.is_connected {
         status = wait_for_local_peers(session).await?;
     }
     if status.local_peer_count > 0 && !status.is_connected {
@@ -200,8 +202,12 @@ async fn wait_for_forwarding(session: &Session) -> anyhow::Result<Status> {
     session.get_relay_wait().wait_until(Duration::MAX, is_exchanged).await
 }
 
-/// Waits until the exchange with discovered devices pauses, and returns the status.
+/// Waits until the exchange with discovered devices is finished and pauses, and returns the status.
 async fn wait_for_local_peers(session: &Session) -> anyhow::Result<Status> {
+    let fail = |cause: &str| {
+        let hint = "what was transferred is kept; run `tangle sync` again, or run `tangle daemon`";
+        Err(create_error(format!("the exchange on the local network {cause}"), hint))
+    };
     let started_at = Instant::now();
     let (mut progressed_at, mut previous_counts, mut progress) = (started_at, None, Progress::new(session.output));
     loop {
@@ -211,12 +217,14 @@ async fn wait_for_local_peers(session: &Session) -> anyhow::Result<Status> {
         if previous_counts.replace(counts) != Some(counts) {
             progressed_at = Instant::now();
         }
-        if progressed_at.elapsed() > LOCAL_IDLE_TIMEOUT {
+        if progressed_at.elapsed() > LOCAL_IDLE_TIMEOUT && !status.is_syncing_with_peers {
             return Ok(status);
         }
+        if progressed_at.elapsed() > LOCAL_STALL_TIMEOUT {
+            return fail("has stalled");
+        }
         if started_at.elapsed() > LOCAL_TIMEOUT {
-            let cause = format!("the exchange on the local network has not paused within {LOCAL_TIMEOUT:?}");
-            return Err(create_error(cause, "what was transferred is kept; run it again, or run `tangle daemon`"));
+            return fail(&format!("has not paused within {LOCAL_TIMEOUT:?}"));
         }
         progress.update(|| format!("On the local network: {}", format_local_peers(&status)));
         tokio::time::sleep(PROGRESS_POLL_INTERVAL).await;

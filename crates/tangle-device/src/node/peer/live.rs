@@ -10,7 +10,7 @@ use std::time::Duration;
 use rand::Rng;
 use tangle_core::TangleId;
 use tangle_store::Store;
-use tangle_sync::{Access, ChannelId, CloseReason, ConnectionId, EngineEvent, Reader, Salt, Time};
+use tangle_sync::{Access, ChannelId, CloseReason, ConnectionId, Engine, EngineEvent, Reader, Salt, Time};
 
 use super::authentication::check_access;
 use super::flooding::Flooding;
@@ -164,6 +164,19 @@ impl LivePeer {
 }
 
 impl Peers {
+    /// Tells whether a live connection has an unfinished transfer, except to a peer that has reported a stalled disk.
+    pub fn has_live_transfer(&self, engine: &Engine) -> bool {
+        let is_transferring = |channel: &LiveChannel| match channel.access {
+            _ if engine.is_refusing_uploads(channel.id) => false,
+            None | Some(Access::Full) => engine.is_transferring_posts(channel.id),
+            Some(_) => false,
+        };
+        self.connections.values().any(|peer| match &peer.mode {
+            Mode::Live(live) => !live.is_peer_stalled && live.channels.values().any(is_transferring),
+            _ => false,
+        })
+    }
+
     /// Makes `connection` a live one. Of two between the same devices, both ends keep the one that is authenticated,
     /// or else the one that the lower key made.
     pub(super) fn start_live_peer(&mut self, scope: &mut Scope, connection: ConnectionId) {
