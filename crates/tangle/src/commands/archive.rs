@@ -1,6 +1,6 @@
 //! `tangle export` and `tangle import`.
 
-use std::io::{IsTerminal, Write};
+use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context as _;
@@ -16,7 +16,7 @@ use super::sync::run_with_progress;
 use crate::context::Context;
 use crate::error::create_error;
 use crate::output::format::{format_bytes, format_count};
-use crate::output::{Progress, write_bytes};
+use crate::output::{Progress, create_exists_error, write_bytes, write_file};
 use crate::session::{Session, encode_component, run_synced};
 
 const EXPORT_EXAMPLES: &str = "\
@@ -64,7 +64,7 @@ pub async fn run_export(args: ExportArgs, context: &Context) -> anyhow::Result<(
         return Err(create_error(format!("{} names a directory", args.file.display()), "name a file"));
     }
     if !is_stdout && !args.force && args.file.exists() {
-        return Err(create_error(format!("{} exists", args.file.display()), "choose another name, or pass --force"));
+        return Err(create_exists_error(&args.file));
     }
     let query = args.feed.map(|feed| format!("?feed={}", encode_component(&feed))).unwrap_or_default();
     let path = format!("/v1/export{query}");
@@ -72,12 +72,10 @@ pub async fn run_export(args: ExportArgs, context: &Context) -> anyhow::Result<(
         let report = run_synced(context, async |session| download_export(session, &path, write_bytes).await).await?;
         return check_export(&report, context);
     }
-    // The file gets its name only when it is complete and on disk.
-    let write_context = || format!("cannot write {}", args.file.display());
-    let mut file = tangle_device::create_export_file(&args.file).with_context(write_context)?;
-    let write_chunk = |chunk: &[u8]| file.write_all(chunk).with_context(write_context);
-    let report = run_synced(context, async |session| download_export(session, &path, write_chunk).await).await?;
-    file.commit().with_context(write_context)?;
+    let report = write_file(&args.file, args.force, async |write| {
+        run_synced(context, async |session| download_export(session, &path, write).await).await
+    })
+    .await?;
     let result = json!({
         "file": args.file.to_string_lossy(),
         "byte_count": report.byte_count,

@@ -13,10 +13,9 @@ use tangle_core::limits::{MAX_ATTACHMENT_BYTES, MAX_ATTACHMENTS};
 use super::archive::download;
 use crate::context::Context;
 use crate::error::{WithHint, create_error};
-use crate::output::escape_line;
 use crate::output::format::{format_bytes, format_count};
-use crate::output::write_bytes;
-use crate::session::{Session, encode_component, run_synced};
+use crate::output::{create_exists_error, escape_line, write_bytes, write_file};
+use crate::session::{PeerOptions, Session, encode_component};
 
 const MAX_FILE_NAME_BYTES: usize = 255;
 
@@ -36,6 +35,8 @@ pub struct Args {
     /// Replace files that exist
     #[arg(long)]
     force: bool,
+    #[command(flatten)]
+    peers: PeerOptions,
 }
 
 pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
@@ -52,7 +53,7 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
                 download(session, &route, write_bytes).await?;
             } else {
                 let byte_count = match args.force || path.symlink_metadata().is_err() {
-                    true => save_file(session, &route, &path).await?,
+                    true => write_file(&path, args.force, async |write| download(session, &route, write).await).await?,
                     false => compare_file(session, &route, &path).await?,
                 };
                 saved_files.push((byte_count, path.to_string_lossy().into_owned()));
@@ -60,7 +61,8 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
         }
         Ok(saved_files)
     };
-    let saved_files = run_synced(context, save_files).await?;
+    let saved_files =
+        Session::open_with(context, args.peers.get_device_options(context), None).await?.run_synced(save_files).await?;
     if is_stdout {
         return Ok(());
     }
@@ -118,25 +120,6 @@ fn shorten_name(name: &str) -> String {
     let extension_index = name.rfind('.').filter(|index| name.len() - index < MAX_FILE_NAME_BYTES / 2);
     let (stem, extension) = name.split_at(extension_index.unwrap_or(name.len()));
     format!("{}{extension}", &stem[..stem.floor_char_boundary(MAX_FILE_NAME_BYTES - extension.len())])
-}
-
-fn create_exists_error(path: &Path) -> anyhow::Error {
-    create_error(format!("{} exists", path.display()), "choose another --output, or pass --force")
-}
-
-/// The file gets its name only when it is complete and on disk.
-async fn save_file(session: &Session, route: &str, path: &Path) -> anyhow::Result<u64> {
-    let write_context = || format!("cannot write {}", path.display());
-    // The commit goes through a name that is 8 bytes longer than the one that it is given.
-    let short_path = path.with_file_name(format!(".tangle-{:016x}", rand::random::<u64>()));
-    let mut file = tangle_device::create_export_file(&short_path).with_context(write_context)?;
-    let byte_count = download(session, route, |chunk| file.write_all(chunk).with_context(write_context)).await?;
-    file.commit().with_context(write_context)?;
-    let rename_file = || {
-        tempfile::TempPath::try_from_path(short_path)?.persist(path)?;
-        File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all()
-    };
-    rename_file().with_context(write_context).map(|()| byte_count)
 }
 
 /// Fails unless the file at `path` is the attachment, as after an interrupted download of several files.

@@ -7,7 +7,7 @@ use tangle_device::error::DiskError;
 use tangle_device::{Device, DeviceNode, DeviceOptions, Error};
 
 use crate::context::Context;
-use crate::session::{ServerOptions, Session};
+use crate::session::{LOCK_TIMEOUT, ServerOptions, Session, has_long_running_server};
 use crate::signal::ShutdownSignal;
 
 const EXAMPLES: &str = "\
@@ -16,8 +16,8 @@ Examples:
   tangle daemon --api 127.0.0.1:7700 --listen 0.0.0.0:7701
   tangle daemon --offline              sync only with devices on the local network";
 
-/// A short command, or a daemon that was just killed, holds the lock for a moment.
-const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
+/// A daemon that was just killed holds the lock for a moment.
+const DAEMON_LOCK_TIMEOUT: Duration = Duration::from_secs(3);
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(15);
 const IDLE_INTERVAL: Duration = Duration::from_secs(5);
 const LARGE_SYNC_POST_COUNT: u64 = 4096;
@@ -36,7 +36,7 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     // A catch-up otherwise holds a third more memory, for the same CPU time (journal/device-cost.md).
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 0);
     let mut shutdown = ShutdownSignal::install()?;
-    let device = open_device(&args.server, context).await?;
+    let Some(device) = open_device(&args.server, context, &mut shutdown).await? else { return Ok(()) };
     let session = Session::from_device(context, device.clone(), Some(&args.server)).await?;
     let serve = async |session: &Session| {
         let (api_url, listen_address) =
@@ -82,15 +82,23 @@ async fn release_memory_when_idle(device: &Device) {
     }
 }
 
-async fn open_device(options: &ServerOptions, context: &Context) -> anyhow::Result<Device> {
+/// Waits for the commands that use the data directory. Returns `None` after a signal.
+async fn open_device(
+    options: &ServerOptions,
+    context: &Context,
+    shutdown: &mut ShutdownSignal,
+) -> anyhow::Result<Option<Device>> {
     let (directory, started_at) = (context.get_data_directory()?, Instant::now());
     let options = DeviceOptions { shares_runtime: true, ..options.peers.get_device_options(context) };
+    let get_timeout = || if has_long_running_server(&directory) { DAEMON_LOCK_TIMEOUT } else { LOCK_TIMEOUT };
     loop {
         match Device::open(&directory, options.clone()).await {
-            Err(Error::Disk(DiskError::Locked { .. })) if started_at.elapsed() < LOCK_TIMEOUT => {
-                tokio::time::sleep(LOCK_RETRY_INTERVAL).await;
+            Err(Error::Disk(DiskError::Locked { .. })) if started_at.elapsed() < get_timeout() => {
+                if tokio::time::timeout(LOCK_RETRY_INTERVAL, shutdown.wait()).await.is_ok() {
+                    return Ok(None);
+                }
             }
-            result => return Ok(result?),
+            result => return Ok(Some(result?)),
         }
     }
 }

@@ -77,7 +77,8 @@ enum Command {
 
 pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     match args.command {
-        Command::Invite { manage, name, server } => {
+        Command::Invite { manage, name, mut server } => {
+            server.is_pairing = true;
             let level = if manage { KeyLevel::Manage } else { KeyLevel::Standard };
             let request = DeviceInviteRequest { level: Some(level), name };
             Session::open(context, Some(&server))

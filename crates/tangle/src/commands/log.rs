@@ -9,7 +9,7 @@ use super::feed::REMOVAL_NOTE;
 use crate::context::Context;
 use crate::error::create_error;
 use crate::output::format::{format_bytes, format_count, format_time, shorten_id};
-use crate::output::{Output, Palette, escape_line, escape_text, write_bytes};
+use crate::output::{Output, Palette, escape_line, escape_text, write_bytes, write_bytes_async};
 use crate::session::{EventReader, ServerOptions, Session, encode_component};
 use crate::signal::ShutdownSignal;
 
@@ -45,30 +45,38 @@ pub struct Args {
 pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     // A single page is written after the session has ended, so that a pager does not keep the data directory locked.
     let mut deferred_bytes = Vec::new();
-    let write = |bytes: &[u8]| {
+    let write = async |bytes: &[u8]| {
         if args.all || args.follow {
-            return write_bytes(bytes);
+            return write_bytes_async(bytes).await;
         }
         deferred_bytes.extend_from_slice(bytes);
         Ok(())
     };
     let read_log = async |session: &Session| {
-        let mut shutdown = args.follow.then(ShutdownSignal::install).transpose()?;
         session.catch_up().await?;
         let feed: Feed = session.client.get(&format!("/v1/feeds/{}", encode_component(&args.feed))).await?;
         let start = write_history(session, &feed, &args, write).await?;
         let marked = session.client.call::<()>(Method::PUT, &format!("/v1/feeds/{}/read-marker", feed.id)).await;
         let mut notes = list_notes(session, &feed, &args).await?;
         notes.extend(marked.err().map(|error| format!("The posts were not marked as read: {error}")));
-        let Some(shutdown) = &mut shutdown else { return Ok(notes) };
-        notes.iter().for_each(|note| session.output.print_note(note));
-        tokio::select! {
-            () = shutdown.wait() => Ok(Vec::new()),
-            result = print_arrivals(session, &feed, start) => result.map(|()| Vec::new()),
+        if !args.follow {
+            return Ok(notes);
         }
+        notes.iter().for_each(|note| session.output.print_note(note));
+        print_arrivals(session, &feed, start).await.map(|()| Vec::new())
     };
-    let notes = Session::open(context, args.follow.then_some(&args.server)).await?.run(read_log).await?;
-    write_bytes(&deferred_bytes)?;
+    let read_until_signal = async |session: &Session| match args.follow.then(ShutdownSignal::install).transpose()? {
+        Some(mut shutdown) => tokio::select! {
+            () = shutdown.wait() => Ok(Vec::new()),
+            result = read_log(session) => result,
+        },
+        None => read_log(session).await,
+    };
+    let notes = Session::open(context, args.follow.then_some(&args.server)).await?.run(read_until_signal).await?;
+    // An interrupted write of `--follow` still has the lock of stdout.
+    if !args.follow {
+        write_bytes(&deferred_bytes)?;
+    }
     notes.iter().for_each(|note| context.output.print_note(note));
     Ok(())
 }
@@ -85,7 +93,7 @@ async fn write_history(
     session: &Session,
     feed: &Feed,
     args: &Args,
-    mut write: impl FnMut(&[u8]) -> anyhow::Result<()>,
+    mut write: impl AsyncFnMut(&[u8]) -> anyhow::Result<()>,
 ) -> anyhow::Result<FollowStart> {
     let path = format!("/v1/feeds/{}/posts?limit={}", feed.id, args.limit);
     let mut page: PostPage =
@@ -112,7 +120,7 @@ async fn write_history(
             text.push_str(&format_entry(post, session.output)?);
             text.extend((!is_array).then_some('\n'));
         }
-        write(std::mem::take(&mut text).as_bytes())?;
+        write(std::mem::take(&mut text).as_bytes()).await?;
         if args.follow && page.event_cursor != start.event_cursor {
             start.printed_ids.extend(page.posts.into_iter().map(|post| post.id));
         }
@@ -122,7 +130,8 @@ async fn write_history(
         }
     }
     if is_array {
-        write(format!("],\"post_count\":{},\"is_current\":{}}}\n", feed.post_count, feed.is_current).as_bytes())?;
+        write(format!("],\"post_count\":{},\"is_current\":{}}}\n", feed.post_count, feed.is_current).as_bytes())
+            .await?;
     }
     if awaits_key {
         super::warnings::print_phrase_note(session).await?;
@@ -159,7 +168,7 @@ async fn print_arrivals(session: &Session, feed: &Feed, mut start: FollowStart) 
         if matches!(event.name.as_str(), "post" | "post_update") {
             let post: Post = serde_json::from_str(&event.data)?;
             if event.name == "post_update" || !start.printed_ids.remove(&post.id) {
-                crate::output::write_line(&format_entry(&post, session.output)?)?;
+                write_bytes_async((format_entry(&post, session.output)? + "\n").as_bytes()).await?;
             }
         } else if event.name == "key" {
             session

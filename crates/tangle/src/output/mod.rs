@@ -1,6 +1,7 @@
 //! Results on stdout, as JSON or for a person.
 
 mod escape;
+mod file;
 pub mod format;
 mod palette;
 mod progress;
@@ -11,6 +12,7 @@ use std::io::{ErrorKind, IsTerminal, Write};
 use serde::Serialize;
 
 pub use self::escape::{escape_line, escape_text};
+pub use self::file::{create_exists_error, write_file};
 pub use self::palette::Palette;
 pub use self::progress::Progress;
 pub use self::qr_code::format_qr_code;
@@ -57,6 +59,12 @@ pub fn write_bytes(bytes: &[u8]) -> anyhow::Result<()> {
         ErrorKind::BrokenPipe => ClosedPipe.into(),
         _ => anyhow::Error::new(error).context("cannot write to stdout"),
     })
+}
+
+/// Like [`write_bytes`], but a full pipe blocks neither the API server nor the signal handlers of this process.
+pub async fn write_bytes_async(bytes: &[u8]) -> anyhow::Result<()> {
+    let bytes = bytes.to_vec();
+    tokio::task::spawn_blocking(move || write_bytes(&bytes)).await?
 }
 
 /// Unlike `eprintln!`, does not panic when stderr is closed.

@@ -25,6 +25,15 @@ pub struct ApiAddress {
     /// See [`ServerOptions::is_temporary`](super::ServerOptions::is_temporary).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_temporary: bool,
+    /// See [`ServerOptions::is_pairing`](super::ServerOptions::is_pairing).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_pairing: bool,
+}
+
+impl ApiAddress {
+    pub fn ends_by_itself(&self) -> bool {
+        self.is_temporary || self.is_pairing
+    }
 }
 
 /// The shared lock of a command.

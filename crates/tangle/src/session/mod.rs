@@ -29,7 +29,7 @@ use crate::error::{WithHint, create_error};
 use crate::output::Output;
 
 /// How long a command waits for others that use the data directory without a daemon.
-const LOCK_TIMEOUT: Duration = Duration::from_secs(120);
+pub const LOCK_TIMEOUT: Duration = Duration::from_secs(120);
 const LOCK_NOTE_DELAY: Duration = Duration::from_secs(2);
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(15);
 
@@ -50,25 +50,27 @@ pub async fn run_synced<T>(
     context: &Context,
     command: impl AsyncFnOnce(&Session) -> anyhow::Result<T>,
 ) -> anyhow::Result<T> {
-    let session = Session::open(context, None).await?;
-    let synced_command = async |session: &Session| {
-        session.catch_up().await?;
-        let value = command(session).await?;
-        session.flush_outbox().await?;
-        Ok(value)
-    };
-    session.run(synced_command).await
+    Session::open(context, None).await?.run_synced(command).await
 }
 
 impl Session {
     /// With `server_options`, a device in this process also serves the API, so that a long-running command does not
     /// lock out the others.
     pub async fn open(context: &Context, server_options: Option<&ServerOptions>) -> anyhow::Result<Self> {
-        let directory = context.get_data_directory()?;
         let options = match server_options {
             Some(server_options) => server_options.peers.get_device_options(context),
             None => get_brief_options(context),
         };
+        Self::open_with(context, options, server_options).await
+    }
+
+    /// Like [`Self::open`], with the `options` of a device in this process.
+    pub async fn open_with(
+        context: &Context,
+        options: DeviceOptions,
+        server_options: Option<&ServerOptions>,
+    ) -> anyhow::Result<Self> {
+        let directory = context.get_data_directory()?;
         let (started_at, mut has_noted_wait) = (Instant::now(), false);
         loop {
             match Device::open(&directory, options.clone()).await {
@@ -128,6 +130,17 @@ impl Session {
         result
     }
 
+    /// See [`run_synced`].
+    pub async fn run_synced<T>(self, command: impl AsyncFnOnce(&Self) -> anyhow::Result<T>) -> anyhow::Result<T> {
+        let synced_command = async |session: &Session| {
+            session.catch_up().await?;
+            let value = command(session).await?;
+            session.flush_outbox().await?;
+            Ok(value)
+        };
+        self.run(synced_command).await
+    }
+
     pub fn get_relay_wait(&self) -> &RelayWait {
         &self.relay_wait
     }
@@ -163,11 +176,17 @@ pub fn get_brief_options(context: &Context) -> DeviceOptions {
     DeviceOptions { is_online: !context.is_offline, ..DeviceOptions::default() }
 }
 
+/// Tells whether the process that has locked `directory` serves the API until it is stopped.
+pub fn has_long_running_server(directory: &Path) -> bool {
+    api_file::acquire_lease(directory).is_some_and(|(address, _)| !address.ends_by_itself())
+}
+
 /// Returns a client for the daemon in `api.json`, if that daemon answers. A long-running command takes its turn after a
-/// temporary server instead.
+/// server that ends by itself instead.
 async fn connect_to_daemon(directory: &Path, is_long_running: bool) -> anyhow::Result<Option<(Client, ApiLease)>> {
     const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
-    let lease = api_file::acquire_lease(directory).filter(|(address, _)| !(address.is_temporary && is_long_running));
+    let lease =
+        api_file::acquire_lease(directory).filter(|(address, _)| !(address.ends_by_itself() && is_long_running));
     let Some((address, lease)) = lease else { return Ok(None) };
     let client = Client::connect(address.url, address.token);
     let Ok(Ok(status)) = tokio::time::timeout(PROBE_TIMEOUT, client.get::<Value>("/v1/status")).await else {

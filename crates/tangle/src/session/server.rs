@@ -29,6 +29,9 @@ pub struct ServerOptions {
     /// Whether the command ends by itself, so that no long-running command may depend on its server.
     #[arg(skip)]
     pub is_temporary: bool,
+    /// Whether the command ends with a pairing. It is long-running, but no other such command may depend on its server.
+    #[arg(skip)]
+    pub is_pairing: bool,
 }
 
 #[derive(clap::Args)]
@@ -86,6 +89,7 @@ impl ApiServer {
             url: format!("http://{}", get_connect_address(address)),
             token: generate_token(),
             is_temporary,
+            is_pairing: options.is_pairing,
         };
         let api_file = ApiFile::create(device.get_data_directory(), &published)?;
         let (stop_sender, stop_receiver) = oneshot::channel();
