@@ -49,7 +49,7 @@ impl DeviceNode {
         let mut remaining_count = READ_CHUNK_POST_COUNT;
         let count_text_bytes =
             |batch: &EventBatch| batch.events.iter().map(|event| event.post.text.len()).sum::<usize>();
-        self.get_store_mut().renumber_lost_posts(after_sequence);
+        self.context.has_uncommitted_read |= self.get_store_mut().renumber_lost_posts(after_sequence);
         self.context.has_uncommitted_read |= self.get_store_mut().repeat_discarded_arrivals(after_sequence);
         while remaining_count > 0
             && count_text_bytes(&batch) < MAX_EVENT_BATCH_TEXT_BYTES

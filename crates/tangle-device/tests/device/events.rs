@@ -1,4 +1,4 @@
-//! The events of a feed that is deleted after leaving, and downloaded again.
+//! The events of messages that are downloaded again, after leaving their feed or after a repair.
 
 use tangle_core::{PostId, Role, TangleId};
 use tangle_device::view::EventKind::{self, Post, Update};
@@ -162,4 +162,41 @@ fn rejoin_repeats_events_after_faults() {
     fixture.rejoin_feed();
     assert_eq!(fixture.read_events(&mut 0), [Post]);
     assert_eq!(fixture.read_events(&mut cursor), [Update], "the `post` event is repeated");
+}
+
+#[test]
+fn messages_that_a_repair_removed_get_their_events_after_a_crash() {
+    let (mut fixture, mut cursor) = (Fixture::start(), 0);
+    let Fixture { feed, member, .. } = fixture;
+    fixture.read_events(&mut cursor);
+    fixture.publish_message();
+    fixture.publish_message();
+    let world = &mut fixture.world;
+    // These arrivals take `cursor` past the sequence numbers of both messages.
+    world.create_feed(member);
+    world.wait_until_settled(member);
+    let store = world.get_node(member).get_store_mut();
+    let posts = store.read_posts(&feed, 0..u32::MAX, usize::MAX).unwrap();
+    let signature = posts.iter().find(|post| post.id() == fixture.posts[0]).unwrap().signature();
+    world.network.stop_node(member, Stop::Kill);
+    let disk = world.devices[&member].1.clone();
+    let (file_name, offset) = crate::damage::find_bytes(&disk, &signature.0);
+    disk.write_at(file_name, offset, &[0; 64]).unwrap();
+    world.start_device(member, false);
+    world.wait_until(member, |node| {
+        node.get_store_mut().read_posts(&feed, 0..u32::MAX, usize::MAX).is_ok_and(|kept| kept.len() == posts.len() - 2)
+    });
+    world.network.run_for(TIMEOUT);
+
+    // The first read renumbers the messages. The second finds that uncommitted.
+    world.get_node(member).list_events(cursor, None).unwrap();
+    let (batch, barrier) = world.get_node(member).read_with_barrier(|node| node.list_events(cursor, None)).unwrap();
+    assert!(batch.events.is_empty() && batch.sequence > cursor);
+    if let Some(barrier) = barrier {
+        world.network.request_flush(member);
+        world.wait_until(member, |node| node.is_barrier_reached(barrier));
+    }
+    cursor = batch.sequence;
+    fixture.restart_member(false);
+    assert_eq!(fixture.read_events(&mut cursor), [Post, Post]);
 }

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tangle_core::{Post, PostId, Signature, TangleId, VerifiedPost};
 
 use super::Store;
+use super::values::list_with_prefix;
 use crate::disk::is_data_loss;
 use crate::entry::{Entry, EntryDecoder, UNKNOWN_HINT, decode_payload, get_hint};
 use crate::index::arrivals::ArrivalReader;
@@ -162,7 +163,8 @@ impl Store {
 
     /// Gives new arrival sequence numbers to the posts above `after_sequence` that a repair removed and that are not
     /// back yet. A consumer of `list_arrivals` calls it first, or it would pass their numbers and never see them.
-    pub fn renumber_lost_posts(&mut self, after_sequence: u64) {
+    /// Returns whether that consumer must wait for the next commit, because a crash could restore the former numbers.
+    pub fn renumber_lost_posts(&mut self, after_sequence: u64) -> bool {
         for number in self.lost_posts.keys().copied().collect::<Vec<_>>() {
             let lost = self.lost_posts.entry(number).or_default();
             let forget_sequences = |post: &mut IncompletePost| post.forget_sequences(after_sequence);
@@ -172,6 +174,7 @@ impl Store {
                 self.save_lost_posts(number);
             }
         }
+        list_with_prefix(&self.commits.values, LOST_POSTS_PREFIX).next().is_some()
     }
 
     pub(super) fn load_lost_posts(&mut self) {
