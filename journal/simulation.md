@@ -162,4 +162,4 @@ At c11a8b3, 10 of the seeds 10,000,000 to 10,029,999 fail, and none is traced.
 | The setup of `stolen-disks` meets a busy store | 10013991 |
 
 At 4971431, 18 of the seeds 11,000,000 to 11,059,999 failed. The files of the bugs name the seeds that were traced, as does
-[the list of false failures](bug-simulator-false-failures.md). Seed 11056349, in which damage cost a device five posts, was not.
+[the list of false failures](bug-simulator-false-failures.md).

@@ -392,3 +392,36 @@ fn assert_last_commit_damage_is_reported(is_own_commit: bool) {
         world.wait_for_post_count(member, feed, 3);
     }
 }
+
+/// A removal takes the header of a post past a quota, and damage then destroys the only copy of its text.
+#[test]
+fn a_lost_text_is_reported_until_its_post_is_deleted() {
+    let mut world = World::start();
+    let (phone, member, feed) = world.create_shared_feed(Role::Writer);
+    world.limit_storage(1);
+    let request =
+        PublishRequest { bodies: vec![encode_message("a".repeat(5000), None).unwrap()], ..Default::default() };
+    let id = world.call(phone, |node, now| node.publish(now, feed, request)).unwrap()[0];
+    world.network.run_for(SECOND);
+    let identity = world.get_node(member).get_identity();
+    world.call(phone, |node, now| node.revoke_members(now, feed, vec![identity])).unwrap();
+    world.network.run_for(10 * SECOND);
+    assert_eq!(world.count_relay_copies(feed, id), 3);
+    let posts = world.get_node(phone).get_store_mut().read_posts(&feed, 0..u32::MAX, usize::MAX).unwrap();
+    world.network.stop_node(phone, Stop::Kill);
+    let disk = world.devices[&phone].1.clone();
+    let (name, offset) = find_bytes(&disk, &posts.iter().find(|post| post.id() == id).unwrap().signature().0);
+    disk.write_at(name, offset, &[0; 64]).unwrap();
+    world.limit_storage(u64::MAX);
+    world.start_device(phone, true);
+    world.network.run_for(30 * SECOND);
+    let later_id = world.publish(phone, feed, 1).unwrap()[0];
+    world.wait_until(phone, |node| node.get_own_post_state(&feed, &later_id).is_some_and(|state| state.is_saved));
+    world.network.run_for(120 * SECOND);
+    let status = world.get_status(phone);
+    let problem = status.delivery_problem.unwrap();
+    assert_eq!((status.unsaved_count, problem.cause), (1, DeliveryProblemCause::StorageFailed));
+    assert!(problem.message.contains(&id.to_string()), "{}", problem.message);
+    world.call(phone, |node, now| node.change_post(now, feed, id, PostChange::Delete, None)).unwrap();
+    world.wait_until_settled(phone);
+}

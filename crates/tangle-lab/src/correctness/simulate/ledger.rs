@@ -212,6 +212,13 @@ impl Ledger {
         self.deleted_posts.get(&host).is_some_and(|ids| ids.contains(id))
     }
 
+    /// Like `has_deleted_post`, but also true for a post that a repair had taken from the log of `feed` before its deletion,
+    /// if three relays have stored that post.
+    pub fn is_deleted_with_feed(&self, host: HostId, feed: TangleId, id: PostId) -> bool {
+        let is_feed_deleted = self.has_deleted_post(host, &feed) && self.get_ids(host, &feed).is_empty();
+        self.has_deleted_post(host, &id) || is_feed_deleted && self.count_relay_holders(feed, id) >= HOME_COUNT
+    }
+
     pub fn forget_host(&mut self, host: HostId) {
         self.deleted_posts.remove(&host);
         self.logs.remove(&host);

@@ -108,7 +108,8 @@ fn check_losses(world: &mut World, selected_host: Option<HostId>) -> Result<()> 
         let mut lost_posts = Vec::new();
         for (tangle, earlier_ids) in logs {
             let missing = earlier_ids.difference(world.ledger.get_ids(host, tangle));
-            let missing: Vec<_> = missing.filter(|id| !world.ledger.has_deleted_post(host, id)).collect();
+            let missing: Vec<_> =
+                missing.filter(|id| !world.ledger.is_deleted_with_feed(host, *tangle, **id)).collect();
             let store = world.machines[host.0].get_store(&mut world.network);
             let mut is_held_back = |id: &PostId| {
                 missing.iter().any(|other| world.ledger.model.is_ancestor(other, id))
