@@ -78,6 +78,10 @@ fn a_direct_sync_completes_in_both_directions_when_the_identity_log_exceeds_the_
 /// Adds about a megabyte to the identity log of `phone`, from another device.
 fn flood_identity_log(world: &mut World, phone: HostId) {
     let stolen = world.link_device(phone);
+    add_large_app_keys(world, stolen);
+}
+
+fn add_large_app_keys(world: &mut World, stolen: HostId) {
     let scope: Vec<_> = (0..=255).map(|byte| TangleId::from([byte; 32])).collect();
     scope.iter().for_each(|feed| world.call(stolen, |node, now| node.follow_feed(now, *feed)).unwrap());
     for index in 0..130 {
@@ -152,4 +156,34 @@ fn the_homes_of_a_feed_get_the_identity_log_without_the_owners_narrow_connection
     world.network.set_bandwidth(phone, 4000);
     feeds.iter().for_each(|feed| drop(world.publish(phone, *feed, 1).unwrap()));
     assert!(world.wait_until_settled(phone) < Duration::from_secs(5));
+}
+
+/// Returns whether the first post after a removal is saved within a minute at 50 kbit/s.
+fn is_post_saved_after_rotation(has_flooded_member: bool) -> bool {
+    let mut world = World::start();
+    let (owner, member, feed) = world.create_shared_feed(Role::Reader);
+    let visitor = world.add_person();
+    world.add_member(owner, feed, visitor, Role::Reader);
+    let stolen = world.link_device(member);
+    world.network.run_for(TIMEOUT);
+    world.set_online(stolen, false);
+    if has_flooded_member {
+        add_large_app_keys(&mut world, stolen);
+    }
+    world.sync_directly(stolen, owner).unwrap();
+    world.network.run_for(TIMEOUT);
+    world.network.set_bandwidth(owner, 50_000 / 8);
+    let identity = world.get_node(visitor).get_identity();
+    world.call(owner, |node, now| node.revoke_members(now, feed, vec![identity])).unwrap();
+    let id = world.publish(owner, feed, 1).unwrap()[0];
+    world.network.run_for(Duration::from_secs(60));
+    world.get_node(owner).get_own_post_state(&feed, &id).unwrap().is_saved
+}
+
+/// An expected failure: journal/bug-flooded-identity-log-delays-post.md.
+#[test]
+#[should_panic(expected = "the post waits behind the member's identity log")]
+fn flooded_identity_log_delays_post() {
+    assert!(is_post_saved_after_rotation(false));
+    assert!(is_post_saved_after_rotation(true), "the post waits behind the member's identity log");
 }

@@ -13,7 +13,7 @@ use tangle_device::{AccessWarning, Contact};
 use tangle_virtual::{HostId, Stop};
 
 use super::{HISTORY, list_texts};
-use crate::support::World;
+use crate::support::{TIMEOUT, World};
 
 const EXTENDED_HISTORY: [&str; 4] = ["first", "second", "third", "fourth"];
 const INCOMPLETE_HISTORY: [&str; 4] = ["first", "second", "third", "AwaitingKey"];
@@ -323,4 +323,45 @@ fn envelopes_for_single_keys_are_resealed_or_else_need_the_phrase() {
     world.start_device(owner, true);
     world.assert_reads_history(interrupted, feed);
     world.wait_until(interrupted, |node| node.get_status().access_warnings.is_empty());
+}
+
+/// A revoked laptop posts offline under a new identity epoch. The phone that revoked it links a tablet, and is lost
+/// before that post is uploaded. Returns the tablet too.
+fn start_with_orphaned_epoch() -> (World, HostId, TangleId, tangle_device::RecoveryPhrase) {
+    let mut world = World::start();
+    let (phone, phrase) = world.add_person_with(Some(world.ticket.clone()));
+    let feed = world.create_feed(phone);
+    let laptop = world.link_device_with(phone, tangle_core::KeyLevel::Manage);
+    let spare = world.link_device(phone);
+    world.network.run_for(TIMEOUT);
+    world.set_online(spare, false);
+    world.set_online(laptop, false);
+    world.revoke_device(laptop, spare);
+    world.publish_text(laptop, feed, "late");
+    world.revoke_device(phone, laptop);
+    let tablet = world.link_device(phone);
+    world.stop_when_settled(phone);
+    world.set_online(laptop, true);
+    world.wait_until(laptop, |node| node.get_unsaved_count() == 0);
+    world.network.run_for(2 * TIMEOUT);
+    (world, tablet, feed, phrase)
+}
+
+/// An expected failure: journal/bug-revoked-devices-epoch-needs-phrase.md.
+#[test]
+#[should_panic(expected = "the tablet shows [\"AwaitingKey\"]")]
+fn revoked_devices_epoch_needs_phrase() {
+    let (mut world, tablet, feed, _) = start_with_orphaned_epoch();
+    let texts = list_texts(world.get_node(tablet), feed);
+    assert!(texts == ["late"], "the tablet shows {texts:?}");
+}
+
+#[test]
+fn a_recovery_opens_an_epoch_that_only_a_revoked_device_holds() {
+    let (mut world, tablet, feed, phrase) = start_with_orphaned_epoch();
+    let tablet_key = world.get_node(tablet).get_key();
+    let recovered = world.recover_identity(&phrase, Some(world.ticket.clone()), &[tablet_key]);
+    for host in [recovered, tablet] {
+        world.wait_for_texts(host, feed, &["late"]);
+    }
 }

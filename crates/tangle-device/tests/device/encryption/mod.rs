@@ -267,3 +267,30 @@ fn epoch_is_replaced_if_its_insertion_releases_a_held_revocation() {
     world.call(members[1], |node, _| node.start_import(feed, posts)).unwrap();
     world.wait_for_texts(members[1], feed, &["first", "second", "third", "AwaitingKey"]);
 }
+
+/// An expected failure: journal/bug-failed-publish-leaves-epoch.md.
+#[test]
+#[should_panic(expected = "the failed call has signed an epoch")]
+fn failed_publish_leaves_epoch() {
+    let mut world = World::start();
+    let (owner, member, feed) = world.create_shared_feed(Role::Writer);
+    let visitor = world.add_person();
+    world.add_member(owner, feed, visitor, Role::Reader);
+    world.revoke_role(owner, feed, visitor);
+    world.network.run_for(TIMEOUT);
+    world.set_online(member, false);
+    world.link_device(owner);
+    world.revoke_role(owner, feed, member);
+    world.network.run_for(TIMEOUT);
+    // `removal` is held until a post of `feed` links the owner's new key, as the next epoch does.
+    let identity = world.get_node(owner).get_identity();
+    let removal = world.read_feed(owner, feed).into_iter().rfind(|post| post.kind().is_revocation()).unwrap();
+    for (tangle, posts) in [(identity, world.read_feed(owner, identity)), (feed, vec![removal])] {
+        world.call(member, |node, _| node.start_import(tangle, posts)).unwrap();
+    }
+    world.network.run_for(TIMEOUT);
+    world.publish(member, feed, 1).unwrap_err();
+    world.network.run_for(TIMEOUT);
+    assert_eq!(world.get_node(member).get_feed(feed).unwrap().post_count, 0);
+    assert!(world.get_node(member).get_unsaved_count() == 0, "the failed call has signed an epoch");
+}

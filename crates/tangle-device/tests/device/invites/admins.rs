@@ -180,3 +180,23 @@ fn a_key_revocation_reports_the_roles_that_the_key_and_its_admin_have_taken() {
         assert_eq!(Vec::from_iter(former_members.iter().map(|member| (member.identity, member.role))), expected);
     }
 }
+
+/// An expected failure: journal/bug-admin-without-keys-leaves-join-pending.md.
+#[test]
+#[should_panic(expected = "the request has no answer")]
+fn admin_without_keys_leaves_join_pending() {
+    let (mut world, phone, feed) = start_feed();
+    let (laptop, admin) = (add_synced_device(&mut world, phone), world.add_person());
+    world.set_online(laptop, false);
+    let ticket = issue_invite(&mut world, phone, feed, 1);
+    [phone, admin].into_iter().for_each(|host| world.set_online(host, false));
+    world.add_member(laptop, feed, admin, Role::Admin);
+    world.sync_directly(admin, laptop).unwrap();
+    world.network.stop_node(laptop, Stop::Kill);
+    reconnect_device(&mut world, admin);
+    assert_eq!(world.call(admin, |node, now| node.list_feed_invites(now, feed)).unwrap().len(), 1);
+    let (newcomer, state) = add_newcomer(&mut world, &ticket);
+    reconnect_device(&mut world, phone);
+    assert_eq!(get_join_state(&mut world, newcomer), JOINED);
+    assert!(state != JoinState::Pending, "the request has no answer");
+}
