@@ -1,5 +1,3 @@
-# Expected failure: missing_count=[1-5], reposted_count
-# Racy: the damage must cover the record's head and its copy
 """`doctor --repair` signs no post again if the lost record is a linked device's first in the feed.
 
 Steps: a linked laptop publishes its first 6 posts of a feed offline. 512 bytes around the first text are zeroed.

@@ -43,7 +43,7 @@ pub use paging::{PageFault, PageKey, PageSource, catch_page_fault, visit_past_fa
 pub use post::{
     BodyDigest, COMMON_PART, ClearBody, ExtraParts, FORMAT_VERSION, FormatError, Header, KeyLevel, Kind, PartSlice,
     PartsRoot, Post, PostBody, PostParts, Role, SliceId, VerifiedPost, create_identity_root, derive_identity_id,
-    sign_consent, sign_post, verify_consent,
+    sign_consent, sign_post, verify_consent, verify_post_signature,
 };
 pub use provisional_relay::{PROVISIONAL_ROSTER_VERSION, ProvisionalCertificate};
 pub use receipt::{ContentClaim, Coverage, Receipt};

@@ -8,7 +8,9 @@ use std::io;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tangle_core::{Header, IdentityId, Kind, Post, PostBody, PostId, PublicKey, TangleId, verify_posts};
+use tangle_core::{
+    Header, IdentityId, Kind, Post, PostBody, PostId, PublicKey, TangleId, verify_post_signature, verify_posts,
+};
 
 use crate::entry::*;
 use crate::index::schema::Extent;
@@ -74,6 +76,29 @@ impl IncompletePost {
     /// Returns the author and the signing key, unless the post's key proof is the one that was lost.
     pub fn get_author(&self) -> Option<(IdentityId, PublicKey)> {
         self.references.first().filter(|key_proof| key_proof.lost.is_none())?.candidates.first()?.added_key
+    }
+
+    /// Tells whether `key` signed the post. Unlike [`Self::get_author`], it needs no key proof.
+    pub fn is_signed_by(&self, key: &PublicKey) -> bool {
+        match self.get_author() {
+            Some((_, signing_key)) => signing_key == *key,
+            None => decode_payload(&self.payload, self.is_detached)
+                .is_some_and(|(signature, _)| verify_post_signature(key, &self.id, &signature)),
+        }
+    }
+
+    pub fn get_timestamp(&self) -> u64 {
+        self.timestamp
+    }
+
+    /// Lists the parents whose IDs survived the damage.
+    pub fn list_known_parents(&self) -> Vec<PostId> {
+        let parents = self.references.iter().skip(2).take(self.parent_count.into());
+        parents
+            .filter(|parent| parent.lost.is_none())
+            .flat_map(|parent| &parent.candidates)
+            .map(|parent| parent.id)
+            .collect()
     }
 
     pub fn get_body(&self) -> Option<PostBody> {
@@ -202,7 +227,8 @@ impl ScanResolver {
         references.iter().find_map(|reference| reference.lost)?;
         let (ContentFields { id, timestamp, parent_count, .. }, mut payload) = (entry.fields, Vec::new());
         encode_payload(&signature, &body, &mut payload);
-        let ContentEntry { is_merge, is_detached, .. } = *entry;
+        // An erasure or a later supply of the body leaves `entry.is_detached` unchanged.
+        let (is_merge, is_detached) = (entry.is_merge, body.is_detached());
         Some(IncompletePost { id, is_merge, timestamp, parent_count, references, is_detached, payload: payload.into() })
     }
 }

@@ -20,7 +20,9 @@ pub use kind::{KeyLevel, Kind, Role};
 pub use parts::{COMMON_PART, ExtraParts, PartSlice, PartsRoot, PostParts, SliceId};
 pub use shape::FormatError;
 pub(crate) use sign::{build_post_message, check_granted_key};
-pub use sign::{create_identity_root, derive_identity_id, sign_consent, sign_post, verify_consent};
+pub use sign::{
+    create_identity_root, derive_identity_id, sign_consent, sign_post, verify_consent, verify_post_signature,
+};
 
 use crate::{IdentityId, PostId, Signature, TangleId};
 

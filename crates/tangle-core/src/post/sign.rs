@@ -23,6 +23,12 @@ pub fn sign_post(header: Header, body: Bytes, key: &SecretKey) -> Result<Verifie
     Ok(VerifiedPost(Post::from_checked_parts(id, header, body, signature)))
 }
 
+/// Returns whether `signature` is that of `key` for the post `id`. It needs no header.
+#[must_use]
+pub fn verify_post_signature(key: &PublicKey, id: &PostId, signature: &Signature) -> bool {
+    key.verify(&build_post_message(id), signature)
+}
+
 /// Creates the `identity_root` of `recovery_key`. The result depends on nothing else, so the
 /// recovery phrase alone determines the identity.
 pub fn create_identity_root(recovery_key: &SecretKey) -> VerifiedPost {

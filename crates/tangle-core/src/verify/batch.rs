@@ -27,7 +27,7 @@ impl From<&Post> for Item {
 
 impl Item {
     pub fn verify(&self) -> bool {
-        self.key.verify(&build_post_message(&self.id), &self.signature)
+        crate::verify_post_signature(&self.key, &self.id, &self.signature)
     }
 
     /// Returns the signature's `R` and `s`, and the challenge `k`. Returns `None` if `R` is not a curve point or `s`

@@ -100,6 +100,11 @@ impl Context {
         is_local_key(key, self.key, &self.other_local_keys, &self.identity)
     }
 
+    /// Yields the keys for which [`is_local_key`](Self::is_local_key) holds.
+    pub fn iterate_local_keys(&self) -> impl Iterator<Item = PublicKey> {
+        [self.key].into_iter().chain(self.other_local_keys.iter().copied()).chain(self.identity.local_recovery_key)
+    }
+
     /// Calls `read` with the graph of `tangle`, uncommitted posts included, and with [`is_local_key`](Self::is_local_key).
     pub fn read_own_posts<T>(
         &mut self,

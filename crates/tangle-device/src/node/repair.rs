@@ -6,9 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use tangle_core::encryption::{EncryptedBody, KeyPost};
-use tangle_core::{
-    AttachmentManifest, COMMON_PART, ChangeBody, Graph, Kind, PostBody, PostId, PublicKey, TangleId, VerifiedPost,
-};
+use tangle_core::{AttachmentManifest, COMMON_PART, ChangeBody, Graph, Kind, PostBody, PostId, PublicKey, TangleId};
 use tangle_sync::Time;
 
 use super::DeviceNode;
@@ -22,6 +20,9 @@ struct StrandedPost {
     id: PostId,
     key: PublicKey,
     kind: Kind,
+    timestamp: u64,
+    /// Without those whose IDs are lost.
+    parents: Vec<PostId>,
     /// `None` if it was erased.
     body: Option<Bytes>,
 }
@@ -80,7 +81,7 @@ impl DeviceNode {
         &mut self,
         now: Time,
         feed: TangleId,
-        StrandedPost { id, key, kind, body }: StrandedPost,
+        StrandedPost { id, key, kind, body, .. }: StrandedPost,
         new_ids: &BTreeMap<PostId, Option<PostId>>,
     ) -> Result<Vec<PostId>> {
         let Some(body) = body.filter(|body| !kind.is_control() && KeyPost::decode(body).is_none()) else {
@@ -140,34 +141,39 @@ impl DeviceNode {
 
     /// Ancestors come first.
     fn list_stranded_posts(&mut self, feed: TangleId) -> Result<Vec<StrandedPost>> {
-        let held = sort_topologically(self.get_store_mut().read_uncommitted_graph(&feed, Graph::list_held_posts)?);
+        let held = self.get_store_mut().read_uncommitted_graph(&feed, Graph::list_held_posts)?;
         let held = held.into_iter().filter(|post| post.tangle() == feed).map(|post| StrandedPost {
             id: post.id(),
             key: post.header().key,
             kind: post.kind().clone(),
+            timestamp: post.header().timestamp,
+            parents: post.header().parents.clone(),
             body: post.body().bytes().cloned(),
         });
         // These name the lost post itself.
         let incomplete = self.get_store().list_incomplete_posts(&feed).into_iter().filter_map(|post| {
-            let kind = if post.is_merge() { Kind::Merge } else { Kind::Content };
-            let body = post.get_body().and_then(|body| body.bytes().cloned());
-            Some(StrandedPost { id: post.id(), key: post.get_author()?.1, kind, body })
+            Some(StrandedPost {
+                id: post.id(),
+                key: self.context.iterate_local_keys().find(|key| post.is_signed_by(key))?,
+                kind: if post.is_merge() { Kind::Merge } else { Kind::Content },
+                timestamp: post.get_timestamp(),
+                parents: post.list_known_parents(),
+                body: post.get_body().and_then(|body| body.bytes().cloned()),
+            })
         });
-        Ok(incomplete.chain(held).filter(|post| self.context.is_local_key(&post.key)).collect())
+        // A completed post is also listed as incomplete until it is in the log. Its held copy replaces that one.
+        let mut posts = sort_topologically(incomplete.chain(held).map(|post| (post.id, post)).collect());
+        posts.retain(|post| self.context.is_local_key(&post.key));
+        Ok(posts)
     }
 }
 
-fn sort_topologically(posts: Vec<VerifiedPost>) -> Vec<VerifiedPost> {
-    let mut stack = Vec::from_iter(
-        BTreeSet::from_iter(posts.iter().map(|post| (post.header().timestamp, post.id())))
-            .into_iter()
-            .rev()
-            .map(|(_, id)| id),
-    );
-    let mut remaining = BTreeMap::from_iter(posts.into_iter().map(|post| (post.id(), post)));
+fn sort_topologically(mut remaining: BTreeMap<PostId, StrandedPost>) -> Vec<StrandedPost> {
+    let by_time = BTreeSet::from_iter(remaining.values().map(|post| (post.timestamp, post.id)));
+    let mut stack = Vec::from_iter(by_time.into_iter().rev().map(|(_, id)| id));
     let mut sorted = Vec::new();
     while let Some(id) = stack.pop() {
-        let mut parents = remaining.get(&id).into_iter().flat_map(|post| &post.header().parents);
+        let mut parents = remaining.get(&id).into_iter().flat_map(|post| &post.parents);
         match parents.find(|parent| remaining.contains_key(parent)).copied() {
             Some(parent) => stack.extend([id, parent]),
             None => sorted.extend(remaining.remove(&id)),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use tangle_core::{EncryptedAttachments, NewAttachment, PostId, Role, TangleId};
-use tangle_device::view::{EventKind, PostChange, encode_message};
+use tangle_device::view::{EventKind, PageCursor, PostChange, encode_message};
 use tangle_device::{DeliveryProblemCause, DeviceNode, NodeOptions, PublishRequest};
 use tangle_store::{Disk, FileName, MemoryDisk, Store, StoreOptions};
 use tangle_virtual::{HostId, Stop};
@@ -215,7 +215,6 @@ fn a_repair_does_not_bring_back_a_deleted_descendant() {
 }
 
 fn assert_repair(change: tangle_device::view::PostChange, expected_count: u64, expected_texts: &[&str]) {
-    use tangle_device::view::{PageCursor, encode_message};
     let mut world = World::start();
     let phone = world.add_person();
     let feed = world.create_feed(phone);
@@ -245,6 +244,91 @@ fn assert_repair(change: tangle_device::view::PostChange, expected_count: u64, e
     world.wait_until_settled(phone);
     let page = world.get_node(phone).list_posts(feed, PageCursor::After(None), 10).unwrap();
     assert_eq!(Vec::from_iter(page.posts.iter().map(|post| post.text.as_str())), expected_texts);
+}
+
+/// Zeroes the record of the post `id` from its first copy of that ID to its last, which takes the head and its copy.
+fn destroy_record(world: &mut World, device: HostId, id: PostId) {
+    world.network.stop_node(device, Stop::Kill);
+    let disk = world.devices[&device].1.clone();
+    let (name, start) = find_bytes(&disk, id.as_bytes());
+    let bytes = disk.read_to_end(name, start).unwrap();
+    let length = bytes.windows(32).rposition(|window| window == id.as_bytes()).unwrap() + 32;
+    disk.write_at(name, start, &vec![0; length]).and_then(|()| disk.sync_file(name)).unwrap();
+}
+
+/// Publishes each of `texts` in a commit of its own.
+fn publish_texts(world: &mut World, device: HostId, feed: TangleId, texts: &[&str]) -> Vec<PostId> {
+    let publish_text = |text: &&str| {
+        let bodies = vec![encode_message((*text).into(), None).unwrap()];
+        let request = PublishRequest { bodies, ..Default::default() };
+        let id = world.call(device, |node, now| node.publish(now, feed, request)).unwrap()[0];
+        world.network.run_for(SECOND);
+        id
+    };
+    texts.iter().map(publish_text).collect()
+}
+
+fn list_texts(world: &mut World, device: HostId, feed: TangleId) -> Vec<String> {
+    let page = world.get_node(device).list_posts(feed, PageCursor::After(None), 10).unwrap();
+    page.posts.into_iter().map(|post| post.text).collect()
+}
+
+/// ```text
+/// add_key, lost (one record, unsaved, then destroyed) ── 1 ── 2 ── 3 ── 4 ── 5 ── edit of 2 ── deletion of 4
+/// ```
+#[test]
+fn a_repair_signs_posts_with_a_lost_key_proof_again_once_and_in_order() {
+    for (is_public, later_texts) in [(true, &[][..]), (true, &["later"]), (false, &[]), (false, &["later"])] {
+        let mut world = World::start();
+        let phone = world.add_person();
+        let feed = world.call(phone, |node, now| node.create_feed(now, "feed", is_public)).unwrap();
+        world.wait_until_settled(phone);
+        let laptop = world.link_device(phone);
+        world.network.run_for(5 * SECOND);
+        world.set_online(laptop, false);
+        let ids = publish_texts(&mut world, laptop, feed, &["lost", "1", "2", "3", "4", "5"]);
+        for (id, change) in [(ids[2], PostChange::Edit { text: "edited".into() }), (ids[4], PostChange::Delete)] {
+            world.call(laptop, |node, now| node.change_post(now, feed, id, change, None)).unwrap();
+            world.network.run_for(SECOND);
+        }
+        destroy_record(&mut world, laptop, ids[0]);
+
+        world.start_device(laptop, true);
+        world.network.run_for(5 * SECOND);
+        publish_texts(&mut world, laptop, feed, later_texts);
+        for expected_count in [5, 0] {
+            let report = world.call(laptop, |node, now| node.repair_posts(now)).unwrap();
+            assert_eq!(report.reposted_count, expected_count, "is_public {is_public}, later_texts {later_texts:?}");
+            world.wait_until_settled(laptop);
+            world.restart_device(laptop, true);
+            world.wait_until_settled(laptop);
+        }
+        assert_eq!(list_texts(&mut world, phone, feed), [later_texts, &["1", "edited", "3", "5"]].concat());
+    }
+}
+
+#[test]
+fn a_repair_does_not_sign_another_devices_post_with_a_lost_key_proof() {
+    let mut world = World::start();
+    let phone = world.add_person();
+    let feed = world.call(phone, |node, now| node.create_feed(now, "feed", true)).unwrap();
+    let laptop = world.link_device(phone);
+    world.network.run_for(5 * SECOND);
+    [phone, laptop].into_iter().for_each(|device| world.set_online(device, false));
+    let ids = ["lost", "descendant"].map(|text| {
+        let id = publish_texts(&mut world, laptop, feed, &[text])[0];
+        world.sync_directly(phone, laptop).unwrap();
+        world.network.run_for(SECOND);
+        id
+    });
+    world.network.stop_node(laptop, Stop::Kill);
+    destroy_record(&mut world, phone, ids[0]);
+
+    world.start_device(phone, true);
+    world.network.run_for(5 * SECOND);
+    assert_eq!(world.call(phone, |node, now| node.repair_posts(now)).unwrap().reposted_count, 0);
+    let posts = world.get_node(phone).get_store().list_incomplete_posts(&feed);
+    assert_eq!(Vec::from_iter(posts.iter().map(|post| (post.id(), post.get_author()))), [(ids[1], None)]);
 }
 
 #[test]

@@ -233,6 +233,7 @@ impl Store {
     pub(super) fn discard_incomplete_posts(&mut self, tangle: TangleNumber, ids: &[PostId]) {
         if let Some(lost) = self.lost_posts.get_mut(&tangle) {
             ids.iter().for_each(|id| _ = lost.incomplete_posts.remove(id));
+            lost.completed_posts.retain(|post| lost.incomplete_posts.contains_key(&post.id()));
             self.save_lost_posts(tangle);
         }
     }
