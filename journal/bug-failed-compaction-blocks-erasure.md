@@ -16,8 +16,6 @@ the index nor the catalog names.
 
 **Cost.** Each such file is read once more. No format changes.
 
-**Limit.** The remains of a damaged blob, and a duplicate that a rebuild of the index finds, still leave the disk only with the compaction.
-That is the known issue `full_disk_keeps_damaged_deleted_text`, and `an_erasure_without_room_for_a_compaction_zeroes_a_damaged_copy` is
-expected to fail.
+**Limit.** It left damaged and duplicate blobs: see bug-full-disk-keeps-damaged-deleted-text.md.
 
 **Test.** The other two tests `an_erasure_without_room_for_a_compaction_*` in `crates/tangle-store/tests/store/space.rs`.

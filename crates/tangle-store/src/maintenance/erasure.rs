@@ -6,7 +6,7 @@ use std::io;
 use serde::{Deserialize, Serialize};
 use tangle_core::PostId;
 
-use crate::disk::{Disk, Overwrite};
+use crate::disk::Overwrite;
 use crate::entry::{Entry, EntryDecoder};
 use crate::index::change::{Change, Effect};
 use crate::index::schema::{Blob, Extent, Header, IndexedTangle, Table, decode_row, get_space};
@@ -106,16 +106,16 @@ pub(crate) fn erase_in_place(reader: &TangleReader, erasures: &[Erasure]) -> io:
     Ok(Erased { tables, slots })
 }
 
-/// Durably zeroes the slots of the records in `file` that are dropped, truncated or no longer held. No compaction may be
-/// in progress.
+/// Durably zeroes the slots of the records in `file` that are dropped, truncated or no longer held, and the bodies and
+/// parts to which `index` does not refer. No compaction may be in progress.
 pub(crate) fn erase_stale_records(
-    disk: &dyn Disk,
+    index: &TreeReader,
     file: LogFile,
     header: &Header,
     tangles: &BTreeMap<TangleNumber, IndexedTangle>,
 ) -> io::Result<()> {
     let mut scanner = RecordScanner::new(file, header.marker, 0..header.files[&file].length);
-    let mut overwrites = Vec::new();
+    let (disk, mut overwrites) = (&*index.get_disk().disk, Vec::new());
     while let Some(record) = scanner.read_next_record(disk)? {
         let is_stale = match Change::from_record(&record).effect {
             Some(Effect::Entries(tangle, entries)) => {
@@ -124,7 +124,22 @@ pub(crate) fn erase_stale_records(
             Some(Effect::Held(tangle)) => {
                 tangles.get(&tangle).is_none_or(|indexed| !indexed.held_records.contains(&record.location))
             }
-            Some(Effect::Blobs(tangle, ..)) => !tangles.contains_key(&tangle),
+            Some(Effect::Blobs(tangle, ..)) if !tangles.contains_key(&tangle) => true,
+            Some(Effect::Blobs(tangle, table @ (Table::Bodies | Table::Parts(_)), blobs)) => {
+                for (key, blob) in blobs.into_iter().filter_map(|(key, blob)| Some((key, blob?))) {
+                    let (offset, length) = (blob.slot.offset.into(), blob.slot.length.into());
+                    // A slot whose row is unreadable may be live, and must not delay the erasure of the others.
+                    let row = table.get_row(&index.pin_version(), tangle, key);
+                    if length > 0
+                        && row.is_ok_and(|row| {
+                            row.is_none_or(|live: Blob| (live.file, live.slot.offset) != (file, blob.slot.offset))
+                        })
+                    {
+                        overwrites.push(Overwrite::Zeros { offset, length });
+                    }
+                }
+                false
+            }
             _ => false,
         };
         if let Some((first, last)) = record.slots.first().zip(record.slots.last()).filter(|_| is_stale) {

@@ -122,8 +122,9 @@ impl Store {
         // Its index may still refer to these records, so it would take the zeros for damage.
         self.cancel_compaction();
         self.index.zeroed_files.insert(file);
-        let (disk, header, tangles) = (self.disk.clone(), self.index.header.clone(), self.index.tangles.clone());
-        let work = move || erase_stale_records(&*disk, file, &header, &tangles);
+        let (header, tangles) = (self.index.header.clone(), self.index.tangles.clone());
+        let index = self.index.tree.get_reader().clone();
+        let work = move || erase_stale_records(&index, file, &header, &tangles);
         Some(create_task(work, |_, result| result))
     }
 

@@ -272,9 +272,7 @@ fn erase_damaged_body(free_bytes: u64) -> bool {
     find_bytes(&disk, &ERASED_TEXT[8..]).is_some()
 }
 
-/// The known issue `full_disk_keeps_damaged_deleted_text`.
 #[test]
-#[should_panic(expected = "the damaged copy is still on the full disk")]
 fn an_erasure_without_room_for_a_compaction_zeroes_a_damaged_copy() {
     assert!(!erase_damaged_body(1 << 30));
     assert!(!erase_damaged_body(50_000), "the damaged copy is still on the full disk");
