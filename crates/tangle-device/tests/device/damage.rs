@@ -257,7 +257,7 @@ fn destroy_record(world: &mut World, device: HostId, id: PostId) {
 }
 
 /// Publishes each of `texts` in a commit of its own.
-fn publish_texts(world: &mut World, device: HostId, feed: TangleId, texts: &[&str]) -> Vec<PostId> {
+pub fn publish_texts(world: &mut World, device: HostId, feed: TangleId, texts: &[&str]) -> Vec<PostId> {
     let publish_text = |text: &&str| {
         let bodies = vec![encode_message((*text).into(), None).unwrap()];
         let request = PublishRequest { bodies, ..Default::default() };

@@ -257,10 +257,8 @@ fn an_edit_of_version_0_1_is_erased_with_its_post_and_its_header_holds_up_no_new
     assert_eq!(fixture.world.get_node(tablet).get_post(feed, post).unwrap().stored.unwrap().0.text, "text in the body");
 }
 
-/// An expected failure: journal/bug-lost-deletion-keeps-ban.md.
 #[test]
-#[should_panic(expected = "the phone does not fetch the text")]
-fn lost_deletion_keeps_ban() {
+fn a_device_fetches_a_text_whose_unsaved_deletion_is_destroyed() {
     let mut fixture @ Fixture { phone, laptop, feed, post, .. } = Fixture::start();
     fixture.world.set_online(phone, false);
     fixture.change_post(phone, PostChange::Delete);
@@ -279,5 +277,31 @@ fn lost_deletion_keeps_ban() {
     let state = node.get_post(feed, post).unwrap().stored.unwrap().0.state;
     fixture.change_post(phone, PostChange::Delete);
     fixture.assert_state(&[phone, laptop], TextState::Deleted);
-    assert_ne!(state, TextState::Missing, "the phone does not fetch the text");
+    assert_eq!(state, TextState::Edited, "the phone does not fetch the text");
+}
+
+#[test]
+fn a_deletion_keeps_its_ban_if_another_unsaved_post_is_destroyed() {
+    for is_deletion_held in [false, true] {
+        let mut fixture @ Fixture { phone, feed, .. } = Fixture::start();
+        fixture.world.set_online(phone, false);
+        for is_deletion in [!is_deletion_held, is_deletion_held] {
+            if is_deletion {
+                fixture.change_post(phone, PostChange::Delete);
+            } else {
+                crate::damage::publish_texts(&mut fixture.world, phone, feed, &["the destroyed text"]);
+            }
+        }
+        fixture.world.network.stop_node(phone, Stop::Kill);
+        let disk = fixture.world.devices[&phone].1.clone();
+        let (name, offset) = crate::damage::find_bytes(&disk, b"the destroyed text");
+        disk.write_at(name, offset, &[0; 16]).unwrap();
+
+        fixture.world.start_device(phone, true);
+        fixture.world.call(phone, |node, _| node.get_store_mut().continue_scrub());
+        fixture.world.network.run_for(2 * TIMEOUT);
+        assert!(fixture.world.get_node(phone).get_damage_time_ms().is_some());
+        assert_eq!(fixture.world.get_status(phone).unsaved_count, u64::from(is_deletion_held));
+        assert!(!fixture.has_text(phone, TEXT) && !fixture.has_text(phone, EDITED_TEXT), "{is_deletion_held}");
+    }
 }

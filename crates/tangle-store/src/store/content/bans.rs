@@ -13,6 +13,7 @@ use tangle_core::{
 };
 
 use super::markers::Cause;
+use super::orphaned_bans::BanCheck;
 use super::releases::Lift;
 use super::state::EntryState;
 use crate::index::schema::{OWN_KEY_KEY, Table};
@@ -32,7 +33,8 @@ pub(in crate::store) struct Bans {
     progress: HashMap<TangleNumber, ChangeProgress>,
     /// Where the changes ended when the tangle's work last started again.
     reapplied_end_indexes: HashMap<TangleNumber, u32>,
-    /// The tangles with changes to apply or periods to end. Those with new commits come first.
+    pub(super) checks: HashMap<TangleNumber, BanCheck>,
+    /// The tangles with changes to apply, periods to end or bans to check. Those with new commits come first.
     pub(super) due_tangles: VecDeque<TangleId>,
     /// The tangles that could not be read. They are tried again after a delay.
     pub(super) failed_tangles: BTreeSet<TangleId>,
@@ -196,7 +198,11 @@ impl Store {
     pub(in crate::store) fn advance_bans(&mut self) {
         for _ in 0..MAX_BACKGROUND_STEPS {
             let Some(&tangle) = self.bans.due_tangles.front().filter(|_| !self.bans.is_paused) else { return };
-            let step = |store: &mut Self| Ok(store.apply_next_changes(&tangle)? && store.erase_next_expired(&tangle)?);
+            let step = |store: &mut Self| {
+                Ok(store.apply_next_changes(&tangle)?
+                    && store.erase_next_expired(&tangle)?
+                    && store.check_next_bans(&tangle)?)
+            };
             match self.try_read(step) {
                 Poll::Pending => return self.bans.is_paused = true,
                 Poll::Ready(Ok(false)) => {}

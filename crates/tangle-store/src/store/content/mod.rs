@@ -24,6 +24,7 @@ mod inherited_periods;
 mod late_arrivals;
 mod legacy_restores;
 mod markers;
+mod orphaned_bans;
 mod part_check;
 mod parts;
 mod releases;
