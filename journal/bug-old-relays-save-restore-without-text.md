@@ -9,8 +9,15 @@ upgrade and a restart of the device.
 **Cause.** By its source, a relay of 7edd28b checks only the restore's own entry, and signs for `NamedPosts` while it lacks the message. A new
 relay signs the same receipt only once it has the message and its edits. A receipt does not name its relay's release.
 
-**Open.** No fix was tried. A device could ignore such a receipt until its own exchange with the serving home has ended. That would keep the
-upload going, but would not show that a second home has the text.
+**Fix.** A device ignores its gateway's `NamedPosts` receipts for a restore while that feed's channel syncs or transfers bodies. With
+two or three real relays of 7edd28b, 8 of 20 restores stayed missing before, and none of 20 after.
 
-**Test.** `a_saved_restore_has_its_text_with_two_old_relays` is expected to fail. It imitates the old relays by signing their receipts for
-`Headers` again for `NamedPosts`, and stops the device once the restore counts as saved.
+**Cost.** Such a restore is saved by a repeated request, up to 1 s after the transfers end. That includes new relays that lack an
+earlier body of the feed.
+
+**Still open,** as `old_relays_save_restore_with_one_copy`. The end of the upload shows only that the serving home has the text. Ignoring
+all such receipts would leave a restore unsaved for good in any feed with a missing body. Marking a new relay's receipt with a claim would
+make older couriers drop it. Receipts that a direct peer carries are applied as before.
+
+**Tests.** `a_saved_restore_has_its_text_with_two_old_relays` imitates the old relays by signing their receipts for `Headers` again for
+`NamedPosts`, and stops the device once the restore counts as saved. `a_saved_restore_has_two_copies_with_two_slow_old_relays` is expected to fail.

@@ -302,6 +302,11 @@ impl Engine {
             || self.subscribers.list_ungrouped(tangle).into_iter().any(is_transferring)
     }
 
+    /// Tells whether bodies or parts are being requested or sent on `channel`, in either direction.
+    pub fn is_channel_transferring_bodies(&self, channel: ChannelId) -> bool {
+        self.find_active_channel(channel).is_some_and(Channel::is_transferring_bodies)
+    }
+
     /// Tells whether this end of `channel` awaits bodies or parts, including the on-demand ones that delay no `Synced`.
     pub fn is_fetching_bodies(&self, channel: ChannelId) -> bool {
         self.find_active_channel(channel).is_some_and(Channel::is_fetching_bodies)

@@ -229,9 +229,12 @@ impl Outbox {
         let mut has_progressed = false;
         for id in &receipt.post_ids {
             let Some(&(tangle, index)) = self.locations.get(id) else { continue };
-            if coverage == Coverage::Headers
-                && !restores::is_upload_exhausted(context, (&tangle, index), receipt, subscriptions)?
-            {
+            let is_ignored = match coverage {
+                Coverage::CausalPast => false,
+                Coverage::NamedPosts => restores::may_await_upload(context, (&tangle, index), subscriptions)?,
+                Coverage::Headers => !restores::is_upload_exhausted(context, (&tangle, index), receipt, subscriptions)?,
+            };
+            if is_ignored {
                 continue;
             }
             // A start could not apply either kind again.

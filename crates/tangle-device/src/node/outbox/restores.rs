@@ -4,6 +4,7 @@
 //! restore's receipts, whoever signed it. A receipt for the message itself could date from the ban.
 
 use tangle_core::{Graph, PrincipalError, Receipt, TangleId};
+use tangle_store::Store;
 
 use super::Outbox;
 use super::posts::UnsavedPost;
@@ -32,6 +33,27 @@ impl Outbox {
     }
 }
 
+/// Tells whether entry `index` is a restore whose bytes the channel to the gateway may have yet to upload.
+///
+/// A relay without protocol feature 2 signs for a named restore while it lacks the message, and a receipt does not name
+/// its relay's features.
+pub(super) fn may_await_upload(
+    context: &mut Context,
+    (tangle, index): (&TangleId, u32),
+    subscriptions: &Subscriptions,
+) -> Result<bool> {
+    if !subscriptions.is_syncing(tangle) && !subscriptions.is_transferring_bodies(&context.engine, tangle) {
+        return Ok(false);
+    }
+    let store = context.get_store_mut();
+    let is_merge = |graph: &Graph| index < graph.len() && !graph.is_content(index) && !graph.is_control(index);
+    Ok(store.read_graph(tangle, is_merge)? && is_restore(store, tangle, index)?)
+}
+
+fn is_restore(store: &mut Store, tangle: &TangleId, index: u32) -> Result<bool> {
+    Ok(store.list_erasable_coverage(tangle, index)?.iter().any(|&covered| covered != index))
+}
+
 /// Tells whether the device lacks bytes that a receipt for entry `index` covers, and has nothing left to exchange with the
 /// relay that signed `receipt`.
 ///
@@ -55,7 +77,7 @@ pub(super) fn is_upload_exhausted(
         Err(PrincipalError::Unknown) => return Ok(false),
     };
     let store = context.get_store_mut();
-    let lacks_bytes = !store.has_erasable_coverage(tangle, index)?
-        || may_lack_edits && store.list_erasable_coverage(tangle, index)?.iter().any(|&covered| covered != index);
+    let lacks_bytes =
+        !store.has_erasable_coverage(tangle, index)? || may_lack_edits && is_restore(store, tangle, index)?;
     Ok(lacks_bytes && store.check_content_claims(tangle, index, receipt, reader.as_ref())?)
 }
