@@ -13,4 +13,8 @@ other cases a read or `doctor` demands an absent required part, unless it is wit
 **Limit.** Devices do not scrub, so the feed counts as current until one of those finds the loss. That is the known issue
 `device_misses_lost_part`, and `a_device_demands_a_part_whose_record_is_lost_before_any_read` is expected to fail.
 
+**Failed attempt.** One scrub pass after a start that finds damage or rebuilds the index makes that test pass. It still missed the part
+if the index already had the record, since the start then reads none of it, and if the first run closed before the pass. Only a
+periodic scrub would find those, and the feed would be current until then. The attempt was dropped.
+
 **Test.** `crates/tangle-store/tests/store/lost_parts.rs`.
