@@ -1,4 +1,4 @@
-# direct_sync_skips_join_request (open)
+# direct_sync_skips_join_request
 
 **Found by** a model that tested the local network.
 
@@ -10,4 +10,7 @@ succeeds, and the admin never gets the request.
 **Failed attempt.** Sending the request on direct connections too, and waiting 8 s for the answer. The test still got no role, and the reason
 was not traced.
 
-**Test.** The case of this name, an expected failure.
+**Fix.** A direct sync pins its peer, so a live connection follows it. The command ended before that. It now keeps its device running
+while a join is pending, for at most 8 s. With `--no-discovery` there is no such connection, as with a daemon.
+
+**Test.** The case of this name.

@@ -1,5 +1,4 @@
 # Requires: root nft
-# Expected failure: the role is None
 """`tangle sync PEER_TICKET` with an admin does not deliver a pending request to join.
 
 Steps: the uplink fails. The admin's daemon runs. A newcomer without a daemon runs `feed join`, and then `sync` with the admin's

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use axum::http::Method;
 use tangle_api::types::{AccessWarning, AccessWarningCode, NetworkRequest, Status, SyncRequest, SyncResponse};
+use tangle_device::{Device, DeviceNode, JoinState};
 
 use super::status::{format_delivery_problem, format_local_peers};
 use super::warnings::print_access_warnings;
@@ -23,6 +24,8 @@ Examples:
 const MAILBOX_DELAY: Duration = Duration::from_secs(1);
 /// It covers the longest delay of a first request for a key, and that of its answer.
 const KEY_REPAIR_TIMEOUT: Duration = Duration::from_secs(15);
+/// Bounds the wait for a direct peer's grant, since that peer may be no admin.
+const PEER_JOIN_TIMEOUT: Duration = Duration::from_secs(8);
 /// Bounds the wait for the receipts of other people's posts, which the relays may never sign.
 const CARRIED_RECEIPT_TIMEOUT: Duration = Duration::from_secs(15);
 /// A sync on the local network ends after this long without progress. It covers discovery and the probes of 200 devices.
@@ -65,7 +68,9 @@ pub async fn run_sync(mut args: SyncArgs, context: &Context) -> anyhow::Result<(
     if args.peer.is_empty() {
         return session.run(async |session| sync_with_relays(session, !args.server.peers.no_discovery).await).await;
     }
-    session.run(async |session| sync_with_peer(session, join_ticket(&args.peer)).await).await
+    session
+        .run(async |session| sync_with_peer(session, join_ticket(&args.peer), !args.server.peers.no_discovery).await)
+        .await
 }
 
 pub async fn run_connect(args: ConnectArgs, context: &Context) -> anyhow::Result<()> {
@@ -194,7 +199,7 @@ fn create_sync_error(status: &Status) -> anyhow::Error {
 async fn wait_for_forwarding(session: &Session) -> anyhow::Result<Status> {
     let is_exchanged = async |_: &Status| {
         let Some(device) = &session.device else { return Ok(true) };
-        let check = |node: &mut tangle_device::DeviceNode, _| {
+        let check = |node: &mut DeviceNode, _| {
             Ok(!node.is_uploading() && node.list_followed_feeds().iter().all(|feed| node.is_tangle_synced(feed)))
         };
         Ok(device.call(check).await?)
@@ -231,7 +236,21 @@ async fn wait_for_local_peers(session: &Session) -> anyhow::Result<Status> {
     }
 }
 
-async fn sync_with_peer(session: &Session, peer: String) -> anyhow::Result<()> {
+/// Waits for the answers to requests for roles and keys. They use the live connection that follows a direct sync.
+async fn wait_for_peer_answers(device: &Device) -> anyhow::Result<()> {
+    let started_at = Instant::now();
+    let is_waiting = move |node: &mut DeviceNode, now| {
+        let is_joining = node.list_joins().iter().any(|join| join.state == JoinState::Pending);
+        Ok(is_joining && started_at.elapsed() < PEER_JOIN_TIMEOUT
+            || node.is_repairing_keys(now) && started_at.elapsed() < KEY_REPAIR_TIMEOUT)
+    };
+    while device.call(is_waiting).await? {
+        tokio::time::sleep(PROGRESS_POLL_INTERVAL).await;
+    }
+    Ok(())
+}
+
+async fn sync_with_peer(session: &Session, peer: String, is_discovery_enabled: bool) -> anyhow::Result<()> {
     let run_sync = async |recovery_phrase: Option<String>| -> anyhow::Result<SyncResponse> {
         let request = SyncRequest { peer: peer.clone(), recovery_phrase };
         run_with_progress(session, session.client.post("/v1/sync", &request)).await
@@ -247,6 +266,9 @@ async fn sync_with_peer(session: &Session, peer: String) -> anyhow::Result<()> {
         }
         result => result?,
     };
+    if let Some(device) = session.device.as_ref().filter(|_| is_discovery_enabled) {
+        wait_for_peer_answers(device).await?;
+    }
     if session.get_status().await?.access_warnings.iter().any(is_incomplete_recovery) {
         print_access_warnings(session).await?;
     }
