@@ -33,7 +33,18 @@ rejected 71 of the seeds 0 to 999, and the 24 that were read had these causes:
 The check allows the open rows, so it is exact only for what the relays remember today. It does not demand currentness where only a
 third home's voucher proves it; the fleet tests do. The seeds 0 to 999 had 235 stalls, and 223 with the stored report.
 
-One of them, seed 465, still fails the check: a relay that counts a removed one as a former home is not current, and the status names no remedy.
+One of them, seed 465, failed the check: a relay that counts a removed one as a former home was not current, and the status
+[named no remedy](bug-status-misses-former-home.md).
 
-**Tests.** `an_added_relay_catches_up_after_all_of_its_witnesses_have_restarted` and, in `tangle-lab`,
+**On real processes.** Odd seeds of `tangle-lab chaos` have a suspended relay. The first rounds of 3207 and 3209 add a relay, wipe another
+and partition the rest. Both have failed with feeds that were not current. In one more run at 1ae3bd6, with load averages of 108 to 227,
+3209 passed. In 3207 all rounds converged within 6.3 s, but the stores of the added and the wiped relay were still incomplete 40 s after the last healing.
+
+The same faults stall without any load. The wiped relay has not seen that the other was added during the suspension, and all
+witnesses have forgotten it. The feeds whose homes are these three relays then wait, and the keys decide whether a run has such a feed.
+Trusting the added relay's own claim would be wrong on a new machine. Left to try: relays store and pass on which relays were added during a
+suspension, which needs a new message.
+
+**Tests.** `an_added_relay_catches_up_after_all_of_its_witnesses_have_restarted`,
+`an_added_relay_and_a_new_disk_become_current_beside_a_suspended_relay_without_witnesses` and, in `tangle-lab`,
 `absence_and_second_fault_block_currentness` are expected to fail.

@@ -191,9 +191,13 @@ impl Replication {
         self.remove_channel(tangle, channel);
     }
 
-    /// Closes the synced channels of the stale `tangle` if a voucher was ignored, so that new ones repeat it.
+    /// Closes the synced channels of the stale `tangle` if a voucher was ignored, or a roster change has voided it, so
+    /// that new ones repeat it.
     pub(super) fn renew_ignored_vouchers(&mut self, context: &mut Context, tangle: &TangleId) {
         let state = self.tangles.get_or_add_state(tangle);
+        if state.inherited_epoch < self.epoch.number && self.epoch.find_generation(state.inherited_epoch).is_some() {
+            (state.inherited_epoch, state.has_ignored_voucher) = (0, true);
+        }
         if self.epoch.accepts_vouchers() && std::mem::take(&mut state.has_ignored_voucher) {
             let channels = state.peers.iter().filter(|peer| peer.is_synced).filter_map(|peer| peer.channel);
             for channel in Vec::from_iter(channels) {

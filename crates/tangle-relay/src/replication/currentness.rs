@@ -79,7 +79,7 @@ impl Replication {
             && !self.local.is_damaged(tangle)
             && self.local.claim.complete.covers_homes(&homes)
             && self.evaluate_readiness(mesh, tangle) != Readiness::Syncing
-            && !self.lacks_former_homes(mesh, tangle, &homes, (true, false))
+            && self.list_missing_former_homes(mesh, tangle, &homes, (true, false)).is_empty()
     }
 
     /// Applies the rule. `Syncing` means that a reachable relay may have posts that this one is about to get.
@@ -138,10 +138,17 @@ impl Replication {
             || complete_count >= QUORUM_COUNT
             || reconciled_count == homes.len()
             || (is_complete && self.covers_partners(mesh, &homes));
-        if !has_quorum || self.lacks_former_homes(mesh, tangle, &homes, (uses_inventories, is_inherited)) {
-            return if self.epoch.is_settled() { Readiness::Stale } else { Readiness::Syncing };
+        let waiting_readiness = if self.epoch.is_settled() { Readiness::Stale } else { Readiness::Syncing };
+        if !has_quorum {
+            return waiting_readiness;
         }
-        self.tangles.get_or_add_state(tangle).current_epoch = self.epoch.number;
+        let missing_homes = self.list_missing_former_homes(mesh, tangle, &homes, (uses_inventories, is_inherited));
+        let state = self.tangles.get_or_add_state(tangle);
+        if !missing_homes.is_empty() {
+            state.missing_former_homes = state.waiting_time.map(|_| Box::new(missing_homes));
+            return waiting_readiness;
+        }
+        (state.current_epoch, state.missing_former_homes) = (self.epoch.number, None);
         Readiness::Current
     }
 

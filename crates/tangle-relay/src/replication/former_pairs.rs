@@ -36,7 +36,7 @@ impl Replication {
 
     /// Tells whether `relay` is settled, provided that `is_sufficient` holds for what it has fetched. One that has sent no
     /// claim counts as settled unless one of `homes` may lack posts: its partners stay selected without it.
-    fn is_settled(
+    pub(super) fn is_settled(
         &self,
         mesh: &Mesh,
         (relay, homes): (RelayId, &RelaySet),
@@ -107,15 +107,15 @@ impl Replication {
         if is_complete { FormerCopy::Fetched } else { FormerCopy::Lost }
     }
 
-    /// Tells whether two former homes may have saved a post that this relay lacks, and one of them may still bring it.
+    /// Lists the former homes that may have saved a post with another one that this relay lacks, and may still bring it.
     /// `basis` tells whether inventories count for `tangle`, and whether a current relay has passed it on.
-    pub(super) fn lacks_former_homes(
+    pub(super) fn list_missing_former_homes(
         &self,
         mesh: &Mesh,
         tangle: &TangleId,
         homes: &RelaySet,
         basis: (bool, bool),
-    ) -> bool {
+    ) -> RelaySet {
         let removed_count = self.former_homes.get_removed_count();
         let is_always_settled = |relay| {
             self.is_settled(mesh, (relay, homes), |complete| {
@@ -126,7 +126,7 @@ impl Replication {
             })
         };
         if !self.former_homes.has_departures() && homes.iter().all(|&home| is_always_settled(home)) {
-            return false;
+            return RelaySet::new();
         }
         let candidates = self.former_homes.list_candidates(mesh, tangle, is_always_settled);
         let is_sufficient = |complete: &Coverage| {
@@ -151,11 +151,11 @@ impl Replication {
         };
         let is_missing =
             |&&relay: &&RelayId| self.classify_copy(mesh, (tangle, homes), relay, basis) == FormerCopy::Missing;
-        let mut missing_relays = candidates.iter().filter(is_missing);
         // Whether a copy is complete depends on the third home, which is the one that has vouched for it.
-        missing_relays.any(|&missing| {
+        let has_lacking_pair = |&missing: &RelayId| {
             let others = || candidates.iter().copied().filter(move |&other| other != missing);
             others().any(|partner| others().any(|third| is_pair_lacking(missing, partner, third)))
-        })
+        };
+        candidates.iter().filter(is_missing).copied().filter(has_lacking_pair).collect()
     }
 }

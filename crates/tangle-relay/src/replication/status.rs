@@ -1,16 +1,18 @@
 //! Replication's part of a relay's status.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tangle_core::{PublicKey, TangleId};
+use tangle_core::{PublicKey, RelayInfo, TangleId};
 use tangle_sync::{Engine, Readiness};
 
 use super::Replication;
+use super::coverage::Coverage;
 use super::retained::accepts_retained_copies;
-use super::tangles::{LocalCopy, Replica};
+use super::tangles::{LocalCopy, Replica, TangleState};
 use crate::limits::{INVENTORY_TIMEOUT, MAX_COUNTED_COPY_LAG, MAX_DIAL_DELAY};
 use crate::mesh::Mesh;
-use crate::placement::{RelayId, can_hold_all_copies};
+use crate::placement::{RelayId, RelaySet, could_hold_all_copies};
 use crate::status::RelayStatus;
 
 impl Replication {
@@ -42,19 +44,52 @@ impl Replication {
     }
 
     /// Lists the unreachable relays that may have saved something, together with a second home of one of this relay's
-    /// tangles, for which no reachable relay has vouched.
-    pub fn list_irreplaceable_relays(&self, mesh: &Mesh) -> Vec<PublicKey> {
+    /// tangles, for which no reachable relay has vouched. That includes the homes under earlier rosters.
+    pub fn list_irreplaceable_relays(&mut self, mesh: &Mesh) -> Vec<PublicKey> {
+        let former_homes = self.list_awaited_former_homes(mesh);
+        let local_home = RelaySet::from_slice(&[RelayId::LOCAL]);
+        let is_unsettled = |&relay: &RelayId| !self.is_settled(mesh, (relay, &local_home), Coverage::has_no_gap);
+        let added_keys = BTreeSet::from_iter(mesh.list_peers().filter(is_unsettled).map(|relay| mesh.get_key(relay)));
+        // A relay in a new zone separates two homes of one zone.
+        let is_added = |relay: &RelayInfo| added_keys.contains(&relay.key);
         let has_gap = |absent: RelayId, partner: RelayId| {
             let keys = [RelayId::LOCAL, absent, partner].map(|relay| mesh.get_key(relay));
             self.local.claim.current.has_gap(absent, partner)
                 && !self.absences.covers_pair(mesh, absent, partner)
-                && can_hold_all_copies(&mesh.get_roster().roster, |relay| keys.contains(&relay.key))
+                && could_hold_all_copies(&mesh.get_roster().roster, |relay| keys.contains(&relay.key), is_added)
         };
         let is_irreplaceable = |&absent: &RelayId| {
-            self.former_homes.has_removal_gap(absent) || mesh.list_peers().any(|partner| has_gap(absent, partner))
+            former_homes.contains(&absent)
+                || self.former_homes.has_removal_gap(absent)
+                || mesh.list_peers().any(|partner| has_gap(absent, partner))
         };
         let absent_relays = mesh.list_peers().filter(|&relay| mesh.get_connection(relay).is_none());
         absent_relays.filter(is_irreplaceable).map(|relay| mesh.get_key(relay)).collect()
+    }
+
+    /// Lists the unreachable relays that keep a tangle of this home from being current, as its former homes. Only the
+    /// tangles that a device waits for count, since the others have not asked the remaining homes to vouch.
+    fn list_awaited_former_homes(&mut self, mesh: &Mesh) -> BTreeSet<RelayId> {
+        let list_absent_homes = |state: &TangleState| {
+            let homes = state.missing_former_homes.iter().flat_map(|homes| homes.iter().copied());
+            RelaySet::from_iter(homes.filter(|&home| mesh.is_listed(home) && mesh.get_connection(home).is_none()))
+        };
+        let waiting_states = self.tangles.iterate_states().filter(|(_, state)| state.missing_former_homes.is_some());
+        let mut relays = BTreeSet::new();
+        for tangle in Vec::from_iter(waiting_states.map(|(tangle, _)| *tangle)) {
+            let state = self.tangles.get_or_add_state(&tangle);
+            // The recorded homes may be outdated, but one evaluation for each relay suffices.
+            if list_absent_homes(state).iter().all(|home| relays.contains(home)) {
+                continue;
+            }
+            let is_home = mesh.get_homes(&tangle.0, &mut state.homes).contains(&RelayId::LOCAL);
+            if !is_home || state.waiting_time.is_none() {
+                state.missing_former_homes = None;
+            } else if !state.is_fetching(mesh) && self.evaluate_readiness(mesh, &tangle) == Readiness::Stale {
+                relays.extend(list_absent_homes(self.tangles.get_or_add_state(&tangle)));
+            }
+        }
+        relays
     }
 
     /// Tells whether the last growth of the store's completeness is durable.

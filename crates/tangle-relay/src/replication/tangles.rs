@@ -85,6 +85,8 @@ pub(super) struct TangleState {
     /// The last epoch in which this relay was current, and in which it caught up with one that was; 0 for none.
     pub current_epoch: u64,
     pub inherited_epoch: u64,
+    /// The former homes that last kept a device waiting. Boxed, since few tangles have any.
+    pub missing_former_homes: Option<Box<RelaySet>>,
     /// Whether a replica channel has reported `is_current` while that did not count. A channel reports it only once.
     pub has_ignored_voucher: bool,
     /// The lowest readiness of any channel or watcher. `Current` means that none waits.
@@ -113,6 +115,7 @@ impl Default for TangleState {
             peers: Vec::new(),
             current_epoch: 0,
             inherited_epoch: 0,
+            missing_former_homes: None,
             has_ignored_voucher: false,
             readiness: Readiness::Current,
             waiting_time: None,

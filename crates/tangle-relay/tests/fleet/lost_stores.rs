@@ -240,3 +240,52 @@ fn new_disks_end_suspension() {
         assert!(fleet.is_current(third, &tangle), "the last home is not current after the {label} new disk");
     }
 }
+
+/// A relay is added while one is suspended and another has lost its disk. Requires that the two become current.
+fn assert_current_after_addition_and_new_disk(are_witnesses_restarted: bool) {
+    let Fixture { mut fleet, absent, wiped, .. } = Fixture::start(5);
+    fleet.kill_relay(absent);
+    wait_for_suspension(&mut fleet);
+    fleet.wipe_relay(wiped);
+    let added = fleet.add_stopped_relay(&Vec::from_iter(0..5));
+    for index in (0..5).filter(|index| are_witnesses_restarted && ![absent, wiped].contains(index)) {
+        fleet.network.run_for(FAULT_INTERVAL);
+        fleet.kill_relay(index);
+        fleet.start_relay(index);
+    }
+    [wiped, added].into_iter().for_each(|index| fleet.start_relay(index));
+    fleet.network.run_for(4 * FAULT_INTERVAL);
+    let has_homes =
+        |tangle: &_| [absent, wiped, added].iter().all(|home| fleet.rank_relays(tangle)[..3].contains(home));
+    let tangle = (0..).map(get_tangle).find(has_homes).unwrap();
+    assert!(fleet.is_current(added, &tangle) && fleet.is_current(wiped, &tangle), "the two new stores are not current");
+}
+
+#[test]
+fn an_added_relay_and_a_new_disk_become_current_beside_a_suspended_relay() {
+    assert_current_after_addition_and_new_disk(false);
+}
+
+/// An expected failure: journal/bug-absence-and-second-fault-block-currentness.md.
+#[test]
+#[should_panic(expected = "the two new stores are not current")]
+fn an_added_relay_and_a_new_disk_become_current_beside_a_suspended_relay_without_witnesses() {
+    assert_current_after_addition_and_new_disk(true);
+}
+
+/// An expected failure: journal/bug-new-disks-end-suspension.md.
+#[test]
+#[should_panic(expected = "new disk 3 of 3 is incomplete")]
+fn a_new_disk_becomes_complete_if_only_one_relay_remembers_the_suspended_one() {
+    let Fixture { mut fleet, absent, third, .. } = Fixture::start(5);
+    fleet.kill_relay(absent);
+    wait_for_suspension(&mut fleet);
+    for (number, index) in (1..).zip((0..5).filter(|index| ![absent, third].contains(index))) {
+        fleet.kill_relay(third);
+        fleet.wipe_relay(index);
+        fleet.run_records.insert(index, RunRecord::default());
+        [third, index].into_iter().for_each(|index| fleet.start_relay(index));
+        fleet.network.run_for(4 * FAULT_INTERVAL);
+        assert!(fleet.get_status(index).is_store_complete, "new disk {number} of 3 is incomplete");
+    }
+}

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use crate::fleet::{Fleet, create_posts, create_relay_info};
+use tangle_virtual::NetworkOptions;
+
+use crate::fleet::{Fleet, create_posts, create_relay_info, get_tangle};
 
 fn is_irreplaceable(fleet: &mut Fleet, index: usize) -> bool {
     let key = create_relay_info(index).key;
@@ -48,4 +50,59 @@ fn dead_relays_are_irreplaceable_if_their_file_had_not_reached_the_third_home() 
         fleet.network.run_for(Duration::from_secs(5));
         assert_eq!(is_irreplaceable(&mut fleet, homes[1]), expected);
     }
+}
+
+/// Relays 0 and 2 share a zone, and save a tangle that no other relay has. A third zone then separates them as homes.
+#[test]
+fn a_dead_relay_stays_irreplaceable_after_a_relay_is_added_in_a_new_zone() {
+    for is_wiped in [false, true] {
+        let mut fleet = Fleet::create_with(5, 2, NetworkOptions::default());
+        fleet.start_relays();
+        let has_homes =
+            |&index: &usize| [0, 2].iter().all(|home| fleet.rank_relays(&get_tangle(index))[..3].contains(home));
+        let tangle_index = (0..).find(has_homes).unwrap();
+        fleet.partition_relays(&[0, 2]);
+        fleet.network.run_for(Duration::from_secs(8));
+        fleet.save_posts(&[0, 2], create_posts(tangle_index, &[1]));
+        fleet.kill_relay(2);
+        match is_wiped {
+            true => fleet.wipe_relay(0),
+            false => fleet.kill_relay(0),
+        }
+        fleet.network.heal_links();
+        let added = fleet.add_relay();
+        fleet.change_roster(|relays| relays[added].zone = "third".to_owned());
+        fleet.network.run_for(Duration::from_secs(8));
+        fleet.start_relay(0);
+        fleet.network.run_for(Duration::from_secs(8));
+        fleet.drain_relay(2);
+        fleet.network.run_for(Duration::from_secs(20));
+        assert_eq!(is_irreplaceable(&mut fleet, 2), is_wiped);
+    }
+}
+
+/// No running relay was a home together with the dead one and both removed ones, so none can vouch for their posts.
+#[test]
+fn a_dead_relay_is_irreplaceable_while_a_device_waits_for_it_as_a_former_home() {
+    let mut fleet = Fleet::start(4);
+    let (author, _) = fleet.start_author(120);
+    fleet.set_online(author, false);
+    fleet.kill_relay(3);
+    fleet.network.run_for(Duration::from_secs(8));
+    let added_relays = [(); 2].map(|()| fleet.add_stopped_relay(&[0, 1, 2]));
+    added_relays.into_iter().for_each(|index| fleet.remove_relay(index));
+    fleet.network.run_for(Duration::from_secs(8));
+    (0..3).for_each(|index| fleet.kill_relay(index));
+    (0..3).for_each(|index| fleet.start_relay(index));
+    fleet.set_online(author, true);
+    fleet.network.run_for(Duration::from_secs(20));
+    assert!(!fleet.get_device(author).is_current());
+    assert!(is_irreplaceable(&mut fleet, 3));
+
+    fleet.start_relay(3);
+    fleet.network.run_for(Duration::from_secs(8));
+    fleet.kill_relay(3);
+    fleet.network.run_for(Duration::from_secs(8));
+    assert!(fleet.get_device(author).is_current());
+    assert!(!is_irreplaceable(&mut fleet, 3));
 }

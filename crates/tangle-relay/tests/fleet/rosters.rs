@@ -220,3 +220,20 @@ fn a_home_closes_its_channel_of_an_empty_tangle_to_a_draining_substitute() {
     fleet.network.run_for(Duration::from_secs(5));
     assert_eq!(fleet.get_status(substitute).channel_count, 0);
 }
+
+/// The added relay displaces one of the two running homes for a while. Only the other one can then vouch for the feed.
+#[test]
+fn a_home_becomes_current_after_a_roster_change_although_its_replica_channel_is_older() {
+    let mut fleet = Fleet::start(3);
+    let (author, feeds) = fleet.start_author(12);
+    fleet.kill_relay(2);
+    fleet.network.run_for(Duration::from_secs(8));
+    feeds.iter().for_each(|&feed| _ = fleet.publish_post(author, feed, 1));
+    fleet.wait_until_saved(author);
+    fleet.set_online(author, false);
+    let added = fleet.add_stopped_relay(&[0, 1]);
+    fleet.remove_relay(added);
+    fleet.network.run_for(Duration::from_secs(1));
+    fleet.set_online(author, true);
+    fleet.wait_until_device_is_current(author);
+}
