@@ -18,6 +18,8 @@ use crate::processes::run_program;
 pub const SERVER_IP: &str = "10.98.0.1";
 const MTU: usize = 1500;
 const MIN_QUEUE_BYTES: f64 = 32_000.0;
+/// The most by which a late delivery shortens the gap to the next packet. It lets the link catch up.
+const MAX_GAP_REDUCTION: Duration = Duration::from_millis(4);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
 #[serde(rename_all = "snake_case")]
@@ -140,7 +142,8 @@ impl MobileLink {
 
     fn forward_packets(&self, source: Arc<SyncDevice>, destination: Arc<SyncDevice>, direction: usize, seed: u64) {
         let traffic = [&self.upload, &self.download][direction].clone();
-        let ((sender, receiver), conditions) = (mpsc::channel::<(Instant, Vec<u8>)>(), self.conditions.clone());
+        let ((sender, receiver), conditions) =
+            (mpsc::channel::<(Instant, Duration, Vec<u8>)>(), self.conditions.clone());
         std::thread::spawn(move || {
             let (mut queue, mut buffer) =
                 (Queue { idle_time: Instant::now(), rng: ChaCha8Rng::seed_from_u64(seed) }, [0; MTU]);
@@ -151,16 +154,27 @@ impl MobileLink {
                 let now = Instant::now();
                 traffic.overflow_count.fetch_add(queue.is_full(now, &conditions).into(), Ordering::Relaxed);
                 if let Some(time) = queue.schedule_packet(now, length, &conditions) {
-                    let _ = sender.send((time, buffer[..length].to_vec()));
+                    let _ =
+                        sender.send((time, conditions.compute_transfer_time(length as f64), buffer[..length].to_vec()));
                 }
             }
         });
-        std::thread::spawn(move || {
-            for (time, packet) in receiver {
-                std::thread::sleep(time.saturating_duration_since(Instant::now()));
-                let _ = destination.send(&packet);
-            }
-        });
+        std::thread::spawn(move || deliver_packets(receiver, |packet| _ = destination.send(packet)));
+    }
+}
+
+/// Takes each packet with its arrival time and its transfer time. A thread that was descheduled still keeps the packets
+/// apart, since a burst would exceed the link's bandwidth, which a relay measures by their spacing.
+fn deliver_packets(
+    packets: impl IntoIterator<Item = (Instant, Duration, Vec<u8>)>,
+    mut send_packet: impl FnMut(&[u8]),
+) {
+    let mut last_send_time = Instant::now();
+    for (arrival_time, transfer_time, packet) in packets {
+        let send_time = arrival_time.max(last_send_time + transfer_time.saturating_sub(MAX_GAP_REDUCTION));
+        std::thread::sleep(send_time.saturating_duration_since(Instant::now()));
+        send_packet(&packet);
+        last_send_time = Instant::now();
     }
 }
 
@@ -191,6 +205,13 @@ impl Queue {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn overdue_packets_are_not_delivered_in_a_burst() {
+        let (transfer_time, mut send_times) = (Duration::from_millis(24), Vec::new());
+        deliver_packets(vec![(Instant::now(), transfer_time, Vec::new()); 2], |_| send_times.push(Instant::now()));
+        assert!(send_times[1] - send_times[0] >= Duration::from_millis(20));
+    }
 
     #[test]
     fn a_burst_leaves_at_the_bandwidth_and_overflows_the_queue() {
