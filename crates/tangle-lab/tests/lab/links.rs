@@ -1,6 +1,7 @@
 //! Real devices and relays on packet-level links. Times are counted in long round trips, so they hold under load.
 
 use std::path::Path;
+use std::process::Command;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
@@ -219,6 +220,25 @@ fn a_transfer_on_the_poor_link_takes_at_most_1_3_times_its_posts_and_starves_no_
         println!("{ratio:.3} times the posts in both directions together; overflows: {overflow_counts:?}");
         assert!(ratio <= 1.3 && overflow_counts == [0, 0]);
     }
+    Ok(())
+}
+
+#[test]
+fn an_upload_is_not_echoed_on_a_connection_whose_fin_was_lost() -> Result<()> {
+    if rerun_test_in_namespace("links::an_upload_is_not_echoed_on_a_connection_whose_fin_was_lost") {
+        return Ok(());
+    }
+    let scene = Scene::start()?;
+    scene.link.set_conditions(create_conditions(5000.0, 100.0));
+    drop_udp_and_fast_open()?;
+    let rule = r#"add rule ip mobile input iifname "tower*" tcp flags & fin == fin drop"#;
+    assert!(Command::new("nft").arg(rule).status()?.success());
+    scene.time_reconnect()?;
+    scene.publish_posts(&scene.phone, 1000)?;
+    scene.link.download.byte_count.store(0, Ordering::Relaxed);
+    scene.time_reconnect()?;
+    let byte_count = scene.link.download.byte_count.load(Ordering::Relaxed);
+    assert!(byte_count < 250 * POST_BYTES, "the phone downloaded {byte_count} bytes during its upload");
     Ok(())
 }
 

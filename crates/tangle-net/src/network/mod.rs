@@ -64,6 +64,8 @@ pub(crate) struct Network {
     resolver: Resolver,
     /// The latest ticket from each server.
     tickets: HashMap<PublicKey, SessionTicket>,
+    /// The latest result of [`Io::connect_early`] for each server.
+    early_connection_ids: HashMap<PublicKey, ConnectionId>,
     connections: HashMap<ConnectionId, Box<Connection>>,
     next_id: u64,
     version_mismatch_count: u64,
@@ -102,6 +104,7 @@ impl Network {
             counters,
             resolver: Resolver::new(notifier),
             tickets: HashMap::default(),
+            early_connection_ids: HashMap::default(),
             connections: HashMap::default(),
             next_id: 0,
             version_mismatch_count: 0,
@@ -190,7 +193,15 @@ impl Io for Network {
     }
 
     fn connect_early(&mut self, address: &str, server_key: PublicKey) -> ConnectionId {
-        self.start_connecting(address, self.create_early_role(server_key))
+        // If the close of the previous connection was lost, the server would send this one's posts back on it.
+        if let Some(&previous_id) = self.early_connection_ids.get(&server_key)
+            && self.connections.get(&previous_id).is_some_and(|connection| connection.phase == Phase::Closing)
+        {
+            self.reset(previous_id);
+        }
+        let id = self.start_connecting(address, self.create_early_role(server_key));
+        self.early_connection_ids.insert(server_key, id);
+        id
     }
 
     fn send(&mut self, id: ConnectionId, parts: &[&[u8]]) {

@@ -19,7 +19,7 @@ pub(super) const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(500);
 /// Quinn paces this many windows in a round trip (RFC 9002, section 7.7).
 const PACING_GAIN: f64 = 1.25;
 /// Ten packets, as in TCP's initial window.
-const MIN_WINDOW_BYTES: u64 = 12_100;
+pub(super) const MIN_WINDOW_BYTES: u64 = 12_100;
 /// The window in bandwidth-delay products. The excess waits in the link's queue.
 const WINDOW_GAIN: f64 = 1.5;
 /// A round trip shows a queue if it exceeds the shortest one by a quarter and by this much.

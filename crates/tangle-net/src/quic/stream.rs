@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use quinn_proto::{Connection, ConnectionEvent, ConnectionHandle, Dir, Event, Side, StreamEvent, StreamId};
 
-use super::congestion::{ArrivalMeter, CongestionWindow, Rates};
+use super::congestion::{ArrivalMeter, CongestionWindow, MIN_WINDOW_BYTES, Rates};
 use super::{Arrival, QuicEndpoint, to_instant};
 use crate::limits::{MAX_FIRST_WINDOW_BYTES, MAX_QUIC_BYTES, MAX_QUIC_DURATION};
 
@@ -253,6 +253,14 @@ impl QuicStream {
 
     fn send_packets(&mut self, now: Duration, endpoint: &QuicEndpoint, buffer: &mut Vec<u8>) -> usize {
         let batch_count = if self.is_address_validated() { endpoint.get_max_batch_count() } else { 1 };
+        // Later packets reveal a loss in an upload that exceeds the first window, so only its first datagram is duplicated.
+        // That copy is sent ahead, since the server drops the early data that precedes it.
+        let mut is_upload_start = self.connection.side().is_client()
+            && self.written_byte_count > MIN_WINDOW_BYTES
+            && self.connection.stats().udp_tx.datagrams == 0;
+        if is_upload_start {
+            self.duplication_count = 1;
+        }
         let mut sent_bytes = 0;
         buffer.clear();
         while self.may_send()
@@ -262,6 +270,9 @@ impl QuicStream {
             for datagram in datagrams.take(self.duplication_count) {
                 self.duplicates.insert(0, datagram.to_vec());
                 self.duplication_count -= 1;
+            }
+            if std::mem::take(&mut is_upload_start) {
+                sent_bytes += self.send_duplicates(endpoint);
             }
             sent_bytes += self.send_datagrams(endpoint, buffer, transmit.segment_size);
             buffer.clear();

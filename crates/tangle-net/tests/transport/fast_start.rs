@@ -133,6 +133,27 @@ fn upload_that_starts_as_early_data_continues_past_the_first_windows() {
 }
 
 #[test]
+fn long_first_flight_needs_no_retransmission_after_the_loss_of_its_first_datagram() {
+    let pair = Pair::start();
+    pair.proxy.set_round_trip(Duration::from_millis(200));
+    pair.proxy.hold_new_streams(true);
+    let (datagram_count, later_count) = (AtomicUsize::new(0), AtomicUsize::new(0));
+    // Data after the first window has short headers. The rest of the frames fills two such datagrams, and a repeated window six more.
+    pair.proxy.filter_datagrams(move |direction, datagram| match direction {
+        Direction::FromTarget => true,
+        _ if datagram[0] & 0x80 == 0 && datagram.len() > 1000 => later_count.fetch_add(1, Ordering::Relaxed) < 4,
+        _ => datagram_count.fetch_add(1, Ordering::Relaxed) > 0,
+    });
+    let (address, key) = (pair.proxy.address.to_string(), pair.server.key);
+    pair.client.run_on_loop(move |io| {
+        let connection = io.connect_early(&address, key);
+        (0..2).for_each(|_| io.send(connection, &[&[7; 7000]]));
+    });
+    pair.server.expect_connected();
+    assert_eq!(pair.server.expect_frame().len(), 7000);
+}
+
+#[test]
 fn idle_connection_moves_to_tcp() {
     let pair = Pair::start();
     pair.proxy.set_round_trip(Duration::from_millis(100));
