@@ -12,12 +12,11 @@ With the bug: about a third of the feeds have is_current true with post_count 1.
 
 import json
 import os
-import socket
 import subprocess
 import sys
 import time
 
-from harness import Network, Node, find_binary, require, run_command, wait_until
+from harness import Network, Node, allocate_address, find_binary, require, run_command, wait_until
 
 os.environ.update(TANGLE_LISTEN="127.0.0.1:0", TANGLE_NO_DISCOVERY="true")
 
@@ -61,8 +60,7 @@ with Network(4) as network:
     network.relays[3].start()
     time.sleep(1)
     if "--control" not in sys.argv:
-        with socket.create_server(("127.0.0.1", 0)) as listener:
-            new_address = f"127.0.0.1:{listener.getsockname()[1]}"
+        new_address = allocate_address()
         config_path = run_network_command(network, "add-relay", new_address, "--without-majority")["config"]
         network.relays.append(Node(network.directory / "relay-4", ["relay", "--config", config_path]))
         network.relays[-1].start()

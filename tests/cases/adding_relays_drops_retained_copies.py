@@ -12,11 +12,10 @@ a former home drops its retained copy in the handoff.
 
 import json
 import os
-import socket
 import sys
 import time
 
-from harness import Device, Network, Node, run_command, wait_until
+from harness import Device, Network, Node, allocate_address, run_command, wait_until
 
 
 def create_device(network: Network, *arguments: str, stdin: str = "") -> tuple[Device, dict]:
@@ -44,8 +43,7 @@ with Network(3) as network:
 
     for _ in range(0 if "--control" in sys.argv else 6):
         previous_paths = set(config_directory.glob("relay*.toml"))
-        with socket.create_server(("127.0.0.1", 0)) as listener:
-            address = f"127.0.0.1:{listener.getsockname()[1]}"
+        address = allocate_address()
         run_command("tangle", "network", "add-relay", address, "--network-dir", config_directory)
         (path,) = set(config_directory.glob("relay*.toml")) - previous_paths
         network.relays.append(

@@ -25,7 +25,7 @@ import sys
 import threading
 import time
 
-from harness import Network, wait_until
+from harness import Network, allocate_port, wait_until
 
 IS_CONTROL = "--control" in sys.argv
 UDP_IDLE_TIMEOUT_S = 30
@@ -100,8 +100,7 @@ def move_relay_behind_forwarder(network: Network, index: int) -> Forwarder:
     config_path = network.directory / "config" / f"relay-{index}.toml"
     config = config_path.read_text()
     port = int(re.findall(r'^address = "127\.0\.0\.1:(\d+)"', config, re.MULTILINE)[index])
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        relay_port = listener.getsockname()[1]
+    relay_port = allocate_port()
     network.relays[index].kill()
     config_path.write_text(f'listen_address = "127.0.0.1:{relay_port}"\n{config}')
     network.relays[index].start()

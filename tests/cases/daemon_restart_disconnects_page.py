@@ -11,12 +11,11 @@ With the bug: without --api, the daemon has another port. With a fixed port, the
 import http.client
 import json
 import os
-import socket
 import subprocess
 import sys
 import urllib.parse
 
-from harness import Device, Network, require
+from harness import Device, Network, allocate_address, require
 
 os.environ.update(TANGLE_LISTEN="127.0.0.1:0", TANGLE_NO_DISCOVERY="true")
 os.environ.pop("TANGLE_API", None)
@@ -58,8 +57,7 @@ def restart_daemon(device: Device) -> None:
 
 
 with Network(3) as network:
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        fixed_address = f"127.0.0.1:{listener.getsockname()[1]}"
+    fixed_address = allocate_address()
     failures = []
     for label, api_arguments in {"default --api": [], "fixed --api": ["--api", fixed_address]}.items():
         device = network.create_person("Owner")

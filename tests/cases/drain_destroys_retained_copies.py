@@ -10,11 +10,10 @@ With the bug: `delete --undo` exits 0 with state "missing" and is_saved true. No
 
 import json
 import os
-import socket
 import sys
 import time
 
-from harness import Network, Node, require, run_command, wait_until
+from harness import Network, Node, allocate_address, require, run_command, wait_until
 
 os.environ.update(TANGLE_LISTEN="127.0.0.1:0", TANGLE_NO_DISCOVERY="true")
 
@@ -26,8 +25,7 @@ def run_network_command(network, *arguments):
 
 
 def replace_relay(network, relay, address):
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        new_address = f"127.0.0.1:{listener.getsockname()[1]}"
+    new_address = allocate_address()
     config_path = run_network_command(network, "add-relay", new_address)["config"]
     network.relays.append(Node(network.directory / f"relay-{len(network.relays)}", ["relay", "--config", config_path]))
     network.relays[-1].start()

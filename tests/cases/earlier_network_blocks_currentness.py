@@ -14,14 +14,13 @@ With the bug: the relay requires the earlier network's roster version, so it nev
 import json
 import os
 import shutil
-import socket
 import subprocess
 import sys
 import tempfile
 import time
 from pathlib import Path
 
-from harness import Network, find_binary, require, run_command, wait_until
+from harness import Network, allocate_address, find_binary, require, run_command, wait_until
 
 os.environ.update(TANGLE_LISTEN="127.0.0.1:0", TANGLE_NO_DISCOVERY="true")
 
@@ -59,8 +58,7 @@ with tempfile.TemporaryDirectory() as directory:
     config_path = Path(directory) / "relay.toml"
     with Network(3) as network:
         install_first_config(network, config_path)
-        with socket.create_server(("127.0.0.1", 0)) as listener:
-            address = f"127.0.0.1:{listener.getsockname()[1]}"
+        address = allocate_address()
         run_network_command(network, "add-relay", address)
         time.sleep(2)
     if "--control" in sys.argv:

@@ -10,11 +10,10 @@ With the bug: each lists another fifth relay under version 2.
 
 import json
 import shutil
-import socket
 import subprocess
 import sys
 
-from harness import Network, find_binary, require, run_command
+from harness import Network, allocate_address, find_binary, require, run_command
 
 
 def list_addresses(directory):
@@ -33,13 +32,12 @@ def run_only(network, running_relays):
             relay.start()
 
 
-with Network(4) as network, socket.socket() as first_socket, socket.socket() as second_socket:
+with Network(4) as network:
     directories = [network.directory / "config", network.directory / "config-copy"]
     run_command("tangle", "network", "status", "--network-dir", directories[0], "--wait", "30s")
     shutil.copytree(*directories)
-    for index, reserved_socket in enumerate((first_socket, second_socket)):
-        reserved_socket.bind(("127.0.0.1", 0))
-        address = f"127.0.0.1:{reserved_socket.getsockname()[1]}"
+    for index in range(2):
+        address = allocate_address()
         run_only(network, network.relays[2 * index : 2 * index + 2])
         run_command(
             "tangle", "network", "add-relay", address, "--without-majority", "--network-dir", directories[index]

@@ -10,14 +10,13 @@ With the bug: posts are missing for 30 s and longer, while the member drops one 
 """
 
 import json
-import socket
 import subprocess
 import sys
 import time
 import urllib.error
 import urllib.request
 
-from harness import Network, find_binary, require, run_command, wait_until
+from harness import Network, allocate_address, find_binary, require, run_command, wait_until
 
 FEED_COUNT, OBSERVATION_S = 60, 25
 
@@ -32,8 +31,7 @@ def get_readiness_status(address):
 with Network(6) as network:
     metrics_addresses = []
     for relay in network.relays:
-        with socket.create_server(("127.0.0.1", 0)) as listener:
-            metrics_addresses.append(f"127.0.0.1:{listener.getsockname()[1]}")
+        metrics_addresses.append(allocate_address())
         relay.kill()
         relay.arguments += ["--metrics", metrics_addresses[-1]]
         relay.start()

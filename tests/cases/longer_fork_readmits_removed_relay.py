@@ -8,10 +8,9 @@ With the bug: the first copy adopts the other roster without a report, and relay
 
 import json
 import shutil
-import socket
 import subprocess
 
-from harness import Network, Node, find_binary, require, run_command, wait_until
+from harness import Network, Node, allocate_address, find_binary, require, run_command, wait_until
 
 
 def run_network_command(directory, *arguments):
@@ -40,8 +39,7 @@ with Network(5) as network:
     run_network_command(first_copy, "remove-relay", removed_address, "--force", "--without-majority")
     run_only(network.relays[2:4])
     for index in range(3):
-        with socket.create_server(("127.0.0.1", 0)) as listener:
-            address = f"127.0.0.1:{listener.getsockname()[1]}"
+        address = allocate_address()
         config_path = run_network_command(second_copy, "add-relay", address, "--without-majority")["config"]
         network.relays.append(Node(network.directory / f"added-{index}", ["relay", "--config", config_path]))
         network.relays[-1].start()

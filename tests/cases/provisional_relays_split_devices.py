@@ -10,11 +10,10 @@ outage lasts.
 
 import json
 import os
-import socket
 import sys
 import time
 
-from harness import Network, Node, require, run_command, wait_until
+from harness import Network, Node, allocate_address, require, run_command, wait_until
 
 os.environ.update(TANGLE_LISTEN="127.0.0.1:0", TANGLE_NO_DISCOVERY="true")
 
@@ -27,8 +26,7 @@ with Network(3) as network:
     for relay in network.relays:
         relay.kill()
     for index in range(1 if "--control" in sys.argv else 2):
-        with socket.create_server(("127.0.0.1", 0)) as listener:
-            address = f"127.0.0.1:{listener.getsockname()[1]}"
+        address = allocate_address()
         arguments = ["network", "add-relay", address, "--network-dir", network.directory / "config", "--json"]
         added = json.loads(run_command("tangle", *arguments))
         require(added["is_provisional"], "add-relay returned is_provisional false")

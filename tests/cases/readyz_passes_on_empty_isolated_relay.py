@@ -7,13 +7,12 @@ With the bug: 200 "ready".
 --control pauses relays 1 and 2 instead, so that connections to them time out.
 """
 
-import socket
 import sys
 import time
 import urllib.error
 import urllib.request
 
-from harness import Network, require, run_command
+from harness import Network, allocate_address, require, run_command
 
 
 def get_readiness_status(address):
@@ -35,8 +34,7 @@ with Network(3) as network:
             other_relay.pause()
         else:
             other_relay.kill()
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        metrics_address = f"127.0.0.1:{listener.getsockname()[1]}"
+    metrics_address = allocate_address()
     relay.arguments += ["--metrics", metrics_address]
     relay.start()
     time.sleep(8)

@@ -9,10 +9,9 @@ With the bug: the feeds whose homes were relay 4 and the added two are current w
 
 import json
 import shutil
-import socket
 import subprocess
 
-from harness import Network, Node, find_binary, require, run_command, wait_until
+from harness import Network, Node, allocate_address, find_binary, require, run_command, wait_until
 
 FEED_COUNT = 60
 
@@ -53,8 +52,7 @@ with Network(5) as network:
     for address in addresses[:2]:
         run_network_command(second_copy, "remove-relay", address, "--force")
     for index in range(2):
-        with socket.create_server(("127.0.0.1", 0)) as listener:
-            address = f"127.0.0.1:{listener.getsockname()[1]}"
+        address = allocate_address()
         config_path = run_network_command(second_copy, "add-relay", address)["config"]
         network.relays.append(Node(network.directory / f"added-{index}", ["relay", "--config", config_path]))
         network.relays[-1].start()

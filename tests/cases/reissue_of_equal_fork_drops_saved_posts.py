@@ -9,10 +9,9 @@ With the bug: the feeds whose running homes were the copy's added relays are cur
 
 import json
 import shutil
-import socket
 import subprocess
 
-from harness import Network, Node, find_binary, require, wait_until
+from harness import Network, Node, allocate_address, find_binary, require, wait_until
 
 FEED_COUNT = 60
 
@@ -37,11 +36,6 @@ def run_only(running_relays):
             relay.start()
 
 
-def find_free_address():
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return f"127.0.0.1:{listener.getsockname()[1]}"
-
-
 def check_feed(feed):
     """Returns whether `feed` is current, which requires both posts."""
     state = reader.get_feed(feed)
@@ -62,7 +56,7 @@ with Network(4) as network:
     for directory, relays in ((first_copy, network.relays[:2]), (second_copy, network.relays[2:])):
         run_only(relays)
         for _ in range(2):
-            config_path = require_success(directory, "add-relay", find_free_address(), "--without-majority")["config"]
+            config_path = require_success(directory, "add-relay", allocate_address(), "--without-majority")["config"]
             data_directory = network.directory / f"added-{len(network.relays)}"
             network.relays.append(Node(data_directory, ["relay", "--config", config_path]))
             network.relays[-1].start()
@@ -76,7 +70,7 @@ with Network(4) as network:
     )
     refusal = run_network_command(first_copy, "reissue-roster")
     if refusal.returncode != 0:
-        addition = run_network_command(first_copy, "add-relay", find_free_address())
+        addition = run_network_command(first_copy, "add-relay", allocate_address())
         require("two rosters" in addition.stderr, "add-relay replaces the fork")
         require_success(first_copy, "reissue-roster", "--force")
     reader = network.create_person("Reader")

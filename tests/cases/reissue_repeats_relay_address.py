@@ -10,11 +10,10 @@ With the bug: it removes the running relay and says that it can be shut down. Th
 
 import json
 import shutil
-import socket
 import subprocess
 import sys
 
-from harness import Network, Node, find_binary, require, run_command
+from harness import Network, Node, allocate_address, find_binary, require, run_command
 
 
 def run_network_command(directory, *arguments):
@@ -26,11 +25,6 @@ def run_only(running_relays):
         relay.kill()
     for relay in running_relays:
         relay.start()
-
-
-def allocate_address():
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return f"127.0.0.1:{listener.getsockname()[1]}"
 
 
 def add_relay(directory, address, is_started=True):

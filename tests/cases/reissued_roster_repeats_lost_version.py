@@ -10,11 +10,10 @@ With the bug: the new roster has version 7 too, so the device keeps the lost one
 
 import json
 import shutil
-import socket
 import sys
 import time
 
-from harness import Network, Node, run_command, wait_until
+from harness import Network, Node, allocate_address, run_command, wait_until
 
 
 def run_network_command(*arguments):
@@ -22,8 +21,7 @@ def run_network_command(*arguments):
 
 
 def add_relay():
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        address = f"127.0.0.1:{listener.getsockname()[1]}"
+    address = allocate_address()
     config_path = run_network_command("add-relay", address)["config"]
     network.relays.append(Node(network.directory / f"relay-{len(network.relays)}", ["relay", "--config", config_path]))
     network.relays[-1].start()

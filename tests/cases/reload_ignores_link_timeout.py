@@ -9,13 +9,12 @@ With the bug: the log says "reloaded the configuration", and 10 s later `linked_
 
 import re
 import signal
-import socket
 import sys
 import time
 import urllib.request
 from pathlib import Path
 
-from harness import Network, run_command, wait_until
+from harness import Network, allocate_address, run_command, wait_until
 
 
 def set_link_timeout(relay, timeout_ms):
@@ -37,8 +36,7 @@ def count_linked_relays(address):
 
 
 with Network(3) as network:
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        metrics_address = f"127.0.0.1:{listener.getsockname()[1]}"
+    metrics_address = allocate_address()
     network.relays[0].arguments += ["--metrics", metrics_address]
     for relay in network.relays:
         set_link_timeout(relay, 30_000)

@@ -11,11 +11,10 @@ With the bug: the feeds whose homes became 0, 3 and 4 have is_current true witho
 
 import json
 import os
-import socket
 import sys
 import time
 
-from harness import Network, Node, require, run_command
+from harness import Network, Node, allocate_address, require, run_command
 
 os.environ.update(TANGLE_LISTEN="127.0.0.1:0", TANGLE_NO_DISCOVERY="true")
 
@@ -31,8 +30,7 @@ def run_network_command(network, *arguments):
 
 def add_relay(network):
     """Adds a relay to the roster, starts it, and returns its address."""
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        address = f"127.0.0.1:{listener.getsockname()[1]}"
+    address = allocate_address()
     added = run_network_command(network, "add-relay", address)
     network.ticket = added["network"]
     network.relays.append(

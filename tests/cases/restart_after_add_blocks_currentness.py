@@ -10,11 +10,10 @@ With the bug: the feeds whose homes are relays 2, 3 and the added one stay not c
 
 import json
 import os
-import socket
 import sys
 import time
 
-from harness import Network, Node, require, run_command
+from harness import Network, Node, allocate_address, require, run_command
 from lan import poll_until
 
 os.environ.update(TANGLE_LISTEN="127.0.0.1:0", TANGLE_NO_DISCOVERY="true")
@@ -36,8 +35,7 @@ with Network(5) as network:
     run_network_command(network, "status", "--wait", "30s")
     network.relays[2].kill()
     time.sleep(5)
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        address = f"127.0.0.1:{listener.getsockname()[1]}"
+    address = allocate_address()
     config_path = run_network_command(network, "add-relay", address)["config"]
     added_relay = Node(network.directory / "added", ["relay", "--config", config_path])
     network.relays.append(added_relay)

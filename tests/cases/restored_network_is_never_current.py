@@ -9,11 +9,10 @@ With the bug: the device's posts are saved, but no feed is current, and the chec
 
 import json
 import shutil
-import socket
 import subprocess
 import sys
 
-from harness import Network, Node, find_binary, require, run_command, wait_until
+from harness import Network, Node, allocate_address, find_binary, require, run_command, wait_until
 
 
 def names_remedy(*arguments):
@@ -35,8 +34,7 @@ with Network(3) as network:
         backup = f"{relay.data_directory}-backup"
         run_command("tangle", "relay", "backup", "--data-dir", relay.data_directory, "--output-dir", backup)
 
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        address = f"127.0.0.1:{listener.getsockname()[1]}"
+    address = allocate_address()
     added = json.loads(run_command("tangle", "network", "add-relay", address, "--network-dir", config, "--json"))
     network.relays.append(Node(network.directory / "relay-3", ["relay", "--config", added["config"]]))
     network.relays[3].start()

@@ -14,11 +14,10 @@ second copy. The removed relay is then a member of the roster again, and the che
 
 import json
 import shutil
-import socket
 import subprocess
 import sys
 
-from harness import Network, Node, find_binary, require
+from harness import Network, Node, allocate_address, find_binary, require
 
 IS_CONTROL = "--control" in sys.argv
 IS_OVERWRITE = "--overwrite" in sys.argv
@@ -34,8 +33,7 @@ def run_network_command(directory, *arguments):
 
 def add_relay(network, directory):
     """Returns the address of the added and started relay, or None if the command lacked a majority."""
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        address = f"127.0.0.1:{listener.getsockname()[1]}"
+    address = allocate_address()
     exit_code, result = run_network_command(directory, "add-relay", address)
     if exit_code:
         return None

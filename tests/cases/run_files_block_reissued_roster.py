@@ -8,10 +8,9 @@ With the bug: every relay stays "catching up with the other relays", and nothing
 """
 
 import json
-import socket
 import sys
 
-from harness import Network, Node, require, run_command, wait_until
+from harness import Network, Node, allocate_address, require, run_command, wait_until
 
 
 def run_network_command(*arguments):
@@ -25,8 +24,7 @@ with Network(3) as network:
     for relay in network.relays:
         backup = f"{relay.data_directory}-backup"
         run_command("tangle", "relay", "backup", "--data-dir", relay.data_directory, "--output-dir", backup)
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        address = f"127.0.0.1:{listener.getsockname()[1]}"
+    address = allocate_address()
     config_path = run_network_command("add-relay", address)["config"]
     network.relays.append(Node(network.directory / "added", ["relay", "--config", config_path]))
     network.relays[3].start()

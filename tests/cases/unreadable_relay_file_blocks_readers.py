@@ -12,7 +12,6 @@ relay. `network status --wait` passes, and /readyz is 200.
 --control kills that relay instead. Requires strace.
 """
 
-import socket
 import subprocess
 import sys
 import time
@@ -20,7 +19,7 @@ import tomllib
 import urllib.error
 import urllib.request
 
-from harness import Network, find_binary, wait_until
+from harness import Network, allocate_address, find_binary, wait_until
 
 FEED_COUNT, OBSERVATION_S = 20, 40
 
@@ -29,8 +28,7 @@ def main() -> None:
     with Network(3) as network:
         metrics_addresses = []
         for relay in network.relays:
-            with socket.create_server(("127.0.0.1", 0)) as listener:
-                metrics_addresses.append(f"127.0.0.1:{listener.getsockname()[1]}")
+            metrics_addresses.append(allocate_address())
             relay.kill()
             relay.arguments += ["--metrics", metrics_addresses[-1]]
             relay.start()

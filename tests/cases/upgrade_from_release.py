@@ -19,7 +19,6 @@ import json
 import os
 import select
 import shutil
-import socket
 import subprocess
 import sys
 import tempfile
@@ -27,7 +26,7 @@ import time
 import urllib.parse
 from pathlib import Path
 
-from harness import ApiError, Device, Node, find_binary, require, wait_for_convergence, wait_until
+from harness import ApiError, Device, Node, allocate_address, find_binary, require, wait_for_convergence, wait_until
 
 os.environ.update(TANGLE_LISTEN="127.0.0.1:0", TANGLE_NO_DISCOVERY="true")
 
@@ -54,10 +53,7 @@ class Cluster:
 
     def __enter__(self):
         self.directory = Path(tempfile.mkdtemp(prefix="tangle-upgrade-"))
-        listeners = [socket.create_server(("127.0.0.1", 0)) for _ in range(self.relay_count)]
-        addresses = [f"127.0.0.1:{listener.getsockname()[1]}" for listener in listeners]
-        for listener in listeners:
-            listener.close()
+        addresses = [allocate_address() for _ in range(self.relay_count)]
         self.config_directory = self.directory / "config"
         self.ticket = self.run_command("network", "init", "--output-dir", self.config_directory, *addresses)["network"]
         for index in range(self.relay_count):

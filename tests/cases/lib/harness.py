@@ -2,9 +2,11 @@
 
 from __future__ import annotations
 
+import contextlib
 import http.client
 import json
 import os
+import random
 import select
 import shutil
 import signal
@@ -25,6 +27,21 @@ class ApiError(Exception):
     def __init__(self, status: int, message: str) -> None:
         super().__init__(f"HTTP {status}: {message}")
         self.status = status
+
+
+# The kernel assigns no port of this range by itself, so a stopped relay keeps its port.
+UNUSED_PORTS = random.sample(range(20_000, 30_000), 1000)
+
+
+def allocate_port(host: str = "127.0.0.1") -> int:
+    """Returns a free port that no earlier call has returned."""
+    while True:
+        with contextlib.suppress(OSError), socket.create_server((host, UNUSED_PORTS.pop())) as listener:
+            return listener.getsockname()[1]
+
+
+def allocate_address(host: str = "127.0.0.1") -> str:
+    return f"{host}:{allocate_port(host)}"
 
 
 def find_binary(name: str) -> str:
@@ -200,10 +217,7 @@ class Network:
 
     def __enter__(self) -> Network:
         self.directory = Path(tempfile.mkdtemp(prefix="tangle-bar-"))
-        listeners = [socket.create_server((self.host, 0)) for _ in range(self.relay_count)]
-        addresses = [f"{self.host}:{listener.getsockname()[1]}" for listener in listeners]
-        for listener in listeners:
-            listener.close()
+        addresses = [allocate_address(self.host) for _ in range(self.relay_count)]
         if self.zone_count:
             addresses = [f"{address}=zone{index % self.zone_count}" for index, address in enumerate(addresses)]
         config = self.directory / "config"
