@@ -59,6 +59,10 @@ struct Transfer {
     counted_end_time: Duration,
     retry_time: Duration,
     retry_delay: Duration,
+    /// Offers start at this log index and wrap around, so that an unreadable entry does not block the later ones.
+    start_index: u32,
+    /// Whether the read of entry `start_index` has failed. The next offer then only asks what the relay lacks.
+    has_read_error: bool,
 }
 
 impl Transfer {
@@ -352,6 +356,8 @@ impl RetainedCopies {
 }
 
 /// Takes the next pending entries of `transfer`, and reads them. It removes those without bytes from `indexes`.
+///
+/// An unreadable entry stays pending until the other relay answers that it needs none of it.
 fn read_offer(
     (store, now): (&mut Store, Duration),
     tangle: &TangleId,
@@ -360,27 +366,36 @@ fn read_offer(
 ) -> Poll<(Entries, Vec<RetainedEntry>)> {
     let (mut offered, mut entries, mut free_bytes) = (Entries::new(), Vec::new(), MAX_RETAINED_OFFER_BYTES);
     store.advance_retention(now);
+    let follows_read_error = transfer.has_read_error;
     for _ in 0..MAX_RETAINED_OFFER_ENTRIES {
-        let Some(pending) = transfer.pending.first_entry().filter(|_| free_bytes > 0) else { break };
-        let (index, request) = (*pending.key(), (&pending.get()[..], free_bytes));
-        match store.try_read(|store| store.read_retained_entry(tangle, index, request)) {
+        let next_entry = transfer.pending.range(transfer.start_index..).chain(&transfer.pending).next();
+        let Some((&index, requested_ids)) = next_entry.filter(|_| free_bytes > 0) else { break };
+        let result = store.try_read(|store| match follows_read_error {
+            true => store.describe_unreadable_entry(tangle, index),
+            false => store.read_retained_entry(tangle, index, (requested_ids, free_bytes)),
+        });
+        match result {
             Poll::Pending if entries.is_empty() => return Poll::Pending,
             Poll::Pending => break,
             Poll::Ready(Err(error)) => {
                 tracing::warn!(%tangle, index, %error, "cannot read a retained copy");
+                (transfer.start_index, transfer.has_read_error) = (index, true);
                 transfer.delay_retry(now);
                 break;
             }
             Poll::Ready(Ok(None)) => {
-                pending.remove();
+                transfer.pending.remove(&index);
                 indexes.remove(&index);
             }
             Poll::Ready(Ok(Some(entry))) => {
                 free_bytes = free_bytes.saturating_sub(entry.estimate_bytes());
-                offered.insert(index, pending.remove());
+                offered.extend(transfer.pending.remove_entry(&index));
                 entries.push(entry);
             }
         }
+    }
+    if follows_read_error {
+        (transfer.start_index, transfer.has_read_error) = (transfer.start_index + 1, false);
     }
     Poll::Ready((offered, entries))
 }

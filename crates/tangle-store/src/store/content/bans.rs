@@ -236,16 +236,22 @@ impl Store {
     ) -> Result<bool> {
         let is_withheld = state.is_withheld || !state.withheld_slice_ids.is_empty();
         let Some(reader) = reader.filter(|_| is_withheld) else { return Ok(true) };
-        let Some(message_index) = self.find_withheld_message(tangle, state)? else { return Ok(false) };
+        let Some(message_index) = self.find_withheld_message(tangle, state.index, state.is_merge)? else {
+            return Ok(false);
+        };
         self.index_changes(tangle)?;
         let message = self.read_message_state(tangle, message_index)?;
         self.read_graph(tangle, |graph| message.is_fetchable_by(graph, reader))
     }
 
     /// Returns the log index of the message to which the withheld bytes of `state` belong.
-    pub(super) fn find_withheld_message(&mut self, tangle: &TangleId, state: &EntryState) -> Result<Option<u32>> {
-        let index = state.index;
-        if !state.is_merge {
+    pub(super) fn find_withheld_message(
+        &mut self,
+        tangle: &TangleId,
+        index: u32,
+        is_merge: bool,
+    ) -> Result<Option<u32>> {
+        if !is_merge {
             return Ok(Some(index));
         }
         let marker = self.read_content(tangle, move |reader| reader.read_latest_blob(Table::Withheld, index))?;

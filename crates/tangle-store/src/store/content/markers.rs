@@ -221,7 +221,7 @@ impl Store {
                 retained_requests.extend(restored_authors.contains(&author).then_some(state.index));
                 continue;
             }
-            let message_index = self.find_withheld_message(tangle, &state)?;
+            let message_index = self.find_withheld_message(tangle, state.index, state.is_merge)?;
             if let Some(message) = messages.iter().find(|message| Some(message.indexes[0]) == message_index) {
                 decisions.append(&mut self.decide_entries(tangle, message, &[state.index], cause)?);
             }

@@ -145,7 +145,7 @@ impl Store {
     pub(super) fn read_lift(&mut self, tangle: &TangleId, state: &EntryState) -> Result<Lift> {
         let has_unreleased_parts = state.release.as_ref().is_some_and(|release| !release.unreleased_parts.is_empty());
         if (state.is_withheld || has_unreleased_parts)
-            && let Some(message_index) = self.find_withheld_message(tangle, state)?
+            && let Some(message_index) = self.find_withheld_message(tangle, state.index, state.is_merge)?
         {
             self.index_changes(tangle)?;
             let message = self.read_message_state(tangle, message_index)?;

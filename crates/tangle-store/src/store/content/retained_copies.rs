@@ -152,15 +152,13 @@ impl Store {
     ) -> Result<Option<RetainedEntry>> {
         let Some(state) = self.read_state(tangle, index)? else { return Ok(None) };
         let slice_ids = state.list_retained_slices();
-        let Some(number) = self.tangles[tangle].number.filter(|_| !slice_ids.is_empty()) else { return Ok(None) };
-        let Some(message_index) = self.find_withheld_message(tangle, &state)? else { return Ok(None) };
-        self.index_changes(tangle)?;
-        let message = self.read_message_state(tangle, message_index)?;
-        let (target, changes) = self.read_graph(tangle, |graph| {
-            let changes = message.winners.iter().chain(&message.last_erasing_change);
-            (graph.get_id(message_index), Vec::from_iter(changes.map(|change| graph.get_id(change.index))))
-        })?;
+        if slice_ids.is_empty() {
+            return Ok(None);
+        }
         let ids = Vec::from_iter(requested_ids.iter().copied().filter(|id| slice_ids.binary_search(id).is_ok()));
+        let Some(entry) = self.describe_retained_slices(tangle, index, (state.id, state.is_merge), slice_ids)? else {
+            return Ok(None);
+        };
         let contents = match state.root {
             _ if ids.is_empty() => Vec::new(),
             Some(root) => {
@@ -171,11 +169,47 @@ impl Store {
             }
             None => vec![state.body.bytes_or_empty().clone()],
         };
+        Ok(Some(RetainedEntry { contents, ..entry }))
+    }
+
+    /// Like [`read_retained_entry`](Self::read_retained_entry), but reads neither the record of entry `index` nor its
+    /// bytes. The result lists a superset of the retained slices, so [`RetainedAnswer::Complete`] covers all of those.
+    pub fn describe_unreadable_entry(&mut self, tangle: &TangleId, index: u32) -> Result<Option<RetainedEntry>> {
+        self.apply_changes(tangle)?;
+        if index >= self.get_committed_log(tangle).len() {
+            return Ok(None);
+        }
+        let (id, is_merge) = self
+            .read_graph(tangle, |graph| (graph.get_id(index), !graph.is_content(index) && !graph.is_control(index)))?;
+        let stored_ids = self.read_content(tangle, move |reader| reader.list_slices(&id))?;
+        let slice_ids = match stored_ids.is_empty() {
+            true => vec![SliceId::COMMON],
+            false => stored_ids.into_iter().map(SliceId).collect(),
+        };
+        self.describe_retained_slices(tangle, index, (id, is_merge), slice_ids)
+    }
+
+    /// Returns an offer of `slice_ids` without contents, or `None` if entry `index` is an edit without a marker.
+    fn describe_retained_slices(
+        &mut self,
+        tangle: &TangleId,
+        index: u32,
+        (post, is_merge): (PostId, bool),
+        slice_ids: Vec<SliceId>,
+    ) -> Result<Option<RetainedEntry>> {
+        let Some(number) = self.tangles[tangle].number else { return Ok(None) };
+        let Some(message_index) = self.find_withheld_message(tangle, index, is_merge)? else { return Ok(None) };
+        self.index_changes(tangle)?;
+        let message = self.read_message_state(tangle, message_index)?;
+        let (target, changes) = self.read_graph(tangle, |graph| {
+            let changes = message.winners.iter().chain(&message.last_erasing_change);
+            (graph.get_id(message_index), Vec::from_iter(changes.map(|change| graph.get_id(change.index))))
+        })?;
         let record = self.read_periods(number);
         let periods =
             message.iterate_deciding_changes().filter_map(|change| self.measure_period(number, &record, change.index));
         let period = periods.max_by_key(CarriedPeriod::get_remaining_time);
-        Ok(Some(RetainedEntry { post: state.id, message: target, changes, period, slice_ids, contents }))
+        Ok(Some(RetainedEntry { post, message: target, changes, period, slice_ids, contents: Vec::new() }))
     }
 
     /// Stores the contents of `entry` that this relay lacks and may retain. The answer holds after the next commit.
