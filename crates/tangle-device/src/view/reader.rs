@@ -175,9 +175,10 @@ impl FeedReader<'_> {
             rendered.own_state =
                 states.into_iter().flatten().min_by_key(|state| (state.receipt_count, state.has_peer_copy));
         }
+        let store = self.context.get_store_mut();
         if let Some(state) = &mut rendered.own_state
-            && !rendered.attachments.is_empty()
-            && self.context.get_store_mut().lacks_restored_parts(&self.feed, index)?
+            && (!rendered.attachments.is_empty() && store.lacks_restored_parts(&self.feed, index)?
+                || rendered.state == TextState::Missing && store.awaits_retained_bytes(&self.feed, index)?)
         {
             (state.receipt_count, state.is_saved) = (0, false);
         }

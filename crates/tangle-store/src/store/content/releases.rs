@@ -105,6 +105,11 @@ impl Store {
         Ok(state.list_missing_slices(self.own_identity).iter().any(is_unreleased))
     }
 
+    /// Tells whether this device has restored the message at `index`, and still requests its retained bytes.
+    pub fn awaits_retained_bytes(&mut self, tangle: &TangleId, index: u32) -> Result<bool> {
+        Ok(self.read_state(tangle, index)?.is_some_and(|state| state.is_restored_here()))
+    }
+
     /// Lists the restores, of `tangle` or else of all tangles, for which this device has released bytes to upload.
     pub fn list_unsaved_restores(&self, tangle: Option<&TangleId>) -> Vec<(TangleId, PostId)> {
         let prefix = [UNSAVED_RESTORE_PREFIX, tangle.map_or(&[], |tangle| &tangle.0)].concat();
