@@ -74,7 +74,7 @@ impl Store {
         let mut orphaned_indexes = Vec::new();
         for state in self.read_states(tangle, indexes, usize::MAX)? {
             if state.is_banned()
-                && let Some(message_index) = self.find_withheld_message(tangle, &state)?
+                && let Some(message_index) = self.find_withheld_message(tangle, state.index, state.is_merge)?
             {
                 let message = self.read_message_state(tangle, message_index)?;
                 let has_erasing_change = message.last_erasing_change.is_some() || message.has_legacy_deletion;
