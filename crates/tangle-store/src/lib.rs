@@ -46,7 +46,8 @@ pub use rows::RowReader;
 pub use salvage::IncompletePost;
 pub use store::Store;
 pub use store::content::{
-    Audience, ClockReading, MissingBody, PostWithParts, RetainedAnswer, RetainedEntry, SliceAnswer, Supply,
+    AbsentContent, Audience, ClockReading, MissingBody, PostWithParts, RetainedAnswer, RetainedEntry, SliceAnswer,
+    Supply,
 };
 pub use store::log_check::{LogCheck, LogReport};
 pub use tree::RowKey;

@@ -8,13 +8,14 @@ use std::time::Duration;
 use foldhash::HashMap;
 use smallvec::SmallVec;
 use tangle_core::{ContentClaim, Coverage, Graph, PostId, Receipt, SecretKey, TangleId};
-use tangle_store::Store;
+use tangle_store::{AbsentContent, Store};
 use tangle_sync::limits::MAX_RECEIPT_REQUEST_IDS;
 
 use super::Client;
 use crate::context::Context;
 use crate::limits::{MAX_PENDING_RECEIPT_REQUESTS, RECEIPT_REQUEST_TIMEOUT, RECEIPT_TRANSFER_TIMEOUT};
 use crate::message::SessionResponse;
+use crate::replication::ContentQueries;
 
 /// The most requests of one client that wait at a time, so that it cannot use up the relay's share.
 const MAX_CLIENT_REQUESTS: usize = 4 * MAX_RECEIPT_REQUEST_IDS;
@@ -59,7 +60,7 @@ impl Generation {
     }
 }
 
-type CoverageWithClaims = (Coverage, Vec<PostId>);
+type CoverageWithClaims = (Coverage, Vec<PostId>, Vec<AbsentContent>);
 
 struct ReceiptDraft {
     coverage: Coverage,
@@ -86,7 +87,7 @@ pub(super) struct ReceiptIssuer {
     rotation_time: Duration,
     /// The durable posts that the next flush signs for.
     due_posts: BTreeMap<Client, Vec<(TangleId, PostId)>>,
-    /// The tangles whose requests are parked because former homes may still call them current.
+    /// The tangles whose requests are parked because former homes may still call them current, or for a content query.
     deferred_tangles: BTreeSet<TangleId>,
 }
 
@@ -153,7 +154,7 @@ impl ReceiptIssuer {
     }
 
     /// Signs one receipt for each client and coverage.
-    pub fn send_receipts(&mut self, context: &mut Context, key: &SecretKey) {
+    pub fn send_receipts(&mut self, context: &mut Context, content_queries: &mut ContentQueries, key: &SecretKey) {
         for (client, posts) in std::mem::take(&mut self.due_posts) {
             let mut drafts = [Coverage::CausalPast, Coverage::NamedPosts, Coverage::Headers]
                 .map(|coverage| ReceiptDraft { coverage, post_ids: Vec::new(), claim_ids: Vec::new() });
@@ -163,7 +164,7 @@ impl ReceiptIssuer {
                     self.generations[0].add_request(client, (tangle, post), true);
                     continue;
                 }
-                let (coverage, claim_ids) = match read_coverage_and_claims(context, &tangle, &post) {
+                let (coverage, claim_ids, absent_contents) = match read_coverage_and_claims(context, &tangle, &post) {
                     Poll::Ready(Ok(Some(result))) => result,
                     // The author asks again.
                     Poll::Ready(Err(error)) => {
@@ -178,6 +179,15 @@ impl ReceiptIssuer {
                 if coverage == Coverage::Headers {
                     // The bytes may still arrive, and then get a receipt of their own.
                     self.generations[0].add_request(client, (tangle, post), true);
+                    match content_queries.poll_query(context, (tangle, post), absent_contents) {
+                        Poll::Ready(false) => {}
+                        // The author asks again.
+                        Poll::Ready(true) => continue,
+                        Poll::Pending => {
+                            self.deferred_tangles.insert(tangle);
+                            continue;
+                        }
+                    }
                 }
                 let draft = &mut drafts[coverage as usize];
                 if draft.post_ids.len() + draft.claim_ids.len() + claim_ids.len() >= MAX_RECEIPT_REQUEST_IDS {
@@ -198,7 +208,8 @@ impl ReceiptIssuer {
     }
 }
 
-/// Adds the IDs of the claims to the result of `find_coverage`. Claims wait until no bytes are in transfer or uncommitted.
+/// Adds the IDs of the claims, and the absent contents, to the result of `find_coverage`. Both wait until no bytes are in
+/// transfer or uncommitted.
 fn read_coverage_and_claims(
     context: &mut Context,
     tangle: &TangleId,
@@ -212,9 +223,10 @@ fn read_coverage_and_claims(
         Some(Coverage::Headers) => context.engine.get_store_mut().try_read(|store| {
             let Some(index) = store.read_graph(tangle, |graph| graph.get_index(post))? else { return Ok(None) };
             let claims = store.list_content_claims(tangle, index)?;
-            Ok(Some((Coverage::Headers, claims.iter().map(ContentClaim::compute_id).collect())))
+            let absent_contents = store.list_absent_contents(tangle, index)?;
+            Ok(Some((Coverage::Headers, claims.iter().map(ContentClaim::compute_id).collect(), absent_contents)))
         }),
-        coverage => Poll::Ready(Ok(coverage.map(|coverage| (coverage, Vec::new())))),
+        coverage => Poll::Ready(Ok(coverage.map(|coverage| (coverage, Vec::new(), Vec::new())))),
     }
 }
 

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tangle_core::{PostId, PublicKey, RelayInfo, Signature, SignedRoster, TangleId};
 
+use super::content_queries::ContentQueryMessage;
 use super::coverage::EncodedCoverage;
 use super::retained::RetainedMessage;
 use crate::mesh::CopyReason;
@@ -62,6 +63,7 @@ pub(crate) enum RepairMessage {
     ForkedRoster(SignedRoster),
     /// Precedes the first `InventoryRequest` of a connection, and follows the end of each absence.
     Run(RunReport),
+    ContentQuery(ContentQueryMessage),
     #[serde(other)]
     Unknown,
 }

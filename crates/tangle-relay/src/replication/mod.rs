@@ -11,6 +11,7 @@
 mod absences;
 mod channels;
 mod content;
+mod content_queries;
 mod coverage;
 mod currentness;
 mod disk;
@@ -47,6 +48,7 @@ use tangle_store::{Source, Store, StoreEvent, SubmissionId};
 use tangle_sync::{ConnectionId, Readiness};
 
 use self::absences::Absences;
+pub(crate) use self::content_queries::ContentQueries;
 use self::disk::LocalClaim;
 pub(crate) use self::disk::{describe_lost_roster, mark_disk_as_replaced, require_roster_version};
 use self::epoch::Epoch;
@@ -85,6 +87,7 @@ pub(crate) struct Replication {
     return_count: u64,
     reads: ReadTable,
     retained: RetainedCopies,
+    pub content_queries: ContentQueries,
     upgrade_baseline: UpgradeBaseline,
     /// The tangles whose posts from a lost relay await their commit. No other reachable home may have those.
     ingest_barriers: BTreeMap<TangleId, SubmissionId>,
@@ -117,6 +120,7 @@ impl Replication {
             return_count: 0,
             reads: ReadTable::default(),
             retained: RetainedCopies::load(store),
+            content_queries: ContentQueries::default(),
             upgrade_baseline: UpgradeBaseline::load(store, mesh),
             ingest_barriers: BTreeMap::new(),
             scan: Scan::default(),
@@ -172,6 +176,7 @@ impl Replication {
         }
         self.outbox.remove_relay(relay);
         self.retained.handle_disconnected(relay);
+        self.content_queries.remove_relay(relay);
         self.scan.cancel_request(relay);
         self.history.remove_recipient(relay);
         self.handle_joint_loss(context, relay);
@@ -277,6 +282,7 @@ impl Replication {
                 self.compare_roster_signature(context, relay, (version, signature));
             }
             RepairMessage::ForkedRoster(roster) => self.record_forked_roster(context, roster),
+            RepairMessage::ContentQuery(message) => self.content_queries.handle_message(context, relay, message),
             RepairMessage::Unknown => {}
         }
     }
@@ -304,6 +310,7 @@ impl Replication {
                 self.count_pending_votes(context, tangle);
             }
             StoreEvent::Loaded { tangle } => {
+                self.content_queries.retry_parked_requests(context, Some(tangle));
                 self.count_pending_votes(context, tangle);
                 if self.transfers.is_waiting(tangle) {
                     self.resolve_offers(context, tangle);
@@ -338,6 +345,8 @@ impl Replication {
         self.end_voucher_delay(context);
         self.reads.expire_early_votes();
         self.retained.handle_tick();
+        self.content_queries.retry_parked_requests(context, None);
+        self.content_queries.remove_expired_queries(context.now.monotonic);
         self.local.announce_claim(context);
         self.report_absences(context);
         self.update_covered_pairs(context);

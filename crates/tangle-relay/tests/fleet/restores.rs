@@ -275,3 +275,29 @@ fn a_handoff_keeps_a_post_whose_deletion_only_the_recipients_have() {
 fn a_handoff_from_full_disks_keeps_a_post_whose_deletion_only_the_recipients_have() {
     assert_restorable_after_handoff_without_deletion(true);
 }
+
+/// The deletion bans the file while the new homes are fetching it, so they have the text and only some parts.
+#[test]
+fn a_restore_on_new_homes_awaits_the_file_that_only_former_homes_have() {
+    for (restore_count, delay_ms) in [(0, 0), (1, 30)] {
+        let latency = Duration::from_micros(100)..=Duration::from_millis(1);
+        let mut fleet = Fleet::create_with(3, 1, NetworkOptions { latency, ..NetworkOptions::default() });
+        fleet.start_relays();
+        let mut fixture @ Fixture { owner, author, feed, post, .. } = Fixture::start_with(fleet, true, true);
+        fixture.fleet.set_online(owner, false);
+        for _ in 0..restore_count {
+            fixture.change_post(author, PostChange::Delete);
+            fixture.change_post(author, PostChange::Restore);
+        }
+        let fleet = &mut fixture.fleet;
+        (0..3).for_each(|_| _ = fleet.add_relay());
+        (0..3).for_each(|index| fleet.drain_relay(index));
+        fleet.network.run_for(Duration::from_millis(delay_ms));
+        fleet.call_device(author, |node, now| node.change_post(now, feed, post, PostChange::Delete, None)).unwrap();
+        fleet.wait_until_saved(author);
+        fixture.start_restore();
+        fixture.stop_author_when_saved();
+        fixture.fleet.set_online(owner, true);
+        fixture.assert_owner_gets_text_and_file();
+    }
+}

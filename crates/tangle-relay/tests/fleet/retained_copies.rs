@@ -136,6 +136,11 @@ impl Fixture {
     #[track_caller]
     pub fn assert_restorable(&mut self) {
         self.change_post(self.author, PostChange::Restore);
+        self.assert_owner_gets_text_and_file();
+    }
+
+    #[track_caller]
+    pub fn assert_owner_gets_text_and_file(&mut self) {
         self.fleet.network.run_for(CONVERGENCE_TIMEOUT);
         assert_eq!(self.read_text(self.owner), (TextState::Edited, EDITED_TEXT.to_owned()));
         let (id, mut data) = (AttachmentId { feed: self.feed, post: self.post, index: 0 }, Vec::new());

@@ -31,6 +31,8 @@ impl Features {
     pub const ROSTER_SIGNATURES: Self = Self(1 << 13);
     /// A relay takes reports of another one's run and lost store. It is set in `PeerHello` alone.
     pub const RUN_REPORTS: Self = Self(1 << 17);
+    /// A relay answers whether it has bytes of an erased post. It is set in `PeerHello` alone.
+    pub const CONTENT_QUERIES: Self = Self(1 << 19);
     /// The features of this release.
     pub const SUPPORTED: Self =
         Self::REFERENCES.union(Self::HEADERS_FIRST).union(Self::RESTORED_PARTS).union(Self::FINAL_HEADS);
@@ -40,6 +42,7 @@ impl Features {
         .union(Self::RETAINED_COPIES)
         .union(Self::WITNESS_REPORTS)
         .union(Self::RUN_REPORTS)
+        .union(Self::CONTENT_QUERIES)
         .union(Self::ROSTER_SIGNATURES);
 
     pub const fn contains(self, other: Self) -> bool {

@@ -1,7 +1,8 @@
 //! Which bytes a receipt for a post stands for, where its message was ever deleted or removed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+use serde::{Deserialize, Serialize};
 use tangle_core::{ChangeKind, ContentClaim, IdentityId, PartSlice, PostId, Principal, Receipt, SliceId, TangleId};
 
 use super::bans::MessageState;
@@ -10,7 +11,22 @@ use crate::index::schema::Table;
 use crate::limits::{MAX_CHECKED_EDIT_CLAIMS, MAX_CLAIMED_EDITS};
 use crate::{Result, Store};
 
+/// Bytes of a message or an edit that a store neither serves nor retains.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AbsentContent {
+    post: PostId,
+    /// Whether the store has the text, and lacks a part of a file.
+    has_text: bool,
+}
+
 impl EntryState {
+    fn find_absent_content(&self) -> Option<AbsentContent> {
+        let has_files = self.root.is_some_and(|root| !root.get_on_demand_indexes().is_empty());
+        let claims = self.list_content_claims();
+        let is_complete = claims.iter().any(|claim| claim.includes_files == has_files);
+        (!is_complete).then_some(AbsentContent { post: self.id, has_text: !claims.is_empty() })
+    }
+
     fn list_content_claims(&self) -> Vec<ContentClaim> {
         let create_claim = |includes_files, is_withheld| ContentClaim { post: self.id, includes_files, is_withheld };
         let Some(root) = self.root else {
@@ -45,9 +61,34 @@ impl Store {
 
     /// Describes what this store has of the entries that [`Self::list_erasable_coverage`] lists.
     pub fn list_content_claims(&mut self, tangle: &TangleId, index: u32) -> Result<Vec<ContentClaim>> {
+        Ok(self.read_claimed_states(tangle, index)?.iter().flat_map(EntryState::list_content_claims).collect())
+    }
+
+    /// Lists the covered bytes for which [`Self::list_content_claims`] has no claim.
+    pub fn list_absent_contents(&mut self, tangle: &TangleId, index: u32) -> Result<Vec<AbsentContent>> {
+        Ok(self.read_claimed_states(tangle, index)?.iter().filter_map(EntryState::find_absent_content).collect())
+    }
+
+    /// Tells whether this store serves or retains any of `contents`, which another store lacks.
+    pub fn has_any_content(&mut self, tangle: &TangleId, contents: &[AbsentContent]) -> Result<bool> {
+        let committed_count = self.get_committed_log(tangle).len();
+        if committed_count == 0 {
+            return Ok(false);
+        }
+        let needs_files: BTreeMap<u32, bool> = self.read_graph(tangle, |graph| {
+            let entries =
+                contents.iter().filter_map(|content| Some((graph.get_index(&content.post)?, content.has_text)));
+            entries.filter(|(index, _)| *index < committed_count).collect()
+        })?;
+        Ok(self.read_states(tangle, needs_files.keys().copied(), usize::MAX)?.iter().any(|state| {
+            state.list_content_claims().iter().any(|claim| claim.includes_files == needs_files[&state.index])
+        }))
+    }
+
+    fn read_claimed_states(&mut self, tangle: &TangleId, index: u32) -> Result<Vec<EntryState>> {
         let mut indexes = self.list_erasable_coverage(tangle, index)?;
         remove_oldest_edits(&mut indexes, MAX_CLAIMED_EDITS);
-        Ok(self.read_states(tangle, indexes, usize::MAX)?.iter().flat_map(EntryState::list_content_claims).collect())
+        self.read_states(tangle, indexes, usize::MAX)
     }
 
     /// Tells whether, by the claims of its `receipt` for entry `index`, a relay serves all covered bytes that this device

@@ -36,6 +36,7 @@ pub(super) use self::bans::Bans;
 pub(super) use self::blobs::PendingBlobs;
 pub(crate) use self::blobs::TangleBlobs;
 pub use self::bodies::{MissingBody, Supply};
+pub use self::coverage::AbsentContent;
 pub(super) use self::early_erasures::EarlyErasures;
 pub(super) use self::late_arrivals::WatchedEntries;
 pub use self::parts::{Audience, PostWithParts, SliceAnswer};
