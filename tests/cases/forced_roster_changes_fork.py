@@ -44,3 +44,5 @@ with Network(4) as network:
         )
     run_only(network, network.relays)
     require(list_addresses(directories[0]) == list_addresses(directories[1]), "the roster stays forked")
+    for directory in directories:
+        run_command("tangle", "network", "status", "--network-dir", directory)

@@ -7,33 +7,12 @@ Expected (CUR-1): no feed is current without its saved post, and no other roster
 With the bug: the feeds whose running homes were the copy's added relays are current without it.
 """
 
-import json
 import shutil
-import subprocess
 
-from harness import Network, Node, allocate_address, find_binary, require, wait_until
+from harness import Network, Node, allocate_address, require, wait_until
+from roster_forks import require_success, run_network_command, run_only
 
 FEED_COUNT = 60
-
-
-def run_network_command(directory, *arguments):
-    command = [find_binary("tangle"), "network", *arguments, "--network-dir", directory, "--json"]
-    return subprocess.run(command, capture_output=True, text=True)
-
-
-def require_success(directory, *arguments):
-    result = run_network_command(directory, *arguments)
-    require(result.returncode == 0, f"{arguments} failed: {result.stderr}")
-    return json.loads(result.stdout)
-
-
-def run_only(running_relays):
-    for relay in network.relays:
-        if relay not in running_relays:
-            relay.kill()
-    for relay in running_relays:
-        if not relay.process:
-            relay.start()
 
 
 def check_feed(feed):
@@ -54,7 +33,7 @@ with Network(4) as network:
     shutil.copytree(first_copy, second_copy)
     author.kill()
     for directory, relays in ((first_copy, network.relays[:2]), (second_copy, network.relays[2:])):
-        run_only(relays)
+        run_only(network, relays)
         for _ in range(2):
             config_path = require_success(directory, "add-relay", allocate_address(), "--without-majority")["config"]
             data_directory = network.directory / f"added-{len(network.relays)}"
@@ -64,7 +43,7 @@ with Network(4) as network:
     for feed in feeds:
         author.publish_post(feed, "during the fork", wait_saved=True)
     author.kill()
-    run_only(network.relays)
+    run_only(network, network.relays)
     wait_until(
         lambda: "two rosters" in run_network_command(first_copy, "status").stdout, "a relay reports the fork", 30
     )

@@ -142,11 +142,9 @@ impl Roles {
             &context.options.limits,
             *context.counters,
         );
-        // The operator's directory may have either roster of a fork.
-        if let Some(forked_roster) = self.replication.get_forked_roster() {
-            for roster in [forked_roster, context.mesh.get_roster()] {
-                send_relay_message(context.io, connection, &RelayMessage::Roster(roster.clone()));
-            }
+        // The operator's directory may have another roster of the same version.
+        for roster in self.replication.get_forked_roster().into_iter().chain([context.mesh.get_roster()]) {
+            send_relay_message(context.io, connection, &RelayMessage::Roster(roster.clone()));
         }
         send_relay_message(context.io, connection, &RelayMessage::StatusDetails(status.details.clone()));
         send_relay_message(context.io, connection, &RelayMessage::Status(Box::new(status)));

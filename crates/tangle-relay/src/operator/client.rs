@@ -106,8 +106,8 @@ pub(super) fn send_command(
     let error = Some(format!("no answer within {QUERY_TIMEOUT:?}"));
     let create_report = |relay: &RelayInfo| RelayReport { relay: relay.clone(), status: None, error: error.clone() };
     let mut reports: Vec<_> = roster.roster.relays.iter().map(create_report).collect();
-    let (deadline, mut pending_count, mut newer_roster) =
-        (std::time::Instant::now() + QUERY_TIMEOUT, reports.len(), None);
+    let (deadline, mut pending_count, mut rosters) =
+        (std::time::Instant::now() + QUERY_TIMEOUT, reports.len(), Vec::new());
     while pending_count > 0
         && let Ok(answer) = receiver.recv_timeout(deadline.saturating_duration_since(std::time::Instant::now()))
     {
@@ -116,13 +116,14 @@ pub(super) fn send_command(
                 (reports[index].status, reports[index].error) = (result.as_deref().ok().cloned(), result.err());
                 pending_count -= 1;
             }
-            Answer::NewerRoster(roster) => {
-                newer_roster = newer_roster.into_iter().chain([roster]).max_by_key(|signed| signed.roster.version);
-            }
+            Answer::NewerRoster(roster) => rosters.extend((!rosters.contains(&roster)).then_some(roster)),
         }
     }
     running.shutdown()?;
-    Ok((NetworkStatus::from_reports(&roster.roster, reports), newer_roster))
+    let max_version = rosters.iter().map(|signed| signed.roster.version).max();
+    rosters.retain(|signed| Some(signed.roster.version) == max_version);
+    let other_rosters = rosters.iter().map(|signed| signed.roster.clone()).collect();
+    Ok((NetworkStatus { other_rosters, ..NetworkStatus::from_reports(&roster.roster, reports) }, rosters.pop()))
 }
 
 #[cfg(test)]

@@ -171,8 +171,7 @@ impl NetworkDirectory {
             let (status, newer_roster) = query_relays(&self.operator_key, &self.roster)?;
             match newer_roster {
                 Some(signed) if self.is_fork(&signed.roster) => {
-                    let (forked_roster_version, forked_relays) = (Some(signed.roster.version), signed.roster.relays);
-                    return Ok(NetworkStatus { forked_roster_version, forked_relays, ..status });
+                    return Ok(NetworkStatus { forked_roster_version: Some(signed.roster.version), ..status });
                 }
                 Some(roster) => self.save_roster(roster)?,
                 None => return Ok(status),

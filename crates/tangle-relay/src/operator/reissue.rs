@@ -1,5 +1,7 @@
 //! Replacing a lost or forked roster.
 
+use std::collections::BTreeMap;
+
 use tangle_core::{PublicKey, RelayInfo, Roster};
 
 use super::{NetworkDirectory, NetworkStatus, OperatorError};
@@ -13,20 +15,22 @@ impl NetworkDirectory {
         let signed_version = status.lost_roster_version.max(status.forked_roster_version);
         let next_version = signed_version.unwrap_or(status.roster_version) + 1;
         let version = next_version.max(tangle_net::get_time().unix_ms / 1000);
-        let relays = self.merge_relays(&status.forked_relays, is_forced)?;
+        let relays = self.merge_relays(&status.other_rosters, is_forced)?;
         self.issue_roster(Roster { version, relays }, &status, None, |_| Ok(()))
     }
 
-    /// Returns this directory's relays, and as draining the other `forked_relays` that it has not removed.
+    /// Returns this directory's relays, and as draining those of `other_rosters` that it has not removed.
     /// Unless `is_forced`, fails if that may undo a removal or drop every copy of a saved post.
-    fn merge_relays(&self, forked_relays: &[RelayInfo], is_forced: bool) -> Result<Vec<RelayInfo>, OperatorError> {
+    fn merge_relays(&self, other_rosters: &[Roster], is_forced: bool) -> Result<Vec<RelayInfo>, OperatorError> {
         let roster = &self.get_roster().roster;
-        let (removed, added): (Vec<_>, Vec<_>) = forked_relays
-            .iter()
+        let other_relays = other_rosters.iter().flat_map(|other| &other.relays).map(|relay| (relay.key, relay));
+        let (removed, added): (Vec<_>, Vec<_>) = BTreeMap::from_iter(other_relays)
+            .into_values()
             .filter(|relay| roster.find_relay(&relay.key).is_none())
             .partition(|relay| self.removed_keys.contains(&relay.key));
-        if !is_forced && !forked_relays.is_empty() {
-            let is_unlisted = |relay: &&RelayInfo| forked_relays.iter().all(|other| other.key != relay.key);
+        if !is_forced {
+            let is_unlisted =
+                |relay: &&RelayInfo| other_rosters.iter().any(|other| other.find_relay(&relay.key).is_none());
             let readmitted = Vec::from_iter(roster.relays.iter().filter(is_unlisted));
             // `--force` waives both checks, so one error names both risks.
             let mut risks = Vec::new();

@@ -40,9 +40,9 @@ pub struct NetworkStatus {
     pub lost_roster_version: Option<u64>,
     /// The version of another roster that a relay has, if it is `roster_version` or lists a key that was removed.
     pub forked_roster_version: Option<u64>,
-    /// The relays of the roster `forked_roster_version`.
+    /// The relays' rosters of the highest version, except the one of the query. A fork can have several.
     #[serde(skip)]
-    pub forked_relays: Vec<RelayInfo>,
+    pub other_rosters: Vec<Roster>,
     pub reachable_count: usize,
     /// The tangles with fewer than three confirmed copies on reachable relays.
     pub under_replicated_count: u64,
@@ -119,7 +119,7 @@ impl NetworkStatus {
             roster_version: roster.version,
             lost_roster_version: device_roster_version.filter(|&version| version > roster.version),
             forked_roster_version: None,
-            forked_relays: Vec::new(),
+            other_rosters: Vec::new(),
             reachable_count,
             under_replicated_count,
             may_have_unreachable_tangles,
