@@ -1,6 +1,7 @@
 //! `tangle log`.
 
 use std::collections::HashSet;
+use std::time::Duration;
 
 use axum::http::Method;
 use tangle_api::types::{Feed, Post, PostPage, PostState};
@@ -20,6 +21,7 @@ Examples:
   tangle log Garden --all --json | jq -r '.posts[].text'";
 
 const MAX_PAGE_LENGTH: u32 = 1000;
+const LAST_LINE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Print a feed's posts, oldest first
 ///
@@ -46,10 +48,15 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     // A single page is written after the session has ended, so that a pager does not keep the data directory locked.
     let mut deferred_bytes = Vec::new();
     let write = async |bytes: &[u8]| {
-        if args.all || args.follow {
-            return write_bytes_async(bytes).await;
+        if args.follow {
+            for line in bytes.split_inclusive(|&byte| byte == b'\n') {
+                write_bytes_async(line).await?;
+            }
+        } else if args.all {
+            write_bytes(bytes)?;
+        } else {
+            deferred_bytes.extend_from_slice(bytes);
         }
-        deferred_bytes.extend_from_slice(bytes);
         Ok(())
     };
     let read_log = async |session: &Session| {
@@ -67,7 +74,11 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     };
     let read_until_signal = async |session: &Session| match args.follow.then(ShutdownSignal::install).transpose()? {
         Some(mut shutdown) => tokio::select! {
-            () = shutdown.wait() => Ok(Vec::new()),
+            () = shutdown.wait() => {
+                // The empty write waits for the line that is being written.
+                let _ = tokio::time::timeout(LAST_LINE_TIMEOUT, write_bytes_async(&[])).await;
+                Ok(Vec::new())
+            }
             result = read_log(session) => result,
         },
         None => read_log(session).await,

@@ -23,12 +23,25 @@ pub async fn write_file<T>(
     file.commit().with_context(write_context)?;
     let rename_file = || {
         let short_path = TempPath::try_from_path(short_path)?;
-        if is_forced { short_path.persist(path) } else { short_path.persist_noclobber(path) }?;
+        if is_forced {
+            short_path.persist(path)?
+        } else {
+            rename_without_replacing(short_path, path)?
+        }
         File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all()
     };
     match rename_file() {
         Err(error) if error.kind() == ErrorKind::AlreadyExists => Err(create_exists_error(path)),
         result => result.with_context(write_context).map(|()| value),
+    }
+}
+
+fn rename_without_replacing(source: TempPath, path: &Path) -> std::io::Result<()> {
+    match source.persist_noclobber(path) {
+        Ok(()) => Ok(()),
+        Err(_) if path.symlink_metadata().is_ok() => Err(ErrorKind::AlreadyExists.into()),
+        // Some file systems, such as exFAT through FUSE, have neither `RENAME_NOREPLACE` nor hard links.
+        Err(error) => Ok(error.path.persist(path)?),
     }
 }
 
