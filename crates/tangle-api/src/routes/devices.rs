@@ -141,10 +141,11 @@ async fn revoke_key(
 ) -> ApiResult<Json<KeyRevocationResponse>> {
     let report = change_access(caller, AccessChange::RevokeKeys { keys: vec![key], is_cascading: cascade }).await?;
     let keys = caller.device.list_keys().await?;
+    let added_keys = BTreeSet::from_iter(&report.added_keys);
     Ok(Json(KeyRevocationResponse {
         id: report.id.to_string(),
         key: key.to_string(),
-        added_keys: convert_all(keys.into_iter().filter(|info| report.added_keys.contains(&info.key))),
+        added_keys: convert_all(keys.into_iter().filter(|info| added_keys.contains(&info.key))),
         added_members: group_by_feed(caller, &report.added_members, &report.removed_members).await?,
         former_members: group_by_feed(caller, &report.former_members, &[]).await?,
         pending_notice_feeds: format_ids(&report.pending_notice_feeds),

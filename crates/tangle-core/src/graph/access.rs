@@ -204,7 +204,12 @@ impl Graph {
         let grants = controls.filter_map(|control| authority.get_key_grant(control));
         let first_grants = grants.filter(|&grant| subjects.insert(authority.get_grant(grant).subject));
         let keys = first_grants.map(|grant| authority.get_grant_subject(grant).get_key());
-        keys.filter_map(|key| self.select_key_grant(identity, &key)).map(|grant| self.describe_key(grant)).collect()
+        keys.filter_map(|key| self.find_key(identity, &key)).collect()
+    }
+
+    /// Returns one entry of [`Graph::list_keys`].
+    pub fn find_key(&self, identity: &IdentityId, key: &PublicKey) -> Option<KeyInfo> {
+        self.select_key_grant(identity, key).map(|grant| self.describe_key(grant))
     }
 
     pub(super) fn describe_key(&self, grant: u32) -> KeyInfo {

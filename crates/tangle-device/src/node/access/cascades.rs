@@ -187,7 +187,7 @@ impl DeviceNode {
         let invited_grants = read_invited_grants(context, feed)?;
         let additions = context.engine.get_store_mut().read_uncommitted_graph(&feed, |graph| {
             let issuers = cascades.list_issuers(graph);
-            let announced = AnnouncedCascades::from_feed(graph, &context.identity.log, &issuers);
+            let announced = AnnouncedCascades::from_feed(graph, &context.identity.log, &issuers, &Default::default());
             let additions = graph
                 .list_late_additions(&issuers, &announced.list_issuers(), &invited_grants, &identity, first_index)
                 .into_iter();

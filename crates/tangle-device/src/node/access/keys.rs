@@ -118,11 +118,8 @@ pub(super) fn list_added_members(
 ) -> Result<Vec<Membership>> {
     let keys = select_device_keys(context, keys);
     let issuers = Issuers::Keys { identity: context.identity.id, keys: &keys, trusted_key: context.key };
-    let mut members = Vec::new();
-    for feed in feed_list.followed.union(&feed_list.unfollowed).filter(|_| !keys.is_empty()) {
-        members.extend(members::list_added_members(context, *feed, issuers)?);
-    }
-    Ok(members)
+    let feeds = feed_list.followed.union(&feed_list.unfollowed).filter(|_| !keys.is_empty());
+    members::list_added_members(context, feeds.copied(), issuers)
 }
 
 /// Lists the other people who lack a role that `keys` or `added_members` took from them, by feed.

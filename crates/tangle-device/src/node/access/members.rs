@@ -1,5 +1,6 @@
 //! Signing grants, removals and restorations in one feed.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use tangle_core::{Graph, IdentityId, Issuers, LapseCause, LapsedGrant, Role, TangleId, VerifiedPost};
@@ -135,17 +136,25 @@ pub(super) fn select_removable(graph: &Graph, revoker: &IdentityId, members: &[M
     members.iter().filter(|member| graph.may_remove(revoker, &member.identity)).cloned().collect()
 }
 
-/// Lists the members that `issuers` added to `feed`, by a grant or by an invite.
-pub(super) fn list_added_members(context: &mut Context, feed: TangleId, issuers: Issuers) -> Result<Vec<Membership>> {
-    let invited_grants = read_invited_grants(context, feed)?;
-    let cascades = cascades::StoredCascades::load(context, &feed);
-    let list_members = |graph: &Graph| {
-        let announced = AnnouncedCascades::from_feed(graph, &context.identity.log, &[issuers]);
-        let cascades = [cascades.list_issuers(graph), announced.list_issuers()].concat();
-        graph.list_added_members(issuers, &cascades, &invited_grants)
-    };
-    let members = context.engine.get_store_mut().read_uncommitted_graph(&feed, list_members)?;
-    Ok(members.into_iter().map(|member| Membership { feed, identity: member.identity, role: member.role }).collect())
+/// Lists the members that `issuers` added to `feeds`, by a grant or by an invite.
+pub(super) fn list_added_members(
+    context: &mut Context,
+    feeds: impl IntoIterator<Item = TangleId>,
+    issuers: Issuers,
+) -> Result<Vec<Membership>> {
+    let (mut memberships, key_cache) = (Vec::new(), OnceCell::new());
+    for feed in feeds {
+        let invited_grants = read_invited_grants(context, feed)?;
+        let cascades = cascades::StoredCascades::load(context, &feed);
+        let list_members = |graph: &Graph| {
+            let announced = AnnouncedCascades::from_feed(graph, &context.identity.log, &[issuers], &key_cache);
+            let cascades = [cascades.list_issuers(graph), announced.list_issuers()].concat();
+            graph.list_added_members(issuers, &cascades, &invited_grants)
+        };
+        let members = context.engine.get_store_mut().read_uncommitted_graph(&feed, list_members)?.into_iter();
+        memberships.extend(members.map(|member| Membership { feed, identity: member.identity, role: member.role }));
+    }
+    Ok(memberships)
 }
 
 /// Like [`index_invited_grants`], but an unreadable announcement does not prevent a revocation.
@@ -160,7 +169,7 @@ fn list_admin_additions(context: &mut Context, feed: TangleId, identities: &[Ide
     if identities.is_empty() {
         return Ok(Vec::new());
     }
-    list_added_members(context, feed, Issuers::Admins { identities, revocation: None })
+    list_added_members(context, [feed], Issuers::Admins { identities, revocation: None })
 }
 
 /// Returns the union of `posts` and this device's copies of an identity log, ancestors first.

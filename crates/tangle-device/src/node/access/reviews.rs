@@ -92,7 +92,7 @@ impl Reviews {
         if candidates.len() > previous_count || has_revocation && previous_count > 0 {
             let keys = list_recently_revoked_keys(context);
             let issuers = Issuers::Keys { identity, keys: &keys, trusted_key: own_key };
-            let added = list_added_members(context, feed, issuers)?.into_iter();
+            let added = list_added_members(context, [feed], issuers)?.into_iter();
             review.suspects = added.map(|member| member.identity).filter(|added| candidates.contains(added)).collect();
         }
         let review = context.get_store_mut().read_uncommitted_graph(&feed, |graph| {

@@ -7,6 +7,7 @@ mod clocks;
 mod departures;
 mod excess_uses;
 mod history;
+mod key_floods;
 mod limits;
 mod migration;
 
