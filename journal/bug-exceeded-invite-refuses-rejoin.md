@@ -14,7 +14,4 @@ also goes by the first grant, or it would revoke the new one. A device that has 
 
 **Tests.** `tests/cases/exceeded_invite_refuses_rejoin.py`, and `tests/device/invites/excess_uses.rs`.
 
-## Still open: stale_notice_refuses_other_device
-
-Another device of the person does not know that they used the invite, and takes the stale notice for a refusal. No fix was attempted. The Rust
-test of this name is an expected failure.
+For the person's other devices, see [stale_notice_refuses_other_device](bug-stale-notice-refuses-other-device.md).

@@ -16,4 +16,4 @@ that fix.
 A grant does not name its request. Until the expiry, a device with such a record also gives up the grant for a later request whose follow it
 lacks. The Rust test of this name is an expected failure.
 
-A related gap has no test: a `standard` device can leave with a pending request, but cannot sign the removal that gives up a late grant.
+A related gap is [standard_device_keeps_late_grant](bug-standard-device-keeps-late-grant.md).

@@ -1,5 +1,3 @@
-# Expected failure: the members are .*; the laptop has role
-# Racy: the phone must get the grant before the laptop's follow
 # Requires: root nft
 """A device that was stopped when its cancelled request expired gives up the role from a join after that expiry.
 

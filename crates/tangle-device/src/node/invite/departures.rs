@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tangle_core::{PublicKey, Role, TangleId};
+use tangle_core::{KeyLevel, PublicKey, Role, TangleId};
 use tangle_store::Store;
 use tangle_sync::Time;
 
@@ -130,16 +130,16 @@ impl Departure {
             return Ok(self);
         }
         let identity = context.identity.id;
-        // The request keys of an earlier release or another device are unknown. Any invite's grant then counts, until the expiry.
+        // The request keys of an earlier release or another device are unknown. Any invite's grant from before the expiry then counts.
         let request_keys = REQUEST_KEYS.get(context.get_store(), feed.as_bytes());
         let has_unknown_request = UNKNOWN_REQUESTS.get(context.get_store(), feed.as_bytes()).is_some();
         let (role, is_invited) = context.get_store_mut().read_uncommitted_graph(&feed, |graph| {
             let last_change = graph.list_role_changes(&identity).into_iter().max();
             let is_invited = last_change.and_then(|index| graph.get_control_post(index)).is_some_and(|post| {
-                request_keys
-                    .as_ref()
-                    .filter(|_| !has_unknown_request)
-                    .map_or(find_used_invite(post).is_some(), |keys| is_grant_for_request(graph, post, keys))
+                request_keys.as_ref().is_some_and(|keys| is_grant_for_request(graph, post, keys))
+                    || (has_unknown_request || request_keys.is_none())
+                        && find_used_invite(post).is_some()
+                        && Some(post.header().timestamp) <= self.request_expires_ms
             });
             (graph.get_role(&identity), is_invited)
         })?;
@@ -148,7 +148,11 @@ impl Departure {
             && feed_list.is_left(&feed)
             && (self.may_lack_grant || is_invited)
         {
-            context.sign_posts(now, feed, None, |composer, graph| composer.compose_removals(graph, &[identity]))?;
+            if context.identity.get_level() == Some(KeyLevel::Manage) {
+                context.sign_posts(now, feed, None, |composer, graph| composer.compose_removals(graph, &[identity]))?;
+            } else {
+                tracing::warn!(%feed, "a role was granted in a left feed, and only a `manage` key can give it up");
+            }
             UNKNOWN_REQUESTS.delete(context.get_store_mut(), feed.as_bytes());
             // Admins refuse every request that does not name this departure.
             return Ok(Self::default());

@@ -16,6 +16,7 @@ use super::mailbox::RepeatTimer;
 use super::message::{Answer, JoinRequest, NoticeSecret};
 use super::policy::list_departures;
 use super::ticket::FeedTicket;
+use super::uses::is_grant_for_request;
 use crate::error::log_failure;
 use crate::node::Context;
 use crate::node::feed_list::FeedList;
@@ -58,6 +59,8 @@ struct Attempt {
     has_synced_without_role: bool,
     /// It takes effect once the device has caught up on the feed, where a grant may be waiting.
     answer: Option<Answer>,
+    /// Whether a notice that the invite is used up has arrived since `answer`. It takes effect at the same time.
+    has_used_up_notice: bool,
 }
 
 impl Attempt {
@@ -71,6 +74,7 @@ impl Attempt {
             role_change_count: 0,
             has_synced_without_role: false,
             answer: None,
+            has_used_up_notice: false,
         }
     }
 }
@@ -215,17 +219,17 @@ impl Joins {
             let Join { ticket, reply_key, .. } = &self.joins[feed];
             let key = [reply_key, &attempt.notice_key].into_iter().find(|key| key.public_key().0 == *mailbox);
             let compute_tag = || NoticeSecret::from_ticket(ticket).compute_identity_tag(&context.identity.id);
-            // A notice from the other side of a partition lacks the person's exemption, so only an answer refuses them.
-            let is_exempt_from_notice = || {
-                *mailbox != reply_key.public_key().0
-                    && USED_INVITES.get(context.get_store(), feed.as_bytes()) == Some(ticket.answer_key)
-            };
+            let is_notice = || *mailbox != reply_key.public_key().0;
             match key.and_then(|key| Answer::open_message(&ticket.answer_key, key, message)) {
                 None => {}
                 Some(Answer::Refused { exempt, .. }) if exempt.contains(&compute_tag()) => {}
-                Some(Answer::Refused { reason: JoinRefusal::UsedUp, .. }) if is_exempt_from_notice() => {}
+                // A notice from the other side of a partition lacks a returning person's exemption, so only an answer refuses them.
+                Some(Answer::Refused { reason: JoinRefusal::UsedUp, .. }) if is_notice() => {
+                    attempt.has_used_up_notice =
+                        USED_INVITES.get(context.get_store(), feed.as_bytes()) != Some(ticket.answer_key);
+                }
                 Some(Answer::Outdated { departures }) => attempt.add_departures(departures),
-                answer => attempt.answer = answer,
+                answer => (attempt.answer, attempt.has_used_up_notice) = (answer, false),
             }
         }
     }
@@ -385,6 +389,19 @@ impl Attempt {
         }
         if let Some(Answer::Refused { reason, .. }) = self.answer {
             return Ok(Some(Err(reason)));
+        }
+        if self.has_used_up_notice {
+            // The person may have used the invite on another device.
+            let (identity, request_keys) = (context.identity.id, [join.ticket.derive_request_key().public_key()]);
+            let has_used_invite = context.get_store_mut().read_uncommitted_graph(&offer.feed, |graph| {
+                let mut posts =
+                    graph.list_role_changes(&identity).into_iter().filter_map(|index| graph.get_control_post(index));
+                posts.any(|post| is_grant_for_request(graph, post, &request_keys))
+            })?;
+            if !has_used_invite {
+                return Ok(Some(Err(JoinRefusal::UsedUp)));
+            }
+            self.has_used_up_notice = false;
         }
         // The grant may have been signed in time, and be waiting at a relay.
         if offer.rendezvous.network.is_some() && !connectivity.gateway.is_connected() {

@@ -283,3 +283,47 @@ fn leaving_gives_up_a_grant_that_does_not_link_its_announcement() {
     reconnect_device(&mut world, owner);
     assert_eq!(find_role(&mut world, owner, feed, phone), None);
 }
+
+#[test]
+fn a_device_that_missed_its_requests_expiry_keeps_the_role_from_a_later_invite() {
+    let (mut world, owner, feed, phone, ticket) = start_pending_join();
+    let laptop = add_synced_device(&mut world, phone);
+    assert_eq!(use_invite(&mut world, laptop, &ticket), Ok(JoinState::Pending));
+    cancel_join(&mut world, phone, feed, true);
+    world.set_online(phone, false);
+    world.network.run_for(LIFETIME);
+    reconnect_device(&mut world, owner);
+    let ticket = issue_invite(&mut world, owner, feed, 1);
+    [owner, laptop].into_iter().for_each(|host| world.set_online(host, false));
+    super::excess_uses::join_directly(&mut world, laptop, owner, &ticket);
+    [owner, phone].into_iter().for_each(|host| reconnect_device(&mut world, host));
+    assert_eq!(find_role(&mut world, owner, feed, phone), Some(Role::Writer));
+}
+
+/// Returns the world, the owner, the feed, and a `standard` device whose cancelled request has been granted.
+fn grant_after_standard_device_left() -> (World, HostId, TangleId, HostId) {
+    let (mut world, owner, feed) = start_feed();
+    let (ticket, phone) = (issue_invite(&mut world, owner, feed, 1), world.add_person());
+    let laptop = add_synced_device(&mut world, phone);
+    world.set_online(owner, false);
+    assert_eq!(use_invite(&mut world, laptop, &ticket), Ok(JoinState::Pending));
+    world.set_online(laptop, false);
+    cancel_join(&mut world, laptop, feed, true);
+    [owner, laptop].into_iter().for_each(|host| reconnect_device(&mut world, host));
+    (world, owner, feed, laptop)
+}
+
+#[test]
+fn a_standard_device_stops_checking_a_left_feed_whose_role_it_cannot_give_up() {
+    let (mut world, _, feed, laptop) = grant_after_standard_device_left();
+    world.network.run_for(2 * LIFETIME);
+    assert!(!world.get_node(laptop).get_store().contains_tangle(&feed));
+}
+
+/// An expected failure: journal/bug-standard-device-keeps-late-grant.md.
+#[test]
+#[should_panic(expected = "the person who left has a role")]
+fn standard_device_keeps_late_grant() {
+    let (mut world, owner, feed, laptop) = grant_after_standard_device_left();
+    assert_eq!(find_role(&mut world, owner, feed, laptop), None, "the person who left has a role");
+}

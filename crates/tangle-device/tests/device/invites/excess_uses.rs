@@ -150,15 +150,19 @@ fn all_remaining_members_of_an_exceeded_invite_return_in_one_batch() {
     assert_eq!(members.map(|member| get_join_state(&mut world, member)), [JOINED; 5]);
 }
 
-/// An expected failure: journal/bug-exceeded-invite-refuses-rejoin.md.
 #[test]
-#[should_panic(expected = "a stale notice refuses the other device")]
-fn stale_notice_refuses_other_device() {
-    let (mut world, feed, admins, newcomers, ticket) = exceed_invite(None, None);
-    admins.into_iter().rev().chain(newcomers).for_each(|host| reconnect_device(&mut world, host));
-    let laptop = add_synced_device(&mut world, newcomers[0]);
-    remove_member(&mut world, newcomers[0], feed, newcomers[0]);
-    admins.into_iter().for_each(|admin| world.set_online(admin, false));
-    let state = use_invite(&mut world, laptop, &ticket);
-    assert_ne!(state, Ok(create_refusal(JoinRefusal::UsedUp)), "a stale notice refuses the other device");
+fn a_stale_notice_does_not_refuse_another_device_of_a_returning_member() {
+    for is_paired_after_leaving in [false, true] {
+        let (mut world, feed, admins, newcomers, ticket) = exceed_invite(None, None);
+        admins.into_iter().rev().chain(newcomers).for_each(|host| reconnect_device(&mut world, host));
+        let laptop = (!is_paired_after_leaving).then(|| add_synced_device(&mut world, newcomers[0]));
+        world.call(newcomers[0], |node, now| node.leave_feed(now, feed)).unwrap();
+        world.network.run_for(3 * TIMEOUT);
+        let laptop = laptop.unwrap_or_else(|| add_synced_device(&mut world, newcomers[0]));
+        admins.into_iter().for_each(|admin| world.set_online(admin, false));
+        assert_eq!(use_invite(&mut world, laptop, &ticket), Ok(JoinState::Pending));
+        assert_eq!(add_newcomer(&mut world, &ticket).1, create_refusal(JoinRefusal::UsedUp));
+        reconnect_device(&mut world, admins[0]);
+        assert_eq!(get_join_state(&mut world, laptop), JOINED);
+    }
 }
