@@ -11,10 +11,10 @@ named them.
 
 **Test.** `a_cascade_reports_the_former_role_of_a_member_whom_the_thief_removed_and_granted_again`, which failed before the fix.
 
-## Still open: restore_omits_regranted_member
+For `feed restore`, see [restore_omits_regranted_member](bug-restore-omits-regranted-member.md).
 
-`feed restore` goes by the feed alone, where a cascade's removal looks like a deliberate one. The Rust test of this name is an expected
-failure.
+## Still open: restore_omits_remaining_admins_removals
 
-Three smaller gaps have no test. A repeated cascade omits those whom a removed accomplice had removed. After a plain revocation, `feed
-restore --list` omits those whom the remaining accomplice removed. That command also fails if the thief has unfollowed the feed.
+After a revocation without a cascade, the report names those whom an added admin removed, and `feed restore --list` omits them while that admin
+stays. No fix was attempted: such a revocation also retires honest devices, and the list would then offer everyone whom their admins ever remove.
+The Rust test of this name is an expected failure.

@@ -67,15 +67,92 @@ fn thief_retires_cascade_signer() {
     assert_eq!(find_member_role(&mut world, phone, feed, member), Some(Role::Writer), "the honest member is removed");
 }
 
-/// An expected failure: journal/bug-cascade-hides-regranted-members.md.
 #[test]
-#[should_panic(expected = "the member cannot be restored")]
-fn restore_omits_regranted_member() {
+fn a_member_whom_the_thief_removed_and_granted_again_is_restored_only_by_name() {
     let (mut world, phone, feed, _) = remove_regranted_member();
-    let grants = world.get_node(phone).get_store_mut().read_graph(&feed, |graph| graph.list_lapsed_grants()).unwrap();
-    assert!(!grants.is_empty(), "the member cannot be restored");
+    let laptop = add_synced_device(&mut world, phone);
+    let grants = world.get_node(phone).list_lapsed_members(feed).unwrap();
+    assert_eq!(Vec::from_iter(grants.iter().map(|grant| grant.role)), [Role::Writer]);
+    assert_eq!(world.get_node(laptop).list_lapsed_members(feed).unwrap(), grants);
+    for (identities, expected) in [(vec![], None), (vec![grants[0].identity], Some(Role::Writer))] {
+        world.change_access(phone, AccessChange::Restore { feed, identities, max_role: None }).unwrap();
+        world.network.run_for(TIMEOUT);
+        assert_eq!(world.find_role(phone, feed, grants[0].identity), expected);
+    }
+    assert_eq!(world.get_node(phone).list_lapsed_members(feed).unwrap(), []);
 }
 
+#[test]
+fn a_regranted_member_is_not_restorable_after_a_deliberate_removal() {
+    for removal_step in 0..3 {
+        let (mut world, phone, feed) = start_feed();
+        let stolen = add_synced_device(&mut world, phone);
+        let member = add_synced_member(&mut world, phone, feed, Role::Writer);
+        for step in 0..3 {
+            match step {
+                0 => remove_member(&mut world, stolen, feed, member),
+                1 => world.add_member(stolen, feed, member, Role::Reader),
+                _ => run_key_cascade(&mut world, phone, stolen),
+            }
+            world.network.run_for(TIMEOUT);
+            if step == removal_step {
+                remove_member(&mut world, phone, feed, member);
+            }
+        }
+        assert_eq!(world.get_node(phone).list_lapsed_members(feed).unwrap(), [], "removal_step {removal_step}");
+    }
+}
+
+/// Returns the owner's device, the feed, and the stolen device whose accomplice has removed a writer.
+fn remove_member_by_accomplice() -> (World, HostId, TangleId, HostId) {
+    let (mut world, phone, feed) = start_feed();
+    let stolen = add_synced_device(&mut world, phone);
+    let member = add_synced_member(&mut world, phone, feed, Role::Writer);
+    let accomplice = add_synced_member(&mut world, stolen, feed, Role::Admin);
+    remove_member(&mut world, accomplice, feed, member);
+    (world, phone, feed, stolen)
+}
+
+#[test]
+fn a_repeated_cascade_reports_the_roles_that_a_removed_accomplice_took() {
+    let (mut world, phone, _, stolen) = remove_member_by_accomplice();
+    for _ in 0..2 {
+        let keys = vec![world.get_node(stolen).get_key()];
+        let report = world.change_access(phone, AccessChange::RevokeKeys { keys, is_cascading: true }).unwrap();
+        assert_eq!(Vec::from_iter(report.unwrap().former_members.iter().map(|member| member.role)), [Role::Writer]);
+    }
+}
+
+/// An expected failure: journal/bug-cascade-hides-regranted-members.md.
+#[test]
+#[should_panic(expected = "the reported member cannot be restored")]
+fn restore_omits_remaining_admins_removals() {
+    let (mut world, phone, feed, stolen) = remove_member_by_accomplice();
+    assert_eq!(world.revoke_device(phone, stolen).former_members.len(), 1);
+    let grants = world.get_node(phone).list_lapsed_members(feed).unwrap();
+    assert_eq!(grants.len(), 1, "the reported member cannot be restored");
+}
+
+#[test]
+fn a_member_is_restored_in_a_feed_that_the_thief_has_unfollowed() {
+    let (mut world, phone, feed) = start_feed();
+    let stolen = add_synced_device(&mut world, phone);
+    let [member, writer] = [(); 2].map(|()| add_synced_member(&mut world, phone, feed, Role::Writer));
+    remove_member(&mut world, stolen, feed, member);
+    world.call(stolen, |node, now| node.unfollow_feed(now, feed)).unwrap();
+    world.network.run_for(TIMEOUT);
+    world.revoke_device(phone, stolen);
+    world.network.run_for(LIFETIME);
+    let post = world.publish(writer, feed, 1).unwrap()[0];
+    world.network.run_for(TIMEOUT);
+    assert!(!world.get_node(phone).is_feed_followed(&feed));
+    let identities = vec![world.get_node(phone).list_lapsed_members(feed).unwrap()[0].identity];
+    world.change_access(phone, AccessChange::Restore { feed, identities, max_role: None }).unwrap();
+    world.network.run_for(TIMEOUT);
+    assert_eq!(find_role(&mut world, writer, feed, member), Some(Role::Writer));
+    let [text, expected] = [member, writer].map(|host| world.get_node(host).get_signed_text(feed, post).unwrap());
+    assert_eq!(text, Some(expected.unwrap()));
+}
 #[test]
 fn a_cascade_reports_the_former_role_of_a_member_whom_the_thief_removed_and_granted_again() {
     assert_eq!(remove_regranted_member().3, [Role::Writer]);
