@@ -9,6 +9,7 @@ for each feed, which was 73% of the profile. `is_signer_retired` listed them for
 keys for each key.
 
 **Fix.** The own log is read at most once for all feeds, and only if one links an own record. A signer's chain is looked up key by key.
+So are the keys of `select_device_keys`, which each repetition of a parked step calls.
 
 **Tests.** `tests/device/invites/key_floods.rs` counts allocated bytes. Before the fix, 60 feeds multiplied the cost of 200 keys by 4.6,
 and 60 records by 21.

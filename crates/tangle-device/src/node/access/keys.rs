@@ -199,9 +199,8 @@ fn find_taken_role(
 
 /// Returns `keys` without the app keys, which can add nothing.
 pub(super) fn select_device_keys(context: &Context, keys: &[PublicKey]) -> Vec<PublicKey> {
-    let log_keys = context.identity.log.list_keys(&context.identity.id).into_iter();
-    let device_keys: BTreeSet<_> = log_keys.filter(|info| info.level > KeyLevel::App).map(|info| info.key).collect();
-    keys.iter().copied().filter(|key| device_keys.contains(key)).collect()
+    let find_key = |key: &PublicKey| context.identity.log.find_key(&context.identity.id, key);
+    keys.iter().filter_map(find_key).filter(|info| info.level > KeyLevel::App).map(|info| info.key).collect()
 }
 
 fn list_added_keys(context: &Context, keys: &[PublicKey]) -> Vec<PublicKey> {
