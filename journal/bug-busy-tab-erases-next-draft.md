@@ -1,4 +1,4 @@
-# busy_tab_erases_next_draft
+# busy_tab_erases_next_draft (open)
 
 **Found by** a model that tested the page's drafts.
 
@@ -7,11 +7,11 @@ post repeats, but the new draft is gone in all tabs.
 
 **Cause**, by reading. `#queuePost` removes the draft's record before the tab has had the storage events that replace its copy.
 
-**Fix.** The browser still sends the busy tab the events of the writes that it has replaced. If the last event differs from the stored value,
-and that value is still the one that its Send wrote, the tab stores the event's value again. Any later change in that tab ends this.
-
-**Limit.** The other tab shows an empty draft until the busy tab has handled those events. Text that is typed there meanwhile replaces the draft.
+**Tried and undone.** The busy tab still gets the events of the writes that it has replaced. It stored the last event's value again, if
+the stored value was still the one that its Send wrote. That passed the test. But every Send stores the same value, so a busy tab took
+another's Send for its own, and erased the characters typed next: "113 kg" was published as "3 kg". That is worse, and
+`tests/cases/busy_tab_overwrites_typed_draft.py` guards against it. Another attempt must identify a write by a unique token.
 
 **Rejected.** Restoring in the tab that has the newer draft. It may have closed, and a frozen third tab would restore the draft again later.
 
-**Test.** The case of this name. It failed 3 of 3 runs before the fix, and passed 6 of 6 after it.
+**Test.** The case of this name, an expected failure.

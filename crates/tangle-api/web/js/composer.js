@@ -10,7 +10,6 @@ import {
   draftEvents,
   getDraft,
   listPendingPosts,
-  markDraftWriteProvisional,
   removePendingPost,
   updateDraft,
   updatePendingPost,
@@ -260,8 +259,6 @@ export class Composer {
       if (mode.editedId) discardEdit(draft, mode.editedId);
       else Object.assign(draft, { text: "", mode: {}, files: [], keepsOriginals: false });
     });
-    // A busy tab has cleared its outdated copy, and with it any draft that another tab has written since.
-    markDraftWriteProvisional(feedId);
     this.#input.focus();
     sendPendingPosts(identity);
   }

@@ -72,33 +72,8 @@ export function updateDraft(feedId, change) {
   change(draft);
   draft.draftId = draft.text || draft.files.length ? (draft.draftId ?? generateId()) : undefined;
   writeRecord(DRAFT_PREFIX + feedId, JSON.stringify(draft) === JSON.stringify(createDraft()) ? null : draft);
-  provisionalWrites.delete(DRAFT_PREFIX + feedId);
   announceChange();
 }
-
-/** @type {Map<string, {writtenJson: string | null, reportedJson?: string | null}>} By storage key. */
-const provisionalWrites = new Map();
-
-/** @param {string} feedId If this tab's last write of its draft has replaced a concurrent one, that one is restored. */
-export function markDraftWriteProvisional(feedId) {
-  provisionalWrites.set(DRAFT_PREFIX + feedId, { writtenJson: localStorage.getItem(DRAFT_PREFIX + feedId) });
-}
-
-// A write that this tab has replaced unseen still has its event, but does not change the stored value.
-window.addEventListener("storage", async ({ key, newValue }) => {
-  if (key === null) return provisionalWrites.clear();
-  const write = provisionalWrites.get(key);
-  if (!write) return;
-  write.reportedJson = newValue;
-  await waitForStorageEvents();
-  if (provisionalWrites.get(key) !== write || write.reportedJson !== newValue) return;
-  if (localStorage.getItem(key) !== write.writtenJson) provisionalWrites.delete(key);
-  else if (newValue !== write.writtenJson) {
-    writeRecord(key, JSON.parse(newValue ?? "null"));
-    write.writtenJson = newValue;
-    announceChange();
-  }
-});
 
 /** @type {(draft: Draft, postId: string) => void} */
 export function discardEdit(draft, postId) {
@@ -164,7 +139,6 @@ export function migrateDraft(feedId, identity) {
 
 /** Deletes all drafts and queued posts, with their files. */
 export async function deleteAllDrafts() {
-  provisionalWrites.clear();
   const deletions = [deleteAllRecords(), deleteAllFiles()];
   announceChange();
   await Promise.all(deletions);
