@@ -1,6 +1,6 @@
 # flooded_identity_log_delays_post
 
-**Found by** the simulator, seed 11420745 at 31b5169.
+**Found by** the simulator, seed 11420745 at 31b5169, and again by seed 13018560 at 5972cb8.
 
 **Symptom.** At 50 kbit/s, the first post after a member's removal was not saved within 60 s.
 

@@ -30,3 +30,8 @@ the post arrives when the partition ends.
 
 **Tests.** `two_substitutes_behind_a_partition_hide_no_saved_post` is the expected failure.
 `feeds_are_current_while_one_zone_is_silent` is what the fourth attempt broke.
+
+**With a suspended home.** The simulator's seed 13004213 at 5972cb8 is this bug too. One home was absent for weeks, returned behind a partition,
+and saved a post with the second. The third still took it for suspended, and formed a quorum with two substitutes, 0.1 s after the partition's end
+and before the relays had reconnected. It cannot tell that from two dead homes, which is the case that suspension exists for. No fix was tried.
+`a_suspended_home_that_returns_behind_a_partition_hides_no_saved_post` is the expected failure.

@@ -259,3 +259,60 @@ fn a_removed_members_restore_is_saved_without_an_edit_that_its_device_cannot_rea
     world.set_online(phone, true);
     world.wait_until(phone, |node| node.get_unsaved_count() == 0);
 }
+
+/// The known issue `removed_members_edit_stays_unsaved`. The phone may read the post's removal, but not its undoing.
+///
+/// ```text
+/// post ─┬─ edit (phone)
+///       └─ removal (admin) ── revoke (admin) ── the removal's undoing
+/// ```
+#[test]
+#[should_panic(expected = "the edit is unsaved with is_restored true")]
+fn a_removed_members_late_edit_is_saved_after_a_restore_that_it_cannot_read() {
+    for is_restored in [false, true] {
+        let mut world = World::start();
+        let (admin, phone, feed) = world.create_shared_feed(tangle_core::Role::Writer);
+        let post = (feed, world.publish(phone, feed, 1).unwrap()[0]);
+        world.network.run_for(TIMEOUT);
+        world.set_online(phone, false);
+        change_post(&mut world, phone, post, PostChange::Edit { text: LATE_TEXT.into() });
+        change_post(&mut world, admin, post, PostChange::Remove);
+        let identity = world.get_node(phone).get_identity();
+        world.call(admin, |node, now| node.revoke_members(now, feed, vec![identity])).unwrap();
+        if is_restored {
+            change_post(&mut world, admin, post, PostChange::SetHidden { is_hidden: false });
+        }
+        world.network.run_for(TIMEOUT);
+        world.set_online(phone, true);
+        world.network.run_for(Duration::from_secs(120));
+        assert!(world.get_node(phone).get_unsaved_count() == 0, "the edit is unsaved with is_restored {is_restored}");
+    }
+}
+
+/// ```text
+/// post ─┬─ edit (phone)
+///       └─ deletion (laptop) ─┬─ revoke (admin)
+///                             └─ restore (stolen laptop)
+/// ```
+#[test]
+fn a_revoked_keys_restore_releases_no_late_edit_of_a_removed_member() {
+    let mut world = World::start();
+    let (admin, phone, feed) = world.create_shared_feed(tangle_core::Role::Writer);
+    let laptop = world.link_device(phone);
+    let post = (feed, world.publish(phone, feed, 1).unwrap()[0]);
+    world.network.run_for(TIMEOUT);
+    world.set_online(phone, false);
+    change_post(&mut world, phone, post, PostChange::Edit { text: LATE_TEXT.into() });
+    change_post(&mut world, laptop, post, PostChange::Delete);
+    world.set_online(laptop, false);
+    let identity = world.get_node(phone).get_identity();
+    world.call(admin, |node, now| node.revoke_members(now, feed, vec![identity])).unwrap();
+    change_post(&mut world, laptop, post, PostChange::Restore);
+    world.revoke_device(phone, laptop);
+    for host in [laptop, phone] {
+        world.set_online(host, true);
+        world.network.run_for(TIMEOUT);
+    }
+    let rendered = get_post(&mut world, admin, post);
+    assert_eq!((rendered.state, rendered.text.as_str()), (TextState::Missing, ""));
+}

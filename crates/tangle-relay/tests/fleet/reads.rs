@@ -5,7 +5,7 @@ use std::time::Duration;
 use tangle_core::TangleId;
 use tangle_virtual::{DutyCycle, HostId, Stop};
 
-use crate::fleet::{Fleet, create_posts, get_tangle};
+use crate::fleet::{CONVERGENCE_TIMEOUT, Fleet, create_posts, get_tangle};
 
 const SUSPENSION_TIME: Duration = Duration::from_secs(16 * 60);
 
@@ -154,6 +154,30 @@ fn a_feed_with_two_absent_homes_is_current_once_one_of_them_is_suspended() {
             relays[2..].iter().for_each(|&index| fleet.start_relay(index));
         }
     }
+}
+
+/// The known issue `substitute_saves_claim_current`, with a suspended home as the substitute.
+#[test]
+#[should_panic(expected = "the reader is current without the saved post")]
+fn a_suspended_home_that_returns_behind_a_partition_hides_no_saved_post() {
+    let mut fleet = Fleet::start(5);
+    let (author, feeds) = fleet.start_author(1);
+    let relays = fleet.rank_relays(&feeds[0]);
+    fleet.network.run_for(Duration::from_secs(1));
+    fleet.kill_relay(relays[0]);
+    fleet.network.run_for(SUSPENSION_TIME);
+    let partitioned_hosts = [author, fleet.hosts[relays[0]], fleet.hosts[relays[1]]];
+    fleet.network.partition_hosts(&partitioned_hosts);
+    fleet.start_relay(relays[0]);
+    fleet.network.run_for(CONVERGENCE_TIMEOUT);
+    fleet.publish_post(author, feeds[0], 10);
+    fleet.wait_until_saved(author);
+    let reader = fleet.start_follower(&feeds);
+    // The first call has not cut the links of the reader.
+    fleet.network.partition_hosts(&partitioned_hosts);
+    fleet.network.run_for(CONVERGENCE_TIMEOUT);
+    let feed = fleet.get_device(reader).get_feed(feeds[0]).unwrap();
+    assert!(!feed.is_current || feed.post_count == 1, "the reader is current without the saved post");
 }
 
 #[test]
