@@ -12,5 +12,5 @@
 | 10010387 | A removed member's own post stayed unsaved | Its device was rolled back to before the removal, and signed after its grace period. That is a [second copy](../docs/authorization.md#late-posts) of the device | A revocation that a device has ever stored ends its final heads |
 | 11201797 | A message had no event | The client took a batch whose deferrals were not committed, just before a power loss. The API waits for that commit | Clients take no batch before its barrier |
 | 11056349 | Damage cost a device five posts | Its person had left the feed. The repair took those posts from the log, and the device then deleted the feed. It had signed none of them, and five relays had stored each | Such a post counts as deleted with its feed if three relays have stored it |
-| 11411461 at 31b5169 | An own post stayed unsaved | A removal took its header past a quota, and damage then destroyed the only body. `a_lost_text_is_reported_until_its_post_is_deleted` shows that the status names the remedy | A post may stay unsaved if the damage hit it, no relay ever had its body, and no machine has |
+| 11411461 at 31b5169 | An own post stayed unsaved | A removal took its header past a quota, and damage then destroyed the only body. `a_lost_text_is_reported_until_its_post_is_deleted` shows that the status names the remedy | None. An exemption for damaged bodies also excused a byte that must be corrected, so a reviewing model rejected it |
 | 12030043 at 31b5169 | A pairing failed without faults, as expired | The clocks of two of the three relays were 23 hours ahead, and healing resets no clock | None |

@@ -302,9 +302,7 @@ impl World {
             let may_be_refused =
                 self.may_refuse_upload(host, *tangle, id, fleet_posts.get(tangle).unwrap_or(&History::new()));
             ensure!(
-                may_be_refused
-                    || self.has_lost_own_file(host, (*tangle, *id))
-                    || self.has_destroyed_only_body(host, tangle, id),
+                may_be_refused || self.has_lost_own_file(host, (*tangle, *id)),
                 "own post {id} of tangle {tangle} is not saved"
             );
         }

@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
-use tangle_core::{PostId, TangleId};
 use tangle_store::{Disk, FileName};
 use tangle_virtual::HostId;
 
@@ -23,13 +22,6 @@ pub enum Damage {
 }
 
 impl World {
-    /// Tells whether the damage on `host` hit the post `id`, whose body no relay has ever stored and no machine has.
-    pub fn has_destroyed_only_body(&self, host: HostId, tangle: &TangleId, id: &PostId) -> bool {
-        self.machines[host.0].damaged_posts.contains(id)
-            && self.ledger.count_body_holders(*tangle, *id) == 0
-            && !self.machines.iter().any(|machine| self.ledger.has_body(machine.host, tangle, id))
-    }
-
     /// Damages a random file, and finds the posts whose record that can be in by their signatures.
     pub fn inject_damage(&mut self, host: HostId, damage: Damage) -> Result<()> {
         let machine = &mut self.machines[host.0];
@@ -65,7 +57,6 @@ impl World {
 
         let neighbors = [(0..=start).rev().find_map(find_id), (start..bytes.len()).find_map(find_id)];
         machine.posts_near_damage = neighbors.into_iter().flatten().copied().collect();
-        machine.damaged_posts.extend(&machine.posts_near_damage);
         tracing::info!("{damage:?} at {start}..{} of {name}, near {:?}", start + length, machine.posts_near_damage);
         Ok(())
     }

@@ -56,8 +56,6 @@ pub struct Machine {
     pub observed_counts: (u64, u64),
     /// Durable posts of the device's own key and app keys that it has not yet called saved.
     pub unsaved_posts: BTreeSet<(TangleId, PostId)>,
-    /// All posts that have ever been in `posts_near_damage`.
-    pub damaged_posts: BTreeSet<PostId>,
     pub expected_verdicts: Vec<ExpectedVerdict>,
     /// Members-only feeds that the device got without a role while a relay, which can read them, was dishonest.
     pub leaked_feeds: BTreeSet<TangleId>,
@@ -117,7 +115,6 @@ impl Machine {
             is_dishonest_device: false,
             observed_counts: (0, 0),
             unsaved_posts: BTreeSet::new(),
-            damaged_posts: BTreeSet::new(),
             expected_verdicts: Vec::new(),
             leaked_feeds: BTreeSet::new(),
         }
