@@ -132,6 +132,7 @@ impl From<tangle_device::Status> for Status {
             unsaved_count: status.unsaved_count,
             is_uploading: false,
             is_syncing_with_peers: false,
+            peer_interruption_number: 0,
             bytes_sent: status.bytes_sent,
             bytes_received: status.bytes_received,
             feed_count: status.feed_count as u64,

@@ -31,7 +31,12 @@ pub async fn get_status(caller: Caller, Query(query): Query<StatusQuery>) -> Api
     let Some(app) = caller.app else {
         let add_transfers = move |node: &mut DeviceNode, _| {
             let is_uploading = node.is_renaming() || node.is_uploading() || node.is_delivering_revocations();
-            Ok(Status { is_uploading, is_syncing_with_peers: node.is_syncing_with_peers(), ..status })
+            Ok(Status {
+                is_uploading,
+                is_syncing_with_peers: node.is_syncing_with_peers(),
+                peer_interruption_number: node.get_peer_interruption_number(),
+                ..status
+            })
         };
         return Ok(Json(caller.device.call(add_transfers).await?));
     };

@@ -61,6 +61,9 @@ pub struct Status {
     /// Whether an exchange of posts with a device on the local network is unfinished.
     #[serde(default)]
     pub is_syncing_with_peers: bool,
+    /// The sequence number of the latest such exchange that lost its connection and has not resumed, or 0.
+    #[serde(default)]
+    pub peer_interruption_number: u64,
     /// The number of unsaved posts of which another device has reported a copy.
     #[serde(default)]
     pub peer_copy_count: u64,

@@ -71,7 +71,7 @@ impl Device {
             return Ok(bytes);
         }
         let read = move |node: &mut DeviceNode| {
-            let has_source = node.is_relay_expected() || !node.context.engine.list_channels(&id.feed).is_empty();
+            let has_source = node.is_relay_expected() || node.has_feed_channel(&id.feed);
             Ok(Some(node.read_attachment(now, id, offset)?).filter(|bytes| bytes.is_some() || !has_source))
         };
         Ok(self.wait_until(PART_TIMEOUT, read).await?.flatten().ok_or(AttachmentError::Unavailable { id: id.post })?)

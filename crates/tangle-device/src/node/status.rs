@@ -62,6 +62,16 @@ impl DeviceNode {
         self.peers.has_live_transfer(&self.context.engine)
     }
 
+    /// Returns the sequence number of the latest such exchange that lost its connection and has not resumed, or 0.
+    pub fn get_peer_interruption_number(&self) -> u64 {
+        self.peers.get_interruption_number()
+    }
+
+    /// Tells whether a relay or another device has an open channel for `feed`.
+    pub fn has_feed_channel(&self, feed: &tangle_core::TangleId) -> bool {
+        !self.context.engine.list_channels(feed).is_empty()
+    }
+
     /// Returns the person's display name.
     pub fn get_display_name(&self) -> Option<&str> {
         self.context.identity.name.as_deref()

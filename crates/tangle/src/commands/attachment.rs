@@ -3,14 +3,19 @@
 use std::fs::{File, Metadata};
 use std::io::{IsTerminal, Read, Write};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use anyhow::Context as _;
 use serde_json::json;
 use tangle_api::types::{Attachment, CreatePostRequest, PostDetail};
 use tangle_core::AttachmentError;
 use tangle_core::limits::{MAX_ATTACHMENT_BYTES, MAX_ATTACHMENTS};
+use tangle_device::error::NetworkError;
+use tangle_device::view::AttachmentId;
+use tangle_device::{DeviceNode, Error};
 
 use super::archive::download;
+use super::sync::LOCAL_IDLE_TIMEOUT;
 use crate::context::Context;
 use crate::error::{WithHint, create_error};
 use crate::output::format::{format_bytes, format_count};
@@ -18,6 +23,7 @@ use crate::output::{create_exists_error, escape_line, write_bytes, write_file};
 use crate::session::{PeerOptions, Session, encode_component};
 
 const MAX_FILE_NAME_BYTES: usize = 255;
+const DISCOVERY_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Save the files of a post
 ///
@@ -48,6 +54,10 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
         let post = session.client.get::<PostDetail>(&format!("/v1/posts/{}", encode_component(&args.post))).await?.post;
         let mut saved_files = Vec::new();
         for (index, path) in select_files(&args, &post.attachments)? {
+            if !args.peers.no_discovery {
+                let id = AttachmentId { feed: post.feed.parse()?, post: post.id.parse()?, index };
+                wait_for_discovery(session, id, post.attachments[index].byte_count).await?;
+            }
             let route = format!("/v1/posts/{}/attachments/{index}", post.id);
             if is_stdout {
                 download(session, &route, write_bytes).await?;
@@ -61,8 +71,7 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
         }
         Ok(saved_files)
     };
-    let saved_files =
-        Session::open_with(context, args.peers.get_device_options(context), None).await?.run_synced(save_files).await?;
+    let saved_files = open_session(context, &args.peers).await?.run_synced(save_files).await?;
     if is_stdout {
         return Ok(());
     }
@@ -74,6 +83,36 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
             .map(|(byte_count, path)| format!("Wrote {} to {}.", format_bytes(*byte_count), escape_line(path)));
         Vec::from_iter(lines).join("\n")
     })
+}
+
+/// Falls back to a free port if that of `peers.listen` is in use, since a download needs no fixed address.
+async fn open_session(context: &Context, peers: &PeerOptions) -> anyhow::Result<Session> {
+    let mut options = peers.get_device_options(context);
+    match Session::open_with(context, options.clone(), None).await {
+        Err(error) if matches!(error.downcast_ref(), Some(Error::Network(NetworkError::Transport { .. }))) => {
+            options.listen_address = Some((peers.listen.ip(), 0).into());
+            Session::open_with(context, options, None).await
+        }
+        result => result,
+    }
+}
+
+/// Lets a device in this process that has no relay discover a member of the feed, unless it has the file's last byte.
+async fn wait_for_discovery(session: &Session, id: AttachmentId, byte_count: u32) -> anyhow::Result<()> {
+    let Some(device) = &session.device else { return Ok(()) };
+    let needs_source = move |node: &mut DeviceNode, now| {
+        let last_offset = byte_count.saturating_sub(1);
+        Ok(!node.has_feed_channel(&id.feed) && node.read_attachment(now, id, last_offset)?.is_none())
+    };
+    let deadline = Instant::now() + LOCAL_IDLE_TIMEOUT;
+    // The download itself reports a read error, with its hint.
+    while Instant::now() < deadline
+        && !session.get_status().await?.is_connected
+        && device.call(needs_source).await.unwrap_or(false)
+    {
+        tokio::time::sleep(DISCOVERY_POLL_INTERVAL).await;
+    }
+    Ok(())
 }
 
 /// Returns the index and the destination of each attachment that `args` names.

@@ -29,9 +29,13 @@ const PEER_JOIN_TIMEOUT: Duration = Duration::from_secs(8);
 /// Bounds the wait for the receipts of other people's posts, which the relays may never sign.
 const CARRIED_RECEIPT_TIMEOUT: Duration = Duration::from_secs(15);
 /// A sync on the local network ends after this long without progress. It covers discovery and the probes of 200 devices.
-const LOCAL_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
+pub const LOCAL_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Transferring this much counts as progress. Heartbeats take minutes to reach it.
 const LOCAL_PROGRESS_BYTES: u64 = 16 * 1024;
+/// This much traffic per new post does not prolong a finished exchange. The excess may belong to a file.
+const LIVE_POST_BYTES: u64 = 8 * 1024;
+/// A transfer that is shorter than this may be a live post's, and does not prolong the exchange after its end.
+const LIVE_POST_DURATION: Duration = Duration::from_secs(2);
 /// An unfinished exchange fails after this long without progress.
 const LOCAL_STALL_TIMEOUT: Duration = Duration::from_secs(15);
 /// Ends the sync in a feed whose posts never pause.
@@ -207,31 +211,47 @@ async fn wait_for_forwarding(session: &Session) -> anyhow::Result<Status> {
     session.get_relay_wait().wait_until(Duration::MAX, is_exchanged).await
 }
 
-/// Waits until the exchange with discovered devices is finished and pauses, and returns the status.
+/// Waits until the exchange with discovered devices is finished and only live posts follow, and returns the status.
 async fn wait_for_local_peers(session: &Session) -> anyhow::Result<Status> {
     let fail = |cause: &str| {
         let hint = "what was transferred is kept; run `tangle sync` again, or run `tangle daemon`";
         Err(create_error(format!("the exchange on the local network {cause}"), hint))
     };
     let started_at = Instant::now();
-    let (mut progressed_at, mut previous_counts, mut progress) = (started_at, None, Progress::new(session.output));
+    let count_bytes = |status: &Status| status.bytes_sent + status.bytes_received;
+    let count_posts = |status: &Status| status.received_post_count + status.unsaved_count;
+    let get_progress = |status: &Status| (status.peer_copy_count, count_bytes(status) / LOCAL_PROGRESS_BYTES);
+    let (mut progressed_at, mut active_at, mut synced_at) = (started_at, started_at, started_at);
+    let (mut previous, mut excess_bytes, mut progress) =
+        (session.get_status().await?, 0, Progress::new(session.output));
+    let initial_interruption_number = previous.peer_interruption_number;
     loop {
-        let status = session.get_status().await?;
-        let step_count = (status.bytes_sent + status.bytes_received) / LOCAL_PROGRESS_BYTES;
-        let counts = (status.local_peer_count > 0, status.peer_copy_count, step_count);
-        if previous_counts.replace(counts) != Some(counts) {
-            progressed_at = Instant::now();
+        let (status, now) = (session.get_status().await?, Instant::now());
+        let is_interrupted = status.peer_interruption_number > initial_interruption_number;
+        let is_finished = !status.is_syncing_with_peers && !is_interrupted;
+        let has_peer_change = (status.local_peer_count > 0) != (previous.local_peer_count > 0);
+        let post_bytes = count_posts(&status).saturating_sub(count_posts(&previous)) * LIVE_POST_BYTES;
+        excess_bytes += count_bytes(&status).saturating_sub(count_bytes(&previous) + post_bytes);
+        if has_peer_change || excess_bytes >= LOCAL_PROGRESS_BYTES || now - synced_at > LIVE_POST_DURATION {
+            (active_at, excess_bytes) = (now, 0);
         }
-        if progressed_at.elapsed() > LOCAL_IDLE_TIMEOUT && !status.is_syncing_with_peers {
+        if is_finished {
+            synced_at = now;
+        }
+        if is_finished || has_peer_change || get_progress(&status) != get_progress(&previous) {
+            progressed_at = now;
+        }
+        if is_finished && now - active_at > LOCAL_IDLE_TIMEOUT {
             return Ok(status);
         }
-        if progressed_at.elapsed() > LOCAL_STALL_TIMEOUT {
-            return fail("has stalled");
+        if now - progressed_at > LOCAL_STALL_TIMEOUT {
+            return fail(if is_interrupted { "was interrupted" } else { "has stalled" });
         }
         if started_at.elapsed() > LOCAL_TIMEOUT {
             return fail(&format!("has not paused within {LOCAL_TIMEOUT:?}"));
         }
         progress.update(|| format!("On the local network: {}", format_local_peers(&status)));
+        previous = status;
         tokio::time::sleep(PROGRESS_POLL_INTERVAL).await;
     }
 }

@@ -117,6 +117,7 @@ impl Peers {
                 if let Some(Authentication { reader, .. }) = &peer.authentication
                     && live.handle_event(scope.now, scope.context.get_store_mut(), reader, event)
                 {
+                    self.interruptions.remove_resumed(peer.key, live);
                     self.overlay.schedule_update(scope.now.monotonic);
                 }
                 Ok(())

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::Rng;
-use tangle_core::TangleId;
+use tangle_core::{PublicKey, TangleId};
 use tangle_store::Store;
 use tangle_sync::{Access, ChannelId, CloseReason, ConnectionId, Engine, EngineEvent, Reader, Salt, Time};
 
@@ -52,6 +52,8 @@ pub(super) struct LivePeer {
     /// The feed list's generation when this end last sent its tags.
     sent_generation: Option<u64>,
     pub channels: BTreeMap<TangleId, LiveChannel>,
+    /// The channel of each tangle on which an `Unsaved` report awaits the peer's `Committed`.
+    pending_commits: BTreeMap<TangleId, ChannelId>,
     /// Whether selected tangles lack a channel until [`Peers::resume_connection`].
     pub has_deferred_channels: bool,
     pub refresh_time: Option<Duration>,
@@ -76,6 +78,39 @@ pub(super) struct LiveChannel {
     /// False while the first read check is parked.
     is_checked: bool,
     pub flooding: Flooding,
+}
+
+impl LiveChannel {
+    fn is_transferring(&self, engine: &Engine, is_commit_pending: bool) -> bool {
+        // Only the accepting end acknowledges every commit.
+        let offsets = engine.get_stream_offsets(self.id).filter(|_| self.id.is_opener);
+        let is_unacknowledged = offsets.is_some_and(|offsets| offsets.acknowledged_bytes < offsets.sent_bytes);
+        matches!(self.access, None | Some(Access::Full))
+            && !engine.is_refusing_uploads(self.id)
+            && (engine.is_transferring_posts(self.id)
+                || self.is_peer_reader && (is_commit_pending || is_unacknowledged))
+    }
+}
+
+/// The transfers that ended with their connection, and that the same peer has not resumed.
+#[derive(Default)]
+pub(super) struct Interruptions {
+    total_count: u64,
+    /// The peer and the sequence number of each tangle's latest interruption.
+    tangles: BTreeMap<TangleId, (PublicKey, u64)>,
+}
+
+impl Interruptions {
+    pub fn record_transfers(&mut self, engine: &Engine, key: PublicKey, live: &LivePeer) {
+        for tangle in live.list_transfers(engine) {
+            self.total_count += 1;
+            self.tangles.insert(tangle, (key, self.total_count));
+        }
+    }
+
+    pub fn remove_resumed(&mut self, key: PublicKey, live: &LivePeer) {
+        self.tangles.retain(|tangle, (peer_key, _)| *peer_key != key || !live.channels.contains_key(tangle));
+    }
 }
 
 impl LivePeer {
@@ -125,6 +160,14 @@ impl LivePeer {
         self.tree_tangles.contains(tangle) && self.channels.get(tangle).is_some_and(is_open)
     }
 
+    /// Lists the tangles with an unfinished transfer, and none if the peer has reported a stalled disk.
+    fn list_transfers(&self, engine: &Engine) -> impl Iterator<Item = TangleId> {
+        self.channels.iter().filter_map(move |(tangle, channel)| {
+            let is_commit_pending = self.pending_commits.get(tangle) == Some(&channel.id);
+            (!self.is_peer_stalled && channel.is_transferring(engine, is_commit_pending)).then_some(*tangle)
+        })
+    }
+
     pub fn has_tree_edge(&self) -> bool {
         !self.tree_tangles.is_empty()
     }
@@ -166,15 +209,23 @@ impl LivePeer {
 impl Peers {
     /// Tells whether a live connection has an unfinished transfer, except to a peer that has reported a stalled disk.
     pub fn has_live_transfer(&self, engine: &Engine) -> bool {
-        let is_transferring = |channel: &LiveChannel| match channel.access {
-            _ if engine.is_refusing_uploads(channel.id) => false,
-            None | Some(Access::Full) => engine.is_transferring_posts(channel.id),
-            Some(_) => false,
-        };
         self.connections.values().any(|peer| match &peer.mode {
-            Mode::Live(live) => !live.is_peer_stalled && live.channels.values().any(is_transferring),
+            Mode::Live(live) => live.list_transfers(engine).next().is_some(),
             _ => false,
         })
+    }
+
+    pub fn get_interruption_number(&self) -> u64 {
+        self.interruptions.tangles.values().map(|(_, number)| *number).max().unwrap_or(0)
+    }
+
+    pub(super) fn set_commit_pending(&mut self, id: ChannelId, tangle: &TangleId, is_pending: bool) {
+        if let Some(Peer { mode: Mode::Live(live), .. }) = self.connections.get_mut(&id.connection) {
+            match is_pending {
+                true => live.pending_commits.insert(*tangle, id),
+                false => live.pending_commits.remove(tangle),
+            };
+        }
     }
 
     /// Makes `connection` a live one. Of two between the same devices, both ends keep the one that is authenticated,

@@ -162,6 +162,7 @@ pub(super) struct Peers {
     remembered: remembered::RememberedPeers,
     syncs: direct::DirectSyncs,
     write_monitor: write_stalls::WriteMonitor,
+    interruptions: live::Interruptions,
     token: Token,
     is_dormant: bool,
     pub listen_addresses: Vec<String>,
@@ -210,6 +211,7 @@ impl Peers {
             remembered: Default::default(),
             syncs: Default::default(),
             write_monitor: Default::default(),
+            interruptions: Default::default(),
             token: std::array::from_fn(|index| hash[index]),
             is_dormant: false,
             listen_addresses,
@@ -289,6 +291,9 @@ impl Peers {
     /// Forgets a connection or an attempt that has ended.
     pub fn handle_closed(&mut self, scope: &mut Scope, connection: ConnectionId, cause: &str) {
         tracing::debug!(?connection, cause, "a direct connection ended");
+        if let Some(Peer { mode: Mode::Live(live), key, .. }) = self.connections.get(&connection) {
+            self.interruptions.record_transfers(&scope.context.engine, *key, live);
+        }
         scope.context.engine.remove_connection(connection);
         let peer = self.connections.remove(&connection);
         self.events.extend(peer.as_ref().and_then(Peer::get_checked_identity).map(PeerEvent::KeyCheckChanged));

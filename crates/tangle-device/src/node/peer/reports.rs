@@ -74,6 +74,9 @@ impl Peers {
             return;
         };
         if is_reader {
+            if matches!(report, Report::Unsaved { .. }) {
+                self.set_commit_pending(channel, tangle, true);
+            }
             send_peer_message(scope.io, channel.connection, &report.into_message(channel.number));
         }
     }
@@ -191,7 +194,10 @@ impl Peers {
                     self.courier.add_tangle(scope.context.get_store_mut(), tangle);
                 }
             }
-            Report::Committed(post) => self.events.push_back(PeerEvent::PostCopied { tangle, post, has_files: false }),
+            Report::Committed(post) => {
+                self.set_commit_pending(channel, &tangle, false);
+                self.events.push_back(PeerEvent::PostCopied { tangle, post, has_files: false })
+            }
             Report::FilesCommitted(post) => {
                 self.events.push_back(PeerEvent::PostCopied { tangle, post, has_files: true })
             }
