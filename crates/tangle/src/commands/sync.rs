@@ -36,6 +36,8 @@ const LOCAL_PROGRESS_BYTES: u64 = 16 * 1024;
 const LIVE_POST_BYTES: u64 = 8 * 1024;
 /// A transfer that is shorter than this may be a live post's, and does not prolong the exchange after its end.
 const LIVE_POST_DURATION: Duration = Duration::from_secs(2);
+/// A new peer has opened its channels after this long.
+const CHANNEL_OPEN_DELAY: Duration = Duration::from_secs(1);
 /// An unfinished exchange fails after this long without progress.
 const LOCAL_STALL_TIMEOUT: Duration = Duration::from_secs(15);
 /// Ends the sync in a feed whose posts never pause.
@@ -225,24 +227,29 @@ async fn wait_for_local_peers(session: &Session) -> anyhow::Result<Status> {
     let (mut previous, mut excess_bytes, mut progress) =
         (session.get_status().await?, 0, Progress::new(session.output));
     let initial_interruption_number = previous.peer_interruption_number;
+    // The peers may disconnect after a finished exchange, as when they run `sync` too.
+    let mut finished_status = None;
     loop {
         let (status, now) = (session.get_status().await?, Instant::now());
         let is_interrupted = status.peer_interruption_number > initial_interruption_number;
         let is_finished = !status.is_syncing_with_peers && !is_interrupted;
-        let has_peer_change = (status.local_peer_count > 0) != (previous.local_peer_count > 0);
+        let has_first_peer = status.local_peer_count > 0 && previous.local_peer_count == 0;
         let post_bytes = count_posts(&status).saturating_sub(count_posts(&previous)) * LIVE_POST_BYTES;
         excess_bytes += count_bytes(&status).saturating_sub(count_bytes(&previous) + post_bytes);
-        if has_peer_change || excess_bytes >= LOCAL_PROGRESS_BYTES || now - synced_at > LIVE_POST_DURATION {
+        if has_first_peer || excess_bytes >= LOCAL_PROGRESS_BYTES || now - synced_at > LIVE_POST_DURATION {
             (active_at, excess_bytes) = (now, 0);
         }
         if is_finished {
             synced_at = now;
         }
-        if is_finished || has_peer_change || get_progress(&status) != get_progress(&previous) {
+        if is_finished || has_first_peer || get_progress(&status) != get_progress(&previous) {
             progressed_at = now;
         }
+        if is_finished && status.local_peer_count > 0 && now - active_at > CHANNEL_OPEN_DELAY {
+            finished_status = Some(status.clone());
+        }
         if is_finished && now - active_at > LOCAL_IDLE_TIMEOUT {
-            return Ok(status);
+            return Ok(finished_status.unwrap_or(status));
         }
         if now - progressed_at > LOCAL_STALL_TIMEOUT {
             return fail(if is_interrupted { "was interrupted" } else { "has stalled" });
