@@ -14,5 +14,13 @@ makes the receiver discard the chunks that it has yet to decode. So the sender m
 **Rejected.** Repeating the failed read at once with one entry can fail on a cold cache, since the store reports a load's error to every read
 of that tangle for 100 ms.
 
-**Open.** The case `bad_sectors_block_refill` is expected to fail. With `--retained`, which CI does not run, it still lost one retained copy
-with both that attempt and the fix of `bug-bad-sector-blocks-drain.md`. The cause of that loss is unknown.
+**Fix.** Single-entry chunks as in that attempt. After such a chunk's read fails, the channel sends no more posts, and closes once the peer
+has acknowledged the earlier ones or refused them. The two homes thus advance the new disk in turn.
+
+**Limits.** An unreadable sector costs its whole record, which may hold several posts. The refill still stops at a post that both homes
+cannot read.
+
+**Test.** The case `bad_sectors_block_refill`.
+
+**Open.** With `--retained`, one retained copy is still lost: the case `bad_sectors_lose_retained_copy` is expected to fail. After a read error,
+an offer of retained copies wraps around, but its answers are matched to the entries in ascending order.

@@ -1,13 +1,12 @@
 # Requires: cc
-# Expected failure: 12 of 12 saved posts are lost
-"""Two homes have one unreadable sector each, in different posts. The third home's new disk gets no post of that feed.
+"""Two homes have one unreadable sector each, in different posts. The third home's new disk gets the whole feed.
 
 Steps: 3 relays. An author saves 12 posts and stops. Reads of one sector fail with EIO: in the first quarter of the
 feed on relay 0, and in the last quarter on relay 1. Relay 2 gets an empty disk. The status says "check or replace
 the disk" of the other two, so the operator replaces those in turn, each after `network status --wait 12s`.
 Expected: "The refill takes each damaged part from the other remaining copy, so it loses only what is damaged on both."
 With the bug: the refill stalls with no post of the feed. After the replacements the check passes, and the feed is lost.
---retained uses 40 posts, deletes the two affected ones first, and restores them at the end. One stays missing.
+--retained uses 40 posts, deletes the two affected ones first, and restores them at the end.
 --control zeroes the same sectors instead.
 """
 

@@ -23,13 +23,34 @@ impl Engine {
         key: ChannelKey,
         action: impl FnOnce(&mut Channel, &mut Context) -> Result,
     ) {
-        let Self { store, channels, connections, decoding, readers, withholding, refills, scan_budget, events, .. } =
-            self;
+        let Self {
+            store,
+            channels,
+            connections,
+            decoding,
+            readers,
+            withholding,
+            refills,
+            unreadable_tangles,
+            scan_budget,
+            events,
+            ..
+        } = self;
         let Some(channel) = channels.expand(key) else { return };
         let (id, tangle, was_delivered) = (channel.id, channel.tangle, channel.is_delivered());
         let (connection, _guard) = (connections.get_or_insert(id.connection), tangle_store::Store::forbid_blocking());
-        let context =
-            &mut Context { io, store, connection, decoding, readers, withholding, refills, scan_budget, events };
+        let context = &mut Context {
+            io,
+            store,
+            connection,
+            decoding,
+            readers,
+            withholding,
+            refills,
+            unreadable_tangles,
+            scan_budget,
+            events,
+        };
         let (was_transferring, was_fetch_awaited) = (channel.is_transferring_bodies(), channel.is_fetch_awaited());
         let was_awaiting_required = channel.awaits_required_bodies();
         let result = action(channel, context).and_then(|()| channel.advance(context));

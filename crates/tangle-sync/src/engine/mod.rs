@@ -63,6 +63,8 @@ pub struct Engine {
     readers: ReaderCache,
     withholding: withholding::Withholding,
     refills: Refills,
+    /// The tangles of which the read of a chunk has failed with an I/O error.
+    unreadable_tangles: BTreeSet<TangleId>,
     scan_budget: ScanBudget,
     /// Channels that may owe an `Ack` or a request for bodies.
     flow_control_channels: BTreeSet<ChannelKey>,
@@ -89,6 +91,7 @@ impl Engine {
             readers: ReaderCache::default(),
             withholding: Default::default(),
             refills: Refills::default(),
+            unreadable_tangles: BTreeSet::new(),
             scan_budget: ScanBudget::default(),
             flow_control_channels: BTreeSet::new(),
             parked_channels: BTreeSet::new(),

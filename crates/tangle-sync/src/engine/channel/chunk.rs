@@ -1,12 +1,12 @@
 //! Reading and encoding the entries at the front of a channel's queue.
 
 use tangle_core::{Graph, PartSlice, PostBody, TangleId, encode_slices};
-use tangle_store::{Audience, PostWithParts, Store};
+use tangle_store::{Audience, PostWithParts, Store, StoreError};
 
 use super::{Channel, Context, Result, Scope};
 use crate::engine::ChannelError;
 use crate::limits::{MAX_CHUNK_ID_COUNT, MAX_UNDEFERRED_BODY_BYTES, MIN_ANNOUNCED_BACKLOG_POSTS};
-use crate::message::{ChannelMessage, Features};
+use crate::message::{ChannelMessage, Features, Reader};
 
 /// The most bytes by which a typical post exceeds its body in a chunk. It only sizes buffers.
 const POST_OVERHEAD_BYTES: usize = 132;
@@ -62,7 +62,27 @@ impl CarriedParts {
 
 impl Channel {
     /// Sends one chunk of at least one and at most `max_entry_count` entries.
+    ///
+    /// One unreadable entry fails its whole chunk, and the channel. While the store's read error persists, later channels
+    /// of that tangle send single entries to a relay, which thus gets all that precede the unreadable one.
     pub(super) fn send_chunk(&mut self, context: &mut Context, max_entry_count: usize) -> Result {
+        let sends_single_entry = self.reader == Reader::Relay
+            && context.unreadable_tangles.contains(&self.tangle)
+            && context.store.get_read_error().is_some();
+        match self.send_entries(context, if sends_single_entry { 1 } else { max_entry_count }) {
+            Err(ChannelError::Store(StoreError::Io(error))) if sends_single_entry => {
+                self.sender.read_error = Some(error);
+                self.sender.check_read_error()
+            }
+            Err(error @ ChannelError::Store(StoreError::Io(_))) => {
+                context.unreadable_tangles.insert(self.tangle);
+                Err(error)
+            }
+            result => result,
+        }
+    }
+
+    fn send_entries(&mut self, context: &mut Context, max_entry_count: usize) -> Result {
         let audience = self.get_audience();
         let (store, sender) = (&mut *context.store, &mut self.sender);
         let Some(max_bytes) = sender.credit.get_chunk_bytes() else { return Ok(()) };

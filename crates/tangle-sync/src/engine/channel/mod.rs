@@ -18,7 +18,7 @@ mod ranges;
 mod receiver;
 mod sender;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use tangle_core::TangleId;
@@ -70,6 +70,7 @@ pub(super) struct Context<'a> {
     pub readers: &'a mut ReaderCache,
     pub withholding: &'a super::withholding::Withholding,
     pub refills: &'a mut Refills,
+    pub unreadable_tangles: &'a mut BTreeSet<TangleId>,
     pub scan_budget: &'a mut ScanBudget,
     pub events: &'a mut VecDeque<EngineEvent>,
 }
@@ -140,6 +141,7 @@ impl Channel {
 
     /// Takes the steps that follow from the channel's state rather than from a message.
     pub fn advance(&mut self, context: &mut Context) -> Result {
+        self.sender.check_read_error()?;
         self.advance_opening(context)?;
         self.fetch_missing_ancestors(context)
     }

@@ -132,6 +132,7 @@ impl Channel {
             && self.phase.permits_sending()
             && !self.sender.links.as_ref().is_some_and(|links| links.awaits_answer())
             && self.sender.announcement != Announcement::Refused
+            && self.sender.read_error.is_none()
             && self.sender.credit.get_chunk_bytes().is_some()
     }
 

@@ -3,8 +3,9 @@
 use std::ops::Range;
 
 use tangle_core::{PostEncoder, ReadAccess};
-use tangle_store::Priority;
+use tangle_store::{Priority, StoreError};
 
+use super::Result;
 use super::links::Links;
 use super::ranges::RangeQueue;
 use crate::limits::get_chunk_bytes;
@@ -87,9 +88,18 @@ pub(super) struct Sender {
     pub encoder: Option<Box<PostEncoder>>,
     pub credit: SendCredit,
     pub links: Option<Box<Links>>,
+    /// Why the chunk at the front of `queue` could not be read. No further chunk is sent.
+    pub read_error: Option<std::io::Error>,
 }
 
 impl Sender {
+    /// Fails with `read_error` once no `Ack` is outstanding. A `Close` makes the peer discard its undecoded chunks.
+    pub fn check_read_error(&mut self) -> Result {
+        let awaits_ack =
+            self.announcement != Announcement::Refused && self.credit.acknowledged_bytes < self.credit.sent_bytes;
+        self.read_error.take_if(|_| !awaits_ack).map_or(Ok(()), |error| Err(StoreError::Io(error).into()))
+    }
+
     /// Queues `range`, which ends the log.
     pub fn queue_suffix(&mut self, range: Range<u32>) {
         self.queue_commit(range, Priority::Bulk);
