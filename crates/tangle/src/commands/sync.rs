@@ -264,17 +264,21 @@ async fn wait_for_local_peers(session: &Session) -> anyhow::Result<Status> {
 }
 
 /// Waits for the answers to requests for roles and keys. They use the live connection that follows a direct sync.
-async fn wait_for_peer_answers(device: &Device) -> anyhow::Result<()> {
-    let started_at = Instant::now();
+/// Returns whether it had to wait.
+async fn wait_for_peer_answers(device: &Device) -> anyhow::Result<bool> {
+    let (started_at, mut has_waited) = (Instant::now(), false);
     let is_waiting = move |node: &mut DeviceNode, now| {
         let is_joining = node.list_joins().iter().any(|join| join.state == JoinState::Pending);
         Ok(is_joining && started_at.elapsed() < PEER_JOIN_TIMEOUT
+            || node.count_open_invites(now) > 0 && started_at.elapsed() < LOCAL_IDLE_TIMEOUT
+            || node.is_answering_invites() && started_at.elapsed() < PEER_JOIN_TIMEOUT
             || node.is_repairing_keys(now) && started_at.elapsed() < KEY_REPAIR_TIMEOUT)
     };
     while device.call(is_waiting).await? {
+        has_waited = true;
         tokio::time::sleep(PROGRESS_POLL_INTERVAL).await;
     }
-    Ok(())
+    Ok(has_waited)
 }
 
 async fn sync_with_peer(session: &Session, peer: String, is_discovery_enabled: bool) -> anyhow::Result<()> {
@@ -282,7 +286,7 @@ async fn sync_with_peer(session: &Session, peer: String, is_discovery_enabled: b
         let request = SyncRequest { peer: peer.clone(), recovery_phrase };
         run_with_progress(session, session.client.post("/v1/sync", &request)).await
     };
-    let report = match run_sync(None).await {
+    let mut report = match run_sync(None).await {
         Err(error) if has_api_cause(&error, "recovery_phrase_required") => {
             session.output.print_note("Feeds from before your recovery stay encrypted without the recovery phrase.");
             let text = tokio::task::spawn_blocking(super::init::read_phrase_text).await??;
@@ -293,8 +297,16 @@ async fn sync_with_peer(session: &Session, peer: String, is_discovery_enabled: b
         }
         result => result?,
     };
-    if let Some(device) = session.device.as_ref().filter(|_| is_discovery_enabled) {
-        wait_for_peer_answers(device).await?;
+    if let Some(device) = session.device.as_ref().filter(|_| is_discovery_enabled)
+        && wait_for_peer_answers(device).await?
+    {
+        // An answer can start a transfer, which another direct sync completes.
+        let second_report = run_sync(None).await?;
+        report.posts_sent += second_report.posts_sent;
+        report.posts_received += second_report.posts_received;
+        report.bytes_sent += second_report.bytes_sent;
+        report.bytes_received += second_report.bytes_received;
+        report.round_trips += second_report.round_trips;
     }
     if session.get_status().await?.access_warnings.iter().any(is_incomplete_recovery) {
         print_access_warnings(session).await?;
