@@ -21,6 +21,3 @@ has acknowledged the earlier ones or refused them. The two homes thus advance th
 cannot read.
 
 **Test.** The case `bad_sectors_block_refill`.
-
-**Open.** With `--retained`, one retained copy is still lost: the case `bad_sectors_lose_retained_copy` is expected to fail. After a read error,
-an offer of retained copies wraps around, but its answers are matched to the entries in ascending order.

@@ -1,4 +1,5 @@
 # Requires: cc
+# Variants: --retained
 """Two homes have one unreadable sector each, in different posts. The third home's new disk gets the whole feed.
 
 Steps: 3 relays. An author saves 12 posts and stops. Reads of one sector fail with EIO: in the first quarter of the

@@ -364,7 +364,7 @@ fn read_offer(
     indexes: &mut BTreeSet<u32>,
     transfer: &mut Transfer,
 ) -> Poll<(Entries, Vec<RetainedEntry>)> {
-    let (mut offered, mut entries, mut free_bytes) = (Entries::new(), Vec::new(), MAX_RETAINED_OFFER_BYTES);
+    let (mut offered, mut entries, mut free_bytes) = (Entries::new(), BTreeMap::new(), MAX_RETAINED_OFFER_BYTES);
     store.advance_retention(now);
     let follows_read_error = transfer.has_read_error;
     for _ in 0..MAX_RETAINED_OFFER_ENTRIES {
@@ -390,12 +390,13 @@ fn read_offer(
             Poll::Ready(Ok(Some(entry))) => {
                 free_bytes = free_bytes.saturating_sub(entry.estimate_bytes());
                 offered.extend(transfer.pending.remove_entry(&index));
-                entries.push(entry);
+                entries.insert(index, entry);
             }
         }
     }
     if follows_read_error {
         (transfer.start_index, transfer.has_read_error) = (transfer.start_index + 1, false);
     }
-    Poll::Ready((offered, entries))
+    // Answers are matched to `offered` by position, so the entries ascend even if the offer wraps around.
+    Poll::Ready((offered, entries.into_values().collect()))
 }
