@@ -10,22 +10,13 @@ use crate::limits::HOME_COUNT;
 
 /// Tells whether the relays for which `is_included` holds can be all the homes of a tangle, or were before a drain.
 pub(crate) fn can_hold_all_copies(roster: &Roster, is_included: impl Fn(&RelayInfo) -> bool) -> bool {
-    could_hold_all_copies(roster, is_included, |_| false)
-}
-
-/// Like [`can_hold_all_copies`], also for the earlier rosters that lack relays for which `is_added` holds.
-pub(crate) fn could_hold_all_copies(
-    roster: &Roster,
-    is_included: impl Fn(&RelayInfo) -> bool,
-    is_added: impl Fn(&RelayInfo) -> bool,
-) -> bool {
     // The numbers of relays and of zones that homes among `relays` have.
     let count_homes = |relays: Vec<&RelayInfo>| {
         let zones: BTreeSet<_> = relays.iter().map(|relay| &relay.zone).collect();
         (relays.len().min(HOME_COUNT), zones.len().min(HOME_COUNT))
     };
     let included = count_homes(roster.relays.iter().filter(|relay| is_included(relay)).collect());
-    let expected = count_homes(roster.relays.iter().filter(|relay| !relay.is_draining && !is_added(relay)).collect());
+    let expected = count_homes(roster.relays.iter().filter(|relay| !relay.is_draining).collect());
     included.0 >= expected.0 && included.1 >= expected.1
 }
 

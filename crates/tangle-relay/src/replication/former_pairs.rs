@@ -36,7 +36,7 @@ impl Replication {
 
     /// Tells whether `relay` is settled, provided that `is_sufficient` holds for what it has fetched. One that has sent no
     /// claim counts as settled unless one of `homes` may lack posts: its partners stay selected without it.
-    pub(super) fn is_settled(
+    fn is_settled(
         &self,
         mesh: &Mesh,
         (relay, homes): (RelayId, &RelaySet),

@@ -3,16 +3,16 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tangle_core::{PublicKey, RelayInfo, TangleId};
+use tangle_core::{PublicKey, TangleId};
 use tangle_sync::{Engine, Readiness};
 
 use super::Replication;
-use super::coverage::Coverage;
+use super::peers::Evidence;
 use super::retained::accepts_retained_copies;
 use super::tangles::{LocalCopy, Replica, TangleState};
 use crate::limits::{INVENTORY_TIMEOUT, MAX_COUNTED_COPY_LAG, MAX_DIAL_DELAY};
 use crate::mesh::Mesh;
-use crate::placement::{RelayId, RelaySet, could_hold_all_copies};
+use crate::placement::{RelayId, RelaySet};
 use crate::status::RelayStatus;
 
 impl Replication {
@@ -43,20 +43,24 @@ impl Replication {
         self.evaluate_readiness(mesh, tangle) == Readiness::Syncing
     }
 
-    /// Lists the unreachable relays that may have saved something, together with a second home of one of this relay's
-    /// tangles, for which no reachable relay has vouched. That includes the homes under earlier rosters.
+    /// Lists the unreachable relays that may have saved something, together with a second relay, for which no reachable
+    /// relay has vouched. Zones exclude no pair, since a substitute or a former home can share the zone of a home.
     pub fn list_irreplaceable_relays(&mut self, mesh: &Mesh) -> Vec<PublicKey> {
         let former_homes = self.list_awaited_former_homes(mesh);
-        let local_home = RelaySet::from_slice(&[RelayId::LOCAL]);
-        let is_unsettled = |&relay: &RelayId| !self.is_settled(mesh, (relay, &local_home), Coverage::has_no_gap);
-        let added_keys = BTreeSet::from_iter(mesh.list_peers().filter(is_unsettled).map(|relay| mesh.get_key(relay)));
-        // A relay in a new zone separates two homes of one zone.
-        let is_added = |relay: &RelayInfo| added_keys.contains(&relay.key);
+        // Two added relays cannot vouch for each other, but one that has lost nothing has a copy of all that it saved.
+        // If `partner` may have lost a store before the witness started, the witness reports that gap itself.
+        let has_witness = self.merge_witness_reports().has_seen_addition;
+        let has_second_copy = |partner: RelayId| {
+            let evidence = self.peers.get(partner.to_index()).and_then(|peer| peer.find_copy_evidence(false));
+            has_witness
+                && mesh.is_available(partner)
+                && !mesh.get_health(partner).has_damage
+                && evidence.is_some_and(Evidence::is_intact_addition)
+        };
         let has_gap = |absent: RelayId, partner: RelayId| {
-            let keys = [RelayId::LOCAL, absent, partner].map(|relay| mesh.get_key(relay));
             self.local.claim.current.has_gap(absent, partner)
                 && !self.absences.covers_pair(mesh, absent, partner)
-                && could_hold_all_copies(&mesh.get_roster().roster, |relay| keys.contains(&relay.key), is_added)
+                && !has_second_copy(partner)
         };
         let is_irreplaceable = |&absent: &RelayId| {
             former_homes.contains(&absent)

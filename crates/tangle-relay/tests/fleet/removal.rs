@@ -106,3 +106,43 @@ fn a_dead_relay_is_irreplaceable_while_a_device_waits_for_it_as_a_former_home() 
     assert!(fleet.get_device(author).is_current());
     assert!(!is_irreplaceable(&mut fleet, 3));
 }
+
+/// The two added relays cannot vouch for each other. They have saved nothing with the dead one.
+#[test]
+fn a_dead_relay_stays_replaceable_after_two_concurrent_additions() {
+    for zone_count in [1, 2] {
+        let mut fleet = Fleet::create_with(5, zone_count, NetworkOptions::default());
+        fleet.start_relays();
+        fleet.kill_relay(0);
+        fleet.network.run_for(Duration::from_secs(8));
+        let added_relays = [(); 2].map(|()| fleet.add_stopped_relay(&[1, 2, 3, 4]));
+        added_relays.into_iter().for_each(|index| fleet.start_relay(index));
+        fleet.network.run_for(Duration::from_secs(8));
+        fleet.drain_relay(0);
+        fleet.network.run_for(Duration::from_secs(20));
+        assert!(!is_irreplaceable(&mut fleet, 0));
+    }
+}
+
+/// The added relay saves a post with relay 0 behind a partition, and keeps or loses its disk. Then a second one is added.
+#[test]
+fn a_dead_relay_is_irreplaceable_if_its_added_partner_has_a_new_disk() {
+    for is_wiped in [false, true] {
+        let mut fleet = Fleet::start(5);
+        let partner = fleet.add_relay();
+        fleet.network.run_for(Duration::from_secs(8));
+        fleet.partition_relays(&[0, partner]);
+        fleet.network.run_for(Duration::from_secs(8));
+        fleet.save_posts(&[0, partner], create_posts(0, &[1]));
+        fleet.kill_relay(0);
+        match is_wiped {
+            true => fleet.wipe_relay(partner),
+            false => fleet.kill_relay(partner),
+        }
+        fleet.network.heal_links();
+        fleet.start_relay(partner);
+        fleet.add_relay();
+        fleet.network.run_for(Duration::from_secs(20));
+        assert_eq!(is_irreplaceable(&mut fleet, 0), is_wiped);
+    }
+}

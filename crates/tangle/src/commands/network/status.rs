@@ -117,7 +117,7 @@ fn describe_verdict(status: &NetworkStatus) -> &'static str {
             "No post can be saved. Start or add a relay, or cancel a removal with `tangle network remove-relay --cancel`."
         }
         _ if status.relays.iter().any(is_store_complete) && status.has_irreplaceable_relay() => {
-            "Some feeds are not current, since saved posts may be on the unreachable relays alone; start or remove \
+            "Feeds may not be current, since saved posts may be on the unreachable relays alone; start or remove \
              those. `tangle network remove-relay --force` gives up their copies."
         }
         (true, _) if saving_count == QUORUM_COUNT => "Keep all relays running: saving a post needs two.",
