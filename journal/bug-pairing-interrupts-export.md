@@ -6,6 +6,6 @@
 
 **Cause.** That server waited for its commands only as long as a daemon that is told to stop.
 
-**Fix.** It waits like that of `sync`.
+**Fix.** After its pairing, the command waits for them until a signal.
 
 **Test.** `tests/cases/pairing_interrupts_export.py`.

@@ -130,9 +130,13 @@ async fn wait_for_pairing(session: &Session, ticket: String) -> anyhow::Result<(
         let bytes_sent = session.get_status().await?.bytes_sent;
         tokio::time::sleep(IDLE_INTERVAL).await;
         if session.get_status().await?.bytes_sent <= bytes_sent + IDLE_BYTES {
-            return Ok(());
+            break;
         }
     }
+    if let Some(server) = &session.server {
+        server.wait_for_commands().await;
+    }
+    Ok(())
 }
 
 async fn list_devices(session: &Session) -> anyhow::Result<()> {

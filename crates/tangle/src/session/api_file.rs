@@ -45,7 +45,7 @@ pub struct ApiLease {
 pub struct ApiFile {
     path: PathBuf,
     file: File,
-    ends_by_itself: bool,
+    is_temporary: bool,
 }
 
 /// Returns `None` if the file is missing, malformed or being withdrawn.
@@ -89,18 +89,25 @@ impl ApiFile {
             anyhow::Ok(file)
         };
         let file = write_file().with_context(|| format!("cannot write {}", path.display()))?;
-        Ok(Self { path, file, ends_by_itself: address.ends_by_itself() })
+        Ok(Self { path, file, is_temporary: address.is_temporary })
     }
 
-    /// Removes the file, and waits for the commands that hold a lease. A server that ends by itself
-    /// waits without a timeout, and serves new commands meanwhile.
-    pub async fn withdraw(self) {
-        while self.ends_by_itself && self.file.try_lock().is_err() {
+    /// Waits until no command holds a lease, and then refuses new ones.
+    pub async fn wait_for_leases(&self) {
+        while self.file.try_lock().is_err() {
             tokio::time::sleep(RELEASE_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Removes the file, and waits for the commands that hold a lease. Nobody has asked a temporary server to stop, so
+    /// it waits without a timeout, and serves new commands meanwhile.
+    pub async fn withdraw(self) {
+        if self.is_temporary {
+            self.wait_for_leases().await;
         }
         let _ = std::fs::remove_file(&self.path);
         let deadline = Instant::now() + RELEASE_TIMEOUT;
-        while !self.ends_by_itself && self.file.try_lock().is_err() && Instant::now() < deadline {
+        while !self.is_temporary && self.file.try_lock().is_err() && Instant::now() < deadline {
             tokio::time::sleep(RELEASE_POLL_INTERVAL).await;
         }
         drop(self.file);

@@ -100,6 +100,11 @@ impl ApiServer {
         Ok(Self { client: Client::connect(published.url, published.token), api_file, stop_sender, task })
     }
 
+    /// Waits without a timeout until no other command uses the server.
+    pub async fn wait_for_commands(&self) {
+        self.api_file.wait_for_leases().await;
+    }
+
     /// Lets running commands finish, closes the listener, and waits briefly for the open requests.
     pub async fn stop(self) {
         self.api_file.withdraw().await;
