@@ -305,7 +305,7 @@ pub struct ImportReport {
 pub struct RepairReport {
     pub reposted_count: u64,
     pub followed_feeds: Vec<TangleId>,
-    /// The feed and the kind of each discarded grant or revocation, which the user must decide on again.
+    /// The feed and the kind of each discarded grant, revocation or post of a revoked app. The user must decide on it again.
     pub lost_actions: Vec<(TangleId, String)>,
 }
 

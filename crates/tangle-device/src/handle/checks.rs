@@ -68,7 +68,16 @@ impl Device {
         self.check_log().await?;
         self.wait_for_store_repairs().await?;
         self.catch_up(|node| node.is_current()).await?;
-        self.call_and_commit(|node, now| node.repair_posts(now)).await
+        let report = self.call_and_commit(|node, now| node.repair_posts(now)).await?;
+        // The discarded posts have blocked this check. It needs the replacements of their deletions to be committed.
+        self.0
+            .driver
+            .call(|node, _| {
+                node.get_store().list_tangles().iter().for_each(|tangle| node.lift_orphaned_bans(tangle));
+                Ok(())
+            })
+            .await?;
+        Ok(report)
     }
 
     /// Returns once the repairs are committed, so that the descendants of lost posts are held and their feeds sync again.

@@ -6,14 +6,21 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use tangle_core::encryption::{EncryptedBody, KeyPost};
-use tangle_core::{AttachmentManifest, COMMON_PART, ChangeBody, Graph, Kind, PostBody, PostId, PublicKey, TangleId};
+use tangle_core::{
+    AttachmentManifest, COMMON_PART, ChangeBody, ChangeKind, ChangeOutcome, Graph, Kind, PostBody, PostId, PublicKey,
+    Rejection, TangleId,
+};
 use tangle_sync::Time;
 
 use super::DeviceNode;
+use super::values::Table;
 use crate::body::Body;
-use crate::error::DiskError;
+use crate::error::{DiskError, Error, FeedError};
 use crate::view::ChangeDraft;
 use crate::{RepairReport, Result};
+
+/// For each feed whose repair has failed partway: the discarded posts, to which the remaining ones may refer.
+const REPLACEMENT_IDS: Table<BTreeMap<PostId, Option<PostId>>> = Table::new("replacement-ids/1/");
 
 /// An own post that cannot enter the log.
 struct StrandedPost {
@@ -37,14 +44,25 @@ impl DeviceNode {
         if self.gateway.network.is_some() && !awaited.all(|feed| self.is_tangle_current(feed)) {
             return Err(DiskError::RepairNeedsRelays.into());
         }
-        let mut report = RepairReport::default();
+        let (mut report, mut authorization_error) = (RepairReport::default(), None);
         for feed in feeds {
-            let mut new_ids = BTreeMap::new();
+            let mut new_ids = REPLACEMENT_IDS.get(self.get_store(), &feed.0).unwrap_or_default();
             let result = self.repost_feed(now, feed, &mut new_ids, &mut report);
-            self.get_store_mut().discard_held_posts(&feed, &Vec::from_iter(new_ids.into_keys()))?;
+            self.get_store_mut().discard_held_posts(&feed, &Vec::from_iter(new_ids.keys().copied()))?;
+            if result.is_err() && !new_ids.is_empty() {
+                REPLACEMENT_IDS.put(self.get_store_mut(), &feed.0, &new_ids);
+            } else {
+                REPLACEMENT_IDS.delete(self.get_store_mut(), &feed.0);
+            }
             self.outbox.handle_repair(&mut self.context, feed);
             self.propagate_changes(now);
-            result?;
+            match result {
+                // The remaining posts stay held, since the person may get the role again.
+                Err(error @ Error::Feed(FeedError::Unauthorized { .. } | FeedError::NoGrant { .. })) => {
+                    authorization_error = Some(error);
+                }
+                result => result?,
+            }
         }
         for tangle in self.get_store().list_tangles() {
             // A feed that only ignored entries name may be a thief's choice, so it needs a role.
@@ -56,7 +74,15 @@ impl DeviceNode {
                 report.followed_feeds.push(tangle);
             }
         }
-        Ok(report)
+        // Only this call can report `lost_actions`, whereas the next one repeats the error.
+        authorization_error.filter(|_| report.lost_actions.is_empty()).map_or(Ok(report), Err)
+    }
+
+    /// Lifts the bans of `tangle` whose deletion or removal is lost, if the device has all posts that its homes have.
+    pub(crate) fn lift_orphaned_bans(&mut self, tangle: &TangleId) {
+        if self.subscriptions.is_current(tangle) && !self.subscriptions.lacks_access(tangle) {
+            self.get_store_mut().lift_orphaned_bans(tangle);
+        }
     }
 
     /// Adds each post that is dealt with to `new_ids`, with the ID of its replacement if it has one.
@@ -67,13 +93,65 @@ impl DeviceNode {
         new_ids: &mut BTreeMap<PostId, Option<PostId>>,
         report: &mut RepairReport,
     ) -> Result<()> {
-        for post in self.list_stranded_posts(feed)? {
-            report.lost_actions.extend(post.kind.is_control().then(|| (feed, post.kind.name().to_owned())));
-            let (id, new_id) = (post.id, self.repost(now, feed, post, new_ids)?.pop());
+        let posts = self.list_stranded_posts(feed)?;
+        let superseded_ids = self.list_superseded_changes(feed, &posts, new_ids)?;
+        new_ids.extend(superseded_ids.iter().map(|id| (*id, None)));
+        for post in posts.into_iter().filter(|post| !superseded_ids.contains(&post.id)) {
+            let (id, kind_name) = (post.id, post.kind.name().to_owned());
+            report.lost_actions.extend(post.kind.is_control().then(|| (feed, kind_name.clone())));
+            let new_id = match self.repost(now, feed, post, new_ids) {
+                // A revoked app key never signs again.
+                Err(Error::Feed(FeedError::Unauthorized { rejection: Rejection::RevokedKey { key, .. } }))
+                    if key != self.get_key() =>
+                {
+                    report.lost_actions.push((feed, kind_name));
+                    None
+                }
+                result => result?.pop(),
+            };
             new_ids.insert(id, new_id);
             report.reposted_count += u64::from(new_id.is_some());
         }
         Ok(())
+    }
+
+    /// Returns the changes among `posts` that lose to a concurrent change in the log, and the earlier changes of the same
+    /// value. Their replacements would descend from that change, and so override it.
+    fn list_superseded_changes(
+        &mut self,
+        feed: TangleId,
+        posts: &[StrandedPost],
+        new_ids: &BTreeMap<PostId, Option<PostId>>,
+    ) -> Result<BTreeSet<PostId>> {
+        let mut changes_by_value = BTreeMap::<_, Vec<_>>::new();
+        for post in posts.iter().filter(|post| post.kind == Kind::Merge) {
+            if let Some(ChangeBody { kind, target, .. }) = post.body.as_deref().and_then(ChangeBody::decode) {
+                changes_by_value.entry((target, kind.get_value() as usize)).or_default().push((kind, post));
+            }
+        }
+        let (store, mut superseded_ids) = (self.get_store_mut(), BTreeSet::new());
+        for ((target, _), changes) in changes_by_value {
+            let Some(target_index) = store.read_graph(&feed, |graph| graph.get_index(&target))? else { continue };
+            let logged_changes = store.list_relevant_changes(&feed, target_index)?;
+            let (kind, last_post) = changes[changes.len() - 1];
+            let is_superseded = store.read_uncommitted_graph(&feed, |graph| {
+                ChangeOutcome::compute(graph, &logged_changes).get_winner(kind.get_value()).is_some_and(|winner| {
+                    // The latest changes that the signer had are direct parents, so the lost post does not hide them.
+                    let is_ancestor = changes
+                        .iter()
+                        .flat_map(|(_, post)| &post.parents)
+                        .filter_map(|id| graph.get_index(&new_ids.get(id).copied().flatten().unwrap_or(*id)))
+                        .any(|index| index == winner.index || graph.is_in_past(winner.index, index));
+                    let has_precedence = match kind {
+                        ChangeKind::Edit => graph.get_timestamp(winner.index) > last_post.timestamp,
+                        _ => winner.kind > kind,
+                    };
+                    has_precedence && !is_ancestor
+                })
+            })?;
+            superseded_ids.extend(changes.iter().filter(|_| is_superseded).map(|(_, post)| post.id));
+        }
+        Ok(superseded_ids)
     }
 
     /// Returns the ID of the replacement, if there is one. Epochs are announced and shared again as they are needed.

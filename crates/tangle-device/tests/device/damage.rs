@@ -307,6 +307,43 @@ fn a_repair_signs_posts_with_a_lost_key_proof_again_once_and_in_order() {
     }
 }
 
+/// ```text
+/// deletion (phone) ─┬─ lost (unsaved, then destroyed) ── restore ── edit    (laptop)
+///                   └─ restore ── deletion                                  (phone, optional and earlier)
+/// ```
+#[test]
+fn a_repair_signs_a_restore_again_unless_a_deletion_is_concurrent() {
+    for (has_concurrent_deletion, expected_text) in [(false, "edited"), (true, "")] {
+        let mut world = World::start();
+        let phone = world.add_person();
+        let feed = world.call(phone, |node, now| node.create_feed(now, "feed", true)).unwrap();
+        let laptop = world.link_device(phone);
+        world.network.run_for(5 * SECOND);
+        let id = publish_texts(&mut world, laptop, feed, &["original"])[0];
+        let change_post = |world: &mut World, device, change| {
+            world.call(device, |node, now| node.change_post(now, feed, id, change, None)).unwrap();
+            world.network.run_for(5 * SECOND);
+        };
+        change_post(&mut world, phone, PostChange::Delete);
+        world.set_online(laptop, false);
+        if has_concurrent_deletion {
+            change_post(&mut world, phone, PostChange::Restore);
+            change_post(&mut world, phone, PostChange::Delete);
+        }
+        let lost_id = publish_texts(&mut world, laptop, feed, &["lost"])[0];
+        change_post(&mut world, laptop, PostChange::Restore);
+        change_post(&mut world, laptop, PostChange::Edit { text: "edited".into() });
+        destroy_record(&mut world, laptop, lost_id);
+
+        world.start_device(laptop, true);
+        world.network.run_for(5 * SECOND);
+        world.call(laptop, |node, now| node.repair_posts(now)).unwrap();
+        world.wait_until_settled(laptop);
+        world.network.run_for(5 * SECOND);
+        assert_eq!(list_texts(&mut world, phone, feed), [expected_text]);
+    }
+}
+
 #[test]
 fn a_repair_does_not_sign_another_devices_post_with_a_lost_key_proof() {
     let mut world = World::start();

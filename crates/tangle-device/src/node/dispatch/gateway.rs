@@ -186,9 +186,7 @@ impl DeviceNode {
             EngineEvent::Synced { tangle, status, .. } => {
                 self.access.notices.handle_synced(&self.context, tangle);
                 self.advance_cascades(now);
-                if self.subscriptions.is_current(&tangle) && !self.subscriptions.lacks_access(&tangle) {
-                    self.get_store_mut().lift_orphaned_bans(&tangle);
-                }
+                self.lift_orphaned_bans(&tangle);
                 if tangle == self.context.identity.id {
                     self.run_step(now, tangle, "complete the recovery", move |node, now| {
                         node.access.recovery.handle_synced_log(&mut node.context, now, status.is_current)
