@@ -2,7 +2,7 @@
 
 use super::{Graph, LapseCause, LapsedGrant};
 use crate::authorization::Subject;
-use crate::{IdentityId, Kind, PostId, Role};
+use crate::{IdentityId, Kind, Role};
 
 impl Graph {
     /// Returns the result of [`Graph::find_lapsed_grant`] for every identity that has one.
@@ -23,26 +23,8 @@ impl Graph {
                 self.iterate_role_grants(identity).rfind(|&grant| authority.get_grant(grant).get_role() == role)?;
             Some((role, grant, self.find_lapse_cause(grant)?))
         });
-        let (_, grant, (revocation, cause)) = lapses
+        let (role, grant, (revocation, cause)) = lapses
             .max_by_key(|&(role, grant, (_, cause))| ((cause != LapseCause::RemovedEarlier).then_some(role), grant))?;
-        Some(self.describe_lapse(grant, authority.get_control(revocation).id, cause))
-    }
-
-    /// Describes the role that entry `grant_index` gave to `identity`, and that entry `removal_index` took, as
-    /// [`LapseCause::RemovedEarlier`].
-    pub fn describe_taken_role(
-        &self,
-        identity: &IdentityId,
-        grant_index: u32,
-        removal_index: u32,
-    ) -> Option<LapsedGrant> {
-        let is_match = |&grant: &u32| self.authority.get_grant_control(grant).log_index == grant_index;
-        let grant = self.iterate_role_grants(identity).find(is_match)?;
-        Some(self.describe_lapse(grant, self.get_id(removal_index), LapseCause::RemovedEarlier))
-    }
-
-    fn describe_lapse(&self, grant: u32, revocation: PostId, cause: LapseCause) -> LapsedGrant {
-        let authority = &self.authority;
         let control = authority.get_grant_control(grant);
         let issuer = authority.get_actor(control.proofs.key_grant);
         let is_issuer_key_revoked = !self.is_live(control.proofs.key_grant);
@@ -51,17 +33,17 @@ impl Graph {
         };
         let is_suspect = is_issuer_key_revoked && cause == LapseCause::IssuerRevoked
             || authority.list_cancellers(grant, 0).into_iter().any(is_notice);
-        LapsedGrant {
-            identity: authority.get_grant_subject(grant).get_identity(),
-            role: authority.get_grant(grant).get_role(),
+        Some(LapsedGrant {
+            identity: *identity,
+            role,
             grant: control.id,
             issuer: issuer.identity,
             issuer_key: issuer.key,
             is_issuer_key_revoked,
             is_suspect,
-            revocation,
+            revocation: authority.get_control(revocation).id,
             cause,
-        }
+        })
     }
 
     /// Returns `None` if a revocation whose author still has its right takes the role of `grant` from its subject.

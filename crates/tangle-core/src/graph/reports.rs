@@ -75,21 +75,6 @@ impl Graph {
         grants.into_iter().filter_map(|(grant, kept_role)| Some((self.describe_subject(grant)?, kept_role))).collect()
     }
 
-    /// Returns a test of whether an entry's key or role is one of `issuers`, or was added by them, directly or transitively.
-    /// Unlike [`Graph::list_added_members`], it covers revoked keys and removed members.
-    pub fn build_issuer_filter(
-        &self,
-        issuers: Issuers,
-        invited_grants: &BTreeMap<u32, u32>,
-    ) -> impl Fn(u32) -> bool + use<'_> {
-        let (_, mut grants) = self.list_derived_grants(&[issuers], invited_grants, &HashSet::default(), None);
-        grants.extend(self.list_issuer_grants(issuers).0);
-        move |index| {
-            let proofs = self.log.get_entry(index).proofs;
-            grants.contains(&proofs.key_grant) || grants.contains(&proofs.role_grant)
-        }
-    }
-
     /// Returns the subject of `grant` with its present role, unless that is a key.
     fn describe_subject(&self, grant: u32) -> Option<Member> {
         if self.authority.get_grant(grant).is_key {

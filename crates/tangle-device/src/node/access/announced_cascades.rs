@@ -94,7 +94,7 @@ impl AnnouncedCascades {
 }
 
 /// Lists the posts of `graph` that announce a cascade, each with its keys.
-pub(super) fn list_records(graph: &Graph) -> Vec<(&VerifiedPost, Vec<PublicKey>)> {
+fn list_records(graph: &Graph) -> Vec<(&VerifiedPost, Vec<PublicKey>)> {
     let merges = graph.iterate_control_posts(0..graph.len()).filter(|post| *post.kind() == Kind::IdentityMerge);
     let parse_keys =
         |post| Vec::from_iter(ProfileRecord::decode(post).cascade_keys.iter().filter_map(|key| key.parse().ok()));

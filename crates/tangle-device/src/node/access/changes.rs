@@ -115,15 +115,10 @@ impl DeviceNode {
                 }
                 lookups.extend(contacts.iter().map(|contact| contact.identity));
             }
-            AccessChange::Restore { feed, identities, .. } => {
-                lookups.clone_from(identities);
-                if identities.is_empty() {
-                    lookups.extend(self.list_lapsed_members(*feed)?.iter().map(|grant| grant.identity));
-                }
-                if !self.is_feed_followed(feed) {
-                    self.look_up_unfollowed_feeds(now, Some(*feed))?;
-                }
+            AccessChange::Restore { feed, identities, .. } if identities.is_empty() => {
+                lookups.extend(self.list_lapsed_members(*feed)?.iter().map(|grant| grant.identity));
             }
+            AccessChange::Restore { identities, .. } => lookups.clone_from(identities),
             AccessChange::Remove { feed, .. } if !self.is_feed_followed(feed) => {
                 self.look_up_unfollowed_feeds(now, Some(*feed))?;
             }
@@ -239,8 +234,9 @@ impl DeviceNode {
                 if !keys.is_empty() {
                     let Some(members) = tangle_store::Store::try_step(&mut self.context, |context| {
                         let remaining = keys::list_added_members(context, &self.feed_list, &keys)?;
+                        let all_keys = [&keys[..], &report.added_keys].concat();
                         let added = [&remaining[..], &report.removed_members].concat();
-                        Ok((keys::list_former_members(context, &self.feed_list, &keys, &added)?, remaining))
+                        Ok((keys::list_former_members(context, &self.feed_list, &all_keys, &added)?, remaining))
                     }) else {
                         let phase = Phase::Confirming { report, tangle, keys, is_cascading, unsynced };
                         return self.access.changes.park_operation(id, phase);

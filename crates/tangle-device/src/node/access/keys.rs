@@ -4,9 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use tangle_core::limits::MAX_SUBJECTS;
-use tangle_core::{
-    Composition, Graph, IdentityId, Issuers, KeyLevel, Kind, PostId, PublicKey, Role, SecretKey, VerifiedPost,
-};
+use tangle_core::{Composition, Graph, IdentityId, Issuers, KeyLevel, Kind, PostId, PublicKey, Role, SecretKey};
 use tangle_sync::Time;
 
 use super::members::{self, select_removable};
@@ -51,7 +49,7 @@ pub(super) fn revoke_keys(
     let first_key = keys.first().ok_or(AccessError::NoKeys)?;
     let added_keys = list_added_keys(context, keys);
     let added_members = list_added_members(context, feed_list, keys)?;
-    let former_members = match list_former_members(context, feed_list, keys, &added_members) {
+    let former_members = match list_former_members(context, feed_list, &[keys, &added_keys].concat(), &added_members) {
         Err(error) if error.is_loading() => return Err(error),
         result => log_failure("list former members", result).unwrap_or_default(),
     };
@@ -124,35 +122,26 @@ pub(super) fn list_added_members(
     members::list_added_members(context, feeds.copied(), issuers)
 }
 
-/// Lists the other people who lack a role that `keys`, their added keys, `added_members` or their former admins took
-/// from them, by feed.
+/// Lists the other people who lack a role that `keys` or `added_members` took from them, by feed.
 pub(super) fn list_former_members(
     context: &mut Context,
     feed_list: &FeedList,
     keys: &[PublicKey],
     added_members: &[Membership],
 ) -> Result<Vec<Membership>> {
-    let (keys, own_identity) = (select_device_keys(context, keys), context.identity.id);
+    let (keys, own_identity) = (BTreeSet::from_iter(select_device_keys(context, keys)), context.identity.id);
     let added_members = BTreeSet::from_iter(added_members.iter().map(|member| (member.feed, member.identity)));
     let (mut members, own_key) = (Vec::new(), context.key);
-    let issuers = Issuers::Keys { identity: own_identity, keys: &keys, trusted_key: own_key };
     for &feed in feed_list.followed.union(&feed_list.unfollowed).filter(|_| !keys.is_empty()) {
-        let invited_grants = members::read_invited_grants(context, feed)?;
+        let is_suspect =
+            |(author, key)| author == own_identity && keys.contains(&key) || added_members.contains(&(feed, author));
         members.extend(context.get_store_mut().read_uncommitted_graph(&feed, |graph| {
-            if !graph.has_been_admin(&own_identity) {
-                return Vec::new();
-            }
-            let is_derived = graph.build_issuer_filter(issuers, &invited_grants);
-            let is_suspect = |post: &VerifiedPost| {
-                let author = post.identity();
-                added_members.contains(&(feed, author))
-                    || (author == own_identity || graph.get_role(&author) < Some(Role::Admin))
-                        && graph.get_index(&post.id()).is_some_and(&is_derived)
-            };
             let mut subjects = BTreeSet::new();
-            for post in graph.iterate_control_posts(0..graph.len()) {
+            for post in
+                graph.iterate_control_posts(0..if graph.has_been_admin(&own_identity) { graph.len() } else { 0 })
+            {
                 if let Kind::Revoke { identities, .. } = post.kind()
-                    && is_suspect(post)
+                    && is_suspect((post.identity(), post.header().key))
                 {
                     subjects.extend(identities.iter().copied().filter(|subject| *subject != post.identity()));
                 }
@@ -174,12 +163,12 @@ fn find_taken_role(
     graph: &Graph,
     identity: &IdentityId,
     cascade_key: Option<PublicKey>,
-    is_suspect: impl Fn(&VerifiedPost) -> bool,
+    is_suspect: impl Fn((IdentityId, PublicKey)) -> bool,
 ) -> Option<Role> {
     let (mut granted_role, mut taken_role) = (None, None);
     let mut posts =
         Vec::from_iter(graph.list_role_changes(identity).into_iter().filter_map(|index| graph.get_control_post(index)));
-    if posts.first().is_some_and(|post| !is_suspect(post)) {
+    if posts.first().is_some_and(|post| !is_suspect((post.identity(), post.header().key))) {
         posts.pop_if(|post| {
             matches!(post.kind(), Kind::Revoke { kept_role: None, .. }) && Some(post.header().key) == cascade_key
         });
@@ -192,7 +181,7 @@ fn find_taken_role(
             }
             _ => {}
         }
-        taken_role = taken_role.filter(|_| is_suspect(post));
+        taken_role = taken_role.filter(|_| is_suspect((post.identity(), post.header().key)));
     }
     taken_role.filter(|role| Some(*role) > graph.get_role(identity))
 }

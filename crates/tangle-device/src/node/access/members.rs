@@ -8,7 +8,7 @@ use tangle_sync::Time;
 
 use super::announced_cascades::AnnouncedCascades;
 use super::short_revocation::{compose_revocations, shorten_removals};
-use super::{AccessReport, Membership, cascades, lapses};
+use super::{AccessReport, Membership, cascades};
 use crate::error::{AccessError, log_failure};
 use crate::limits::MAX_REQUEST_IDENTITIES;
 use crate::node::Context;
@@ -115,16 +115,17 @@ pub(super) fn select_restored_members(
             role if graph.get_role(&identity) >= Some(role) => Err(AccessError::NotLapsed { identity, feed }),
             role => Ok(Member { identity, role }),
         };
-    let invited_grants = read_invited_grants(context, feed)?;
-    let members = context.engine.get_store_mut().read_uncommitted_graph(&feed, |graph| {
-        let grants = lapses::list_restorable_grants(graph, &context.identity.log, &invited_grants);
+    let members = context.get_store_mut().read_uncommitted_graph(&feed, |graph| {
         if identities.is_empty() {
-            let grants = grants.iter().filter(|grant| grant.cause != LapseCause::RemovedEarlier && !grant.is_suspect);
-            return Ok(grants.filter_map(|grant| select_role(graph, grant).ok()).collect());
+            let grants = graph
+                .list_lapsed_grants()
+                .into_iter()
+                .filter(|grant| grant.cause != LapseCause::RemovedEarlier && !grant.is_suspect);
+            return Ok(grants.filter_map(|grant| select_role(graph, &grant).ok()).collect());
         }
-        let grants = BTreeMap::from_iter(grants.iter().map(|grant| (grant.identity, grant)));
-        let select_named =
-            |&identity| select_role(graph, grants.get(&identity).ok_or(AccessError::NotLapsed { identity, feed })?);
+        let select_named = |&identity| {
+            select_role(graph, &graph.find_lapsed_grant(&identity).ok_or(AccessError::NotLapsed { identity, feed })?)
+        };
         BTreeSet::from_iter(identities).into_iter().map(select_named).collect::<Result<_, AccessError>>()
     })?;
     Ok(members?)

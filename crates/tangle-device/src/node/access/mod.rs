@@ -1,6 +1,6 @@
 //! Roles and keys: signing their changes (`members`, `keys`, `recovery`) in the right sequence (`changes`), carrying
 //! revocations into every feed (`notices`) and to every home (`delivery`), finding their side effects (`reviews`,
-//! `lapses`, `feed_lookups`), and removing what arrives after a cascade (`cascades`, `announced_cascades`).
+//! `feed_lookups`), and removing what arrives after a cascade (`cascades`, `announced_cascades`).
 
 mod announced_cascades;
 mod cascades;
@@ -8,7 +8,6 @@ mod changes;
 mod delivery;
 mod feed_lookups;
 mod keys;
-mod lapses;
 mod members;
 mod migration;
 mod notices;
@@ -202,11 +201,7 @@ impl DeviceNode {
 
     /// Lists the roles that lapsed with a revocation, or that a since-revoked key or admin took.
     pub fn list_lapsed_members(&mut self, feed: TangleId) -> Result<Vec<LapsedGrant>> {
-        self.check_reported_feed(&feed)?;
-        let invited_grants = members::read_invited_grants(&mut self.context, feed)?;
-        let Context { engine, identity, .. } = &mut self.context;
-        let list_grants = |graph: &Graph| lapses::list_restorable_grants(graph, &identity.log, &invited_grants);
-        Ok(engine.get_store_mut().read_graph(&feed, list_grants)?)
+        self.inspect_feed(feed, Graph::list_lapsed_grants)
     }
 
     /// Lists all subjects of the feed's [`AccessWarning::SuspectMembers`].
@@ -250,23 +245,17 @@ impl DeviceNode {
                 check_grantable(*role).and(check_identity_count(contacts.len()))?
             }
             AccessChange::Remove { feed, identities, .. } => {
-                return check_identity_count(identities.len()).and(self.check_reported_feed(feed));
+                check_identity_count(identities.len())?;
+                // A revocation reports the members that were added to unfollowed feeds too.
+                if self.feed_list.unfollowed.contains(feed) && !self.feed_list.is_left(feed) {
+                    return Ok(());
+                }
             }
-            AccessChange::Restore { feed, identities, .. } => {
-                return check_identity_count(identities.len().max(1)).and(self.check_reported_feed(feed));
-            }
+            AccessChange::Restore { identities, .. } => check_identity_count(identities.len().max(1))?,
             AccessChange::Leave { .. } => {}
             AccessChange::RevokeKeys { .. } => return Ok(()),
         }
         self.feed_list.check_followed(&self.get_changed_tangle(change))
-    }
-
-    /// Fails unless `feed` is followed, or unfollowed and not left. A revocation's report names the members of both.
-    fn check_reported_feed(&self, feed: &TangleId) -> Result<()> {
-        if self.feed_list.unfollowed.contains(feed) && !self.feed_list.is_left(feed) {
-            return Ok(());
-        }
-        self.feed_list.check_followed(feed)
     }
 
     fn get_changed_tangle(&self, change: &AccessChange) -> TangleId {
