@@ -41,6 +41,8 @@ with Network(3) as network:
         if answerer is owner:
             owner.call("POST", f"/feeds/{feed}/revocations", {"identities": [newcomer.identity]})
             wait_until(lambda: newcomer.identity not in list_member_identities(owner, feed), "setup: the removal", 60)
+    # refusal_hides_partitioned_grant covers a partition that ends before the newcomer has its grant.
+    wait_until(lambda: newcomer.get_feed(feed)["role"], "setup: the newcomer has its grant", 60)
     for node in [network.relays[0], owner]:
         node.start()
     wait_until(lambda: newcomer.identity in list_member_identities(owner, feed), "setup: the partition ends", 60)

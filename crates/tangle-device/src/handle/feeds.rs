@@ -102,7 +102,7 @@ impl Device {
     }
 
     pub async fn list_joins(&self) -> Result<Vec<JoinStatus>> {
-        self.call(|node, _| Ok(node.list_joins())).await
+        self.call(|node, _| node.list_committed_joins()).await
     }
 
     async fn catch_up_on_feed(&self, feed: TangleId) -> Result<()> {

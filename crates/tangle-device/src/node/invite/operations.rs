@@ -137,6 +137,21 @@ impl DeviceNode {
         self.invites.joins.iterate_feeds().filter_map(|feed| self.get_join(feed)).collect()
     }
 
+    /// Like [`Self::list_joins`], but a join is pending until its grant is on disk, where reads see it.
+    pub(crate) fn list_committed_joins(&mut self) -> Result<Vec<JoinStatus>> {
+        let (mut joins, identity) = (self.list_joins(), self.context.identity.id);
+        for join in &mut joins {
+            if let JoinState::Joined { role } = join.state
+                && self.get_store().is_graph_open(&join.feed)
+                && self.context.find_role(join.feed)? >= Some(role)
+                && self.get_store_mut().read_graph(&join.feed, |graph| graph.get_role(&identity))? < Some(role)
+            {
+                join.state = JoinState::Pending;
+            }
+        }
+        Ok(joins)
+    }
+
     pub fn get_join(&self, feed: &TangleId) -> Option<JoinStatus> {
         let join = self.invites.joins.get_status(feed)?;
         let is_cut_off =
