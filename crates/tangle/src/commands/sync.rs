@@ -34,6 +34,8 @@ pub const LOCAL_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 const LOCAL_PROGRESS_BYTES: u64 = 16 * 1024;
 /// This much traffic per new post does not prolong a finished exchange. The excess may belong to a file.
 const LIVE_POST_BYTES: u64 = 8 * 1024;
+/// This much excess prolongs it.
+const MIN_EXCESS_BYTES: u64 = 64 * 1024;
 /// A transfer that is shorter than this may be a live post's, and does not prolong the exchange after its end.
 const LIVE_POST_DURATION: Duration = Duration::from_secs(2);
 /// A new peer has opened its channels after this long.
@@ -227,22 +229,25 @@ async fn wait_for_local_peers(session: &Session) -> anyhow::Result<Status> {
     let (mut previous, mut excess_bytes, mut progress) =
         (session.get_status().await?, 0, Progress::new(session.output));
     let initial_interruption_number = previous.peer_interruption_number;
+    let mut max_peer_count = previous.local_peer_count;
     // The peers may disconnect after a finished exchange, as when they run `sync` too.
     let mut finished_status = None;
     loop {
         let (status, now) = (session.get_status().await?, Instant::now());
         let is_interrupted = status.peer_interruption_number > initial_interruption_number;
         let is_finished = !status.is_syncing_with_peers && !is_interrupted;
-        let has_first_peer = status.local_peer_count > 0 && previous.local_peer_count == 0;
+        let has_new_peer =
+            status.local_peer_count > max_peer_count || status.local_peer_count > 0 && previous.local_peer_count == 0;
+        max_peer_count = max_peer_count.max(status.local_peer_count);
         let post_bytes = count_posts(&status).saturating_sub(count_posts(&previous)) * LIVE_POST_BYTES;
         excess_bytes += count_bytes(&status).saturating_sub(count_bytes(&previous) + post_bytes);
-        if has_first_peer || excess_bytes >= LOCAL_PROGRESS_BYTES || now - synced_at > LIVE_POST_DURATION {
+        if has_new_peer || excess_bytes >= MIN_EXCESS_BYTES || now - synced_at > LIVE_POST_DURATION {
             (active_at, excess_bytes) = (now, 0);
         }
         if is_finished {
             synced_at = now;
         }
-        if is_finished || has_first_peer || get_progress(&status) != get_progress(&previous) {
+        if is_finished || has_new_peer || get_progress(&status) != get_progress(&previous) {
             progressed_at = now;
         }
         if is_finished && status.local_peer_count > 0 && now - active_at > CHANNEL_OPEN_DELAY {
@@ -264,9 +269,11 @@ async fn wait_for_local_peers(session: &Session) -> anyhow::Result<Status> {
 }
 
 /// Waits for the answers to requests for roles and keys. They use the live connection that follows a direct sync.
-/// Returns whether it had to wait.
-async fn wait_for_peer_answers(device: &Device) -> anyhow::Result<bool> {
-    let (started_at, mut has_waited) = (Instant::now(), false);
+/// Returns whether posts were received or signed meanwhile, or a transfer has started.
+async fn wait_for_peer_answers(session: &Session, device: &Device) -> anyhow::Result<bool> {
+    let get_counts = |status: &Status| (status.received_post_count, status.unsaved_count);
+    let (started_at, initial_counts, mut has_waited) =
+        (Instant::now(), get_counts(&session.get_status().await?), false);
     let is_waiting = move |node: &mut DeviceNode, now| {
         let is_joining = node.list_joins().iter().any(|join| join.state == JoinState::Pending);
         Ok(is_joining && started_at.elapsed() < PEER_JOIN_TIMEOUT
@@ -278,7 +285,8 @@ async fn wait_for_peer_answers(device: &Device) -> anyhow::Result<bool> {
         has_waited = true;
         tokio::time::sleep(PROGRESS_POLL_INTERVAL).await;
     }
-    Ok(has_waited)
+    let status = session.get_status().await?;
+    Ok(has_waited && (status.is_syncing_with_peers || get_counts(&status) != initial_counts))
 }
 
 async fn sync_with_peer(session: &Session, peer: String, is_discovery_enabled: bool) -> anyhow::Result<()> {
@@ -298,7 +306,7 @@ async fn sync_with_peer(session: &Session, peer: String, is_discovery_enabled: b
         result => result?,
     };
     if let Some(device) = session.device.as_ref().filter(|_| is_discovery_enabled)
-        && wait_for_peer_answers(device).await?
+        && wait_for_peer_answers(session, device).await?
     {
         // An answer can start a transfer, which another direct sync completes.
         let second_report = run_sync(None).await?;

@@ -1,0 +1,33 @@
+# Requires: root nft
+"""With one live post of 20 kB a second on a LAN, sync does not end although its exchange has finished.
+
+Steps: no relay network. The author's daemon posts 20,000 bytes every second. The reader runs sync.
+Expected (docs/cli.md, sync): exit code 0 once the exchange has finished.
+With the bug: it runs for 60 s, and exits 1. --control posts 4,000 bytes every second.
+"""
+
+import base64
+import os
+import subprocess
+import sys
+import time
+
+from harness import find_binary, require
+from lan import Lan
+
+TEXT_BYTES = 4000 if "--control" in sys.argv else 20_000
+
+os.environ.pop("TANGLE_NO_DISCOVERY", None)
+with Lan(3) as lan:
+    author, reader = (lan.create_host().initialize_identity("--name", name) for name in ("Author", "Reader"))
+    author.start()
+    feed = author.create_feed("Garden")
+    reader.run_json("feed", "join", author.run_json("feed", "invite", feed)["ticket"])
+    with reader.namespace.enter():
+        command = [find_binary("tangle"), "sync", "--json", "--data-dir", reader.data_directory]
+        reader.process = subprocess.Popen(command, stdout=subprocess.DEVNULL)
+    deadline = time.monotonic() + 20
+    while reader.process.poll() is None and time.monotonic() < deadline:
+        author.publish_post(feed, base64.b64encode(os.urandom(TEXT_BYTES * 3 // 4)).decode())
+        time.sleep(1)
+    require(reader.process.poll() == 0, f"exit code of sync within 20 s: {reader.process.poll()}")
