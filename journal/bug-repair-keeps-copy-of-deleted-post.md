@@ -6,8 +6,9 @@
 
 **Cause.** `discard_held_posts` kept the parts under the old IDs, which no deletion names.
 
-**Fix.** It queues their erasure, after the replacements.
+**Open. Tried and undone:** erasing them after the replacements. If a peer then returned the original post, its file was lost and it stayed
+unsaved. `repair_erases_file_of_returning_post` guards against that. The deletion of the replacement must trigger the erasure instead.
 
 **Not covered.** The parts of the destroyed post itself are not erased.
 
-**Tests.** The case of this name.
+**Tests.** The case of this name, an expected failure.

@@ -6,11 +6,8 @@
 
 **Cause.** A replacement has the present time and heads, so it descends from the concurrent changes that had won.
 
-**Fix.** Before signing, the repair compares the last stranded change of each value with the winner in the log. It discards that value's
-stranded changes if the winner is not their ancestor, and is more restrictive or a later edit. The IDs of replacements are stored after a
-partial failure, so that the next run does not take its own replacement for a concurrent change.
+**Open. Tried and undone:** discarding a stranded change if the log's winner is not its ancestor, and is more restrictive or a later edit.
+That passed the tests, but lost changes silently. The lost post can hide the ancestry (`repair_discards_change_after_lost_change`), and a
+revoked key's change won against its undo (`repair_discards_undo_of_thief`). Those two cases guard against another attempt.
 
-**Cost.** A discarded edit is not kept as an earlier version. Edits are compared by timestamp, which is the display order only with correct
-clocks: the order of a stranded post depends on the lost one.
-
-**Tests.** The case of this name and `a_repair_signs_a_restore_again_unless_a_deletion_is_concurrent` in `crates/tangle-device/tests/device/damage.rs`.
+**Tests.** The case of this name and `a_repair_signs_a_restore_again_unless_a_deletion_is_concurrent` in `crates/tangle-device/tests/device/damage.rs` are expected failures.

@@ -1,3 +1,4 @@
+# Expected failure: the deleted post is still on the disk
 """A post that `doctor --repair` has signed again keeps its text and edit on the disk after its deletion.
 
 Steps: offline, publish a post, then one with a file, and edit the latter. Damage destroys the first post. Run

@@ -1,3 +1,4 @@
+# Expected failure: after the repair, expected
 """`doctor --repair` publishes a deleted text again, and replaces a newer edit with an older one.
 
 Steps: the phone deletes a post. Offline, the laptop publishes a post, restores the deleted one, and edits another.

@@ -7,8 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use tangle_core::encryption::{EncryptedBody, KeyPost};
 use tangle_core::{
-    AttachmentManifest, COMMON_PART, ChangeBody, ChangeKind, ChangeOutcome, Graph, Kind, PostBody, PostId, PublicKey,
-    Rejection, TangleId,
+    AttachmentManifest, COMMON_PART, ChangeBody, Graph, Kind, PostBody, PostId, PublicKey, Rejection, TangleId,
 };
 use tangle_sync::Time;
 
@@ -93,10 +92,7 @@ impl DeviceNode {
         new_ids: &mut BTreeMap<PostId, Option<PostId>>,
         report: &mut RepairReport,
     ) -> Result<()> {
-        let posts = self.list_stranded_posts(feed)?;
-        let superseded_ids = self.list_superseded_changes(feed, &posts, new_ids)?;
-        new_ids.extend(superseded_ids.iter().map(|id| (*id, None)));
-        for post in posts.into_iter().filter(|post| !superseded_ids.contains(&post.id)) {
+        for post in self.list_stranded_posts(feed)? {
             let (id, kind_name) = (post.id, post.kind.name().to_owned());
             report.lost_actions.extend(post.kind.is_control().then(|| (feed, kind_name.clone())));
             let new_id = match self.repost(now, feed, post, new_ids) {
@@ -113,45 +109,6 @@ impl DeviceNode {
             report.reposted_count += u64::from(new_id.is_some());
         }
         Ok(())
-    }
-
-    /// Returns the changes among `posts` that lose to a concurrent change in the log, and the earlier changes of the same
-    /// value. Their replacements would descend from that change, and so override it.
-    fn list_superseded_changes(
-        &mut self,
-        feed: TangleId,
-        posts: &[StrandedPost],
-        new_ids: &BTreeMap<PostId, Option<PostId>>,
-    ) -> Result<BTreeSet<PostId>> {
-        let mut changes_by_value = BTreeMap::<_, Vec<_>>::new();
-        for post in posts.iter().filter(|post| post.kind == Kind::Merge) {
-            if let Some(ChangeBody { kind, target, .. }) = post.body.as_deref().and_then(ChangeBody::decode) {
-                changes_by_value.entry((target, kind.get_value() as usize)).or_default().push((kind, post));
-            }
-        }
-        let (store, mut superseded_ids) = (self.get_store_mut(), BTreeSet::new());
-        for ((target, _), changes) in changes_by_value {
-            let Some(target_index) = store.read_graph(&feed, |graph| graph.get_index(&target))? else { continue };
-            let logged_changes = store.list_relevant_changes(&feed, target_index)?;
-            let (kind, last_post) = changes[changes.len() - 1];
-            let is_superseded = store.read_uncommitted_graph(&feed, |graph| {
-                ChangeOutcome::compute(graph, &logged_changes).get_winner(kind.get_value()).is_some_and(|winner| {
-                    // The latest changes that the signer had are direct parents, so the lost post does not hide them.
-                    let is_ancestor = changes
-                        .iter()
-                        .flat_map(|(_, post)| &post.parents)
-                        .filter_map(|id| graph.get_index(&new_ids.get(id).copied().flatten().unwrap_or(*id)))
-                        .any(|index| index == winner.index || graph.is_in_past(winner.index, index));
-                    let has_precedence = match kind {
-                        ChangeKind::Edit => graph.get_timestamp(winner.index) > last_post.timestamp,
-                        _ => winner.kind > kind,
-                    };
-                    has_precedence && !is_ancestor
-                })
-            })?;
-            superseded_ids.extend(changes.iter().filter(|_| is_superseded).map(|(_, post)| post.id));
-        }
-        Ok(superseded_ids)
     }
 
     /// Returns the ID of the replacement, if there is one. Epochs are announced and shared again as they are needed.

@@ -311,7 +311,9 @@ fn a_repair_signs_posts_with_a_lost_key_proof_again_once_and_in_order() {
 /// deletion (phone) ─┬─ lost (unsaved, then destroyed) ── restore ── edit    (laptop)
 ///                   └─ restore ── deletion                                  (phone, optional and earlier)
 /// ```
+/// An expected failure: journal/bug-repair-overrides-later-changes.md.
 #[test]
+#[should_panic(expected = "has_concurrent_deletion is true")]
 fn a_repair_signs_a_restore_again_unless_a_deletion_is_concurrent() {
     for (has_concurrent_deletion, expected_text) in [(false, "edited"), (true, "")] {
         let mut world = World::start();
@@ -340,7 +342,11 @@ fn a_repair_signs_a_restore_again_unless_a_deletion_is_concurrent() {
         world.call(laptop, |node, now| node.repair_posts(now)).unwrap();
         world.wait_until_settled(laptop);
         world.network.run_for(5 * SECOND);
-        assert_eq!(list_texts(&mut world, phone, feed), [expected_text]);
+        assert_eq!(
+            list_texts(&mut world, phone, feed),
+            [expected_text],
+            "has_concurrent_deletion is {has_concurrent_deletion}"
+        );
     }
 }
 

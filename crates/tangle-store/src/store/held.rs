@@ -1,7 +1,5 @@
 //! Stores held posts and rejections, within limits.
 
-use std::collections::BTreeSet;
-
 use tangle_core::{Post, PostId, Rejection, TangleId, VerifiedPost, catch_page_fault};
 
 use super::Store;
@@ -9,7 +7,6 @@ use super::ingest::Submission;
 use crate::Result;
 use crate::limits::{MAX_STORED_REJECTIONS, RESERVED_HELD_BYTES};
 use crate::log::record::RecordKind;
-use crate::maintenance::erasure::Erasure;
 use crate::operation::{Operation, estimate_post_bytes};
 
 /// Posts in one record of a rewrite, which bounds how many of other people's posts one damaged slot loses.
@@ -31,27 +28,13 @@ impl Store {
         Ok(self.get_loaded(tangle).map_or(0, |loaded| loaded.graph.get_held_count()))
     }
 
-    /// Forgets the held or incomplete posts `ids`, in the next commit, and then erases their parts.
+    /// Forgets the held or incomplete posts `ids`, in the next commit.
     pub fn discard_held_posts(&mut self, tangle: &TangleId, ids: &[PostId]) -> Result<()> {
         self.open_graph(tangle, self.may_wait())?;
-        let incomplete_posts = self.list_incomplete_posts(tangle).into_iter();
-        let incomplete_ids_with_parts = BTreeSet::from_iter(
-            incomplete_posts.filter_map(|post| post.get_body()?.get_parts_root().map(|_| post.id())),
-        );
-        let graph = &mut self.get_loaded_mut(tangle).expect("the graph is open").graph;
-        let erased_ids = Vec::from_iter(ids.iter().copied().filter(|id| match graph.get_held_post(id) {
-            Some(post) => post.body().get_parts_root().is_some(),
-            // A completed post may have just entered the log. Its entry is then in memory.
-            None => {
-                incomplete_ids_with_parts.contains(id)
-                    && !matches!(catch_page_fault(|| graph.get_index(id)), Ok(Some(_)))
-            }
-        }));
-        graph.discard_held(ids);
+        self.get_loaded_mut(tangle).expect("the graph is open").graph.discard_held(ids);
         self.rewrite_held(tangle);
         let number = self.begin_write(tangle);
         self.discard_incomplete_posts(number, ids);
-        erased_ids.into_iter().for_each(|post| self.queue_erasure(tangle, Erasure::Parts { post }));
         Ok(())
     }
 

@@ -77,7 +77,7 @@ impl Store {
         self.iterate_erasures(ERASURE_PREFIX).next().is_some()
     }
 
-    pub(in crate::store) fn queue_erasure(&mut self, tangle: &TangleId, erasure: Erasure) {
+    pub(super) fn queue_erasure(&mut self, tangle: &TangleId, erasure: Erasure) {
         let key = build_erasure_key(self.begin_write(tangle), erasure);
         self.put_value(&key, Vec::new());
     }
