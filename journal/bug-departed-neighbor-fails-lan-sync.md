@@ -6,6 +6,6 @@
 
 **Cause.** The post is pending on the dead connection, whose timeout counts as an [interruption](bug-interrupted-lan-sync-succeeds.md).
 
-**Open.** A device cannot tell that from a neighbor that left during the transfer. That fix stays, since a false success was worse.
+**Fix.** Only a transfer of over 8 KiB counts as interrupted.
 
-**Test.** `tests/cases/departed_neighbor_fails_lan_sync.py`, an expected failure.
+**Test.** `tests/cases/departed_neighbor_fails_lan_sync.py`.

@@ -7,7 +7,7 @@
 **Cause.** Only a first peer prolonged the others' wait. And a channel that was just opening when its peer left counted as an
 interruption, which also failed `concurrent_lan_sync_fails` in 5 of 12 runs.
 
-**Fix.** Each additional peer prolongs the wait, and only a channel that has carried posts can be interrupted.
+**Fix.** Each additional peer prolongs the wait, and only a channel that has carried over 8 KiB can be interrupted.
 
 **Failed attempt.** Counting a shorter exchange as finished once it had brought a post.
 

@@ -1,5 +1,3 @@
-# Expected failure: was interrupted
-# Racy: the connection must time out during the sync
 # Requires: root nft
 """`sync` through a daemon fails after 15 s because a neighbor left the LAN before the post was written.
 

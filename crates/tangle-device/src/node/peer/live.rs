@@ -33,8 +33,8 @@ const OPEN_TIMEOUT: Duration = Duration::from_secs(3);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 /// The connecting end closes a connection that neither end has used for this long.
 const IDLE_TIMEOUT: Duration = Duration::from_millis(900);
-/// Live posts may leave this much unacknowledged on a connection that ends, without counting as an interrupted transfer.
-const MAX_LIVE_UNACKNOWLEDGED_BYTES: u64 = 8 * 1024;
+/// A transfer of up to this size may be that of a live post or a new channel, and does not count as interrupted.
+const MAX_LIVE_TRANSFER_BYTES: u64 = 8 * 1024;
 
 #[derive(Default)]
 pub(super) struct LivePeer {
@@ -108,8 +108,9 @@ impl Interruptions {
         let is_cut_short = |tangle: &TangleId| {
             let id = live.channels[tangle].id;
             engine.get_stream_offsets(id).is_some_and(|offsets| {
-                engine.is_transferring_posts(id) && offsets.sent_bytes + offsets.committed_bytes > 0
-                    || offsets.sent_bytes > offsets.acknowledged_bytes + MAX_LIVE_UNACKNOWLEDGED_BYTES
+                engine.is_transferring_posts(id)
+                    && offsets.sent_bytes + offsets.committed_bytes > MAX_LIVE_TRANSFER_BYTES
+                    || offsets.sent_bytes > offsets.acknowledged_bytes + MAX_LIVE_TRANSFER_BYTES
             })
         };
         for tangle in live.list_transfers(engine).filter(is_cut_short) {
