@@ -8,7 +8,7 @@
 The last such relay lost its disk. A new disk counts as a witness only if its lost store may have had unfetched posts, and only in memory.
 
 Seed 12012505 at 31b5169 has the same cause with one absent relay. A single relay remembered its progress, and so was the witness for all
-but itself. After a restart it could not vouch for a new disk, which stayed incomplete.
+but itself. After a restart it could not vouch for a new disk, which stayed incomplete. Seed 13105617 at e47660e is the same, after a pause.
 
 **Left to try.** A replacement whose run was fully seen could stay a witness. The last home would have to store that, and to rule out another
 replacement during its own restart.

@@ -552,3 +552,69 @@ fn a_lost_text_is_reported_until_its_post_is_deleted() {
     world.call(phone, |node, now| node.change_post(now, feed, id, PostChange::Delete, None)).unwrap();
     world.wait_until_settled(phone);
 }
+
+/// An expected failure: journal/bug-unreadable-unfollowed-feed-reopens-channel.md.
+#[test]
+#[should_panic(expected = "the audit of an unreadable feed repeats without a delay")]
+fn unreadable_unfollowed_feed_reopens_channel() {
+    let [readable_step_count, unreadable_step_count] = [0..0, 0..u64::MAX].map(|failing_reads| {
+        let mut world = World::start();
+        let phone = world.add_person();
+        let feed = world.create_feed(phone);
+        world.wait_until_settled(phone);
+        world.network.stop_node(phone, Stop::Kill);
+        let (key, disk) = world.devices[&phone].clone();
+        // With these limits, the audit must read the graph from the disk.
+        let options = StoreOptions {
+            max_graph_page_bytes: 0,
+            index_cache_bytes: 0,
+            max_memtable_bytes: 1000,
+            flush_interval_bytes: 10_000,
+            max_replayed_records: 1,
+            ..StoreOptions::for_device()
+        };
+        let store = Store::open(disk.clone(), options).unwrap();
+        let node = DeviceNode::open(store, key.clone(), world.create_options(phone, true)).unwrap();
+        world.network.start_node(phone, key.public_key(), node);
+        for _ in 0..40 {
+            world.publish(phone, feed, 100).unwrap();
+            world.wait_until_settled(phone);
+        }
+        world.network.run_for(10 * SECOND);
+        disk.set_failing_reads(failing_reads);
+        world.call(phone, |node, now| node.unfollow_feed(now, feed)).unwrap();
+        world.network.run_for(5 * SECOND);
+        let first_step = world.network.get_step_count();
+        world.network.run_for(10 * SECOND);
+        world.network.get_step_count() - first_step
+    });
+    assert!(
+        unreadable_step_count < 3 * readable_step_count,
+        "the audit of an unreadable feed repeats without a delay: {unreadable_step_count} steps, not {readable_step_count}"
+    );
+}
+
+/// An expected failure: journal/bug-read-errors-postpone-store-repair.md.
+#[test]
+#[should_panic(expected = "the repair is still pending 10 s after the read errors")]
+fn read_errors_postpone_store_repair() {
+    let [is_control_pending, is_pending] = [0..0, 0..u64::MAX].map(|failing_reads| {
+        let mut world = World::start();
+        let phone = world.add_person();
+        let feed = world.create_feed(phone);
+        let id = world.publish(phone, feed, 1).unwrap()[0];
+        world.wait_until_settled(phone);
+        let disk = world.devices[&phone].1.clone();
+        let (name, offset) = find_bytes(&disk, &id.as_bytes()[..8]);
+        disk.corrupt_byte(name, offset).unwrap();
+        let report = world.get_node(phone).get_store().start_log_check().run().unwrap();
+        disk.set_failing_reads(failing_reads);
+        world.call(phone, |node, now| node.finish_log_check(now, report));
+        world.network.run_for(600 * SECOND);
+        disk.clear_read_errors();
+        world.network.run_for(10 * SECOND);
+        world.get_node(phone).get_store().is_damaged(&feed)
+    });
+    assert!(!is_control_pending, "the repair fails without read errors");
+    assert!(!is_pending, "the repair is still pending 10 s after the read errors");
+}

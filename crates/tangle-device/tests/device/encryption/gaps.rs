@@ -365,3 +365,23 @@ fn a_recovery_opens_an_epoch_that_only_a_revoked_device_holds() {
         world.wait_for_texts(host, feed, &["late"]);
     }
 }
+
+/// An expected failure: journal/bug-serial-key-requests-delay-reading.md.
+#[test]
+#[should_panic(expected = "posts still await their keys after 10s")]
+fn serial_key_requests_delay_reading() {
+    const GAP_COUNT: usize = 6;
+    let mut world = World::start();
+    let (owner, members) = (world.add_person(), [(); 2].map(|()| world.add_person()));
+    let (feed, victim) = (world.create_rotated_feed(owner, &members), members[1]);
+    let mut client = ModifiedClient::replace_device(&mut world, members[0], feed);
+    for _ in 0..GAP_COUNT {
+        client.rotate_without(&mut world, owner, victim, false);
+    }
+    world.network.run_for(TIMEOUT);
+    let texts = list_texts(world.get_node(victim), feed);
+    world.network.run_for(Duration::from_secs(60));
+    let expected = [&HISTORY[..], &["fourth"; GAP_COUNT]].concat();
+    assert_eq!(list_texts(world.get_node(victim), feed), expected);
+    assert_eq!(texts, expected, "posts still await their keys after {TIMEOUT:?}");
+}
