@@ -47,4 +47,16 @@ And at 3cfa422, which adds a second sync and a small write to each commit of own
 | A device's peak RSS, MB | 32.0 (32.0 to 32.0) | 34.6 (34.6 to 34.7) |
 | A relay's peak RSS, MB | 63.5 (63.3 to 63.6) | 66.0 (61.0 to 69.9) |
 
+And at 025a62e:
+
+| | 7edd28b | 025a62e |
+| --- | --- | --- |
+| Reconnect p99, ms | 128.4 (126.3 to 130.2) | 131.0 (124.1 to 133.9) |
+| Saved p99, ms | 63.9 (61.2 to 63.9) | 64.6 (63.9 to 65.3) |
+| Shown p99, ms | 78.5 (77.6 to 82.8) | 80.2 (80.2 to 82.8) |
+| Deliveries for each CPU-second of a relay | 8,457 (7,775 to 8,694) | 8,043 (7,711 to 8,221) |
+| The devices' CPU time, s | 51.0 (50.7 to 53.2) | 58.4 (57.8 to 59.2) |
+| A device's peak RSS, MB | 32.0 (32.0 to 32.0) | 34.8 (34.8 to 34.8) |
+| A relay's peak RSS, MB | 64.1 (62.6 to 64.8) | 65.6 (64.1 to 66.7) |
+
 Each bug's file has the costs in availability and traffic.
