@@ -15,7 +15,7 @@ three relays on loopback, and nftables counted their connections' packets.
 With a new invite, the background device exchanged 16 packets in its first 320 s, which is above the budget's rate. It
 repeats a mailbox watch at intervals that double up to 10 minutes.
 
-While no relay is reachable, the device dials every 2 s, which is [far above the budget](bug-background-device-retries-late.md).
+While no relay is reachable, the device dials every 2 s, which is [far above the budget](bugs/background-device-retries-late.md).
 
 Live posts wait in the gateway's fan-out queues, which already store a broadcast once and bound their memory. Polling from
 the device was not built: it would delay the first post after a quiet time too.

@@ -33,7 +33,7 @@ The same city run at 3ac747a:
 | A relay's peak RSS, MB | 66.2 (64.5 to 66.5) | 67.2 (63.0 to 69.8) |
 
 The run with the highest latencies also waited longest for the host's CPUs. We did not profile the devices' extra CPU time. The
-likeliest cause is the write for each batch of events in [rejoin_skips_post_events](bug-rejoin-skips-post-events.md).
+likeliest cause is the write for each batch of events in [rejoin_skips_post_events](bugs/rejoin-skips-post-events.md).
 
 And at 3cfa422, which adds a second sync and a small write to each commit of own posts:
 

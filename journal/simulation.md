@@ -146,7 +146,7 @@ At 63256e0, 5 of the seeds 9,800,000 to 9,819,999 fail in the release profile.
 
 | Failure | Seed | Cause |
 | --- | --- | --- |
-| An identity post counts as saved by a feed's homes | 9812041 | [Fixed since](bug-feed-receipts-save-identity-post.md) |
+| An identity post counts as saved by a feed's homes | 9812041 | [Fixed since](bugs/feed-receipts-save-identity-post.md) |
 | A shown text turns into `awaiting_key` when its feed is followed again after an edit | 9801839 | Not traced |
 | A device lacks a body 10 s after healing | 9800652 | Not traced |
 | A request to join has no answer 10 s after healing | 9810129 | Not traced |
@@ -162,4 +162,4 @@ At c11a8b3, 10 of the seeds 10,000,000 to 10,029,999 fail, and none is traced.
 | The setup of `stolen-disks` meets a busy store | 10013991 |
 
 At 4971431, 18 of the seeds 11,000,000 to 11,059,999 failed. The files of the bugs name the seeds that were traced, as does
-[the list of false failures](bug-simulator-false-failures.md).
+[the list of false failures](bugs/simulator-false-failures.md).

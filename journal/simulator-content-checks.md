@@ -29,7 +29,7 @@ descendant of the damaged post for held, without asking the store.
 ## What they found in later code
 
 - A handoff dropped the only bytes of a post whose deletion only the recipients had: one of 250 seeds of `files,restores,maintenance`.
-- [An absence and a second fault block currentness](bug-absence-and-second-fault-block-currentness.md).
+- [An absence and a second fault block currentness](bugs/absence-and-second-fault-block-currentness.md).
 - A lead: with a limit of 200 kB on held posts and an identity log of 1 MB, a damaged device called a feed current without one of
   its posts. The likely cause is the refusal of held posts. It was not traced, or tried at the default of 128 MiB.
 

@@ -311,7 +311,7 @@ fn a_repair_signs_posts_with_a_lost_key_proof_again_once_and_in_order() {
 /// deletion (phone) ─┬─ lost (unsaved, then destroyed) ── restore ── edit    (laptop)
 ///                   └─ restore ── deletion                                  (phone, optional and earlier)
 /// ```
-/// An expected failure: journal/bug-repair-overrides-later-changes.md.
+/// An expected failure: journal/bugs/repair-overrides-later-changes.md.
 #[test]
 #[should_panic(expected = "has_concurrent_deletion is true")]
 fn a_repair_signs_a_restore_again_unless_a_deletion_is_concurrent() {
@@ -490,7 +490,7 @@ fn damage_to_the_last_own_commit_after_a_power_loss_is_reported() {
     assert_last_commit_damage_is_reported(true);
 }
 
-/// An expected failure: journal/bug-power-loss-hides-damage-to-last-commit.md.
+/// An expected failure: journal/bugs/power-loss-hides-damage-to-last-commit.md.
 #[test]
 #[should_panic(expected = "the damage is not reported")]
 fn power_loss_hides_damage_to_last_commit() {
@@ -553,7 +553,7 @@ fn a_lost_text_is_reported_until_its_post_is_deleted() {
     world.wait_until_settled(phone);
 }
 
-/// An expected failure: journal/bug-unreadable-unfollowed-feed-reopens-channel.md.
+/// An expected failure: journal/bugs/unreadable-unfollowed-feed-reopens-channel.md.
 #[test]
 #[should_panic(expected = "the audit of an unreadable feed repeats without a delay")]
 fn unreadable_unfollowed_feed_reopens_channel() {
@@ -594,7 +594,7 @@ fn unreadable_unfollowed_feed_reopens_channel() {
     );
 }
 
-/// An expected failure: journal/bug-read-errors-postpone-store-repair.md.
+/// An expected failure: journal/bugs/read-errors-postpone-store-repair.md.
 #[test]
 #[should_panic(expected = "the repair is still pending 10 s after the read errors")]
 fn read_errors_postpone_store_repair() {

@@ -119,7 +119,7 @@ fn only_the_client_that_missed_a_post_event_gets_it_after_a_rejoin() {
     assert_eq!(fixture.read_events(&mut cursor), [Update]);
 }
 
-/// An expected failure: journal/bug-rejoin-skips-post-events.md.
+/// An expected failure: journal/bugs/rejoin-skips-post-events.md.
 #[test]
 #[should_panic(expected = "the lagging client has no `post` event")]
 fn lagging_second_client_misses_post_events() {
@@ -150,7 +150,7 @@ fn a_rejoin_repeats_no_post_event_that_an_earlier_release_has_sent() {
     assert_eq!(fixture.read_events(&mut cursor), [Update]);
 }
 
-/// An expected failure: journal/bug-rejoin-repeats-events-after-faults.md.
+/// An expected failure: journal/bugs/rejoin-repeats-events-after-faults.md.
 #[test]
 #[should_panic(expected = "the `post` event is repeated")]
 fn rejoin_repeats_events_after_faults() {

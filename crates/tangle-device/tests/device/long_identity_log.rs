@@ -180,7 +180,7 @@ fn is_post_saved_after_rotation(has_flooded_member: bool) -> bool {
     world.get_node(owner).get_own_post_state(&feed, &id).unwrap().is_saved
 }
 
-/// An expected failure: journal/bug-flooded-identity-log-delays-post.md.
+/// An expected failure: journal/bugs/flooded-identity-log-delays-post.md.
 #[test]
 #[should_panic(expected = "the post waits behind the member's identity log")]
 fn flooded_identity_log_delays_post() {

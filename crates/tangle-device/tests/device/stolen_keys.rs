@@ -118,7 +118,7 @@ fn a_grant_stays_after_a_removal_or_demotion_that_passed_a_flood() {
     }
 }
 
-/// An expected failure: journal/bug-delayed-removal-cancels-grant-after-copy.md.
+/// An expected failure: journal/bugs/delayed-removal-cancels-grant-after-copy.md.
 #[test]
 #[should_panic(expected = "the new grant is cancelled")]
 fn delayed_removal_cancels_grant_after_copy() {
@@ -176,7 +176,7 @@ fn a_stolen_device_gets_the_key_of_a_deferred_recovery_only_with_its_own_revocat
     world.wait_until_settled(recovered);
 }
 
-/// An expected failure: journal/bug-stolen-key-revokes-unconfirmed-recovery.md.
+/// An expected failure: journal/bugs/stolen-key-revokes-unconfirmed-recovery.md.
 #[test]
 #[should_panic(expected = "the recovered key is revoked")]
 fn stolen_key_backdates_revocation_of_recovery() {

@@ -72,7 +72,7 @@ fn a_thiefs_own_undo_does_not_keep_an_honest_edit_undone() {
     fixture.assert_state(&[admin, phone], TextState::Edited);
 }
 
-/// An expected failure: journal/bug-undo-adopts-thiefs-edit.md.
+/// An expected failure: journal/bugs/undo-adopts-thiefs-edit.md.
 #[test]
 #[should_panic(expected = "the repeated hiding is not listed")]
 fn other_admin_misses_repeated_change() {

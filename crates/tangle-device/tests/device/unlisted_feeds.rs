@@ -123,7 +123,7 @@ fn a_key_check_uploads_no_identity_log() {
     assert_eq!(world.count_relay_copies(identity, identity), 0);
 }
 
-/// An expected failure: journal/bug-unlisted-feed-gets-no-key-revocation.md.
+/// An expected failure: journal/bugs/unlisted-feed-gets-no-key-revocation.md.
 #[test]
 #[should_panic(expected = "the accomplice has a role after the cascade")]
 fn cascade_misses_unlisted_feed() {

@@ -178,7 +178,7 @@ fn a_relay_that_returns_from_a_partition_sends_a_revoked_key_no_post_of_the_othe
     assert_eq!([0, 4].map(|rank| count_reads_of_partitioned_laptop(rank, false)), [0, 0]);
 }
 
-/// An expected failure: journal/bug-partitioned-peer-serves-revoked-key.md.
+/// An expected failure: journal/bugs/partitioned-peer-serves-revoked-key.md.
 #[test]
 #[should_panic(expected = "the revoked key read a post")]
 fn a_partitioned_home_sends_a_revoked_key_no_post() {

@@ -108,7 +108,7 @@ fn a_device_is_not_current_by_a_gateway_with_an_older_roster() {
     assert_eq!(fleet.count_shown_posts(reader, &feeds), 1);
 }
 
-/// An expected failure: journal/bug-currentness-misses-unseen-saves.md.
+/// An expected failure: journal/bugs/currentness-misses-unseen-saves.md.
 #[test]
 #[should_panic(expected = "the reader is current without the saved post")]
 fn two_substitutes_behind_a_partition_hide_no_saved_post() {

@@ -56,7 +56,7 @@ fn a_relay_that_has_missed_a_roster_does_not_take_it_for_a_lost_one() {
     fleet.wait_until_device_is_current(device);
 }
 
-/// An expected failure: journal/bug-longer-fork-readmits-removed-relay.md.
+/// An expected failure: journal/bugs/longer-fork-readmits-removed-relay.md.
 #[test]
 #[should_panic(expected = "the removed relay is in the roster again")]
 fn relays_adopt_longer_fork() {
@@ -72,7 +72,7 @@ fn relays_adopt_longer_fork() {
     assert!(roster.find_relay(&removed_key).is_none(), "the removed relay is in the roster again");
 }
 
-/// An expected failure: journal/bug-reissued-roster-repeats-lost-version.md.
+/// An expected failure: journal/bugs/reissued-roster-repeats-lost-version.md.
 #[test]
 #[should_panic(expected = "no relay reports the device's roster")]
 fn change_after_restore_repeats_lost_version() {

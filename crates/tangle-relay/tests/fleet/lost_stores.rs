@@ -147,7 +147,7 @@ fn a_home_that_returns_empty_before_its_partner_times_out_hides_no_post() {
     fleet.wait_until_current(third, &tangle, 3);
 }
 
-/// An expected failure: journal/bug-currentness-misses-unseen-saves.md.
+/// An expected failure: journal/bugs/currentness-misses-unseen-saves.md.
 #[test]
 #[should_panic(expected = "the condition is false at")]
 fn separate_uploads_to_an_absent_home_and_a_briefly_cut_one_hide_no_post() {
@@ -224,7 +224,7 @@ fn a_second_new_disk_does_not_make_a_witness_of_a_home_that_ran_unseen() {
     fleet.wait_until_current(third, &tangle, 3);
 }
 
-/// An expected failure: journal/bug-new-disks-end-suspension.md.
+/// An expected failure: journal/bugs/new-disks-end-suspension.md.
 #[test]
 #[should_panic(expected = "the last home is not current after the last new disk")]
 fn new_disks_end_suspension() {
@@ -266,14 +266,14 @@ fn an_added_relay_and_a_new_disk_become_current_beside_a_suspended_relay() {
     assert_current_after_addition_and_new_disk(false);
 }
 
-/// An expected failure: journal/bug-absence-and-second-fault-block-currentness.md.
+/// An expected failure: journal/bugs/absence-and-second-fault-block-currentness.md.
 #[test]
 #[should_panic(expected = "the two new stores are not current")]
 fn an_added_relay_and_a_new_disk_become_current_beside_a_suspended_relay_without_witnesses() {
     assert_current_after_addition_and_new_disk(true);
 }
 
-/// An expected failure: journal/bug-new-disks-end-suspension.md.
+/// An expected failure: journal/bugs/new-disks-end-suspension.md.
 #[test]
 #[should_panic(expected = "new disk 3 of 3 is incomplete")]
 fn a_new_disk_becomes_complete_if_only_one_relay_remembers_the_suspended_one() {

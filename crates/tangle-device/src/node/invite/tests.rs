@@ -87,7 +87,7 @@ fn a_new_invite_admits_no_unsigned_request() {
     assert_eq!(request_role_unsigned(None), None);
 }
 
-/// An expected failure: journal/bug-old-invite-admits-unsigned-request.md.
+/// An expected failure: journal/bugs/old-invite-admits-unsigned-request.md.
 #[test]
 #[should_panic(expected = "an identity that did not ask has a role")]
 fn old_invite_admits_unsigned_request() {

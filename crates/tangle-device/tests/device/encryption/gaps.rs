@@ -347,7 +347,7 @@ fn start_with_orphaned_epoch() -> (World, HostId, TangleId, tangle_device::Recov
     (world, tablet, feed, phrase)
 }
 
-/// An expected failure: journal/bug-revoked-devices-epoch-needs-phrase.md.
+/// An expected failure: journal/bugs/revoked-devices-epoch-needs-phrase.md.
 #[test]
 #[should_panic(expected = "the tablet shows [\"AwaitingKey\"]")]
 fn revoked_devices_epoch_needs_phrase() {
@@ -366,7 +366,7 @@ fn a_recovery_opens_an_epoch_that_only_a_revoked_device_holds() {
     }
 }
 
-/// An expected failure: journal/bug-serial-key-requests-delay-reading.md.
+/// An expected failure: journal/bugs/serial-key-requests-delay-reading.md.
 #[test]
 #[should_panic(expected = "posts still await their keys after 10s")]
 fn serial_key_requests_delay_reading() {

@@ -268,7 +268,7 @@ fn epoch_is_replaced_if_its_insertion_releases_a_held_revocation() {
     world.wait_for_texts(members[1], feed, &["first", "second", "third", "AwaitingKey"]);
 }
 
-/// An expected failure: journal/bug-failed-publish-leaves-epoch.md.
+/// An expected failure: journal/bugs/failed-publish-leaves-epoch.md.
 #[test]
 #[should_panic(expected = "the failed call has signed an epoch")]
 fn failed_publish_leaves_epoch() {

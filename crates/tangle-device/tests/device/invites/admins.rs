@@ -181,7 +181,7 @@ fn a_key_revocation_reports_the_roles_that_the_key_and_its_admin_have_taken() {
     }
 }
 
-/// An expected failure: journal/bug-admin-without-keys-leaves-join-pending.md.
+/// An expected failure: journal/bugs/admin-without-keys-leaves-join-pending.md.
 #[test]
 #[should_panic(expected = "the request has no answer")]
 fn admin_without_keys_leaves_join_pending() {

@@ -49,7 +49,7 @@ fn a_thiefs_cascade_record_does_not_count_in_another_persons_cascade() {
     }
 }
 
-/// An expected failure: journal/bug-thief-retires-cascade-signer.md.
+/// An expected failure: journal/bugs/thief-retires-cascade-signer.md.
 #[test]
 #[should_panic(expected = "the honest member is removed")]
 fn thief_retires_cascade_signer() {
@@ -67,7 +67,7 @@ fn thief_retires_cascade_signer() {
     assert_eq!(find_member_role(&mut world, phone, feed, member), Some(Role::Writer), "the honest member is removed");
 }
 
-/// An expected failure: journal/bug-restore-omits-regranted-member.md.
+/// An expected failure: journal/bugs/restore-omits-regranted-member.md.
 #[test]
 #[should_panic(expected = "the member cannot be restored")]
 fn restore_omits_regranted_member() {
@@ -116,7 +116,7 @@ fn remove_member_by_accomplice() -> (World, HostId, TangleId, HostId) {
     (world, phone, feed, stolen)
 }
 
-/// An expected failure: journal/bug-restore-omits-regranted-member.md.
+/// An expected failure: journal/bugs/restore-omits-regranted-member.md.
 #[test]
 #[should_panic(expected = "former_members of cascade_index 1")]
 fn repeated_cascade_omits_former_members() {
@@ -130,7 +130,7 @@ fn repeated_cascade_omits_former_members() {
     }
 }
 
-/// An expected failure: journal/bug-cascade-hides-regranted-members.md.
+/// An expected failure: journal/bugs/cascade-hides-regranted-members.md.
 #[test]
 #[should_panic(expected = "the reported member cannot be restored")]
 fn restore_omits_remaining_admins_removals() {
@@ -140,7 +140,7 @@ fn restore_omits_remaining_admins_removals() {
     assert_eq!(grants.len(), 1, "the reported member cannot be restored");
 }
 
-/// An expected failure: journal/bug-restore-omits-regranted-member.md.
+/// An expected failure: journal/bugs/restore-omits-regranted-member.md.
 #[test]
 #[should_panic(expected = "list_lapsed_members in an unfollowed feed")]
 fn restore_fails_in_unfollowed_feed() {

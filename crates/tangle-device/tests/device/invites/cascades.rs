@@ -363,7 +363,7 @@ fn a_cascade_of_a_stolen_key_or_of_one_that_it_added_removes_no_member_later() {
     }
 }
 
-/// An expected failure: journal/bug-other-devices-cascade-spares-accomplice.md.
+/// An expected failure: journal/bugs/other-devices-cascade-spares-accomplice.md.
 #[test]
 #[should_panic(expected = "the accomplice has a role after both cascades")]
 fn concurrent_cascades_spare_accomplice() {

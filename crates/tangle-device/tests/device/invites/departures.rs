@@ -52,7 +52,7 @@ fn a_newcomer_who_left_gives_up_a_grant_that_arrives_after_the_expiry() {
     check_late_grant(false);
 }
 
-/// An expected failure: journal/bug-cancelled-join-uses-up-invite.md.
+/// An expected failure: journal/bugs/cancelled-join-uses-up-invite.md.
 #[test]
 #[should_panic(expected = "the person who left has a role")]
 fn late_grant_outlasts_cancelled_join() {
@@ -197,7 +197,7 @@ fn a_cancelled_request_keeps_the_role_from_another_devices_invite() {
     }
 }
 
-/// An expected failure: journal/bug-leave-keeps-other-devices-request.md.
+/// An expected failure: journal/bugs/leave-keeps-other-devices-request.md.
 #[test]
 #[should_panic(expected = "the role from the later request is gone")]
 fn cancelled_requests_remove_rejoined_member() {
@@ -320,7 +320,7 @@ fn a_standard_device_stops_checking_a_left_feed_whose_role_it_cannot_give_up() {
     assert!(!world.get_node(laptop).get_store().contains_tangle(&feed));
 }
 
-/// An expected failure: journal/bug-standard-device-keeps-late-grant.md.
+/// An expected failure: journal/bugs/standard-device-keeps-late-grant.md.
 #[test]
 #[should_panic(expected = "the person who left has a role")]
 fn standard_device_keeps_late_grant() {

@@ -165,7 +165,7 @@ mod tests {
         }
     }
 
-    /// An expected failure: journal/bug-absence-and-second-fault-block-currentness.md.
+    /// An expected failure: journal/bugs/absence-and-second-fault-block-currentness.md.
     #[test]
     #[should_panic(expected = "a feed is not current until the absent relay starts")]
     fn absence_and_second_fault_block_currentness() {
@@ -176,7 +176,7 @@ mod tests {
         }
     }
 
-    /// journal/bug-invite-answer-blocks-on-disk.md
+    /// journal/bugs/invite-answer-blocks-on-disk.md
     #[test]
     fn answering_an_invite_does_not_block_on_the_disk() {
         simulate_workload(346, "sudden-absence");

@@ -130,7 +130,7 @@ fn two_additions_two_drains_and_a_new_disk_hide_no_post() {
     run_actions(4, &[&setup[..], &faults].concat()).unwrap();
 }
 
-/// An expected failure: journal/bug-currentness-misses-unseen-saves.md.
+/// An expected failure: journal/bugs/currentness-misses-unseen-saves.md.
 #[test]
 #[should_panic(expected = "the condition is false at")]
 fn a_snapshot_of_a_whole_machine_hides_no_post() {
@@ -144,7 +144,7 @@ fn a_snapshot_of_a_whole_machine_hides_no_post() {
     fleet.assert_never_current(&[0, 2], &get_tangle(0));
 }
 
-/// An expected failure: journal/bug-new-machine-trusts-old-roster.md.
+/// An expected failure: journal/bugs/new-machine-trusts-old-roster.md.
 #[test]
 #[should_panic(expected = "is current without a post")]
 fn a_first_relay_on_a_new_machine_hides_no_post() {
@@ -170,7 +170,7 @@ fn two_of_five_relays_are_not_current_once_the_others_are_disconnected() {
     fleet.wait_until_current(relays[0], &tangle, 2);
 }
 
-/// An expected failure: journal/bug-two-absent-homes-block-currentness.md.
+/// An expected failure: journal/bugs/two-absent-homes-block-currentness.md.
 #[test]
 #[should_panic(expected = "the condition is false after")]
 fn a_feed_is_current_after_two_homes_vanish_together() {

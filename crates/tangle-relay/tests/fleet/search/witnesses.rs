@@ -39,7 +39,7 @@ fn an_added_relay_catches_up_from_a_restarted_home_while_the_third_stays_absent(
     assert!(becomes_current(&[ABSENCE, &restarts]));
 }
 
-/// An expected failure: journal/bug-absence-and-second-fault-block-currentness.md.
+/// An expected failure: journal/bugs/absence-and-second-fault-block-currentness.md.
 #[test]
 #[should_panic(expected = "assertion failed: becomes_current")]
 fn an_added_relay_catches_up_after_all_of_its_witnesses_have_restarted() {

@@ -1,0 +1,84 @@
+# Journal
+
+Each file records one design decision: the problem, the options with their numbers, and what failed. A file describes the
+code of its time; [docs/](../docs) describes the present. [bugs/](bugs) has one file for each bug, named after its test.
+
+## Posts and authorization
+
+- [Judging a post in constant time](authorization.md)
+- [The rules beside Secure Scuttlebutt, PZP, UCAN and Matrix](authorization-prior-art.md)
+- [Encoding and verifying posts](post-encoding.md)
+- [Edits, deletions and names](edits-and-names.md)
+- [Encrypting members-only feeds](encryption.md)
+- [Authentication while an identity's homes are unreachable](revoked-keys.md)
+- [Getting a revocation past quotas](revocation-delivery.md)
+- [Long runs of linked identity posts](linked-identity-posts.md)
+- [Invites as state of the feed](shared-invites.md)
+- [The time by majority](clock-majority.md)
+
+## Storage
+
+- [Storage engine: a log of our own, not redb](storage-engine.md)
+- [The store's index: a merge tree of our own, beside the log](store-index.md)
+- [Damage: what one bad record may cost](store-damage.md)
+- [Graphs that do not grow with a feed](graph-paging.md)
+- [Large stores: a new device, and what grew with the store](large-stores.md)
+- [Posts without their bodies](detached-bodies.md)
+- [Parts and erasure](parts-and-erasure.md)
+- [The cost of ingest on a relay](ingest.md)
+
+## Sync and transport
+
+- [The shape of the sync protocol](sync-channels.md)
+- [Reconciling sets whose checkpoints differ](reconciliation.md)
+- [The transport](transport.md)
+- [A reconnect in one round trip](fast-start.md)
+- [Changing the protocol without a joint upgrade](protocol-evolution.md)
+- [Live posts beside a backlog](live-posts.md)
+- [Sharing an uplink](shared-uplink.md)
+- [Converging after a partition](partitions.md)
+- [The work of healing a long partition](healing-work.md)
+- [The overlay on a local network](lan-overlay.md)
+- [Letting the radio sleep](background.md)
+
+## Relays
+
+- [How a relay knows that a feed is current](relay-currentness.md)
+- [A second home for each read](quorum-reads.md)
+- [The gateway's share of a reconnect](relay-gateway.md)
+- [Links between relays](relay-links.md)
+- [A relay on several cores](relay-shards.md)
+- [A relay's CPU and memory](relay-cost.md)
+- [Fan-out under overload](fan-out.md)
+- [Keeping the tail flat when a relay is slow](slow-relays.md)
+- [10,000 devices lose their gateway](gateway-failover.md)
+- [Repair that costs what was lost](repair-cost.md)
+- [A relay that is added during an outage](provisional-relays.md)
+
+## Devices
+
+- [The device's components and errors](device-structure.md)
+- [The outbox, the feed list and key notices](device-state.md)
+- [How a device reconnects](device-reconnect.md)
+- [The CPU and memory of a device](device-cost.md)
+- [Keeping own posts safe when disks fail](outbox-audit.md)
+- [How a command reaches the device](command-sessions.md)
+- [A device in a browser](browser-device.md)
+
+## Testing
+
+- [Simulation](simulation.md)
+- [Simulator workloads](simulator-workloads.md)
+- [Widening the simulator for files, restores and eviction](simulator-content-checks.md)
+- [Fault runs on real processes](chaos.md)
+- [Planted bugs](planted-bugs.md)
+- [Child processes and ports in tests and the demo](process-harness.md)
+- [Findings without a test](unconfirmed-findings.md)
+
+## Measurements
+
+- [The baseline](baseline.md)
+- [Performance of version 0.1.1](performance-0.1.1.md)
+- [Making one run of the city benchmark count](city-benchmark.md)
+- [The city on separate machines](city-runs.md)
+- [What the fixes since 7edd28b cost](cost-of-the-fixes.md)

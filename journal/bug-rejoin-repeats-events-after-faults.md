@@ -1,19 +1,0 @@
-# rejoin_repeats_events_after_faults
-
-**Found by** the models that fixed the events of a feed that is left and joined again.
-
-**Symptom.** After such a rejoin, a `post` event repeats if a record's head was damaged at the deletion, or after a power loss.
-
-**Cause.** A repair knows the posts of a damaged head only by their signatures. The deletion recorded those, but events were compared by ID.
-
-**Fix.** Events are compared by signature too.
-
-**Cost.** If such a post's event was still postponed for a key, it can now come as `post_update`.
-
-**Test.** `a_feed_that_is_deleted_with_a_damaged_record_head_repeats_no_event`.
-
-**Open.** `rejoin_repeats_events_after_faults` is the expected failure for the power loss. That reverts the streams' progress, and
-another client's first read then removes the records above its cursor.
-
-**Rejected.** Keeping those records for every cursor below the deletion. A lagging client passes the same cursors after the deletion,
-without the events, and would never get them ([rejoin_skips_post_events](bug-rejoin-skips-post-events.md)).

@@ -1,13 +1,0 @@
-# unfollow_breaks_idempotent_retry
-
-**Found by** a model that tested the API's retries.
-
-**Symptom.** The retry of a saved post got a 404 after another device had unfollowed the feed.
-
-**Cause.** `publish` checked that the feed is followed before it looked up the key.
-
-**Fix.** It looks up the key first, as an edit does. A feed that was left and deleted has no post to return, and stays a 404.
-
-**Cost.** None.
-
-**Test.** `tests/cases/unfollow_breaks_idempotent_retry.py`.

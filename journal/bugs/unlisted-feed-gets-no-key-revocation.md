@@ -1,0 +1,25 @@
+# unlisted_feed_gets_no_key_revocation
+
+**Found by** a model that tested the clients, with real processes.
+
+**Symptom.** A person had a role in a feed that only their stolen laptop had followed, without a relay. After a confirmed
+`device revoke --cascade`, a connected member still served the laptop in direct syncs. It read new posts, and added an admin.
+
+**Cause.** A member learned of a key's revocation only from a link in the feed, or from that person's devices. The revoking device does not
+know the feed.
+
+**Fix.** Before a member's first channel, a device fetches that person's identity log from its gateway, and keeps receiving it until the
+connection ends. The channel uploads nothing. Probes and strangers cause no lookup, so they still leave nothing on disk.
+
+**Cost.** One round trip to the relay for each connection, and up to 4 s while the gateway hangs. The gateway learns who syncs with whom.
+A member whose gateway does not answer in time serves the key until it does, like one who is [cut off](partitioned-peer-serves-revoked-key.md).
+
+**Failed attempt.** With the wait alone, a new device downloaded 4,102 posts' worth of bytes from the relays beside a nearby member, and the
+test allows 2,500. It now pauses a long download during the check, and takes 1,914.
+
+**Tests.** `tests/device/unlisted_feeds.rs`. Variant 1 of its first test is the former expected failure.
+
+## Still open: cascade_misses_unlisted_feed
+
+Only the person's own devices can post a key notice or run a cascade, and they still do not know the feed. Relays have no index of a person's
+roles, and a member has no route to those devices. Neither was built. The Rust test of this name is an expected failure.
