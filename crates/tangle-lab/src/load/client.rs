@@ -171,7 +171,7 @@ impl Client {
             Frame::Control(ControlMessage::Receipt(receipt)) => self.handle_receipt(now, index, &receipt),
             Frame::Control(ControlMessage::Welcome { .. }) => drop(self.connecting_sessions.remove(&index)),
             Frame::Control(ControlMessage::Refused(_)) => self.progress.refusal_count += 1,
-            Frame::Control(ControlMessage::Clock(_)) => {}
+            Frame::Control(ControlMessage::Clock(_) | ControlMessage::AwaitingRevocations(_)) => {}
             frame => bail!("unexpected frame {frame:?}"),
         }
         Ok(())

@@ -9,7 +9,8 @@ use super::availability::{Availability, measure_latency};
 use super::clock::LoadClock;
 use super::devices::CityDevice;
 use super::history::HistoryRecorder;
-use super::measurements::{Measurements, Metric, get_or_grow};
+use super::late_texts::LateTexts;
+use super::measurements::{Measurements, Metric, add_counts, get_or_grow};
 use super::plan::Plan;
 use super::theft::{StolenPosts, parse_stolen_text};
 
@@ -31,6 +32,7 @@ pub struct DeliveryLog<'a> {
     missing_count: usize,
     /// For each laptop that writes into one of the device's feeds, by its index.
     stolen_posts: HashMap<usize, StolenPosts>,
+    late_texts: LateTexts,
 }
 
 impl<'a> DeliveryLog<'a> {
@@ -40,11 +42,18 @@ impl<'a> DeliveryLog<'a> {
         let shown_times_s: HashMap<_, _> = expected_posts.map(|post| (*post, f64::INFINITY)).collect();
         let laptops = (0..plan.thefts.len()).filter(|&laptop| feeds.contains(&plan.thefts[laptop].feed));
         let stolen_posts = laptops.map(|laptop| (laptop, StolenPosts::default())).collect();
-        Self { plan, device, missing_count: shown_times_s.len(), shown_times_s, stolen_posts }
+        Self {
+            plan,
+            device,
+            missing_count: shown_times_s.len(),
+            shown_times_s,
+            stolen_posts,
+            late_texts: LateTexts::default(),
+        }
     }
 
     pub fn is_complete(&self) -> bool {
-        self.missing_count == 0
+        self.missing_count == 0 && self.late_texts.list_pending_ids().next().is_none()
     }
 
     /// Takes the events that have arrived. Each carries the time at which it was read from the socket.
@@ -71,8 +80,22 @@ impl<'a> DeliveryLog<'a> {
         history: &HistoryRecorder<'_>,
         measurements: &mut Measurements,
     ) -> anyhow::Result<()> {
-        let Some(post) = event.parse_post()? else { return Ok(()) };
-        let (text, time_s) = (post.text.as_deref().unwrap_or_default(), clock.convert_instant(event.received_at));
+        let get_post = |id: &str| Ok(serde_json::from_value(device.daemon.api.get_post(id)?)?);
+        for post in self.late_texts.list_readable_posts(event, get_post)? {
+            self.record_text(&post, device, clock.convert_instant(event.received_at), measurements)?;
+        }
+        event.parse_post()?.into_iter().for_each(|post| history.record_event(device, post));
+        Ok(())
+    }
+
+    fn record_text(
+        &mut self,
+        post: &Post,
+        device: &CityDevice,
+        time_s: f64,
+        measurements: &mut Measurements,
+    ) -> anyhow::Result<()> {
+        let text = post.text.as_deref().unwrap_or_default();
         if let Some((laptop, sequence)) = parse_stolen_text(text)
             && let Some(stolen_posts) = self.stolen_posts.get_mut(&laptop)
         {
@@ -80,9 +103,8 @@ impl<'a> DeliveryLog<'a> {
             let was_online = self.plan.availability[self.device as usize].is_online_during(&elapsed);
             stolen_posts.record_shown(sequence, if was_online { time_s } else { 0.0 });
         } else if !text.starts_with(RACE_TEXT_PREFIX) {
-            self.record_shown(find_planned_post(&post, device, self.plan)?, time_s, measurements);
+            self.record_shown(find_planned_post(post, device, self.plan)?, time_s, measurements);
         }
-        history.record_event(device, post);
         Ok(())
     }
 
@@ -112,6 +134,10 @@ impl<'a> DeliveryLog<'a> {
                 record_delivery(self.plan, (index, self.device), shown_time_s, is_same_host, measurements);
             }
         }
+        for id in self.late_texts.list_pending_ids() {
+            measurements.record_failure("missing_text", format_args!("device {} lacks the text of {id}", self.device));
+        }
+        add_counts(&mut measurements.late_text_counts, &self.late_texts.counts);
         for (&laptop, stolen_posts) in &self.stolen_posts {
             get_or_grow(&mut measurements.thefts, laptop).record_follower(stolen_posts);
         }

@@ -111,6 +111,10 @@ fn merge_elements<T: Default>(elements: &mut Vec<T>, others: &[T], merge: impl F
     others.iter().enumerate().for_each(|(index, other)| merge(get_or_grow(elements, index), other));
 }
 
+pub fn add_counts(counts: &mut BTreeMap<String, u64>, others: &BTreeMap<String, u64>) {
+    others.iter().for_each(|(name, count)| *counts.entry(name.clone()).or_default() += count);
+}
+
 /// The resource use of a group of processes during the load.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct GroupUsage {
@@ -149,6 +153,8 @@ pub struct Measurements {
     /// The post and the follower of deliveries that never happened. They are classified once it is known whether the
     /// author's host ran.
     pub missing_deliveries: Vec<(u32, u32)>,
+    /// The `post` events without a text, by state.
+    pub late_text_counts: BTreeMap<String, u64>,
     /// Indexed by laptop.
     pub thefts: Vec<TheftMeasurements>,
     /// How late the load generator started its requests. It is included in every latency.
@@ -224,9 +230,8 @@ impl Measurements {
         self.setup.merge(&other.setup);
         self.drain_s = self.drain_s.max(other.drain_s);
         other.errors.iter().for_each(|error| self.keep_error(error.clone()));
-        for (kind, count) in &other.failure_counts {
-            *self.failure_counts.entry(kind.clone()).or_default() += count;
-        }
+        add_counts(&mut self.failure_counts, &other.failure_counts);
+        add_counts(&mut self.late_text_counts, &other.late_text_counts);
         for (feed, digest) in &other.feed_digests {
             self.record_digest(*feed, *digest);
         }

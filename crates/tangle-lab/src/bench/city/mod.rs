@@ -12,6 +12,7 @@ mod devices;
 mod distributed;
 mod founder;
 mod history;
+mod late_texts;
 mod layout;
 mod local;
 mod measurements;

@@ -38,6 +38,7 @@ pub struct Report {
     delivery_count: u64,
     /// Expected deliveries of posts that a missing or late host was to publish.
     unpublished_delivery_count: u64,
+    late_text_counts: BTreeMap<String, u64>,
     deliveries_per_relay_cpu_s: f64,
     #[serde(flatten)]
     latencies: LatencyReport,
@@ -286,6 +287,7 @@ impl Report {
             relays: measurements.relay_usage.into(),
             delivery_count,
             unpublished_delivery_count,
+            late_text_counts: measurements.late_text_counts,
             deliveries_per_relay_cpu_s: (load_delivery_count as f64 / measurements.relay_usage.cpu_s).round(),
             latencies: (&latencies).into(),
             publish_to_saved_backlog: measurements.saved_backlog.summarize(),

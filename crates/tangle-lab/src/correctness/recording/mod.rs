@@ -10,4 +10,4 @@ pub use archive::{ArchiveDamage, Forgery};
 pub use changes::find_body;
 pub use client::RecordingClient;
 pub use files::FilePost;
-pub use recorder::{Recorder, get_unix_time_us};
+pub use recorder::{Recorder, get_unix_time_us, is_text_pending};

@@ -18,7 +18,7 @@ pub fn get_unix_time_us() -> u64 {
 }
 
 /// Tells whether the post's body or its key has not arrived.
-pub(super) fn is_text_pending(post: &tangle_harness::Post) -> bool {
+pub fn is_text_pending(post: &tangle_harness::Post) -> bool {
     post.extra
         .get("pending_edit")
         .or(post.extra.get("state"))
