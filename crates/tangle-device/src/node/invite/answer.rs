@@ -13,7 +13,7 @@ use tangle_sync::{Time, hash_mailbox_message};
 
 use super::Connectivity;
 use super::batch::answer_batch;
-use super::body::InviteId;
+use super::body::{InviteId, MAX_REQUESTS_PER_GRANT};
 use super::ledger::Ledger;
 use super::lookups::Lookups;
 use super::mailbox::{Mailboxes, Route};
@@ -31,8 +31,6 @@ const MAX_STANDBY_SPAN: Duration = Duration::from_secs(4);
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a request waits for a departure. Afterwards it stays only in its mailbox.
 const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(600);
-/// The requests of one grant and one commit. Each takes about five signature checks on the node's thread.
-const MAX_BATCH_REQUESTS: usize = 64;
 /// What a request counts against the queue's limit beyond its bytes.
 const REQUEST_OVERHEAD_BYTES: usize = 256;
 
@@ -224,7 +222,7 @@ impl Answerer {
             }
         };
         let due_requests = queue.requests.extract_if(.., |request| get_due_time(request) <= now.monotonic);
-        let due_requests = due_requests.take(MAX_BATCH_REQUESTS).collect();
+        let due_requests = due_requests.take(MAX_REQUESTS_PER_GRANT).collect();
         let later_times = queue.requests.iter().map(get_due_time).filter(|time| *time > now.monotonic);
         self.next_timeout = later_times.chain(self.next_timeout).min();
         due_requests

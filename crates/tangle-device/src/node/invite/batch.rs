@@ -6,7 +6,7 @@ use tangle_core::{Graph, IdentityId, KeyLevel, KeyProof, PostId, PublicKey, Veri
 use tangle_sync::{ControlMessage, MailboxRemoval, Time};
 
 use super::answer::{Dependency, QueuedRequest};
-use super::body::{InviteBody, InviteId};
+use super::body::{GrantCause, InviteBody, InviteId, RequestTag, compute_request_tag};
 use super::excess_uses::{ANSWERED_INVITES, count_competing_uses};
 use super::ledger::Ledger;
 use super::mailbox::{Mailboxes, Route};
@@ -75,10 +75,13 @@ pub(super) fn answer_batch(
     }
     if !admitted.is_empty() {
         let identities = admitted.keys().copied().collect();
-        let posts: Vec<_> = admitted.into_values().flatten().collect();
+        let (tags, posts): (Vec<_>, Vec<_>) = admitted.into_values().unzip();
+        // A request from version 0.1 has no tag.
+        let requests = tags.into_iter().collect::<Option<_>>().unwrap_or_default();
+        let (posts, cause) = (posts.concat(), GrantCause { invite: id, announcement: record.post, requests });
         context.sign_posts(now, record.feed, None, |composer, graph| {
             let (announcement, body) =
-                (record.post.and_then(|post| graph.get_index(&post)), InviteBody::Use(id).encode());
+                (record.post.and_then(|post| graph.get_index(&post)), InviteBody::Use(cause.clone()).encode());
             composer.compose_grant_after(graph, identities, record.terms.role, &posts, body, announcement.as_slice())
         })?;
         ANSWERED_INVITES.put(context.get_store_mut(), &id, &());
@@ -150,9 +153,10 @@ fn decide_request(
     now: Time,
     record: &InviteRecord,
     verified: VerifiedRequest,
-    admitted: &mut BTreeMap<IdentityId, Vec<VerifiedPost>>,
+    admitted: &mut BTreeMap<IdentityId, (Option<RequestTag>, Vec<VerifiedPost>)>,
 ) -> Result<Answer> {
-    let VerifiedRequest { departures: named_departures, identity, identity_posts, is_live_device, .. } = verified;
+    let VerifiedRequest { departures: named_departures, identity, identity_posts, is_live_device, reply_key } =
+        verified;
     let (role, is_excluded, departures) = context.get_store_mut().read_uncommitted_graph(&record.feed, |graph| {
         (graph.get_role(&identity), is_excluded(graph, record, &identity), list_departures(graph, &identity))
     })?;
@@ -178,7 +182,7 @@ fn decide_request(
             return Ok(Answer::Outdated { departures });
         }
         _ => {
-            admitted.insert(identity, identity_posts);
+            admitted.insert(identity, (reply_key.as_ref().map(compute_request_tag), identity_posts));
             return Ok(Answer::Accepted);
         }
     };

@@ -2,8 +2,9 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tangle_core::{ClearBody, PublicKey, Role, TangleId};
+use tangle_core::{ClearBody, PostId, PublicKey, Role, TangleId};
 
+use super::ticket::truncate_bytes;
 use crate::node::values::encode_record;
 
 const ANNOUNCEMENT_TYPE: u8 = 16;
@@ -13,7 +14,12 @@ const USE_TYPE: u8 = 19;
 /// As many as fit a clear body.
 pub(super) const ENVELOPES_PER_POST: usize = 2;
 
+/// As many subjects as a clear body has room to name the requests of.
+pub(super) const MAX_REQUESTS_PER_GRANT: usize = 46;
+
 pub(super) type InviteId = [u8; 32];
+/// Distinguishes the requests that one person has made with one invite.
+pub(super) type RequestTag = [u8; 4];
 /// The start of a device's key.
 pub(super) type KeyPrefix = [u8; 8];
 
@@ -43,6 +49,29 @@ pub(super) fn compute_invite_id(feed: &TangleId, issuer_key: &PublicKey, request
     blake3::derive_key("tangle v2 invite ID", &encode_record(&(feed, issuer_key, request_key)))
 }
 
+pub(super) fn compute_request_tag(reply_key: &PublicKey) -> RequestTag {
+    truncate_bytes(&blake3::derive_key("tangle v2 join request tag", reply_key.as_bytes()))
+}
+
+/// The invite and the requests that a grant answers, as its signer states them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub(in crate::node) struct GrantCause {
+    pub invite: InviteId,
+    /// The post that announced the invite. Grants of earlier releases name none.
+    pub announcement: Option<PostId>,
+    /// One for each of the grant's subjects, in their order. Grants of earlier releases name none.
+    pub requests: Vec<RequestTag>,
+}
+
+impl GrantCause {
+    /// Earlier releases wrote only `invite`, and ignore the bytes after it.
+    fn decode(data: &[u8]) -> postcard::Result<Self> {
+        let (invite, remainder) = postcard::take_from_bytes(data)?;
+        let (announcement, requests) = postcard::from_bytes(remainder).unwrap_or_default();
+        Ok(Self { invite, announcement, requests })
+    }
+}
+
 pub(super) enum InviteBody {
     /// In a `merge` post.
     Announcement(Announcement),
@@ -51,7 +80,7 @@ pub(super) enum InviteBody {
     /// In a `merge` post.
     Withdrawal(InviteId),
     /// In a `grant`, whose subjects used the invite.
-    Use(InviteId),
+    Use(GrantCause),
 }
 
 impl InviteBody {
@@ -60,7 +89,8 @@ impl InviteBody {
             Self::Announcement(announcement) => (ANNOUNCEMENT_TYPE, encode_record(announcement)),
             Self::Envelopes(invite, envelopes) => (ENVELOPES_TYPE, encode_record(&(invite, envelopes))),
             Self::Withdrawal(invite) => (WITHDRAWAL_TYPE, encode_record(invite)),
-            Self::Use(invite) => (USE_TYPE, encode_record(invite)),
+            Self::Use(cause) if cause.requests.is_empty() => (USE_TYPE, encode_record(&cause.invite)),
+            Self::Use(cause) => (USE_TYPE, encode_record(cause)),
         };
         ClearBody { body_type, target: None, parts: None, data: &data }.encode()
     }
@@ -71,7 +101,7 @@ impl InviteBody {
             ANNOUNCEMENT_TYPE => postcard::from_bytes(data).map(Self::Announcement),
             ENVELOPES_TYPE => postcard::from_bytes(data).map(|(invite, envelopes)| Self::Envelopes(invite, envelopes)),
             WITHDRAWAL_TYPE => postcard::from_bytes(data).map(Self::Withdrawal),
-            USE_TYPE => postcard::from_bytes(data).map(Self::Use),
+            USE_TYPE => GrantCause::decode(data).map(Self::Use),
             _ => return None,
         };
         result.ok()

@@ -31,7 +31,7 @@ mod sharing;
 #[cfg(test)]
 mod tests;
 mod ticket;
-mod uses;
+pub(super) mod uses;
 #[cfg(test)]
 mod vectors;
 

@@ -7,10 +7,11 @@ use serde::{Deserialize, Serialize};
 use tangle_core::{IdentityId, Kind, PostId, PrincipalError, PublicKey, Role, SecretKey, TangleId};
 use tangle_store::Store;
 
-use super::body::{Announcement, InviteBody, InviteId, KeyPrefix};
+use super::body::{Announcement, InviteId, KeyPrefix};
 use super::message::{AdminKeys, NoticeSecret};
 use super::policy::is_author_revoked;
 use super::ticket::{FeedTicket, Rendezvous, truncate_bytes};
+use super::uses::find_used_invite;
 use crate::node::Context;
 use crate::{FeedInvite, InviteState, JoinRefusal, Result};
 
@@ -114,7 +115,7 @@ impl InviteRecord {
             let mut admitted = Vec::<IdentityId>::new();
             for post in graph.iterate_control_posts(first_index.max(self.scanned_count).min(graph.len())..graph.len()) {
                 if let Kind::Grant { identities, .. } = post.kind()
-                    && matches!(InviteBody::decode(post.body().bytes_or_empty()), Some(InviteBody::Use(used)) if used == id)
+                    && find_used_invite(post) == Some(id)
                 {
                     admitted.extend(identities);
                 }

@@ -5,23 +5,32 @@ use std::collections::{BTreeMap, BTreeSet};
 use tangle_core::{Graph, Kind, PublicKey, TangleId, VerifiedPost};
 use tangle_store::Store;
 
-use super::body::{InviteBody, InviteId, compute_invite_id};
+use super::body::{GrantCause, InviteBody, InviteId, compute_invite_id};
 use crate::Result;
 
 /// The posts whose bodies are in memory at a time.
 const BATCH_SIZE: usize = 256;
 
-pub(super) fn find_used_invite(post: &VerifiedPost) -> Option<InviteId> {
+/// Returns the invite and the requests that `post` answers, or `None` unless it is a grant for an invite.
+pub(in crate::node) fn read_grant_cause(post: &VerifiedPost) -> Option<GrantCause> {
     let Kind::Grant { .. } = post.kind() else { return None };
-    let InviteBody::Use(id) = InviteBody::decode(post.body().bytes_or_empty())? else { return None };
-    Some(id)
+    let InviteBody::Use(cause) = InviteBody::decode(post.body().bytes_or_empty())? else { return None };
+    Some(cause)
 }
 
-/// If `post` answers an invite, lists its `merge` parents. The invite's announcement is one of them.
+pub(super) fn find_used_invite(post: &VerifiedPost) -> Option<InviteId> {
+    Some(read_grant_cause(post)?.invite)
+}
+
+/// If `post` answers an invite, lists the entries that may be its announcement, whose author is the invite's issuer.
+///
+/// That is the `merge` in its past that it names. For a grant of an earlier release, it is any of its `merge` parents.
 pub(in crate::node) fn list_announcement_candidates(graph: &Graph, post: &VerifiedPost) -> Vec<u32> {
-    let index = find_used_invite(post).and_then(|_| graph.get_index(&post.id()));
-    let parents = index.into_iter().flat_map(|index| graph.get_parents(index)).copied();
-    parents.filter(|&parent| !graph.is_content(parent) && !graph.is_control(parent)).collect()
+    let (Some(cause), Some(index)) = (read_grant_cause(post), graph.get_index(&post.id())) else { return Vec::new() };
+    let named = cause.announcement.and_then(|id| graph.get_index(&id)).filter(|&named| graph.is_in_past(named, index));
+    let mut candidates = named.map_or_else(|| graph.get_parents(index).to_vec(), |named| vec![named]);
+    candidates.retain(|&candidate| !graph.is_content(candidate) && !graph.is_control(candidate));
+    candidates
 }
 
 /// Tells whether `post` is a grant for an invite with one of `request_keys`.

@@ -7,7 +7,7 @@ use tangle_core::{
     KeyLevel, NetworkTicket, PostId, PublicKey, Role, SecretKey, Signature, create_identity_root, encode_posts,
 };
 
-use super::body::{ENVELOPES_PER_POST, InviteBody};
+use super::body::{ENVELOPES_PER_POST, GrantCause, InviteBody, MAX_REQUESTS_PER_GRANT, compute_request_tag};
 use super::message::{AdminKeys, Answer, JoinRequest, NoticeSecret, PairingMessage};
 use super::record::InviteRecord;
 use super::ticket::{DeviceTicket, FeedOffer, FeedTicket, Rendezvous};
@@ -99,7 +99,7 @@ fn encoding_reproduces_the_fixture() {
         InviteBody::Announcement(terms),
         InviteBody::Envelopes(id, envelopes),
         InviteBody::Withdrawal(id),
-        InviteBody::Use(id),
+        InviteBody::Use(GrantCause { invite: id, ..Default::default() }),
     ];
     let actual = json!({
         "invite": ticket.encode(),
@@ -109,6 +109,20 @@ fn encoding_reproduces_the_fixture() {
         "bodies": bodies.map(|body| encode_hex(body.encode())),
     });
     assert!(actual == serde_json::from_str::<Value>(INVITES_V2).unwrap(), "actual vectors:\n{actual:#}");
+}
+
+#[test]
+fn a_grant_names_its_requests_after_the_fields_that_earlier_releases_read() {
+    let tag = compute_request_tag(&KEY);
+    for request_count in [1, MAX_REQUESTS_PER_GRANT] {
+        let cause = GrantCause { invite: [0x22; 32], announcement: Some(FEED), requests: vec![tag; request_count] };
+        let body = InviteBody::Use(cause.clone()).encode();
+        let data = tangle_core::ClearBody::decode(&body).unwrap().data;
+        let expected = [&cause.invite[..], &[1], &FEED.0, &[request_count as u8], &tag.repeat(request_count)].concat();
+        assert_eq!(data, expected);
+        assert_eq!(postcard::from_bytes(data), Ok(cause.invite));
+        assert!(matches!(InviteBody::decode(&body), Some(InviteBody::Use(decoded)) if decoded == cause));
+    }
 }
 
 #[test]
