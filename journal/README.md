@@ -15,6 +15,7 @@ code of its time; [docs/](../docs) describes the present. [bugs/](bugs) has one 
 - [Long runs of linked identity posts](linked-identity-posts.md)
 - [Invites as state of the feed](shared-invites.md)
 - [The time by majority](clock-majority.md)
+- [Post format 2: a first page without the whole history](post-format-2.md)
 
 ## Storage
 

@@ -1,0 +1,173 @@
+"""Key levels, roles and the cancellation rules R1 to R4: one implementation for both formats."""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+from graph import Graph
+from posts import ADMIN, APP, MANAGE, OWNER, RANKS, READER, RECOVERY, ROOT_KINDS, STANDARD, WRITER, History, Order, Post
+
+
+class Grant(NamedTuple):
+    post: Post
+    subject: str
+
+    @property
+    def rank(self) -> int:
+        return {"identity_root": RECOVERY, "feed_root": OWNER}.get(self.post.kind) or RANKS[self.post.level]
+
+
+def list_grantees(post: Post) -> tuple[str, ...]:
+    if post.kind in ROOT_KINDS:
+        return (post.key if post.kind == "identity_root" else post.identity,)
+    return post.subjects if post.kind in ("add_key", "grant") else ()
+
+
+class Authority:
+    """Reads every valid post of a history, relevant or not, so it checks the evidence rule and does not assume it."""
+
+    def __init__(self, graph: Graph, is_valid: Callable[[Post], bool]) -> None:
+        self.graph, self.is_valid = graph, is_valid
+        self.grants: dict[tuple[str, str], list[Grant]] = {}
+        self.revocations: dict[str, list[Post]] = {}
+        self.cancellations: dict[tuple[str, str, str], bool] = {}
+
+    def index_post(self, post: Post) -> None:
+        for subject in list_grantees(post):
+            self.grants.setdefault((post.tangle, subject), []).append(Grant(post, subject))
+        if post.kind in ("revoke_key", "revoke", "key_notice"):
+            self.revocations.setdefault(post.tangle, []).append(post)
+
+    def list_grants(self, tangle: str, subject: str, history: History) -> list[Grant]:
+        grants = self.grants.get((tangle, subject), [])
+        return [grant for grant in grants if grant.post.id in history and self.is_valid(grant.post)]
+
+    def list_live_grants(self, tangle: str, subject: str, history: History) -> list[Grant]:
+        return [grant for grant in self.list_grants(tangle, subject, history) if not self.is_cancelled(grant, history)]
+
+    def list_revocations(self, tangle: str, history: History) -> list[Post]:
+        return [post for post in self.revocations.get(tangle, []) if post.id in history and self.is_valid(post)]
+
+    def get_rank(self, tangle: str, subject: str, history: History) -> int:
+        return max((grant.rank for grant in self.list_live_grants(tangle, subject, history)), default=0)
+
+    def get_key_grant(self, post: Post) -> Grant:
+        return Grant(self.graph.posts[str(post.key_proof)], post.key)
+
+    def get_role_grant(self, post: Post) -> Grant:
+        return Grant(self.graph.posts[str(post.role_proof)], post.identity)
+
+    def is_authorized(self, post: Post) -> bool:
+        if post.kind == "identity_root":
+            return True
+        past = self.graph.get_past(post)
+        key_grants = self.list_live_grants(post.identity, post.key, past)
+        if not any(grant.post.id == post.key_proof and grant.post.role_proof is None for grant in key_grants):
+            return False
+        if post.role_proof is not None:
+            role_grants = self.list_live_grants(post.tangle, post.identity, past)
+            if all(grant.post.id != post.role_proof for grant in role_grants):
+                return False
+        return self.has_sufficient_ranks(post, past) and all(
+            self.may_name_subject(post, subject, past) for subject in post.subjects
+        )
+
+    def has_sufficient_ranks(self, post: Post, past: History) -> bool:
+        key_grant = self.get_key_grant(post)
+        match post.kind:
+            case "add_key":
+                return key_grant.rank >= (STANDARD if post.level == "app" else MANAGE)
+            case "revoke_key":
+                others = (key for key in post.subjects if key != post.key)
+                grants = (grant for key in others for grant in self.list_grants(post.tangle, key, past))
+                has_foreign_key = any(grant.rank != APP or grant.post.key != post.key for grant in grants)
+                return key_grant.rank >= (MANAGE if has_foreign_key else STANDARD)
+            case "identity_merge":
+                return key_grant.rank >= STANDARD
+            case "feed_root" | "key_notice" | "key_link":
+                return key_grant.rank in (STANDARD, MANAGE)
+            case "content" | "merge":
+                is_in_scope = key_grant.rank in (STANDARD, MANAGE) or post.tangle in key_grant.post.scope
+                return is_in_scope and self.get_role_grant(post).rank >= (WRITER if post.kind == "content" else READER)
+            case "revoke" if post.identity in post.subjects:
+                return key_grant.rank == MANAGE and len(post.subjects) == 1
+            case _:
+                return key_grant.rank in (STANDARD, MANAGE) and self.get_role_grant(post).rank >= ADMIN
+
+    def may_name_subject(self, post: Post, subject: str, past: History) -> bool:
+        grants = self.list_grants(post.tangle, subject, past)
+        if any(grant.post.kind in ROOT_KINDS for grant in grants):
+            return False
+        match post.kind:
+            case "add_key":
+                return not grants
+            case "grant":
+                return subject != post.identity
+            case "revoke_key":
+                signer = self.get_key_grant(post)
+                is_too_old = any(self.get_generation(signer) < self.get_generation(grant) for grant in grants)
+                return bool(grants) and (signer.rank == RECOVERY or not is_too_old)
+            case _:
+                live_grants = self.list_live_grants(post.tangle, subject, past)
+                return bool(grants) and all(self.has_seniority(post, grant) for grant in live_grants)
+
+    def get_generation(self, grant: Grant) -> tuple[int, Order]:
+        """Ranks a key by the add_key at the top of its proof chain. All of those in format 1 rank equally."""
+        post = grant.post
+        while post.key_proof not in (None, post.tangle):
+            post = self.get_key_grant(post).post
+        return post.version, post.order
+
+    def has_seniority(self, revocation: Post, grant: Grant) -> bool:
+        if grant.rank < ADMIN:
+            return True
+        while revocation.identity != grant.subject:
+            if grant.post.kind == "feed_root":
+                return False
+            grant = self.get_role_grant(grant.post)
+        return True
+
+    def is_cancelled(self, grant: Grant, history: History) -> bool:
+        return any(self.cancels_grant(post, grant) for post in self.list_revocations(grant.post.tangle, history))
+
+    def cancels_grant(self, revocation: Post, grant: Grant) -> bool:
+        cache_key = (revocation.id, grant.post.id, grant.subject)
+        if cache_key not in self.cancellations:
+            self.cancellations[cache_key] = self.compute_cancellation(revocation, grant)
+        return self.cancellations[cache_key]
+
+    def compute_cancellation(self, revocation: Post, grant: Grant) -> bool:
+        post = grant.post
+        if post.kind in ROOT_KINDS:
+            return False
+        is_unseen = post.id not in self.graph.get_past(revocation)
+        if post.kind == "add_key":  # R1, then R3
+            return grant.subject in revocation.subjects or (
+                (is_unseen or grant.rank == APP) and self.cancels_grant(revocation, self.get_key_grant(post))
+            )
+        if post.version > revocation.version:  # A grant after a conversion never has format 1 in its past.
+            return False
+        return self.revokes_member(revocation, grant) or (is_unseen and self.ends_proof(revocation, post))
+
+    def revokes_member(self, revocation: Post, grant: Grant) -> bool:
+        """R2."""
+        if grant.subject not in revocation.subjects or grant.rank <= RANKS[revocation.level]:
+            return False
+        past = self.graph.get_past(grant.post)
+        proofs = (self.get_key_grant(revocation), self.get_role_grant(revocation))
+        return (
+            self.has_seniority(revocation, grant)
+            and not any(is_same_removal(revocation, other) for other in self.list_revocations(revocation.tangle, past))
+            and not any(self.is_cancelled(proof, past) for proof in proofs)
+        )
+
+    def ends_proof(self, revocation: Post, post: Post) -> bool:
+        """R3 and R4, without their condition that revocation has not seen post."""
+        if self.cancels_grant(revocation, self.get_role_grant(post)):
+            return True
+        is_own_notice = revocation.kind == "key_notice" and revocation.identity == post.identity
+        return is_own_notice and self.is_cancelled(self.get_key_grant(post), self.graph.get_past(revocation))
+
+
+def is_same_removal(first: Post, second: Post) -> bool:
+    fields = [(post.operation, post.identity, post.key, post.subjects, post.level) for post in (first, second)]
+    return first.id == second.id or (first.operation is not None and fields[0] == fields[1])

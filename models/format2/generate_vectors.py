@@ -1,0 +1,47 @@
+"""Prints test vectors of format 2, one JSON object a line: generate_vectors.py FIRST_SEED [COUNT].
+
+Posts are in topological order, and an absent field has its default. A peer has only the header of an `unsigned` post.
+An era can exceed 64 bits. Ties in the display order compare the symbolic IDs.
+"""
+
+import argparse
+import json
+from dataclasses import fields
+from typing import Any
+
+from histories import FEED, generate_history
+from posts import Verdict
+from replica import Replica
+from timeline import get_outcome, is_labelled, list_content, list_in_display_order
+
+
+def serialize_vector(name: str, replica: Replica) -> dict[str, Any]:
+    posts, content = list(replica.posts.values()), list_content(replica, FEED)
+    evidence = {post.id: replica.graph.find_evidence(post) for post in content}
+    return {
+        "name": name,
+        "feed": FEED,
+        "max_content_ancestor_count": replica.graph.max_content_ancestor_count,
+        "posts": [
+            {f.name: getattr(post, f.name) for f in fields(post) if getattr(post, f.name) != f.default}
+            for post in posts
+        ],
+        "unsigned": [post.id for post in posts if post.id not in replica.signed_ids],
+        "expected": {
+            "rejected": [post.id for post in posts if replica.get_verdict(post) == Verdict.REJECTED],
+            "held": [post.id for post in posts if replica.get_verdict(post) == Verdict.HELD],
+            "order": [post.id for post in list_in_display_order(replica, FEED)],
+            "labelled": [post.id for post in content if is_labelled(replica, post)],
+            "outcomes": {post.id: get_outcome(replica, post) for post in content},
+            "required_signatures": {post_id: sorted(value.signatures) for post_id, value in evidence.items()},
+        },
+    }
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("first_seed", type=int)
+    parser.add_argument("count", type=int, nargs="?", default=1)
+    arguments = parser.parse_args()
+    for seed in range(arguments.first_seed, arguments.first_seed + arguments.count):
+        print(json.dumps(serialize_vector(f"format-2-random-{seed}", generate_history(seed).replica)))
