@@ -1,0 +1,173 @@
+//! The views that the fleet log has ordered, as far as the rule still needs them.
+//!
+//! A checkpoint records that each included store has copied all other included ones under the present membership. The
+//! acting stores of a tangle are then complete, and earlier views are dropped. That fails only for tangles of which two
+//! acting stores were lost between two checkpoints, so those views stay as a [`Gap`] until one of the two returns.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use tangle_core::{PublicKey, Roster};
+
+use crate::encoding::EncodedHistory;
+use crate::membership::{IndexedRoster, Member, Membership, PAIR_SIZE, StoreId};
+
+/// An entry of the fleet log. Each starts a view.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// Added relays are excluded at first. Removing a relay accepts the loss of its store.
+    Roster(Roster),
+    /// Sets the store of each relay, and whether it is included.
+    Stores(Vec<(PublicKey, StoreId, bool)>),
+    Checkpoint,
+}
+
+/// The memberships between two checkpoints, in which two stores that no checkpoint has included since may have saved posts.
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) struct Gap {
+    pub memberships: Vec<Membership>,
+    /// The stores that one of `memberships` includes, and no later checkpoint.
+    pub uncopied_stores: BTreeSet<StoreId>,
+    /// The relays that one of `memberships` lists, and of which no later checkpoint includes any store.
+    pub uncopied_relays: BTreeSet<PublicKey>,
+}
+
+impl Gap {
+    fn new(memberships: Vec<Membership>) -> Self {
+        let uncopied_stores = memberships.iter().flat_map(Membership::iterate_included_stores).collect();
+        let relays = memberships.iter().flat_map(|membership| &membership.get_roster().relays);
+        Self { uncopied_relays: relays.map(|relay| relay.key).collect(), uncopied_stores, memberships }
+    }
+
+    /// Applies a checkpoint of `membership`, and tells whether the gap is still open.
+    fn apply_checkpoint(&mut self, membership: &Membership) -> bool {
+        membership.iterate_included_stores().for_each(|store| _ = self.uncopied_stores.remove(&store));
+        self.uncopied_relays.retain(|key| membership.find_member(key).is_some_and(|member| !member.is_included));
+        !self.uncopied_relays.is_empty() && self.has_pair(|store| self.uncopied_stores.contains(&store))
+    }
+
+    /// Tells whether stores for which `is_selected` holds can be two members of an acting set, or its only one.
+    fn has_pair(&self, is_selected: impl Fn(StoreId) -> bool) -> bool {
+        self.memberships.iter().any(|membership| {
+            let in_service = membership.iterate_members().filter(|(relay, _)| !relay.is_draining);
+            let stores = in_service.filter(|(_, member)| member.is_included).map(|(_, member)| member.store);
+            let selected_count = stores.clone().filter(|&store| is_selected(store)).count();
+            selected_count >= stores.count().clamp(1, PAIR_SIZE)
+        })
+    }
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "EncodedHistory", try_from = "EncodedHistory")]
+pub struct History {
+    pub(crate) view: u64,
+    pub(crate) checkpoint_view: u64,
+    /// That of the last checkpoint, and all later ones.
+    pub(crate) memberships: Vec<Membership>,
+    pub(crate) gaps: Vec<Gap>,
+}
+
+impl History {
+    /// Returns view 0, in which the relays for which `is_included` holds have their initial stores.
+    pub fn new(roster: Roster, is_included: impl Fn(&PublicKey) -> bool) -> Self {
+        let create_member = |key: &PublicKey| Member {
+            store: if is_included(key) { StoreId::derive_initial(key, roster.version) } else { StoreId::UNKNOWN },
+            is_included: is_included(key),
+            has_checkpoint: is_included(key),
+            change_view: 0,
+        };
+        let members = roster.relays.iter().map(|relay| create_member(&relay.key)).collect();
+        let membership = Membership { first_view: 0, end_view: u64::MAX, roster: IndexedRoster::new(roster), members };
+        Self { view: 0, checkpoint_view: 0, memberships: vec![membership], gaps: Vec::new() }
+    }
+
+    pub fn get_view(&self) -> u64 {
+        self.view
+    }
+
+    /// Returns the present membership.
+    pub fn get_membership(&self) -> &Membership {
+        self.memberships.last().expect("a history has the membership of its checkpoint")
+    }
+
+    /// Returns the number of memberships that have followed the last checkpoint.
+    pub fn count_pending_memberships(&self) -> usize {
+        self.memberships.len() - 1
+    }
+
+    pub fn count_gaps(&self) -> usize {
+        self.gaps.len()
+    }
+
+    /// Starts the next view.
+    pub fn apply_change(&mut self, change: &Change) {
+        self.view += 1;
+        let (view, mut next) = (self.view, self.get_membership().clone());
+        match change {
+            Change::Checkpoint => return self.apply_checkpoint(next),
+            Change::Roster(roster) => {
+                let added =
+                    Member { store: StoreId::UNKNOWN, is_included: false, has_checkpoint: false, change_view: view };
+                next.members =
+                    roster.relays.iter().map(|relay| *next.find_member(&relay.key).unwrap_or(&added)).collect();
+                next.roster = IndexedRoster::new(roster.clone());
+            }
+            Change::Stores(stores) => {
+                for &(key, store, is_included) in stores {
+                    if let Some(member) = next.find_member_mut(&key) {
+                        let has_checkpoint = member.has_checkpoint && member.store == store;
+                        *member = Member { store, is_included, has_checkpoint, change_view: view };
+                    }
+                }
+            }
+        }
+        next.first_view = view;
+        self.memberships.last_mut().into_iter().for_each(|previous| previous.end_view = view);
+        self.memberships.push(next);
+    }
+
+    fn apply_checkpoint(&mut self, mut membership: Membership) {
+        self.memberships.pop();
+        self.gaps.push(Gap::new(std::mem::take(&mut self.memberships)));
+        self.gaps.retain_mut(|gap| gap.apply_checkpoint(&membership));
+        membership.members.iter_mut().for_each(|member| member.has_checkpoint |= member.is_included);
+        (self.memberships, self.checkpoint_view) = (vec![membership], self.view);
+    }
+
+    /// Tells whether the rule can still use a copy that was listed in `view`.
+    pub fn is_view_retained(&self, view: u64) -> bool {
+        let mut memberships = self.gaps.iter().flat_map(|gap| &gap.memberships).chain(&self.memberships);
+        memberships.any(|membership| (membership.first_view..membership.end_view).contains(&view))
+    }
+
+    /// Tells whether the relay `key` has a store that has copied everything that its earlier ones may have saved.
+    pub fn is_store_complete(&self, key: &PublicKey, store: StoreId) -> bool {
+        let has_lost_predecessor = |gap: &Gap| {
+            let mut members = gap.memberships.iter().filter_map(|membership| membership.find_member(key));
+            members.any(|member| member.store != store && gap.uncopied_stores.contains(&member.store))
+        };
+        self.get_membership().find_member(key).is_some_and(|member| member.store == store && member.has_checkpoint)
+            && !self.gaps.iter().any(has_lost_predecessor)
+    }
+
+    /// Lists the relays that may have the only copy of a save that counts, if no store for which `is_reachable` holds has it.
+    pub fn list_irreplaceable_relays(&self, is_reachable: impl Fn(StoreId) -> bool) -> BTreeSet<PublicKey> {
+        let present = self.get_membership();
+        let existing: BTreeSet<_> = present.members.iter().map(|member| member.store).collect();
+        let mut keys = BTreeSet::new();
+        for gap in self.gaps.iter().chain([&Gap::new(self.memberships.clone())]) {
+            let is_missing = |store| gap.uncopied_stores.contains(&store) && !is_reachable(store);
+            if !gap.has_pair(is_missing) {
+                continue;
+            }
+            // If both savers are destroyed, any other holder may have the last copy.
+            let has_lost_pair = gap.has_pair(|store| is_missing(store) && !existing.contains(&store));
+            let is_awaited = |key, store| {
+                is_missing(store) || (has_lost_pair && gap.uncopied_relays.contains(key) && !is_reachable(store))
+            };
+            let awaited = present.iterate_members().filter(|(relay, member)| is_awaited(&relay.key, member.store));
+            keys.extend(awaited.map(|(relay, _)| relay.key));
+        }
+        keys
+    }
+}

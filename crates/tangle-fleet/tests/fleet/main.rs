@@ -1,0 +1,4 @@
+//! Searches over the rule.
+
+mod model;
+mod search;
