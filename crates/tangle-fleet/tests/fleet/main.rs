@@ -1,4 +1,5 @@
-//! Searches over the rule.
+//! Searches over the rule and over the Raft group.
 
+mod group;
 mod model;
 mod search;

@@ -1,0 +1,194 @@
+//! One member of the Raft group that orders the views.
+//!
+//! It treats its storage as durable at once. Its owner must therefore send no message before it has written that.
+
+mod storage;
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use raft::eraftpb::{ConfChange, ConfChangeType, Entry, MessageType};
+use raft::{Config, RawNode, SnapshotStatus, StateRole};
+use rand::Rng;
+use serde::{Deserialize, Serialize};
+use tangle_core::PublicKey;
+
+pub(crate) use self::storage::{RaftMessage, RaftStorage};
+use crate::Change;
+use crate::limits::{ELECTION_TICKS, MAX_VOTERS};
+
+/// The low bits of a [`MemberId`], which are random.
+const RANDOM_BIT_COUNT: u32 = 24;
+
+/// A Raft ID. Its high bits are from the relay's key, so a voter that has lost its state is known by its successor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct MemberId(u64);
+
+impl MemberId {
+    pub fn generate(key: &PublicKey, rng: &mut impl Rng) -> Self {
+        Self(get_key_bits(key) << RANDOM_BIT_COUNT | rng.random_range(1..1 << RANDOM_BIT_COUNT))
+    }
+
+    pub fn belongs_to(self, key: &PublicKey) -> bool {
+        self.0 >> RANDOM_BIT_COUNT == get_key_bits(key)
+    }
+}
+
+fn get_key_bits(key: &PublicKey) -> u64 {
+    u64::from_le_bytes(key.0.as_chunks().0[0]) >> RANDOM_BIT_COUNT
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Command {
+    /// Starts the view with this number.
+    View(u64, Change),
+    AddVoter(MemberId),
+    RemoveVoter(MemberId),
+}
+
+/// The member's state contradicts what the group knows of it, as after a rollback of its disk.
+#[derive(Debug)]
+pub(crate) struct StateLost;
+
+#[derive(Default)]
+pub(crate) struct Output {
+    pub messages: Vec<RaftMessage>,
+    pub views: Vec<(u64, Change)>,
+    pub has_storage_changed: bool,
+}
+
+pub(crate) struct Group {
+    node: RawNode<RaftStorage>,
+}
+
+impl Group {
+    pub fn new(member: MemberId, storage: RaftStorage) -> Self {
+        let config = Config {
+            id: member.0,
+            heartbeat_tick: 1,
+            election_tick: ELECTION_TICKS,
+            max_election_tick: ELECTION_TICKS + MAX_VOTERS + 1,
+            applied: storage.applied.index,
+            check_quorum: true,
+            pre_vote: true,
+            ..Config::default()
+        };
+        let logger = slog::Logger::root(slog::Discard, slog::o!());
+        let node = RawNode::new(&config, storage, &logger).expect("the configuration is constant, and the ID is not 0");
+        Self { node }
+    }
+
+    pub fn get_storage(&self) -> &RaftStorage {
+        self.node.store()
+    }
+
+    pub fn get_voters(&self) -> &[MemberId] {
+        &self.node.store().applied.voters
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.node.raft.state == StateRole::Leader
+    }
+
+    /// Tells whether this member leads and has applied all entries, so that a proposal follows the last view.
+    pub fn can_propose(&self) -> bool {
+        let raft = &self.node.raft;
+        self.is_leader() && raft.raft_log.applied == raft.raft_log.last_index() && raft.lead_transferee.is_none()
+    }
+
+    /// `rank` is the number of reachable voters that start an election before this one.
+    pub fn handle_tick(&mut self, rank: usize) {
+        // The library draws its timeouts from an unseeded generator, and reads them only in `tick`.
+        self.node.raft.set_randomized_election_timeout(ELECTION_TICKS + rank.min(MAX_VOTERS));
+        self.node.tick();
+    }
+
+    pub fn start_election(&mut self) {
+        // A failed election is repeated after its timeout.
+        let _ = self.node.campaign();
+    }
+
+    pub fn transfer_leadership(&mut self, voter: MemberId) {
+        self.node.transfer_leader(voter.0);
+    }
+
+    /// A dropped proposal is made again, since each follows from the present state.
+    pub fn propose_command(&mut self, command: &Command) {
+        let bytes = postcard::to_stdvec(command).expect("writing to a Vec cannot fail");
+        let _ = match create_voter_change(command) {
+            Some(change) => self.node.propose_conf_change(bytes, change),
+            None => self.node.propose(bytes, Vec::new()),
+        };
+    }
+
+    /// `view` is the last one of the local history.
+    pub fn handle_message(&mut self, sender: MemberId, message: &RaftMessage, view: u64) -> Result<(), StateLost> {
+        // The leader repeats the snapshot, and the views that it stands for arrive meanwhile.
+        let is_usable = message.snapshot.as_ref().is_none_or(|snapshot| snapshot.view <= view);
+        let Some(message) = message.to_message(sender).filter(|found| is_usable && found.to == self.node.raft.id)
+        else {
+            return Ok(());
+        };
+        let raft = &self.node.raft;
+        let is_heartbeat = message.msg_type == MessageType::MsgHeartbeat && message.term >= raft.term;
+        if is_heartbeat && message.commit > raft.raft_log.last_index() {
+            return Err(StateLost);
+        }
+        // The library panics on other contradictions, which only an undetected rollback or a dishonest relay causes.
+        catch_unwind(AssertUnwindSafe(|| drop(self.node.step(message)))).map_err(|_| StateLost)
+    }
+
+    pub fn take_output(&mut self) -> Result<Output, StateLost> {
+        let mut output = Output::default();
+        while self.node.has_ready() {
+            catch_unwind(AssertUnwindSafe(|| self.process_ready(&mut output))).map_err(|_| StateLost)?;
+        }
+        Ok(output)
+    }
+
+    fn process_ready(&mut self, output: &mut Output) {
+        let mut ready = self.node.ready();
+        let storage = self.node.mut_store();
+        if !ready.snapshot().is_empty() {
+            storage.apply_snapshot(ready.snapshot());
+        }
+        storage.append_entries(ready.entries());
+        ready.hs().into_iter().for_each(|state| storage.set_hard_state(state));
+        output.has_storage_changed |= ready.must_sync();
+        let mut messages = [ready.take_messages(), ready.take_persisted_messages()].concat();
+        let mut entries = ready.take_committed_entries();
+        let mut light_ready = self.node.advance_append(ready);
+        messages.extend(light_ready.take_messages());
+        entries.extend(light_ready.take_committed_entries());
+        entries.iter().for_each(|entry| self.apply_entry(entry, output));
+        self.node.advance_apply();
+        for message in messages {
+            if message.msg_type == MessageType::MsgSnapshot {
+                self.node.report_snapshot(message.to, SnapshotStatus::Failure);
+            }
+            output.messages.extend(RaftMessage::from_message(&message));
+        }
+    }
+
+    fn apply_entry(&mut self, entry: &Entry, output: &mut Output) {
+        output.has_storage_changed = true;
+        self.node.mut_store().compact_entry();
+        let Ok(command) = postcard::from_bytes(&entry.context) else { return };
+        if let Some(Ok(state)) = create_voter_change(&command).map(|change| self.node.apply_conf_change(&change)) {
+            let mut voters = Vec::from_iter(state.voters.into_iter().map(MemberId));
+            voters.sort_unstable();
+            self.node.mut_store().applied.voters = voters;
+        } else if let Command::View(view, change) = command {
+            self.node.mut_store().applied.view = view;
+            output.views.push((view, change));
+        }
+    }
+}
+
+fn create_voter_change(command: &Command) -> Option<ConfChange> {
+    let (change_type, voter) = match command {
+        Command::View(..) => return None,
+        Command::AddVoter(voter) => (ConfChangeType::AddNode, voter),
+        Command::RemoveVoter(voter) => (ConfChangeType::RemoveNode, voter),
+    };
+    Some(ConfChange { change_type, node_id: voter.0, ..ConfChange::default() })
+}

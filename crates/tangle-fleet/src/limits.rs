@@ -1,0 +1,36 @@
+//! The bounds and delays of the fleet log.
+
+use std::time::Duration;
+
+pub(crate) const MAX_VOTERS: usize = 7;
+/// The Raft ticks in one timeout of a peer connection. The leader sends a heartbeat in each.
+pub(crate) const TICKS_PER_PEER_TIMEOUT: u32 = 8;
+/// The ticks without a leader after which the first voter in rank starts an election. Each further voter waits one more.
+/// It then ends before the connections to a silent leader time out, so the leader's loss delays no exclusion.
+pub(crate) const ELECTION_TICKS: usize = 4;
+/// How long a relay whose connection has closed stays included. One that timed out is excluded at once.
+pub(crate) const EXCLUSION_DELAY: Duration = Duration::from_millis(500);
+/// How long two included relays may lack a connection before one of them is excluded.
+pub(crate) const CUT_LINK_DELAY: Duration = Duration::from_secs(5);
+pub(crate) const VOTER_REPLACEMENT_DELAY: Duration = Duration::from_secs(1);
+/// The period in which a relay's exclusions delay its next inclusion.
+pub(crate) const FLAP_WINDOW: Duration = Duration::from_secs(3600);
+/// The exclusions in that period that cause no delay. The next causes the minimum, and each further one doubles it.
+pub(crate) const UNDAMPED_EXCLUSION_COUNT: usize = 3;
+pub(crate) const MIN_INCLUSION_DELAY: Duration = Duration::from_secs(5);
+pub(crate) const MAX_INCLUSION_DELAY: Duration = Duration::from_secs(600);
+/// With this many memberships since the last checkpoint, no store is included that no acting set needs.
+pub(crate) const MAX_PENDING_MEMBERSHIPS: usize = 1024;
+/// How long the conditions for a new log must hold, unless every relay takes part.
+pub(crate) const FOUNDING_DELAY: Duration = Duration::from_millis(750);
+/// How long all relays may be connected without a leader before the log is replaced. A voter that has missed its own
+/// removal believes in a quorum that does not exist.
+pub(crate) const LEADERLESS_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long an operator's request for a recovery stays valid.
+pub(crate) const RECOVERY_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// A relay that lacks more views gets the whole history.
+pub(crate) const MAX_RECENT_CHANGES: usize = 16;
+/// The replaced logs whose stores keep their IDs when they return.
+pub(crate) const MAX_ANCESTOR_LOGS: usize = 16;
+/// The Raft messages that wait for a write.
+pub(crate) const MAX_HELD_MESSAGES: usize = 256;

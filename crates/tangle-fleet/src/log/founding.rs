@@ -1,0 +1,122 @@
+//! Starting the first log of a network, and replacing a log that has lost its quorum for good.
+//!
+//! Before the log, a store that is complete under the roster has an initial ID, and view 0 includes all initial stores.
+//! Such a store would remember a log that it had joined, so a majority of them may start one.
+
+use std::time::Duration;
+
+use tangle_core::PROVISIONAL_ROSTER_VERSION;
+use tangle_sync::Time;
+
+use super::FleetLog;
+use crate::limits::{FOUNDING_DELAY, LEADERLESS_TIMEOUT, MAX_ANCESTOR_LOGS, RECOVERY_REQUEST_TIMEOUT};
+use crate::message::{LogHeader, LogId, Role};
+use crate::{History, StoreId};
+
+#[derive(Default)]
+pub(super) struct Founding {
+    /// Since when this relay could start a log.
+    ready_time: Option<Duration>,
+    /// Whether the operator has declared that the unreachable relays have never run.
+    is_bootstrapped: bool,
+    /// Until when the operator's word holds that the unreachable voters will not return.
+    recovery_timeout: Option<Duration>,
+    /// Whether this relay has started the log, and has yet to start its first election.
+    is_election_due: bool,
+}
+
+impl FleetLog {
+    pub fn has_initial_store(&self) -> bool {
+        self.store == StoreId::derive_initial(&self.key, self.roster.version)
+    }
+
+    /// Tells whether this relay or a connected one has a log.
+    pub fn is_log_known(&self) -> bool {
+        self.log.is_some() || self.iterate_announcements().any(|(_, found)| found.position.log.is_some())
+    }
+
+    /// Records that the store has every post that was saved before or under `roster_version`. It does nothing once
+    /// there is a log.
+    pub fn set_initial_store(&mut self, roster_version: u64) {
+        let store = StoreId::derive_initial(&self.key, roster_version);
+        if self.store != store && !self.is_log_known() {
+            (self.store, self.is_write_due, self.has_input) = (store, true, true);
+        }
+    }
+
+    /// Takes the operator's word that the network is new.
+    pub fn bootstrap_store(&mut self) {
+        self.founding.is_bootstrapped = true;
+        self.set_initial_store(self.roster.version);
+    }
+
+    /// Takes the operator's word that the unreachable relays do not continue the log. It does nothing while a leader
+    /// is reachable.
+    pub fn request_recovery(&mut self, now: Duration) {
+        (self.founding.recovery_timeout, self.has_input) = (Some(now + RECOVERY_REQUEST_TIMEOUT), true);
+    }
+
+    pub(super) fn update_founding(&mut self, time: Time) {
+        let now = time.monotonic;
+        if self.founding.is_election_due && self.has_reachable_quorum() {
+            self.founding.is_election_due = false;
+            self.log.iter_mut().for_each(|log| log.group.start_election());
+            self.process_group_output(now);
+        }
+        self.founding.recovery_timeout.take_if(|timeout| *timeout <= now);
+        let Some(delay) = self.find_founding_delay() else { return self.founding.ready_time = None };
+        if now < *self.founding.ready_time.get_or_insert(now) + delay {
+            return;
+        }
+        let previous = self.log.as_ref().map(|log| &log.header);
+        let is_recovery = previous.is_some() || self.founding.recovery_timeout.is_some();
+        let generation = previous.map_or(0, |header| header.id.generation).saturating_add(is_recovery.into());
+        let mut ancestors = previous.map_or(Vec::new(), |header| header.ancestors.clone());
+        ancestors.extend(previous.map(|header| (header.id, self.history.get_view())));
+        ancestors.drain(..ancestors.len().saturating_sub(MAX_ANCESTOR_LOGS));
+        let history = match previous {
+            None if self.founding.is_bootstrapped => {
+                History::new(self.roster.clone(), |key| self.find_announcement(key).is_some())
+            }
+            _ => self.history.clone(),
+        };
+        let id = LogId { generation, founding_time_ms: time.unix_ms, founder: self.member };
+        self.join_log(LogHeader { id, initial_voters: self.choose_initial_voters(), ancestors }, history);
+        self.founding.is_election_due = true;
+    }
+
+    /// Returns how long to wait before this relay starts a log, if it is the one that should.
+    fn find_founding_delay(&self) -> Option<Duration> {
+        let (log, relay_count) = (self.get_log_id(), self.roster.relays.len());
+        let announcements = Vec::from_iter(self.iterate_announcements());
+        let is_ready = self.roster.version != PROVISIONAL_ROSTER_VERSION
+            && self.local.is_store_checked
+            && self.get_adopted_view() == Some(self.history.get_view())
+            && announcements.iter().all(|(_, found)| found.position.log == log)
+            && self.find_leader().is_none();
+        let is_initial = |key, store| store == StoreId::derive_initial(key, self.roster.version);
+        let is_requested = self.founding.recovery_timeout.is_some();
+        let candidates = announcements.iter().filter(|(_, found)| is_ready && found.is_writable);
+        let candidates =
+            candidates.filter(|(key, found)| log.is_some() || is_requested || is_initial(key, found.position.store));
+        let last_view = announcements.iter().map(|(_, found)| found.position.view).max();
+        let founder =
+            candidates.clone().filter(|(_, found)| Some(found.position.view) == last_view).map(|(key, _)| *key).min();
+        if founder != Some(self.key) {
+            None
+        } else if is_requested {
+            Some(FOUNDING_DELAY)
+        } else if log.is_some() {
+            // Every store that still exists is connected, so this relay has the last view that any of them has adopted.
+            let is_lost = |role: &Role| matches!(role, Role::Learner | Role::Voter { is_quorum_possible: false });
+            let is_dead = announcements.iter().all(|(_, found)| is_lost(&found.role));
+            (announcements.len() == relay_count).then_some(if is_dead { FOUNDING_DELAY } else { LEADERLESS_TIMEOUT })
+        } else {
+            // A relay of the earlier release would be excluded.
+            let are_all_upgraded = self.peers.values().all(|peer| !peer.is_connected || peer.announcement.is_some());
+            let initial_count = candidates.count();
+            let delay = if initial_count == relay_count { Duration::ZERO } else { FOUNDING_DELAY };
+            (are_all_upgraded && 2 * initial_count > relay_count).then_some(delay)
+        }
+    }
+}

@@ -1,0 +1,192 @@
+//! The leader's choice of the next view. The rule is safe with any choice; this one keeps the acting stores reachable.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use tangle_core::{PublicKey, RelayInfo};
+
+use super::FleetLog;
+use crate::group::Command;
+use crate::limits::{
+    CUT_LINK_DELAY, EXCLUSION_DELAY, FLAP_WINDOW, MAX_INCLUSION_DELAY, MAX_PENDING_MEMBERSHIPS, MIN_INCLUSION_DELAY,
+    UNDAMPED_EXCLUSION_COUNT,
+};
+use crate::membership::PAIR_SIZE;
+use crate::message::Report;
+use crate::{Change, Membership, StoreId};
+
+#[derive(Default)]
+pub(super) struct InclusionState {
+    /// The recent exclusions of each relay. All relays record them, so that a new leader continues the damping.
+    exclusion_times: BTreeMap<PublicKey, VecDeque<Duration>>,
+    /// Since when the leader has known the first of two included relays to lack a connection to the second.
+    cut_times: BTreeMap<(PublicKey, PublicKey), Duration>,
+}
+
+impl InclusionState {
+    pub fn record_exclusions(&mut self, now: Duration, membership: &Membership, change: &Change) {
+        let Change::Stores(stores) = change else { return };
+        for (key, _, is_included) in stores {
+            if !is_included && membership.find_member(key).is_some_and(|member| member.is_included) {
+                self.exclusion_times.entry(*key).or_default().push_back(now);
+            }
+        }
+        self.exclusion_times.retain(|_, times| {
+            times.retain(|time| now < *time + FLAP_WINDOW);
+            !times.is_empty()
+        });
+    }
+
+    /// Tells whether `key` was excluded so often that it must stay excluded at `now`.
+    pub fn is_damped(&self, key: &PublicKey, now: Duration) -> bool {
+        let Some(times) = self.exclusion_times.get(key) else { return false };
+        let Some(exponent) = times.len().checked_sub(UNDAMPED_EXCLUSION_COUNT + 1) else { return false };
+        let delay = (MIN_INCLUSION_DELAY * (1 << exponent.min(16))).min(MAX_INCLUSION_DELAY);
+        times.back().is_some_and(|time| now < *time + delay)
+    }
+}
+
+/// The next state of one relay's store.
+struct Choice<'a> {
+    relay: &'a RelayInfo,
+    store: StoreId,
+    is_available: bool,
+    is_included: bool,
+}
+
+impl FleetLog {
+    pub(super) fn update_absences(&mut self, now: Duration) {
+        let log = self.get_log_id();
+        for peer in self.peers.values_mut() {
+            let is_available =
+                peer.announcement.as_ref().is_some_and(|found| found.is_writable && found.position.log == log);
+            peer.absence = peer.absence.or(Some((now, false))).filter(|_| !is_available);
+        }
+    }
+
+    pub(super) fn lead_group(&mut self, now: Duration) {
+        if !self.log.as_ref().is_some_and(|log| log.group.is_leader()) {
+            return self.inclusion.cut_times.clear();
+        }
+        let local_report = self.create_report();
+        let reports = self.peers.iter().filter(|(_, peer)| peer.absence.is_none());
+        let reports = reports.filter_map(|(key, peer)| Some((*key, peer.report.as_ref()?)));
+        let reports: BTreeMap<_, _> = reports.chain([(self.key, &local_report)]).collect();
+        let cut_times = self.list_cut_links(now, &reports);
+        let cut_relay = choose_cut_relay(&cut_times, now, &self.key);
+        let can_propose = self.log.as_ref().is_some_and(|log| log.group.can_propose())
+            && self.get_adopted_view() == Some(self.history.get_view());
+        let should_resign = cut_relay == Some(self.key) || !self.local.is_writable || self.is_draining(&self.key);
+        let successor = (can_propose && should_resign).then(|| self.choose_successor(&reports)).flatten();
+        let change = (can_propose && successor.is_none()).then(|| self.choose_change(now, &reports, cut_relay));
+        let command = change.and_then(|change| match change {
+            Some(change) => Some(Command::View(self.history.get_view() + 1, change)),
+            None => self.choose_voter_change(now),
+        });
+        self.inclusion.cut_times = cut_times;
+        let Some(log) = &mut self.log else { return };
+        successor.into_iter().for_each(|voter| log.group.transfer_leadership(voter));
+        command.iter().for_each(|command| log.group.propose_command(command));
+        self.process_group_output(now);
+    }
+
+    fn list_cut_links(
+        &self,
+        now: Duration,
+        reports: &BTreeMap<PublicKey, &Report>,
+    ) -> BTreeMap<(PublicKey, PublicKey), Duration> {
+        let is_included =
+            |key: &PublicKey| self.history.get_membership().find_member(key).is_some_and(|found| found.is_included);
+        let links = reports.iter().filter(|(key, _)| is_included(key)).flat_map(|(key, report)| {
+            report.unavailable_relays.iter().filter(|other| is_included(other)).map(|other| (*key, *other))
+        });
+        links.map(|link| (link, self.inclusion.cut_times.get(&link).copied().unwrap_or(now))).collect()
+    }
+
+    fn choose_change(
+        &self,
+        now: Duration,
+        reports: &BTreeMap<PublicKey, &Report>,
+        cut_relay: Option<PublicKey>,
+    ) -> Option<Change> {
+        let membership = self.history.get_membership();
+        let is_synced =
+            |key, store| reports.get(key).is_some_and(|found| found.synced == Some((store, membership.first_view)));
+        if self.history.count_pending_memberships() > 0
+            && membership
+                .iterate_members()
+                .all(|(relay, member)| !member.is_included || is_synced(&relay.key, member.store))
+        {
+            return Some(Change::Checkpoint);
+        }
+        if self.roster.version > membership.get_roster().version {
+            return Some(Change::Roster(self.roster.clone()));
+        }
+        let mut choices = Vec::new();
+        for (relay, member) in membership.iterate_members() {
+            let key = &relay.key;
+            let store = self.find_position(key).map_or(member.store, |position| position.store);
+            let is_included = match member.is_included && store == member.store {
+                true => cut_relay != Some(*key) && !self.is_exclusion_due(now, key, reports),
+                false => self.is_inclusion_due(now, key, reports),
+            };
+            choices.push(Choice { relay, store, is_available: self.find_available(key).is_some(), is_included });
+        }
+        fill_acting_pair(&mut choices, membership);
+        let changed = choices.iter().zip(&membership.members);
+        let changed =
+            changed.filter(|(choice, member)| (choice.store, choice.is_included) != (member.store, member.is_included));
+        let stores = Vec::from_iter(changed.map(|(choice, _)| (choice.relay.key, choice.store, choice.is_included)));
+        (!stores.is_empty()).then_some(Change::Stores(stores))
+    }
+
+    /// Most of the reporting voters must miss the relay too, so that a leader with bad connections excludes nobody.
+    fn is_exclusion_due(&self, now: Duration, key: &PublicKey, reports: &BTreeMap<PublicKey, &Report>) -> bool {
+        let Some((time, is_timeout)) = self.peers.get(key).and_then(|peer| peer.absence) else { return false };
+        let voters = self.log.iter().flat_map(|log| log.group.get_voters());
+        let voter_reports = Vec::from_iter(voters.filter_map(|&voter| reports.get(&self.find_voter_key(voter)?)));
+        let missing_count = voter_reports.iter().filter(|report| report.unavailable_relays.contains(key)).count();
+        (is_timeout || now >= time + EXCLUSION_DELAY) && 2 * missing_count > voter_reports.len()
+    }
+
+    /// A store that has caught up and reaches the included ones is complete a round trip after its inclusion.
+    fn is_inclusion_due(&self, now: Duration, key: &PublicKey, reports: &BTreeMap<PublicKey, &Report>) -> bool {
+        let is_needed = |other: &PublicKey| {
+            self.history.get_membership().find_member(other).is_some_and(|member| member.is_included)
+                && self.find_available(other).is_some()
+        };
+        self.find_available(key).is_some_and(|found| found.is_caught_up)
+            && reports.get(key).is_some_and(|report| !report.unavailable_relays.iter().any(is_needed))
+            && !self.inclusion.is_damped(key, now)
+            && self.history.count_pending_memberships() < MAX_PENDING_MEMBERSHIPS
+    }
+}
+
+/// Returns the end of the most links that have been cut for too long. The leader is the last choice among equals.
+fn choose_cut_relay(
+    cut_times: &BTreeMap<(PublicKey, PublicKey), Duration>,
+    now: Duration,
+    leader: &PublicKey,
+) -> Option<PublicKey> {
+    let mut counts = BTreeMap::<_, usize>::new();
+    for ((first, second), _) in cut_times.iter().filter(|(_, time)| now >= **time + CUT_LINK_DELAY) {
+        [first, second].into_iter().for_each(|key| *counts.entry(*key).or_default() += 1);
+    }
+    counts.into_iter().max_by_key(|(key, count)| (*count, key != leader)).map(|(key, _)| key)
+}
+
+/// Includes available stores until two of them are in service. If there are too few, it keeps unavailable ones included.
+fn fill_acting_pair(choices: &mut [Choice], membership: &Membership) {
+    let was_included =
+        |choice: &Choice| membership.find_member(&choice.relay.key).is_some_and(|member| member.is_included);
+    let mut in_service = Vec::from_iter(choices.iter_mut().filter(|choice| !choice.relay.is_draining));
+    in_service.sort_by_key(|choice| (!choice.is_included, !was_included(choice)));
+    in_service
+        .iter_mut()
+        .filter(|choice| choice.is_available)
+        .take(PAIR_SIZE)
+        .for_each(|choice| choice.is_included = true);
+    let missing_count = PAIR_SIZE.saturating_sub(in_service.iter().filter(|choice| choice.is_included).count());
+    let excluded = in_service.into_iter().filter(|choice| !choice.is_included && was_included(choice));
+    excluded.take(missing_count).for_each(|choice| choice.is_included = true);
+}

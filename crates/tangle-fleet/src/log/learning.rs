@@ -1,0 +1,91 @@
+//! Learning views from the relays that have adopted them. Those are committed, so a learner needs no part in Raft.
+
+use std::time::Duration;
+
+use tangle_core::PublicKey;
+
+use super::FleetLog;
+use crate::group::RaftStorage;
+use crate::limits::MAX_RECENT_CHANGES;
+use crate::message::{LogHeader, LogId, Message, Position};
+use crate::{Change, History};
+
+impl FleetLog {
+    /// Asks one relay whose log replaces the local one, or that has later views.
+    pub(super) fn request_views(&mut self) {
+        if self.view_source.is_some() {
+            return;
+        }
+        let (log, view) = (self.get_log_id(), self.history.get_view());
+        let is_ahead = |position: &Position| {
+            position.log.is_some_and(|id| id.replaces(log.as_ref()) || (Some(id) == log && position.view > view))
+        };
+        let sources = self.iterate_announcements().filter(|(key, found)| *key != self.key && is_ahead(&found.position));
+        let sources = Vec::from_iter(sources.map(|(key, _)| key));
+        self.view_source = rand::seq::IndexedRandom::choose(&sources[..], &mut self.rng).copied();
+        self.view_source.into_iter().for_each(|source| self.send_message(source, Message::ViewRequest(log, view)));
+    }
+
+    pub(super) fn send_views(&mut self, key: PublicKey, known_log: Option<LogId>, known_view: u64) {
+        let Some((log, adopted_view)) = self.log.as_ref().zip(self.get_adopted_view()) else { return };
+        let first_recent_view = self.history.get_view() + 1 - log.recent_changes.len() as u64;
+        let message = match known_view.saturating_add(1).checked_sub(first_recent_view) {
+            Some(known_count) if known_log == Some(log.header.id) => {
+                let changes = log.recent_changes.iter().skip(known_count as usize).cloned();
+                let changes = changes.take(adopted_view.saturating_sub(known_view) as usize).collect();
+                Message::Changes { log: log.header.id, first_view: known_view.saturating_add(1), changes }
+            }
+            // A sole voter's views are committed only once they are durable.
+            _ if adopted_view < self.history.get_view() => return,
+            _ => Message::History(log.header.clone(), self.history.clone()),
+        };
+        self.send_message(key, message);
+    }
+
+    pub(super) fn handle_changes(&mut self, now: Duration, (log, first_view): (LogId, u64), changes: Vec<Change>) {
+        if Some(log) == self.get_log_id() && !changes.is_empty() {
+            self.view_source = None;
+            (first_view..=u64::MAX).zip(changes).for_each(|(view, change)| self.apply_change(now, view, change));
+        }
+    }
+
+    /// Does nothing unless `view` is the next one.
+    pub(super) fn apply_change(&mut self, now: Duration, view: u64, change: Change) {
+        let Some(log) = self.log.as_mut().filter(|_| view == self.history.get_view() + 1) else { return };
+        self.inclusion.record_exclusions(now, self.history.get_membership(), &change);
+        self.history.apply_change(&change);
+        log.recent_changes.push_back(change);
+        log.recent_changes.drain(..log.recent_changes.len().saturating_sub(MAX_RECENT_CHANGES));
+        (self.is_write_due, self.has_input) = (true, true);
+    }
+
+    pub(super) fn handle_history(&mut self, header: LogHeader, history: History) {
+        let (local_log, local_view) = (self.get_log_id(), self.history.get_view());
+        if header.id.replaces(local_log.as_ref()) {
+            // Under views that the new log lacks, the store may have deleted copies on which that log counts.
+            let is_prefix = header.ancestors.iter().any(|&(id, view)| Some(id) == local_log && local_view <= view);
+            if local_log.is_some() && !is_prefix {
+                self.replace_store();
+            }
+            self.join_log(header, history);
+        } else if let Some(log) =
+            self.log.as_mut().filter(|log| log.header.id == header.id && history.get_view() > local_view)
+        {
+            log.recent_changes.clear();
+            self.history = history;
+        } else {
+            return;
+        }
+        (self.is_write_due, self.view_source) = (true, None);
+    }
+
+    pub(super) fn join_log(&mut self, header: LogHeader, history: History) {
+        let first_view = header.ancestors.last().map_or(0, |(_, view)| *view);
+        let storage = match header.initial_voters.contains(&self.member) {
+            true => RaftStorage::with_voters(header.initial_voters.clone(), first_view),
+            false => RaftStorage::default(),
+        };
+        self.start_log(header, history, storage);
+        (self.is_write_due, self.has_input) = (true, true);
+    }
+}

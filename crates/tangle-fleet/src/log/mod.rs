@@ -1,0 +1,389 @@
+//! One relay's part in the fleet log. It has no I/O: its owner passes messages and writes on.
+//!
+//! Up to seven voters order the views in a Raft `group`, whose leader decides on `inclusion` and on the `voters`. All
+//! relays learn the views from any relay that has adopted them (`learning`). `founding` starts a log, or replaces one.
+
+mod founding;
+mod inclusion;
+mod learning;
+mod status;
+mod voters;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde::{Deserialize, Serialize};
+use tangle_core::{PublicKey, Roster};
+use tangle_sync::Time;
+
+use self::founding::Founding;
+use self::inclusion::InclusionState;
+pub use self::status::FleetStatus;
+use crate::group::{Group, MemberId, RaftMessage, RaftStorage};
+use crate::limits::{MAX_HELD_MESSAGES, TICKS_PER_PEER_TIMEOUT};
+use crate::message::{Announcement, FleetMessage, LogHeader, LogId, Message, Position, Report, Role};
+use crate::{Change, History, StoreId};
+
+/// What the relay knows of itself.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LocalState {
+    /// Whether the reachable relays have had the chance to show a rollback of the store.
+    pub is_store_checked: bool,
+    pub is_writable: bool,
+    /// Whether the store has fetched the posts that the reachable relays offered after its start.
+    pub is_caught_up: bool,
+    /// The first view of the membership under which the store has copied all included ones.
+    pub synced_view: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredState {
+    key: PublicKey,
+    store: StoreId,
+    member: MemberId,
+    log: Option<(LogHeader, History, RaftStorage)>,
+}
+
+struct Log {
+    header: LogHeader,
+    group: Group,
+    /// Those of the last views.
+    recent_changes: VecDeque<Change>,
+    /// Whether the last leader did not list this member. The group tells a removed voter nothing.
+    is_demoted: bool,
+}
+
+#[derive(Default)]
+struct Peer {
+    is_connected: bool,
+    /// These three are from the present connection.
+    announcement: Option<Announcement>,
+    report: Option<Report>,
+    sent_report: Option<Report>,
+    /// Since when the relay is unavailable, and whether its connection timed out.
+    absence: Option<(Duration, bool)>,
+}
+
+pub struct FleetLog {
+    key: PublicKey,
+    store: StoreId,
+    member: MemberId,
+    /// The newest one that the relay has verified. The log may lag behind it.
+    roster: Roster,
+    /// Without a log, it is view 0 of `roster`.
+    history: History,
+    log: Option<Log>,
+    local: LocalState,
+    /// The other relays of `roster`.
+    peers: BTreeMap<PublicKey, Peer>,
+    /// `None` until the first state is durable.
+    durable_position: Option<Position>,
+    announcement: Option<Announcement>,
+    is_write_due: bool,
+    /// The position in the running write, and the messages that wait for it.
+    running_write: Option<(Position, Vec<RaftMessage>)>,
+    /// The messages that wait for the next write.
+    held_messages: Vec<RaftMessage>,
+    outbox: Vec<(PublicKey, FleetMessage)>,
+    /// The relay that was asked for views, until it answers or the next tick.
+    view_source: Option<PublicKey>,
+    founding: Founding,
+    inclusion: InclusionState,
+    /// Whether an input has arrived since the last `advance`.
+    has_input: bool,
+    tick_time: Duration,
+    rng: ChaCha8Rng,
+}
+
+impl FleetLog {
+    /// Starts from the bytes of the last write. Without valid ones, the store and the Raft member take new IDs.
+    pub fn new(key: PublicKey, roster: &Roster, stored: Option<&[u8]>, seed: u64) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let stored =
+            stored.and_then(|bytes| postcard::from_bytes::<StoredState>(bytes).ok()).filter(|found| found.key == key);
+        let mut fleet = Self {
+            key,
+            store: stored.as_ref().map_or_else(|| StoreId(rng.random()), |stored| stored.store),
+            member: stored.as_ref().map_or_else(|| MemberId::generate(&key, &mut rng), |stored| stored.member),
+            roster: roster.clone(),
+            history: History::new(roster.clone(), |_| true),
+            log: None,
+            local: LocalState::default(),
+            peers: BTreeMap::new(),
+            durable_position: None,
+            announcement: None,
+            is_write_due: stored.is_none(),
+            running_write: None,
+            held_messages: Vec::new(),
+            outbox: Vec::new(),
+            view_source: None,
+            founding: Founding::default(),
+            inclusion: InclusionState::default(),
+            has_input: true,
+            tick_time: Duration::ZERO,
+            rng,
+        };
+        if let Some((header, history, storage)) = stored.and_then(|stored| stored.log) {
+            fleet.start_log(header, history, storage);
+        }
+        fleet.durable_position = (!fleet.is_write_due).then(|| fleet.get_position());
+        fleet.set_roster(roster);
+        fleet
+    }
+
+    fn start_log(&mut self, header: LogHeader, history: History, storage: RaftStorage) {
+        let group = Group::new(self.member, storage);
+        self.log = Some(Log { header, group, recent_changes: VecDeque::new(), is_demoted: false });
+        (self.history, self.founding, self.local.synced_view) = (history, Founding::default(), None);
+        self.held_messages.clear();
+        self.peers.values_mut().for_each(|peer| peer.sent_report = None);
+    }
+
+    pub fn get_history(&self) -> &History {
+        &self.history
+    }
+
+    pub fn get_store(&self) -> StoreId {
+        self.store
+    }
+
+    pub fn get_log_id(&self) -> Option<LogId> {
+        self.log.as_ref().map(|log| log.header.id)
+    }
+
+    /// Returns the view that the present store has durably adopted in the present log.
+    pub fn get_adopted_view(&self) -> Option<u64> {
+        let position = self.durable_position?;
+        ((position.log, position.store) == (self.get_log_id(), self.store)).then_some(position.view)
+    }
+
+    /// Returns the position of the connected relay `key`, if its views are those of the local log.
+    pub fn find_position(&self, key: &PublicKey) -> Option<Position> {
+        self.find_announcement(key).map(|found| found.position).filter(|position| position.log == self.get_log_id())
+    }
+
+    fn get_position(&self) -> Position {
+        Position { log: self.get_log_id(), view: self.history.get_view(), store: self.store, member: self.member }
+    }
+
+    fn find_announcement(&self, key: &PublicKey) -> Option<&Announcement> {
+        if *key == self.key { self.announcement.as_ref() } else { self.peers.get(key)?.announcement.as_ref() }
+    }
+
+    /// Yields the announcements of the connected relays of the roster, and the local one.
+    fn iterate_announcements(&self) -> impl Iterator<Item = (PublicKey, &Announcement)> {
+        self.roster.relays.iter().filter_map(|relay| Some((relay.key, self.find_announcement(&relay.key)?)))
+    }
+
+    fn find_available(&self, key: &PublicKey) -> Option<&Announcement> {
+        self.find_announcement(key).filter(|found| found.is_writable && found.position.log == self.get_log_id())
+    }
+
+    fn find_leader(&self) -> Option<(PublicKey, &[MemberId])> {
+        let leaders = self.iterate_announcements().filter_map(|(key, found)| match &found.role {
+            Role::Leader { voters } if found.position.log == self.get_log_id() => {
+                Some((found.position.view, key, voters))
+            }
+            _ => None,
+        });
+        leaders.max().map(|(_, key, voters)| (key, &voters[..]))
+    }
+
+    /// Takes a verified roster that is newer than the last.
+    pub fn set_roster(&mut self, roster: &Roster) {
+        (self.roster, self.has_input) = (roster.clone(), true);
+        let mut previous = std::mem::take(&mut self.peers);
+        let keys = roster.relays.iter().map(|relay| relay.key).filter(|key| *key != self.key);
+        self.peers = keys.map(|key| (key, previous.remove(&key).unwrap_or_default())).collect();
+        if self.log.is_none() {
+            self.history = History::new(roster.clone(), |_| true);
+        }
+    }
+
+    pub fn set_local_state(&mut self, local: LocalState) {
+        self.has_input |= std::mem::replace(&mut self.local, local) != local;
+    }
+
+    /// Gives the store a new ID, since it may have lost posts. It counts for nothing until the log includes that.
+    pub fn replace_store(&mut self) {
+        (self.store, self.local.synced_view) = (StoreId(self.rng.random()), None);
+        (self.is_write_due, self.has_input) = (true, true);
+    }
+
+    /// Like [`Self::replace_store`], for a disk that may also have lost Raft's state.
+    pub fn replace_member(&mut self) {
+        self.replace_store();
+        self.member = MemberId::generate(&self.key, &mut self.rng);
+        if let Some(log) = self.log.take() {
+            self.start_log(log.header, self.history.clone(), RaftStorage::default());
+        }
+    }
+
+    /// A relay of a release without the fleet log skips the announcement, and never sends one.
+    pub fn handle_connected(&mut self, key: PublicKey) {
+        if let Some(peer) = self.peers.get_mut(&key) {
+            (peer.is_connected, self.has_input) = (true, true);
+            self.announcement
+                .clone()
+                .into_iter()
+                .for_each(|found| self.send_message(key, Message::Announcement(found)));
+        }
+    }
+
+    pub fn handle_disconnected(&mut self, now: Duration, key: PublicKey, is_timeout: bool) {
+        if let Some(peer) = self.peers.get_mut(&key) {
+            *peer = Peer { absence: peer.absence.or(Some((now, is_timeout))), ..Peer::default() };
+            self.outbox.retain(|(recipient, _)| *recipient != key);
+            self.view_source.take_if(|source| *source == key);
+            self.has_input = true;
+        }
+    }
+
+    pub fn handle_message(&mut self, now: Duration, key: PublicKey, FleetMessage(message): FleetMessage) {
+        let sender = self.find_position(&key);
+        let Some(peer) = self.peers.get_mut(&key).filter(|peer| peer.is_connected) else { return };
+        self.has_input |= !matches!(message, Message::Raft(_));
+        match message {
+            Message::Announcement(announcement) => {
+                if peer.announcement.as_ref().is_some_and(|last| last.position.log != announcement.position.log) {
+                    (peer.report, peer.sent_report) = (None, None);
+                }
+                peer.announcement = Some(announcement);
+            }
+            Message::Report(report) => peer.report = Some(report),
+            Message::Raft(message) => {
+                let (view, is_active) =
+                    (self.history.get_view(), self.local.is_store_checked && self.local.is_writable);
+                if let Some((log, sender)) = self.log.as_mut().zip(sender).filter(|_| is_active)
+                    && log.group.handle_message(sender.member, &message, view).is_err()
+                {
+                    self.replace_member();
+                }
+                self.process_group_output(now);
+            }
+            Message::ViewRequest(log, view) => self.send_views(key, log, view),
+            Message::Changes { log, first_view, changes } => self.handle_changes(now, (log, first_view), changes),
+            Message::History(header, history) => self.handle_history(header, history),
+            Message::Unknown => {}
+        }
+    }
+
+    fn send_message(&mut self, key: PublicKey, message: Message) {
+        self.outbox.push((key, FleetMessage(message)));
+    }
+
+    pub fn take_messages(&mut self) -> Vec<(PublicKey, FleetMessage)> {
+        std::mem::take(&mut self.outbox)
+    }
+
+    /// Returns the state to store, unless nothing has changed or a write is running. Call [`Self::finish_write`] once
+    /// it is durable.
+    pub fn start_write(&mut self) -> Option<Vec<u8>> {
+        if self.running_write.is_some() || !std::mem::take(&mut self.is_write_due) {
+            return None;
+        }
+        self.running_write = Some((self.get_position(), std::mem::take(&mut self.held_messages)));
+        Some(self.encode_state())
+    }
+
+    /// Returns the state of the next write.
+    pub fn encode_state(&self) -> Vec<u8> {
+        let log =
+            self.log.as_ref().map(|log| (log.header.clone(), self.history.clone(), log.group.get_storage().clone()));
+        let state = StoredState { key: self.key, store: self.store, member: self.member, log };
+        postcard::to_stdvec(&state).expect("writing to a Vec cannot fail")
+    }
+
+    pub fn finish_write(&mut self) {
+        let Some((position, messages)) = self.running_write.take() else { return };
+        (self.durable_position, self.has_input) = (Some(position), true);
+        self.update_announcement();
+        if (position.log, position.member) == (self.get_log_id(), self.member) {
+            self.send_raft_messages(messages);
+        }
+    }
+
+    fn send_raft_messages(&mut self, messages: Vec<RaftMessage>) {
+        for message in messages {
+            if let Some(key) = self.find_voter_key(message.recipient).filter(|key| self.find_position(key).is_some()) {
+                self.send_message(key, Message::Raft(message));
+            }
+        }
+    }
+
+    fn process_group_output(&mut self, now: Duration) {
+        let Some(log) = &mut self.log else { return };
+        let Ok(output) = log.group.take_output() else { return self.replace_member() };
+        let was_leader = self.announcement.as_ref().is_some_and(|found| matches!(found.role, Role::Leader { .. }));
+        self.has_input |= output.has_storage_changed || log.group.is_leader() != was_leader;
+        self.is_write_due |= output.has_storage_changed;
+        output.views.into_iter().for_each(|(view, change)| self.apply_change(now, view, change));
+        let queue = match &mut self.running_write {
+            _ if self.is_write_due => &mut self.held_messages,
+            Some((_, messages)) => messages,
+            None => return self.send_raft_messages(output.messages),
+        };
+        queue.extend(output.messages);
+        queue.truncate(MAX_HELD_MESSAGES);
+    }
+
+    pub fn get_next_timeout(&self) -> Duration {
+        if self.has_input { Duration::ZERO } else { self.tick_time }
+    }
+
+    /// Does what the inputs and the time call for. `peer_timeout` is that of a silent connection.
+    pub fn advance(&mut self, time: Time, peer_timeout: Duration) {
+        let now = time.monotonic;
+        if now >= self.tick_time {
+            (self.tick_time, self.view_source) = (now + peer_timeout / TICKS_PER_PEER_TIMEOUT, None);
+            let (is_active, rank) = (self.local.is_store_checked && self.local.is_writable, self.get_election_rank());
+            if let Some(log) = self.log.as_mut().filter(|log| (is_active && !log.is_demoted) || log.group.is_leader()) {
+                log.group.handle_tick(rank);
+                self.process_group_output(now);
+            }
+            self.has_input = true;
+        }
+        while std::mem::take(&mut self.has_input) {
+            self.update_announcement();
+            self.update_absences(now);
+            self.request_views();
+            self.update_founding(time);
+            self.lead_group(now);
+            self.send_report();
+        }
+    }
+
+    fn update_announcement(&mut self) {
+        let Some(position) = self.durable_position else { return };
+        let LocalState { is_writable, is_caught_up, .. } = self.local;
+        let announcement = Announcement { position, role: self.update_role(), is_writable, is_caught_up };
+        if self.announcement.as_ref() != Some(&announcement) {
+            let recipients = self.peers.iter().filter(|(_, peer)| peer.is_connected);
+            self.outbox
+                .extend(recipients.map(|(key, _)| (*key, FleetMessage(Message::Announcement(announcement.clone())))));
+            self.announcement = Some(announcement);
+        }
+    }
+
+    fn create_report(&self) -> Report {
+        let unavailable_relays =
+            self.peers.iter().filter(|(_, peer)| peer.absence.is_some()).map(|(key, _)| *key).collect();
+        Report { synced: self.local.synced_view.map(|view| (self.store, view)), unavailable_relays }
+    }
+
+    /// Reports to each relay that claims to lead, since a deposed leader may not know that yet.
+    fn send_report(&mut self) {
+        let (report, log) = (self.create_report(), self.get_log_id());
+        let is_leader = |found: &Announcement| found.position.log == log && matches!(found.role, Role::Leader { .. });
+        let is_announced = self.get_adopted_view().is_some();
+        for (key, peer) in self.peers.iter_mut().filter(|_| is_announced) {
+            if !peer.announcement.as_ref().is_some_and(is_leader) {
+                peer.sent_report = None;
+            } else if peer.sent_report.replace(report.clone()).as_ref() != Some(&report) {
+                self.outbox.push((*key, FleetMessage(Message::Report(report.clone()))));
+            }
+        }
+    }
+}

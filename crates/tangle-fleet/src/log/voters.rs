@@ -1,0 +1,151 @@
+//! The choice of the voters: an odd number of up to seven, spread over the zones, with absent ones replaced.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tangle_core::{PublicKey, RelayInfo};
+
+use super::FleetLog;
+use crate::group::{Command, MemberId};
+use crate::limits::{MAX_VOTERS, VOTER_REPLACEMENT_DELAY};
+use crate::message::{Report, Role};
+
+/// Why a voter should be replaced, least urgent first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Defect {
+    None,
+    CrowdedZone,
+    Draining,
+    Absent,
+    Destroyed,
+}
+
+impl FleetLog {
+    fn find_voter_relay(&self, voter: MemberId) -> Option<&RelayInfo> {
+        self.roster.relays.iter().find(|relay| voter.belongs_to(&relay.key))
+    }
+
+    pub(super) fn find_voter_key(&self, voter: MemberId) -> Option<PublicKey> {
+        self.find_voter_relay(voter).map(|relay| relay.key)
+    }
+
+    pub(super) fn is_draining(&self, key: &PublicKey) -> bool {
+        self.roster.find_relay(key).is_none_or(|relay| relay.is_draining)
+    }
+
+    fn get_voters(&self) -> &[MemberId] {
+        self.log.as_ref().map_or(&[], |log| log.group.get_voters())
+    }
+
+    pub(super) fn is_voter_destroyed(&self, voter: MemberId) -> bool {
+        self.find_voter_key(voter)
+            .is_none_or(|key| self.find_announcement(&key).is_some_and(|found| found.position.member != voter))
+    }
+
+    fn is_voter_available(&self, voter: MemberId) -> bool {
+        self.find_voter_key(voter)
+            .and_then(|key| self.find_available(&key))
+            .is_some_and(|found| found.position.member == voter)
+    }
+
+    pub(super) fn has_reachable_quorum(&self) -> bool {
+        2 * self.get_voters().iter().filter(|&&voter| self.is_voter_available(voter)).count() > self.get_voters().len()
+    }
+
+    pub(super) fn get_election_rank(&self) -> usize {
+        self.get_voters().iter().filter(|&&voter| voter < self.member && self.is_voter_available(voter)).count()
+    }
+
+    pub(super) fn update_role(&mut self) -> Role {
+        let is_listed =
+            self.find_leader().filter(|(key, _)| *key != self.key).map(|(_, voters)| voters.contains(&self.member));
+        let destroyed_count = self.get_voters().iter().filter(|&&voter| self.is_voter_destroyed(voter)).count();
+        let Some(log) = &mut self.log else { return Role::Learner };
+        log.is_demoted = is_listed.map_or(log.is_demoted, |is_listed| !is_listed);
+        let voters = log.group.get_voters();
+        if log.group.is_leader() {
+            Role::Leader { voters: voters.to_vec() }
+        } else if voters.contains(&self.member) && !log.is_demoted {
+            Role::Voter { is_quorum_possible: 2 * destroyed_count < voters.len() }
+        } else {
+            Role::Learner
+        }
+    }
+
+    fn get_target_voter_count(&self) -> usize {
+        match self.roster.relays.iter().filter(|relay| !relay.is_draining).count().min(MAX_VOTERS) {
+            count @ ..=2 => count.max(1),
+            count => count - (count + 1) % 2,
+        }
+    }
+
+    fn count_zone_voters(&self, voters: &[MemberId], zone: &str) -> usize {
+        voters.iter().filter(|&&voter| self.find_voter_relay(voter).is_some_and(|relay| relay.zone == zone)).count()
+    }
+
+    /// Returns an available relay with the last view from the zone with the fewest `voters`, and that number.
+    fn choose_candidate(&self, voters: &[MemberId]) -> Option<(usize, MemberId)> {
+        let mut zone_counts = BTreeMap::new();
+        let candidates = self.roster.relays.iter().filter(|relay| !relay.is_draining).filter_map(|relay| {
+            let position = self.find_available(&relay.key)?.position;
+            let is_eligible = position.view == self.history.get_view() && !voters.contains(&position.member);
+            let zone_count =
+                *zone_counts.entry(&relay.zone).or_insert_with(|| self.count_zone_voters(voters, &relay.zone));
+            is_eligible.then_some((zone_count, position.member))
+        });
+        candidates.min()
+    }
+
+    pub(super) fn choose_initial_voters(&self) -> Vec<MemberId> {
+        let mut voters = vec![self.member];
+        while voters.len() < self.get_target_voter_count()
+            && let Some((_, candidate)) = self.choose_candidate(&voters)
+        {
+            voters.push(candidate);
+        }
+        voters.sort_unstable();
+        voters
+    }
+
+    /// Returns the available voter in service that misses the fewest relays, unless the leader is as good.
+    pub(super) fn choose_successor(&self, reports: &BTreeMap<PublicKey, &Report>) -> Option<MemberId> {
+        let get_rank = |&voter: &MemberId| {
+            let key = self.find_voter_key(voter).filter(|_| self.is_voter_available(voter))?;
+            Some((self.is_draining(&key), reports.get(&key)?.unavailable_relays.len(), voter != self.member, voter))
+        };
+        self.get_voters().iter().filter_map(get_rank).min().map(|rank| rank.3).filter(|voter| *voter != self.member)
+    }
+
+    /// Changes one voter at a time. A replacement removes first, so that the quorum never grows by an absent voter.
+    pub(super) fn choose_voter_change(&self, now: Duration) -> Option<Command> {
+        let (voters, target_count) = (self.get_voters(), self.get_target_voter_count());
+        let candidate = self.choose_candidate(voters);
+        let rank_voter = |&voter: &MemberId| {
+            let Some(relay) = self.find_voter_relay(voter).filter(|_| !self.is_voter_destroyed(voter)) else {
+                return (Defect::Destroyed, 0, voter);
+            };
+            let absence = self.peers.get(&relay.key).and_then(|peer| peer.absence);
+            let zone_count = self.count_zone_voters(voters, &relay.zone);
+            let defect = match absence {
+                Some((time, _)) if now >= time + VOTER_REPLACEMENT_DELAY => Defect::Absent,
+                _ if relay.is_draining => Defect::Draining,
+                _ if candidate.is_some_and(|(count, _)| zone_count > count + 1) => Defect::CrowdedZone,
+                _ => Defect::None,
+            };
+            (defect, zone_count, voter)
+        };
+        let worst = voters.iter().filter(|&&voter| voter != self.member).map(rank_voter).max();
+        let is_complete = voters.len() >= target_count;
+        let is_removal_due = |&(defect, _, voter): &(Defect, usize, MemberId)| {
+            let available_count =
+                voters.iter().filter(|&&other| other != voter && self.is_voter_available(other)).count();
+            let is_replaced = defect > Defect::None && candidate.is_some() && is_complete;
+            (defect == Defect::Destroyed || voters.len() > target_count || is_replaced)
+                && 2 * available_count >= voters.len()
+        };
+        match worst.filter(is_removal_due) {
+            Some((_, _, voter)) => Some(Command::RemoveVoter(voter)),
+            None => candidate.filter(|_| !is_complete).map(|(_, member)| Command::AddVoter(member)),
+        }
+    }
+}
