@@ -12,6 +12,7 @@ code of its time; [docs/](../docs) describes the present. [bugs/](bugs) has one 
 - [Encrypting members-only feeds](encryption.md)
 - [Authentication while an identity's homes are unreachable](revoked-keys.md)
 - [Getting a revocation past quotas](revocation-delivery.md)
+- [Cascades that name their causes](cascades.md)
 - [Long runs of linked identity posts](linked-identity-posts.md)
 - [Invites as state of the feed](shared-invites.md)
 - [The time by majority](clock-majority.md)

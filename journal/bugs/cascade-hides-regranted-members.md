@@ -13,8 +13,8 @@ named them.
 
 For `feed restore`, see [restore_omits_regranted_member](restore-omits-regranted-member.md).
 
-## Still open: restore_omits_remaining_admins_removals
+## restore_omits_remaining_admins_removals
 
-After a revocation without a cascade, the report names those whom an added admin removed, and `feed restore --list` omits them while that admin
-stays. No fix was attempted: such a revocation also retires honest devices, and the list would then offer everyone whom their admins ever remove.
-The Rust test of this name is an expected failure.
+After a revocation without a cascade, the report named those whom an added admin had removed, and `feed restore --list` omitted them while that
+admin stayed. Such a revocation also retires honest devices, so the list must not offer everyone whom their admins ever remove. It now offers,
+by name only, the removals that lack the key's revocation in their past. The Rust test of this name failed before.

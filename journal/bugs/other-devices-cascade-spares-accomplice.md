@@ -26,7 +26,8 @@ the present cascade, since a thief could otherwise name a retired device.
 **Tests.** In `tests/device/invites/cascades.rs`: `a_grant_of_a_revoked_key_spares_its_subject_unless_…`, which failed before the fix, and the
 two after it for honest members and a thief's record.
 
-## Still open: concurrent_cascades_spare_accomplice
+## concurrent_cascades_spare_accomplice
 
-The second cascade still spares the accomplice if it runs before the record arrives, or if the first was against an admin, which has no record.
-Running a cascade again when a record arrives was not attempted. The Rust test of this name is an expected failure.
+The second cascade still spared the accomplice if it ran before the record arrived, or if the first was against an admin, which had no record.
+Now every cascade has a record, and each device [evaluates their union](../cascades.md) again when one arrives. The Rust test of this name
+failed before.

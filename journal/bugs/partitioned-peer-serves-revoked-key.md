@@ -1,6 +1,6 @@
 # partitioned_peer_serves_revoked_key
 
-**Found by** a model that reviewed or tested the documented limits. It is still open.
+**Found by** a model that reviewed or tested the documented limits. It is a [stated limit](../../docs/authorization.md#limits-that-the-promises-force).
 
 **Symptom.** A member who is cut off serves a key whose revocation it lacks.
 
@@ -51,6 +51,8 @@ Of three relays, two fall silent. A writer and a laptop reach the third, and the
 The third relay, the writer and the laptop get the same bytes in both, for any length of time. In the first, they are connected peers, and
 promise 5 requires the post on the laptop within 10 s. So every fix, a lease included, breaks that promise for all members-only feeds on the
 smaller side. The remaining choice is to confirm no revocation until every relay has it, which changes the report and not the exposure.
+
+A model that had not written this argument checked it against promises 1 and 5, and found that it stands.
 
 **The end of a partition** could have widened the exposure, if the returning relay sent the other side's posts before it had the revocation.
 It did not, for a reader and a writer on each of five relays, so nothing was changed.

@@ -1,6 +1,6 @@
 # restore_all_grants_accomplices_addition
 
-**Found by** a model that tested the fixes of `device revoke`. **Open.**
+**Found by** a model that tested the fixes of `device revoke`.
 
 **Symptom.** A stolen device adds an admin, who grants Mallory a role offline. The owner's cascade removes that admin, so the grant lapses
 when it arrives. `feed restore --all` without a terminal grants it again, and Mallory reads the posts from after the cascade. This breaks AUTH-8.
@@ -13,4 +13,6 @@ an owner has replaced a phone, `--all` would skip the lapsed grants of every adm
 whom a live device admitted by the thief's invite. Going by the cascade records needs the attribution that failed in
 [restore_omits_regranted_member](restore-omits-regranted-member.md).
 
-**Test.** `tests/cases/cascades/restore_all_grants_accomplices_addition.py` is an expected failure.
+**Fix.** A grant is suspect if it derives, transitively, from the subject of any [cascade record](../cascades.md).
+
+**Test.** `tests/cases/cascades/restore_all_grants_accomplices_addition.py`, which failed before the fix.

@@ -1,8 +1,8 @@
 # restore_omits_regranted_member
 
-**Found by** the model that found [cascade_hides_regranted_members](cascade-hides-regranted-members.md). **Open.**
+**Found by** the model that found [cascade_hides_regranted_members](cascade-hides-regranted-members.md).
 
-Each row is an expected failure in `tests/device/invites/cascade_records.rs`.
+Each row is a test in `tests/device/invites/cascade_records.rs`.
 
 | Test | Symptom | Cause |
 | --- | --- | --- |
@@ -30,4 +30,7 @@ The attempt also had two gaps, whose causes were found by reading:
 - `fast_clock_hides_regranted_member`: a clock correction between an offline cascade and its removal dated the removal before the record.
 - `repeated_cascades_hide_regranted_member`: the cascades of two devices each removed the member, and the search skipped only one removal.
 
-An exact fix needs a removal that names its cascade.
+## Fix
+
+[A removal names its cascade](../cascades.md), and the report is a part of the restore list. The API syncs an unfollowed feed before it lists
+or restores. The four scripts above still pass; `restore_all_skips_stale_feed` now requires the restoration instead of an error.

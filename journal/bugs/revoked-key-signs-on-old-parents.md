@@ -1,6 +1,6 @@
 # revoked_key_signs_on_old_parents
 
-**Found by** a model that reviewed or tested the documented limits. It is still open.
+**Found by** a model that reviewed or tested the documented limits. It is a [stated limit](../../docs/authorization.md#limits-that-the-promises-force).
 
 **Symptom.** A revoked device signs posts and deletions that lack its revocation in their past, and they are valid.
 
@@ -16,7 +16,8 @@ or the honest grants that an offline revocation cancels. Approved for the validi
 
 ## The argument for the rest
 
-It has had no independent check yet, and nothing was built.
+A model that had not written it checked it, and found that it stands. A cascade record does not separate the two histories either: it says
+that the device was stolen, but not when.
 
 **Edits and deletions.** Take two histories with the same posts. In one, a thief deletes a post on the offline laptop. In the other, the owner
 deletes it there, the laptop is stolen afterwards, and it connects. In both the owner revokes it, with `--cascade` or by a recovery, so those

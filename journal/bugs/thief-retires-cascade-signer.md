@@ -1,4 +1,4 @@
-# thief_retires_cascade_signer (open)
+# thief_retires_cascade_signer
 
 **Found by** a model that tested the fixes of revocations and invites, with real processes.
 
@@ -11,4 +11,7 @@ her role again. The owner's cascade against the second key removed that member.
 that had honestly retired the signer. That voided an honest record, so an accomplice stayed without a warning. We undid the attempt, since
 the wrong removal is at least reported.
 
-**Tests.** The expected failure of this name. The case `stolen_revoker_voids_cascade_record` fails with the attempt.
+**Fix.** The two histories have the same posts, so no inference is right in both. A record without a live signer now needs the
+[endorsement](../cascades.md) of a live key. Without one it removes nobody, and the status warns of those whom it would remove.
+
+**Tests.** The Rust test of this name, which failed before the fix. The case `stolen_revoker_voids_cascade_record` passes by the warning.

@@ -27,7 +27,7 @@ macro_rules! convert_enum {
 convert_enum!(tangle_core::Role => Role: Reader, Writer, Admin, Owner);
 convert_enum!(Role => tangle_core::Role: Reader, Writer, Admin, Owner);
 convert_enum!(tangle_core::KeyLevel => KeyLevel: App, Standard, Manage, Recovery);
-convert_enum!(tangle_core::LapseCause => LapseCause: IssuerRevoked, RevokerRevoked, RemovedEarlier);
+convert_enum!(tangle_core::LapseCause => LapseCause: IssuerRevoked, RevokerRevoked, RemovedEarlier, RemovedByCascade);
 convert_enum!(KeyLevel => tangle_core::KeyLevel: App, Standard, Manage, Recovery);
 convert_enum!(tangle_device::body::ChangeKind => ChangeKind: Edit, Restore, Delete, Show, Hide, Remove);
 convert_enum!(ViewCopyHolder => CopyHolder: Relays, AuthorDevices, OfflineDevices, EarlierExports);

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tangle_core::encryption::KeyRecord;
-use tangle_core::{Graph, IdentityId, Kind, Post, Signature, TangleId};
+use tangle_core::{Graph, IdentityId, Kind, Post, PostId, Signature, TangleId};
 
 /// The JSON in the body of an `add_key` or `identity_merge`, after any [`KeyRecord`]. Unknown fields are ignored, so that
 /// later versions can add some.
@@ -20,9 +20,12 @@ pub(crate) struct ProfileRecord {
     pub feed_list_signature: Option<Signature>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub personal_feed: Option<TangleId>,
-    /// In an `identity_merge`, the keys against which its signer has run a cascade.
+    /// In an `identity_merge`, the keys against which its signer runs a cascade.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub cascade_keys: Vec<String>,
+    /// Makes an `identity_merge` a cascade record. It lists the earlier records that stay in force without a live signer.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub endorsed_cascades: Option<Vec<PostId>>,
 }
 
 impl ProfileRecord {

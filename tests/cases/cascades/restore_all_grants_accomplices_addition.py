@@ -8,8 +8,6 @@ With the bug: Mallory is a writer, and reads a post from after the cascade.
 --control has the stolen device sign Mallory's grant.
 """
 
-# Expected failure: Mallory was restored
-
 import sys
 import time
 

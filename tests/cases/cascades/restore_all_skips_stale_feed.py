@@ -2,16 +2,15 @@
 
 Steps: the owner removes an admin offline, which ends that admin's concurrent grant to Bo. The owner unfollows the feed
 and pairs a new device. That device, online, runs `feed restore FEED --all`.
-Expected: the command fails because the feed is not followed, and restores Bo once it is.
+Expected: the command syncs the feed, and restores Bo.
 With the bug: the command reads only the local copy, which is absent or stale, and restores nobody.
 --control keeps the feed followed.
 """
 
-import subprocess
 import sys
 
-from harness import Network, find_binary, require, wait_until
-from roles import remove_member, run_cli, wait_for_upload
+from harness import Network, require, wait_until
+from roles import remove_member, run_cli, wait_for_role, wait_for_upload
 
 IS_CONTROL = "--control" in sys.argv
 
@@ -30,11 +29,6 @@ with Network(3) as network:
     wait_for_upload(owner)
     laptop = network.link_device(owner)
     run_cli(laptop, "sync")
-    if not IS_CONTROL:
-        command = [find_binary("tangle"), "feed", "restore", feed, "--all", "--data-dir", laptop.data_directory]
-        result = subprocess.run(command, input="", capture_output=True, text=True, timeout=60)
-        require(result.returncode == 1 and "does not follow" in result.stderr, f"the unfollowed feed gave {result}")
-        run_cli(laptop, "feed", "follow", feed)
-        run_cli(laptop, "sync")
     output = run_cli(laptop, "feed", "restore", feed, "--all")
     require("Restored" in output, f"`feed restore --all` printed {output!r}")
+    wait_for_role(member, feed, member, "writer")

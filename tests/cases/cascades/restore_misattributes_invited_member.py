@@ -7,8 +7,6 @@ With the bug: her row equals that of an honest member whom the thief removed.
 --control has the stolen device answer its invite.
 """
 
-# Expected failure: the accomplice is attributed to a live device
-
 import sys
 
 from harness import Network, require, wait_until

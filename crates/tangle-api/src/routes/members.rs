@@ -102,6 +102,7 @@ pub async fn restore_members(
     JsonBody(request): JsonBody<RestorationRequest>,
 ) -> ApiResult<Json<MemberList>> {
     let feed = caller.resolve_feed(&feed).await?;
+    caller.device.sync_unfollowed_feed(feed).await?;
     let identities = resolve_identities(&caller, feed, request.identities).await?;
     let change = AccessChange::Restore { feed, identities, max_role: request.max_role.map(Into::into) };
     let members = caller.device.change_access(change).await?.map(|report| report.restored_members);

@@ -61,11 +61,12 @@ pub struct LapsedMember {
     pub role: Role,
     pub cause: LapseCause,
     pub granted_by: Person,
-    /// The key that signed the grant.
+    /// The key that signed the grant, or the invite that the grant answers.
     pub granted_by_key: String,
     /// Whether that key has been revoked, so that a thief may have signed the grant.
     pub is_granted_by_revoked_key: bool,
-    /// Whether a revoked key added the member, or its admin, unseen by the revocation. It is restored only by name.
+    /// Whether a revoked key added the member, or its admin, unseen by the revocation, or the grant derives from the
+    /// subject of a cascade. It is restored only by name.
     pub is_suspect: bool,
 }
 
@@ -79,6 +80,8 @@ pub enum LapseCause {
     RevokerRevoked,
     /// The key or admin that took it was revoked only afterwards. It is restored only by name.
     RemovedEarlier,
+    /// A cascade took it without having seen the grant, which does not derive from the cascade's subjects.
+    RemovedByCascade,
 }
 
 /// The body of `POST /v1/feeds/{feed}/restorations`, which returns the restored members as

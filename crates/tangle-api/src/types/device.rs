@@ -90,7 +90,7 @@ pub struct FeedMembers {
     pub feed: String,
     pub feed_name: String,
     pub members: Vec<Member>,
-    /// The identities of those that `cascade` removed. It leaves the ones that the caller lacks the right to remove.
+    /// The identities of those that `cascade` removed or demoted. It leaves the ones that the caller lacks the right to remove.
     pub removed_identities: Vec<String>,
 }
 

@@ -101,7 +101,7 @@ pub struct RoleChangeResponse {
     pub id: String,
     /// The members that the removed or demoted admins had added.
     pub added_members: Vec<Member>,
-    /// The identities of those that `cascade` removed. It leaves the ones that the caller lacks the right to remove.
+    /// The identities of those that `cascade` removed or demoted. It leaves the ones that the caller lacks the right to remove.
     pub removed_identities: Vec<String>,
     /// Whether every reachable home has the removal or demotion. Until then, the status has an `access_warnings` entry.
     pub is_confirmed: bool,

@@ -210,6 +210,7 @@ export const english = {
     issuer_revoked: "The role ended with that revocation.",
     revoker_revoked: "A revoked device or admin took the role.",
     removed_earlier: "The role was taken before the revocation, probably on purpose.",
+    removed_by_cascade: "The role was taken together with a thief's additions, but someone else had granted it too.",
   },
   /** @type {(names: string[], count: number) => string} */
   nameList: (names, count) => names.join(", ") + (count > names.length ? ` and ${count - names.length} more` : ""),

@@ -181,6 +181,7 @@ export const chinese = {
     issuer_revoked: "该角色随授予者被撤销而失效。",
     revoker_revoked: "该角色被已撤销的设备或管理员收回。",
     removed_earlier: "该角色在撤销之前就已被收回，很可能是有意的。",
+    removed_by_cascade: "该角色随盗用者添加的成员一并被收回，但另有他人也授予过它。",
   },
   nameList: (names, count) => names.join("、") + (count > names.length ? ` 等（共 ${count} 个）` : ""),
   accessWarnings: {

@@ -75,7 +75,7 @@ export interface Member {
 }
 
 export interface LapsedMember extends Member {
-  cause: "issuer_revoked" | "revoker_revoked" | "removed_earlier";
+  cause: "issuer_revoked" | "revoker_revoked" | "removed_earlier" | "removed_by_cascade";
   granted_by: { identity: string; name: string };
   is_granted_by_revoked_key: boolean;
 }

@@ -176,7 +176,7 @@ impl Authority {
         }
     }
 
-    fn is_root_grant(&self, grant: u32) -> bool {
+    pub fn is_root_grant(&self, grant: u32) -> bool {
         self.get_grant(grant).proof == NONE
     }
 

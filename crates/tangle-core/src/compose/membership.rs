@@ -6,7 +6,29 @@ use bytes::Bytes;
 
 use super::{ComposeError, Composer, Composition, RequiredAncestors};
 use crate::limits::MAX_SUBJECTS;
-use crate::{Graph, IdentityId, Kind, Member, Role, VerifiedPost};
+use crate::{Graph, IdentityId, Kind, Member, RemovalCause, Role, VerifiedPost};
+
+/// One subject of a `revoke`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Removal {
+    pub identity: IdentityId,
+    /// The highest role whose grants stay.
+    pub kept_role: Option<Role>,
+    pub cause: Option<RemovalCause>,
+}
+
+impl Removal {
+    /// Returns a removal that keeps no role and belongs to no cascade.
+    pub fn new(identity: IdentityId) -> Self {
+        Self { identity, kept_role: None, cause: None }
+    }
+}
+
+impl From<(IdentityId, Option<Role>)> for Removal {
+    fn from((identity, kept_role): (IdentityId, Option<Role>)) -> Self {
+        Self { identity, kept_role, cause: None }
+    }
+}
 
 impl Composer<'_> {
     /// Composes a `grant` (`ids[0]`), and a `revoke` for the subjects that it demotes. The grant links
@@ -70,25 +92,22 @@ impl Composer<'_> {
 
     /// Composes as many `revoke` posts as the limit on subjects requires.
     pub fn compose_removals(&mut self, feed: &Graph, identities: &[IdentityId]) -> Result<Composition, ComposeError> {
-        self.compose_revocations(feed, &Vec::from_iter(identities.iter().map(|identity| (*identity, None))))
+        self.compose_revocations(feed, &Vec::from_iter(identities.iter().copied().map(Removal::new)))
     }
 
-    /// Like [`Composer::compose_removals`], but each of `subjects` keeps its grants up to the role beside it.
-    pub fn compose_revocations(
-        &mut self,
-        feed: &Graph,
-        subjects: &[(IdentityId, Option<Role>)],
-    ) -> Result<Composition, ComposeError> {
-        if subjects.len() > 1 && subjects.iter().any(|(identity, _)| *identity == self.identity_log.tangle()) {
+    /// Like [`Composer::compose_removals`], with a kept role and a cause for each of `subjects`.
+    pub fn compose_revocations(&mut self, feed: &Graph, subjects: &[Removal]) -> Result<Composition, ComposeError> {
+        if subjects.len() > 1 && subjects.iter().any(|subject| subject.identity == self.identity_log.tangle()) {
             return Err(crate::Rejection::SelfRevocationWithOthers.into());
         }
-        let mut identities_by_kept_role = BTreeMap::<_, Vec<_>>::new();
-        for &(identity, kept_role) in subjects {
-            identities_by_kept_role.entry(kept_role).or_default().push(identity);
+        let mut identities_by_terms = BTreeMap::<_, Vec<_>>::new();
+        for &Removal { identity, kept_role, cause } in subjects {
+            identities_by_terms.entry((cause, kept_role)).or_default().push(identity);
         }
-        let drafts = identities_by_kept_role.iter().flat_map(|(&kept_role, identities)| {
+        let drafts = identities_by_terms.iter().flat_map(|(&(cause, kept_role), identities)| {
+            let body = cause.map(RemovalCause::encode).unwrap_or_default();
             let chunks = identities.chunks(MAX_SUBJECTS);
-            chunks.map(move |chunk| (Kind::Revoke { identities: chunk.to_vec(), kept_role }, Bytes::new()))
+            chunks.map(move |chunk| (Kind::Revoke { identities: chunk.to_vec(), kept_role }, body.clone()))
         });
         self.compose_sequence(feed, drafts.collect(), RequiredAncestors::default())
     }

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use rand::{Rng, RngCore};
 
 use self::ancestors::{Ancestors, sample_parents};
+pub use self::membership::Removal;
 use self::signer::Signer;
 use crate::limits::{MAX_LINKS, SAMPLED_PARENT_COUNT};
 use crate::{

@@ -9,7 +9,7 @@ use bytes::Bytes;
 
 use super::signer::Signer;
 use super::{ComposeError, Composition};
-use crate::{Graph, Header, IdentityId, KeyLevel, Kind, PostId, PublicKey, Role, SecretKey};
+use crate::{Graph, Header, IdentityId, KeyLevel, Kind, PostId, PublicKey, RemovalCause, Role, SecretKey};
 
 impl Graph {
     /// Composes a copy of the `revoke` or `revoke_key` entry `index`, which `secret_key` signed. The last of the result's
@@ -23,16 +23,20 @@ impl Graph {
         is_included: &dyn Fn(u32) -> bool,
         secret_key: &SecretKey,
     ) -> Result<Composition, ComposeError> {
-        let header = self.get_control_post(index).expect("the entry is a revocation").header();
+        let post = self.get_control_post(index).expect("the entry is a revocation");
+        let header = post.header();
         let mut signer = self.create_copy_signer(header, secret_key);
         match &header.kind {
             Kind::RevokeKey { .. } => self.copy_key_revocation(&mut signer, &self.list_batch_keys(header))?,
             Kind::Revoke { identities, kept_role } => {
                 // The copy would cancel a later grant.
                 let identities = identities.iter().copied().filter(|other| self.get_role(other) == *kept_role);
-                self.copy_removal(&mut signer, identities.collect(), *kept_role, &|other| {
-                    other < index && is_included(other)
-                })?
+                self.copy_removal(
+                    &mut signer,
+                    identities.collect(),
+                    (*kept_role, RemovalCause::decode(post)),
+                    &|other| other < index && is_included(other),
+                )?
             }
             _ => {}
         }
@@ -54,7 +58,7 @@ impl Graph {
             }
             let signer = signer.get_or_insert_with(|| self.create_copy_signer(post.header(), secret_key));
             let id_count = signer.composition.ids.len();
-            self.copy_removal(signer, identities.clone(), *kept_role, &|_| true)?;
+            self.copy_removal(signer, identities.clone(), (*kept_role, RemovalCause::decode(post)), &|_| true)?;
             // A removal that is repeated within one millisecond would have the same copy.
             if signer.composition.ids[id_count..].last().is_none_or(|id| self.get_index(id).is_some()) {
                 return Ok(None);
@@ -125,7 +129,7 @@ impl Graph {
         &self,
         signer: &mut Signer,
         mut identities: Vec<IdentityId>,
-        kept_role: Option<Role>,
+        (kept_role, cause): (Option<Role>, Option<RemovalCause>),
         is_included: &dyn Fn(u32) -> bool,
     ) -> Result<(), ComposeError> {
         let mut parents = Vec::from_iter(signer.role_proof.and_then(|proof| self.get_index(&proof)));
@@ -152,7 +156,8 @@ impl Graph {
             let grant = Kind::Grant { identities: identities.clone(), role };
             parents = vec![signer.sign_with_merges(grant, Bytes::new(), &[], parents, std::mem::take(&mut links))?];
         }
-        signer.sign_with_merges(Kind::Revoke { identities, kept_role }, Bytes::new(), &[], parents, links)?;
+        let body = cause.map(RemovalCause::encode).unwrap_or_default();
+        signer.sign_with_merges(Kind::Revoke { identities, kept_role }, body, &[], parents, links)?;
         Ok(())
     }
 

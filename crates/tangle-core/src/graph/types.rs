@@ -136,11 +136,12 @@ pub struct LapsedGrant {
     pub identity: IdentityId,
     pub role: Role,
     pub grant: PostId,
-    /// The author and the signing key of `grant`.
+    /// The author and the signing key of `grant`, or of the invite that it answers.
     pub issuer: IdentityId,
     pub issuer_key: PublicKey,
     pub is_issuer_key_revoked: bool,
-    /// Whether a thief may have signed `grant`, or the admin grant behind it: the key's revocation had not seen it.
+    /// Whether a thief may have signed `grant`, or the admin grant behind it: the key's revocation had not seen it, or it
+    /// derives from the subject of a cascade.
     pub is_suspect: bool,
     pub revocation: PostId,
     pub cause: LapseCause,
@@ -155,6 +156,8 @@ pub enum LapseCause {
     RevokerRevoked,
     /// The admin or key that took the role was revoked only afterwards, so the removal may well be deliberate.
     RemovedEarlier,
+    /// A cascade removed the member without having seen the grant, which does not derive from its subjects.
+    RemovedByCascade,
 }
 
 /// The reason for a post's verdict.

@@ -4,7 +4,7 @@ use tangle_core::{IdentityId, LapsedGrant, PostId, PublicKey, Role, TangleId};
 
 use super::Device;
 use super::driver::run_blocking;
-use crate::error::AccessError;
+use crate::error::{AccessError, FeedError};
 use crate::{AccessChange, AccessReport, Contact, KeyInfo, Member, Result};
 
 impl Device {
@@ -51,9 +51,21 @@ impl Device {
         self.call(move |node, _| node.list_members(feed)).await
     }
 
-    /// Lists the roles that lapsed with a revocation, or that a since-revoked key or admin took.
+    /// Lists the roles that lapsed with a revocation, or that a since-revoked key or admin took. It first syncs `feed`
+    /// if that is unfollowed.
     pub async fn list_lapsed_members(&self, feed: TangleId) -> Result<Vec<LapsedGrant>> {
+        self.sync_unfollowed_feed(feed).await?;
         self.call(move |node, _| node.list_lapsed_members(feed)).await
+    }
+
+    /// If `feed` is unfollowed, syncs it for a while, and waits until the relays have sent it. Fails if they have not, unless the
+    /// device has no network, because the stored copy may be arbitrarily old.
+    pub async fn sync_unfollowed_feed(&self, feed: TangleId) -> Result<()> {
+        let is_followed = self.call(move |node, _| Ok(node.is_feed_followed(&feed))).await?;
+        match is_followed || self.sync_feeds_for_undo(Some(feed)).await?.is_empty() {
+            true => Ok(()),
+            false => Err(FeedError::NotFollowed { feed }.into()),
+        }
     }
 
     /// Ends this device's warnings about `identities` in `feed`, or about everyone if it is empty.

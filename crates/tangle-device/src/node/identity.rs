@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tangle_core::{
-    Graph, IdentityId, KeyLevel, KeyProof, Kind, Post, PostId, Principal, PrincipalError, PublicKey, TangleId,
+    CascadeRecord, Graph, IdentityId, KeyLevel, KeyProof, Kind, Post, PostId, Principal, PrincipalError, PublicKey,
+    TangleId,
 };
 use tangle_sync::{ControlMessage, Hello, Salt};
 
+use super::access::decode_cascade_record;
 use crate::contact::{encode_contact_ticket, encode_excerpt};
 use crate::profile::{ProfileRecord, get_display_name};
 
@@ -24,6 +26,7 @@ pub(crate) struct IdentityState {
     pub local_recovery_key: Option<PublicKey>,
     /// The signer of each `revoke_key`.
     pub revocations: BTreeMap<PostId, PublicKey>,
+    pub cascade_records: Vec<CascadeRecord>,
     pub key_proof: Option<KeyProof>,
     /// An excerpt of the log that proves this device's key.
     pub encoded_log: Bytes,
@@ -56,6 +59,7 @@ impl IdentityState {
             personal_feed: records.iter().find_map(|(_, record)| record.personal_feed),
             local_recovery_key: recovery_key.filter(|_| is_added_by_recovery),
             revocations: revocations.map(|post| (post.id(), post.header().key)).collect(),
+            cascade_records: log.iterate_identity_posts(&id).filter_map(decode_cascade_record).collect(),
             contact: encode_contact_ticket(&encoded_log),
             key_proof: KeyProof::from_log(&log, key).or_else(find_held_proof),
             encoded_log,

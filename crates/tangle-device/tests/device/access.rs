@@ -249,3 +249,25 @@ fn the_members_that_a_thief_added_are_restored_only_by_name() {
     world.change_access(phone, AccessChange::Restore { feed, identities: vec![writer], max_role: None }).unwrap();
     assert_eq!(world.find_role(phone, feed, writer), Some(Role::Writer));
 }
+
+#[test]
+fn a_key_revocation_waits_while_its_notices_are_uploaded() {
+    let mut world = World::start();
+    let phone = world.add_person();
+    let laptop = world.link_device(phone);
+    world.set_online(laptop, false);
+    (0..400).for_each(|_| _ = world.create_feed(phone));
+    world.wait_until_settled(phone);
+    world.network.set_bandwidth(phone, 20_000);
+    let change = AccessChange::RevokeKeys { keys: vec![world.get_node(laptop).get_key()], is_cascading: false };
+    let id = world.call(phone, |node, now| node.start_access_change(now, change)).unwrap();
+    let (seconds, result) = (0..300)
+        .find_map(|seconds| {
+            world.network.run_for(Duration::from_secs(1));
+            world.get_node(phone).take_access_result(id).map(|result| (seconds, result))
+        })
+        .unwrap();
+    assert!(result.unwrap().unwrap().is_confirmed, "unconfirmed after {seconds} s");
+    assert!(seconds > 10, "the upload took only {seconds} s");
+    assert_eq!(world.get_status(phone).access_warnings, []);
+}

@@ -75,7 +75,8 @@ fn measure_case(name: &'static str, history: &AdversarialHistory) -> anyhow::Res
     let (query_time, _) = measure_thread_cpu(|| {
         let page = graph.list_page_before(None, 100, PageFilter::Content);
         let label_count = page.iter().filter(|&&index| graph.is_concurrent_with_revocation(index)).count();
-        std::hint::black_box((graph.list_members(), graph.list_lapsed_grants(), label_count))
+        let lapsed_grants = graph.plan_cascades(tangle_core::CascadeInputs::new(&graph)).list_lapsed_grants();
+        std::hint::black_box((graph.list_members(), lapsed_grants, label_count))
     });
     Ok(CaseReport {
         name,

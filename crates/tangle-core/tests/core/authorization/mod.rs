@@ -1,6 +1,7 @@
 //! The graph, the validity rules and composition. The rules' test vectors run in tangle-lab.
 
 mod access;
+mod cascades;
 mod compose;
 mod held;
 mod key_proofs;

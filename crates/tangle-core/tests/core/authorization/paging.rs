@@ -145,7 +145,7 @@ fn a_prefix_answers_like_a_graph_with_only_that_prefix() {
                 create_view(graph, &scenario),
                 counts,
                 lists,
-                graph.list_lapsed_grants(),
+                graph.plan_cascades(CascadeInputs::new(graph)).list_lapsed_grants(),
                 Vec::from_iter(identities.map(describe_identity)),
             )
         };

@@ -2,7 +2,31 @@
 
 use tangle_core::*;
 
-use super::support::{Peer, create_revoke};
+use super::support::{Peer, Person, create_revoke};
+
+/// Returns a record or a request of the phone of `person`. `tag` makes its ID.
+fn create_record(tag: u8, person: &Person, keys: &[PublicKey], admins: &[IdentityId]) -> CascadeRecord {
+    let (id, identity, signer) = (PostId([tag; 32]), person.identity, person.phone.key());
+    CascadeRecord {
+        id,
+        identity,
+        signer,
+        keys: keys.to_vec(),
+        admins: admins.to_vec(),
+        endorsed_ids: Vec::new(),
+        is_local: true,
+    }
+}
+
+fn list_additions(peer: &Peer, request: &CascadeRecord, records: &[&CascadeRecord]) -> Vec<Member> {
+    let inputs = CascadeInputs { records, request: Some(request), ..CascadeInputs::new(&peer.logs[&request.identity]) };
+    let additions = peer.feed.plan_cascades(inputs).list_additions().into_iter();
+    additions.map(|addition| Member { identity: addition.identity, role: addition.role }).collect()
+}
+
+fn list_lapsed_grants(peer: &Peer, person: &Person) -> Vec<LapsedGrant> {
+    peer.feed.plan_cascades(CascadeInputs::new(&peer.logs[&person.identity])).list_lapsed_grants()
+}
 
 #[test]
 fn a_report_lists_what_a_key_added_transitively() {
@@ -18,16 +42,28 @@ fn a_report_lists_what_a_key_added_transitively() {
     assert_eq!(keys.iter().map(|info| info.key).collect::<Vec<_>>(), [added.key(), app.key()]);
     let members = [(admin.identity, Role::Admin), (writer.identity, Role::Writer)]
         .map(|(identity, role)| Member { identity, role });
-    let issuers = Issuers::Keys { identity: owner.identity, keys: &[stolen.key()], trusted_key: owner.phone.key() };
-    assert_eq!(peer.feed.list_added_members(issuers, &[], &Default::default()), members);
-    // The writer cannot remove the admin, so the search ends there.
-    assert_eq!(
-        peer.feed.list_late_additions(&[issuers], &[], &Default::default(), &writer.identity, 0),
-        [(members[0], None)]
-    );
+    assert_eq!(list_additions(&peer, &create_record(0, &owner, &[stolen.key()], &[]), &[]), members);
     assert_eq!(peer.logs[&owner.identity].list_keys_added_by(&[stolen.key()], &added.key()), []);
-    let issuers = Issuers::Admins { identities: &[admin.identity], revocation: None };
-    assert_eq!(peer.feed.list_added_members(issuers, &[], &Default::default()), members[1..]);
+    assert_eq!(list_additions(&peer, &create_record(0, &owner, &[], &[admin.identity]), &[]), members[1..]);
+}
+
+#[test]
+fn a_cascade_continues_only_up_to_an_admin_whom_its_author_cannot_remove() {
+    for is_senior in [false, true] {
+        let (mut peer, owner) = Peer::new(1);
+        let (person, _) = peer.add_member(&owner.phone, Role::Admin);
+        let (admin, _) = peer.add_member(&person.laptop, Role::Admin);
+        let (writer, _) = peer.add_member(&admin.phone, Role::Writer);
+        if is_senior {
+            peer.grant_role(&owner.phone, admin.identity, Role::Admin).unwrap();
+        }
+        peer.revoke_key(&person.phone, &person.laptop);
+        let record = create_record(1, &person, &[person.laptop.key()], &[]);
+        let inputs = CascadeInputs { records: &[&record], ..CascadeInputs::new(&peer.logs[&person.identity]) };
+        let removals = peer.feed.plan_cascades(inputs).list_due_removals();
+        let expected = if is_senior { vec![] } else { vec![admin.identity, writer.identity] };
+        assert_eq!(Vec::from_iter(removals.iter().map(|removal| removal.identity)), expected);
+    }
 }
 
 #[test]
@@ -39,10 +75,8 @@ fn a_report_omits_an_earlier_admin_whom_a_key_granted_again_and_its_additions() 
     let (accomplice, _) = peer.add_member(&owner.laptop, Role::Writer);
     peer.grant_role(&admin.phone, accomplice.identity, Role::Writer).unwrap();
 
-    let keys = [owner.laptop.key()];
-    let issuers = Issuers::Keys { identity: owner.identity, keys: &keys, trusted_key: owner.phone.key() };
     let expected = [Member { identity: accomplice.identity, role: Role::Writer }];
-    assert_eq!(peer.feed.list_added_members(issuers, &[], &Default::default()), expected);
+    assert_eq!(list_additions(&peer, &create_record(0, &owner, &[owner.laptop.key()], &[]), &[]), expected);
 }
 
 #[test]
@@ -78,12 +112,12 @@ fn lapsed_grants_are_listed_until_an_admin_restores_or_revokes_them() {
     let mut offline = peer.fork();
     let (newcomer, _) = offline.add_member(&admin.phone, Role::Reader);
     offline.post(&admin.phone, create_revoke(writer.identity)).unwrap();
-    assert_eq!(offline.feed.list_lapsed_grants(), []);
+    assert_eq!(list_lapsed_grants(&offline, &owner), []);
 
     peer.post(&owner.phone, create_revoke(admin.identity)).unwrap();
     peer.receive_from(&offline);
     let lapsed: Vec<_> =
-        peer.feed.list_lapsed_grants().iter().map(|lapsed| (lapsed.identity, lapsed.role, lapsed.cause)).collect();
+        list_lapsed_grants(&peer, &owner).iter().map(|lapsed| (lapsed.identity, lapsed.role, lapsed.cause)).collect();
     assert_eq!(
         lapsed,
         [
@@ -93,7 +127,7 @@ fn lapsed_grants_are_listed_until_an_admin_restores_or_revokes_them() {
     );
     peer.grant_role(&owner.phone, writer.identity, Role::Writer).unwrap();
     peer.post(&owner.phone, create_revoke(newcomer.identity)).unwrap();
-    assert_eq!(peer.feed.list_lapsed_grants(), []);
+    assert_eq!(list_lapsed_grants(&peer, &owner), []);
 }
 
 #[test]
@@ -128,8 +162,7 @@ fn a_retired_keys_earlier_grant_spares_a_member_unless_that_key_had_a_cascade() 
     peer.grant_role(&owner.laptop, admin.identity, Role::Admin).unwrap();
     peer.add_member(&admin.phone, Role::Writer);
 
-    let (keys, trusted_key) = ([[owner.laptop.key()], [retired.key()]], owner.phone.key());
-    let [issuers, cascade] = keys.each_ref().map(|keys| Issuers::Keys { identity: owner.identity, keys, trusted_key });
-    assert_eq!(peer.feed.list_added_members(issuers, &[], &Default::default()), []);
-    assert_eq!(peer.feed.list_added_members(issuers, &[cascade], &Default::default()).len(), 2);
+    let request = create_record(0, &owner, &[owner.laptop.key()], &[]);
+    assert_eq!(list_additions(&peer, &request, &[]), []);
+    assert_eq!(list_additions(&peer, &request, &[&create_record(1, &owner, &[retired.key()], &[])]).len(), 2);
 }

@@ -1,27 +1,27 @@
-//! The cascades that this device has signed. Each stays in force for the grants that arrive later: those that a revoked key
-//! signed before its key notice, and those with which other admins answered an invite of the revoked key or admin.
+//! Carries out the person's cascades. Each stays in force for the grants that arrive later: those that a revoked key signed
+//! before its key notice, and those with which other admins answered an invite of the revoked key or admin.
 //!
-//! A removal beats a concurrent grant, so a cascade waits for the rest of the download that brought a grant.
+//! A removal beats a concurrent grant. So a cascade waits for the rest of the download that brought a grant, and the other
+//! devices leave it to the one that started it, for a few seconds.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use tangle_core::{Graph, IdentityId, Issuers, Kind, PostId, PublicKey, Role, TangleId};
+use tangle_core::{Addition, Graph, Kind, Removal, RemovalCause, Role, TangleId, VerifiedPost};
 use tangle_store::{Store, StoreError};
 use tangle_sync::{Reader, Time};
 
-use super::announced_cascades::{AnnouncedCascades, announce_cascade};
-use super::members::read_invited_grants;
+use super::cascade_records::OwnRecords;
+use super::notices::get_deferral;
 use super::{Membership, compose_revocations};
 use crate::Result;
-use crate::node::values::Table;
-use crate::node::{Context, DeviceNode};
+use crate::error::log_failure;
+use crate::node::DeviceNode;
+use crate::node::values::{Setting, Table};
 
-/// By revoked key: the key that signed the cascade, whose own additions stay.
-const KEY_CASCADES: Table<PublicKey> = Table::new("key-cascade/1/");
-/// By feed: the first `revoke` of each cascade, with the admins that it started from.
-const ADMIN_CASCADES: Table<Vec<(PostId, Vec<IdentityId>)>> = Table::new("admin-cascade/1/");
+/// The numbers of the person's records and key revocations with which all feeds have been evaluated.
+const EVALUATED_COUNTS: Setting<(usize, usize)> = Setting::new("cascade-counts/1");
 /// By feed: the index of the first received entry that the cascades have yet to examine.
 const UNEXAMINED_INDEXES: Table<u32> = Table::new("cascade-index/1/");
 /// The feeds whose unexamined grants came in a download from the gateway that has not ended.
@@ -30,71 +30,50 @@ const PARTIAL_DOWNLOADS: Table<()> = Table::new("cascade-download/1/");
 /// A peer may be the thief's accomplice, and a home may never catch up, so a cascade waits only this long for either.
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// The feeds with unexamined grants, each with the end of its wait for a peer or a home that has not caught up. That is
-/// `None` before such a wait.
-pub(super) struct PendingCascades(BTreeMap<TangleId, Option<Duration>>);
+pub(super) struct PendingCascades {
+    /// The feeds with unexamined entries, each with the end of its wait for a peer or a home that has not caught up. That is
+    /// `None` before such a wait.
+    download_deadlines: BTreeMap<TangleId, Option<Duration>>,
+    /// The feeds with due removals of another device's cascade, each with the end of the wait for that device. That is `None`
+    /// afterwards.
+    takeover_times: BTreeMap<TangleId, Option<Duration>>,
+    /// What [`EVALUATED_COUNTS`] is once `unevaluated_feeds` is empty.
+    counts: (usize, usize),
+    unevaluated_feeds: Vec<TangleId>,
+}
 
 impl PendingCascades {
     pub fn load(store: &Store) -> Self {
-        Self(UNEXAMINED_INDEXES.list(store).into_iter().map(|(feed, _)| (feed.into(), None)).collect())
+        let feeds = UNEXAMINED_INDEXES.list(store).into_iter().map(|(feed, _)| (feed.into(), None));
+        Self {
+            download_deadlines: feeds.collect(),
+            takeover_times: BTreeMap::new(),
+            counts: EVALUATED_COUNTS.get(store).unwrap_or_default(),
+            unevaluated_feeds: Vec::new(),
+        }
     }
 
     pub fn contains(&self, feed: &TangleId) -> bool {
-        self.0.contains_key(feed)
+        self.download_deadlines.contains_key(feed) || self.takeover_times.contains_key(feed)
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+    /// Returns the number of feeds in which a cascade of this device may have removals to sign.
+    pub fn count_feeds(&self) -> usize {
+        self.download_deadlines.len() + self.unevaluated_feeds.len()
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
-        self.0.values().flatten().copied().min()
+        self.download_deadlines.values().chain(self.takeover_times.values()).flatten().copied().min()
     }
 }
 
-/// The cascades of this device that cover one feed.
-pub(super) struct StoredCascades {
-    identity: IdentityId,
-    keys_by_trusted_key: BTreeMap<PublicKey, Vec<PublicKey>>,
-    admin_cascades: Vec<(PostId, Vec<IdentityId>)>,
-}
-
-impl StoredCascades {
-    pub fn load(context: &Context, feed: &TangleId) -> Self {
-        let mut keys_by_trusted_key = BTreeMap::<_, Vec<_>>::new();
-        for (key, trusted_key) in KEY_CASCADES.list(context.get_store()) {
-            keys_by_trusted_key.entry(trusted_key).or_default().push(PublicKey(key));
-        }
-        let admin_cascades = ADMIN_CASCADES.get(context.get_store(), &feed.0).unwrap_or_default();
-        Self { identity: context.identity.id, keys_by_trusted_key, admin_cascades }
-    }
-
-    pub fn list_issuers(&self, graph: &Graph) -> Vec<Issuers<'_>> {
-        let keys = self.keys_by_trusted_key.iter();
-        let keys = keys.map(|(&trusted_key, keys)| Issuers::Keys { identity: self.identity, keys, trusted_key });
-        let admins = self.admin_cascades.iter().filter_map(|(revocation, identities)| {
-            Some(Issuers::Admins { identities, revocation: Some(graph.get_index(revocation)?) })
-        });
-        keys.chain(admins).collect()
-    }
-}
-
-pub(super) fn record_key_cascade(context: &mut Context, now: Time, keys: &[PublicKey]) {
-    let trusted_key = context.key;
-    keys.iter().for_each(|key| KEY_CASCADES.put(context.get_store_mut(), &key.0, &trusted_key));
-    if context.identity.is_live_device() {
-        announce_cascade(context, now, keys);
-    }
-}
-
-pub(super) fn record_admin_cascade(context: &mut Context, feed: TangleId, revocation: PostId, admins: Vec<IdentityId>) {
-    let mut cascades = ADMIN_CASCADES.get(context.get_store(), &feed.0).unwrap_or_default();
-    cascades.push((revocation, admins));
-    ADMIN_CASCADES.put(context.get_store_mut(), &feed.0, &cascades);
+/// Returns the removal or demotion of `addition` by the cascade with the record `cascade`.
+pub(super) fn create_removal(addition: &Addition, cascade: tangle_core::PostId) -> Removal {
+    Removal { identity: addition.identity, kept_role: addition.kept_role, cause: Some(RemovalCause::Addition(cascade)) }
 }
 
 impl DeviceNode {
-    /// Has the cascades examine the received entries `range` of `feed`, if those include a grant.
+    /// Has the cascades examine the received entries `range` of `feed`, if those can change the due removals.
     pub(in crate::node) fn continue_cascades(
         &mut self,
         now: Time,
@@ -102,40 +81,114 @@ impl DeviceNode {
         range: Range<u32>,
         is_partial_download: bool,
     ) -> Result<()> {
-        let (identity, store) = (self.context.identity.id, self.context.get_store_mut());
-        if KEY_CASCADES.list(store).is_empty() && ADMIN_CASCADES.get(store, &feed.0).is_none() {
+        if !OwnRecords::is_any_stored(&self.context, &feed) {
             return Ok(());
         }
+        let (identity, store) = (self.context.identity.id, self.context.get_store_mut());
         let is_due = store.read_uncommitted_graph(&feed, |graph| {
-            let mut posts = graph.iterate_control_posts(range.start.min(graph.len())..range.end.min(graph.len()));
+            let is_relevant = |post: &VerifiedPost| match post.kind() {
+                Kind::Grant { .. } | Kind::Revoke { .. } => true,
+                Kind::IdentityMerge | Kind::KeyNotice => graph.has_been_admin(&post.identity()),
+                _ => false,
+            };
             graph.get_role(&identity) >= Some(Role::Admin)
-                && posts.any(|post| matches!(post.kind(), Kind::Grant { .. }))
+                && graph
+                    .iterate_control_posts(range.start.min(graph.len())..range.end.min(graph.len()))
+                    .any(is_relevant)
         })?;
         if is_due {
-            let first_index = UNEXAMINED_INDEXES.get(store, &feed.0).unwrap_or(u32::MAX).min(range.start);
-            UNEXAMINED_INDEXES.put(store, &feed.0, &first_index);
             if is_partial_download {
                 PARTIAL_DOWNLOADS.put(store, &feed.0, &());
             }
-            self.access.pending_cascades.0.entry(feed).or_default();
+            self.enqueue_feed(feed, range.start);
             self.advance_cascades(now);
         }
         Ok(())
     }
 
-    /// Runs the cascades of the feeds whose downloads have ended.
+    fn enqueue_feed(&mut self, feed: TangleId, first_index: u32) {
+        let store = self.context.get_store_mut();
+        let first_index = UNEXAMINED_INDEXES.get(store, &feed.0).unwrap_or(u32::MAX).min(first_index);
+        UNEXAMINED_INDEXES.put(store, &feed.0, &first_index);
+        self.access.pending_cascades.download_deadlines.entry(feed).or_default();
+        self.access.changes.record_lookup_change(feed);
+    }
+
+    /// Runs the cascades of the feeds whose waits have ended.
     pub(in crate::node) fn advance_cascades(&mut self, now: Time) {
-        for feed in Vec::from_iter(self.access.pending_cascades.0.keys().copied()) {
-            if !self.is_download_awaited(now, &feed) && self.access.pending_cascades.0.remove(&feed).is_some() {
-                self.run_step(now, feed, "continue the cascades", move |node, now| {
-                    let Some(first_index) = UNEXAMINED_INDEXES.get(node.get_store(), &feed.0) else { return Ok(()) };
-                    node.remove_added_members(now, feed, first_index)?;
-                    UNEXAMINED_INDEXES.delete(node.get_store_mut(), &feed.0);
-                    Ok(())
-                });
-                self.access.changes.record_lookup_change(feed);
+        self.evaluate_changed_records(now);
+        for feed in Vec::from_iter(self.access.pending_cascades.download_deadlines.keys().copied()) {
+            if !self.is_download_awaited(now, &feed)
+                && self.access.pending_cascades.download_deadlines.remove(&feed).is_some()
+            {
+                self.run_cascades(now, feed, false);
             }
         }
+        let Self { access, subscriptions, gateway, context, .. } = self;
+        let PendingCascades { takeover_times, download_deadlines, .. } = &mut access.pending_cascades;
+        // Only the relays can show that the other device has not signed the removals, and that its key is live.
+        let is_synced = |tangle: &TangleId| gateway.network.is_none() || subscriptions.is_synced(tangle);
+        let due_feeds = takeover_times.extract_if(.., |feed, time| {
+            *time = time.filter(|time| now.monotonic < *time);
+            time.is_none()
+                && !download_deadlines.contains_key(feed)
+                && is_synced(feed)
+                && is_synced(&context.identity.id)
+        });
+        Vec::from_iter(due_feeds).into_iter().for_each(|(feed, _)| self.run_cascades(now, feed, true));
+    }
+
+    /// After a new record or key revocation of the person, finds the feeds in which a cascade has something to do.
+    fn evaluate_changed_records(&mut self, now: Time) {
+        let (identity, pending) = (&self.context.identity, &mut self.access.pending_cascades);
+        let counts = (identity.cascade_records.len(), identity.revocations.len());
+        if counts.0 > 0 && counts != pending.counts && identity.is_live_device() {
+            let feeds = self.feed_list.followed.union(&self.feed_list.unfollowed);
+            (pending.counts, pending.unevaluated_feeds) = (counts, feeds.copied().collect());
+        } else if pending.unevaluated_feeds.is_empty() {
+            return;
+        }
+        let records = OwnRecords::load(&self.context);
+        while let Some(&feed) = self.access.pending_cascades.unevaluated_feeds.last() {
+            // The end of the load causes another flush.
+            let Some(result) = Store::try_step(self, |node| node.review_feed(now, &records, feed)) else { return };
+            // After an error, the feed's own step is repeated until it succeeds.
+            if log_failure("evaluate the cascades", result).is_none_or(|removals| !removals.is_empty()) {
+                self.enqueue_feed(feed, u32::MAX);
+            }
+            self.access.pending_cascades.unevaluated_feeds.pop();
+        }
+        EVALUATED_COUNTS.put(self.context.get_store_mut(), &self.access.pending_cascades.counts);
+    }
+
+    /// Updates the warning about the disputed members of `feed`, links the records that other admins need, and returns the
+    /// due removals.
+    fn review_feed(&mut self, now: Time, records: &OwnRecords, feed: TangleId) -> Result<Vec<Addition>> {
+        let (identity, context) = (self.context.identity.id, &mut self.context);
+        let has_been_admin = |graph: &Graph| graph.has_been_admin(&identity);
+        if !context.identity.is_live_device()
+            || !context.get_store_mut().read_uncommitted_graph(&feed, has_been_admin)?
+        {
+            return Ok(Vec::new());
+        }
+        let (removals, disputed, unlinked_ids) = records.evaluate_feed(context, feed, None, |plan, _| {
+            (plan.list_due_removals(), plan.list_disputed_members(), plan.list_unlinked_records())
+        })?;
+        self.access.reviews.set_disputed_members(context, feed, &disputed);
+        // A key notice links the record too.
+        if unlinked_ids.iter().any(|id| records.is_signed_by(id, &context.key))
+            && !self.access.notices.is_pending(&feed)
+        {
+            context.link_identity_log(now, feed)?;
+        }
+        Ok(removals)
+    }
+
+    fn run_cascades(&mut self, now: Time, feed: TangleId, is_takeover: bool) {
+        self.run_step(now, feed, "continue the cascades", move |node, now| {
+            node.sign_due_removals(now, feed, is_takeover)
+        });
+        self.access.changes.record_lookup_change(feed);
     }
 
     fn is_download_awaited(&mut self, now: Time, feed: &TangleId) -> bool {
@@ -148,7 +201,7 @@ impl DeviceNode {
         let has_gateway = engine.list_channels(feed).iter().any(|channel| self.gateway.is_session(channel.connection));
         let peers = engine.list_sending_peers(feed);
         let may_lack_posts = !peers.is_empty() || self.is_relay_expected() && !self.subscriptions.is_current(feed);
-        let Some(&(mut deadline)) = self.access.pending_cascades.0.get(feed) else { return false };
+        let Some(&(mut deadline)) = self.access.pending_cascades.download_deadlines.get(feed) else { return false };
         if !is_synced && (is_partial || has_gateway) {
             deadline = None;
         } else if !may_lack_posts {
@@ -156,7 +209,7 @@ impl DeviceNode {
         } else if deadline.is_none_or(|time| time <= now.monotonic && self.has_earlier_member(feed, &peers)) {
             deadline = Some(now.monotonic + DOWNLOAD_TIMEOUT);
         }
-        self.access.pending_cascades.0.insert(*feed, deadline);
+        self.access.pending_cascades.download_deadlines.insert(*feed, deadline);
         deadline.is_none_or(|time| now.monotonic < time)
     }
 
@@ -176,30 +229,28 @@ impl DeviceNode {
                 .unwrap_or_else(|error| matches!(error, StoreError::Loading { .. }))
     }
 
-    /// Removes the members that the entries of `feed` from `first_index` on have brought under a cascade, and reverts
-    /// their promotions.
-    fn remove_added_members(&mut self, now: Time, feed: TangleId, first_index: u32) -> Result<()> {
-        let context = &mut self.context;
-        if !context.identity.is_live_device() {
+    /// Signs the due removals in `feed`. Unless `is_takeover`, it defers them if all belong to other devices' cascades.
+    fn sign_due_removals(&mut self, now: Time, feed: TangleId, is_takeover: bool) -> Result<()> {
+        let records = OwnRecords::load(&self.context);
+        let additions = self.review_feed(now, &records, feed)?;
+        let (context, pending) = (&mut self.context, &mut self.access.pending_cascades);
+        if is_takeover || additions.iter().any(|addition| records.is_signed_by(&addition.cascade, &context.key)) {
+            if !additions.is_empty() {
+                let removals =
+                    Vec::from_iter(additions.iter().map(|addition| create_removal(addition, addition.cascade)));
+                let removals = compose_revocations(context, now, (&self.subscriptions, feed), &removals)?;
+                context.insert_composition(removals)?;
+                let members = additions.iter().map(|addition| Membership::from_addition(feed, addition));
+                self.access.changes.report_removals(&Vec::from_iter(members));
+            }
+        } else if !additions.is_empty() {
+            pending.takeover_times.entry(feed).or_insert_with(|| Some(now.monotonic + get_deferral(context)));
+            self.access.changes.record_lookup_change(feed);
             return Ok(());
         }
-        let (identity, cascades) = (context.identity.id, StoredCascades::load(context, &feed));
-        let invited_grants = read_invited_grants(context, feed)?;
-        let additions = context.engine.get_store_mut().read_uncommitted_graph(&feed, |graph| {
-            let issuers = cascades.list_issuers(graph);
-            let announced = AnnouncedCascades::from_feed(graph, &context.identity.log, &issuers, &Default::default());
-            let additions = graph
-                .list_late_additions(&issuers, &announced.list_issuers(), &invited_grants, &identity, first_index)
-                .into_iter();
-            Vec::from_iter(additions.filter(|(member, _)| graph.may_remove(&identity, &member.identity)))
-        })?;
-        if !additions.is_empty() {
-            let subjects = Vec::from_iter(additions.iter().map(|(member, kept_role)| (member.identity, *kept_role)));
-            let revocations = compose_revocations(context, now, (&self.subscriptions, feed), &subjects)?;
-            context.insert_composition(revocations)?;
-            let removed = additions.iter().filter(|(_, kept_role)| kept_role.is_none());
-            let removed = removed.map(|(member, _)| Membership { feed, identity: member.identity, role: member.role });
-            self.access.changes.report_removals(&Vec::from_iter(removed));
+        pending.takeover_times.remove(&feed);
+        if !pending.download_deadlines.contains_key(&feed) {
+            UNEXAMINED_INDEXES.delete(context.get_store_mut(), &feed.0);
         }
         Ok(())
     }

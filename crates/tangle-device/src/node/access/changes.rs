@@ -1,6 +1,6 @@
 //! The sequence of an access change: catch up, sign, and wait until the homes have its revocations.
 //!
-//! Each wait ends after a timeout, and at once if no relay is expected, so every change also works offline.
+//! Each wait ends after a timeout without progress, and at once if no relay is expected, so every change also works offline.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -9,7 +9,8 @@ use tangle_core::{IdentityId, PublicKey, TangleId};
 use tangle_sync::Time;
 use tangle_sync::placement::list_homes;
 
-use super::{AccessChange, AccessChangeId, AccessReport, Membership, keys, members};
+use super::cascade_records::create_request;
+use super::{Access, AccessChange, AccessChangeId, AccessReport, Membership, keys, members};
 use crate::error::{DiskError, log_failure};
 use crate::limits::{CATCH_UP_TIMEOUT, CONFIRMATION_TIMEOUT};
 use crate::node::DeviceNode;
@@ -42,6 +43,15 @@ enum Phase {
 struct Operation {
     phase: Phase,
     deadline: Duration,
+    /// The least result of [`DeviceNode::count_remaining_steps`] so far. Only a new minimum is progress, so a thief cannot
+    /// prolong the wait.
+    min_step_count: usize,
+}
+
+impl Operation {
+    fn new(phase: Phase, deadline: Duration) -> Self {
+        Self { phase, deadline, min_step_count: usize::MAX }
+    }
 }
 
 #[derive(Default)]
@@ -82,7 +92,7 @@ impl Changes {
 
     /// Keeps an operation that waits only for a load or a commit. The end of that causes the next flush.
     fn park_operation<T>(&mut self, id: AccessChangeId, phase: Phase) -> Option<T> {
-        self.operations.insert(id, Operation { phase, deadline: Duration::ZERO });
+        self.operations.insert(id, Operation::new(phase, Duration::ZERO));
         None
     }
 
@@ -106,6 +116,12 @@ impl DeviceNode {
     pub fn start_access_change(&mut self, now: Time, change: AccessChange) -> Result<AccessChangeId> {
         self.check_access_change(&change)?;
         let (mut unsynced, mut lookups) = (vec![self.get_changed_tangle(&change)], Vec::new());
+        if let AccessChange::Remove { feed, .. } | AccessChange::Restore { feed, .. } = &change
+            && self.is_relay_expected()
+            && !self.is_feed_followed(feed)
+        {
+            self.look_up_unfollowed_feeds(now, Some(*feed))?;
+        }
         match &change {
             _ if !self.is_relay_expected() => {}
             AccessChange::Grant { feed, contacts, .. } => {
@@ -119,9 +135,6 @@ impl DeviceNode {
                 lookups.extend(self.list_lapsed_members(*feed)?.iter().map(|grant| grant.identity));
             }
             AccessChange::Restore { identities, .. } => lookups.clone_from(identities),
-            AccessChange::Remove { feed, .. } if !self.is_feed_followed(feed) => {
-                self.look_up_unfollowed_feeds(now, Some(*feed))?;
-            }
             // Any other cascade waits for no feed, since a thief can prolong that wait. It continues as the feeds arrive.
             AccessChange::RevokeKeys { keys, is_cascading: true } if keys.contains(&self.context.key) => {
                 unsynced.extend(self.look_up_all_feeds(now)?)
@@ -133,7 +146,7 @@ impl DeviceNode {
         changes.start_lookups(&lookups);
         changes.started_count += 1;
         let (id, phase) = (AccessChangeId(changes.started_count), Phase::CatchingUp { change, unsynced, lookups });
-        changes.operations.insert(id, Operation { phase, deadline: now.monotonic + CATCH_UP_TIMEOUT });
+        changes.operations.insert(id, Operation::new(phase, now.monotonic + CATCH_UP_TIMEOUT));
         Ok(id)
     }
 
@@ -191,6 +204,13 @@ impl DeviceNode {
             Phase::CatchingUp { .. } => self.is_catch_up_expected(),
             Phase::Confirming { .. } => self.is_relay_expected(),
         };
+        if let Phase::Confirming { unsynced, .. } = &operation.phase
+            && !operation.deadline.is_zero()
+            && let step_count = self.count_remaining_steps(unsynced)
+            && step_count < operation.min_step_count
+        {
+            (operation.min_step_count, operation.deadline) = (step_count, now.monotonic + CONFIRMATION_TIMEOUT);
+        }
         if is_answer_expected && now.monotonic < operation.deadline && self.is_waiting(now, &mut operation) {
             self.access.changes.operations.insert(id, operation);
             return None;
@@ -228,22 +248,20 @@ impl DeviceNode {
                     unsynced = feeds.and_then(|feeds| log_failure("look up feeds", feeds)).unwrap_or_default();
                 }
                 let phase = Phase::Confirming { report, tangle, keys, is_cascading, unsynced };
-                self.advance_operation(now, id, Operation { phase, deadline: now.monotonic + CONFIRMATION_TIMEOUT })
+                self.advance_operation(now, id, Operation::new(phase, now.monotonic + CONFIRMATION_TIMEOUT))
             }
             Phase::Confirming { mut report, tangle, keys, is_cascading, unsynced } => {
                 if !keys.is_empty() {
-                    let Some(members) = tangle_store::Store::try_step(&mut self.context, |context| {
-                        let remaining = keys::list_added_members(context, &self.feed_list, &keys)?;
-                        let all_keys = [&keys[..], &report.added_keys].concat();
-                        let added = [&remaining[..], &report.removed_members].concat();
-                        Ok((keys::list_former_members(context, &self.feed_list, &all_keys, &added)?, remaining))
+                    let request = create_request(&self.context, &keys, &[]);
+                    let Some(effects) = tangle_store::Store::try_step(&mut self.context, |context| {
+                        keys::list_key_effects(context, &self.feed_list, &request)
                     }) else {
                         let phase = Phase::Confirming { report, tangle, keys, is_cascading, unsynced };
                         return self.access.changes.park_operation(id, phase);
                     };
-                    if let Some((former, remaining)) = log_failure("list added members", members) {
-                        report.former_members = former;
-                        report.set_remaining_members(remaining);
+                    if let Some(effects) = log_failure("list added members", effects) {
+                        report.former_members = effects.former_members;
+                        report.set_remaining_members(effects.added_members);
                     }
                 }
                 self.update_delivery_state(&mut report, &tangle);
@@ -253,6 +271,14 @@ impl DeviceNode {
                 Some(Ok(Some(report)))
             }
         }
+    }
+
+    /// Counts what the confirmation of a revocation still needs. Each feed is synced, gets a notice, uploads it and has it
+    /// confirmed, and the weights make each of those steps lower the count.
+    fn count_remaining_steps(&self, unsynced: &[TangleId]) -> usize {
+        let Access { notices, deliveries, pending_cascades, .. } = &self.access;
+        let unsigned_count = notices.iterate_pending_feeds().len() + pending_cascades.count_feeds();
+        unsynced.len() + 3 * unsigned_count + deliveries.count_tangles() + self.outbox.list_tangles().count()
     }
 
     fn is_waiting(&self, now: Time, operation: &mut Operation) -> bool {
@@ -274,7 +300,7 @@ impl DeviceNode {
                 // A notice waits without end for a home that cannot catch up.
                 let is_blocked = |tangle| subscriptions.is_synced(tangle) && !subscriptions.is_current(tangle);
                 !unsynced.is_empty()
-                    || *is_cascading && !self.access.pending_cascades.is_empty()
+                    || *is_cascading && self.access.pending_cascades.count_feeds() > 0
                     || self.access.deliveries.is_any_in_progress()
                     || !(is_blocked(identity) || self.access.notices.iterate_pending_feeds().all(is_blocked))
             }

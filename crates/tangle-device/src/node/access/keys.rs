@@ -4,11 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use tangle_core::limits::MAX_SUBJECTS;
-use tangle_core::{Composition, Graph, IdentityId, Issuers, KeyLevel, Kind, PostId, PublicKey, Role, SecretKey};
+use tangle_core::{Addition, CascadeRecord, Composition, KeyLevel, Kind, PostId, PublicKey, SecretKey, TangleId};
 use tangle_sync::Time;
 
-use super::members::{self, select_removable};
-use super::{AccessReport, Membership, cascades, compose_revocations};
+use super::cascade_records::{OwnRecords, compose_after_record, compose_record, create_request, mark_local_cascade};
+use super::cascades::create_removal;
+use super::members::select_removable;
+use super::{AccessReport, Membership, compose_revocations};
 use crate::error::{AccessError, log_failure};
 use crate::node::Context;
 use crate::node::feed_list::FeedList;
@@ -48,35 +50,39 @@ pub(super) fn revoke_keys(
 ) -> Result<AccessReport> {
     let first_key = keys.first().ok_or(AccessError::NoKeys)?;
     let added_keys = list_added_keys(context, keys);
-    let added_members = list_added_members(context, feed_list, keys)?;
-    let former_members = match list_former_members(context, feed_list, &[keys, &added_keys].concat(), &added_members) {
-        Err(error) if error.is_loading() => return Err(error),
-        result => log_failure("list former members", result).unwrap_or_default(),
-    };
+    let request = create_request(context, &select_device_keys(context, keys), &[]);
+    let effects = list_key_effects(context, feed_list, &request)?;
     let mut subjects = BTreeSet::from_iter(keys.iter().chain(added_keys.iter().filter(|_| is_cascading)).copied());
     let revocations = index_key_revocations(context);
     if context.identity.get_level() == Some(KeyLevel::Manage) {
         subjects.retain(|key| !revocations.contains_key(key));
     }
 
+    // A device that revokes itself cannot vouch for a record.
+    let has_record = is_cascading || !keys.contains(&context.key);
+    let record = if has_record { compose_record(context, now, &request, is_cascading)? } else { None };
+
     // The removals are composed first, because the device's own key may be among `keys`.
-    let (mut removals, mut removed_members, identity) = (Vec::new(), Vec::new(), context.identity.id);
-    for members in added_members.chunk_by(|first, second| first.feed == second.feed).filter(|_| is_cascading) {
-        let (feed, store) = (members[0].feed, context.get_store_mut());
-        let members = store.read_uncommitted_graph(&feed, |graph| select_removable(graph, &identity, members))?;
-        let subjects = Vec::from_iter(members.iter().map(|member| (member.identity, None)));
-        removals.push(compose_revocations(context, now, (subscriptions, feed), &subjects)?);
-        removed_members.extend(members);
+    let (mut removals, mut removed_members) = (Vec::new(), Vec::new());
+    if let Some(cascade) = record.as_ref().filter(|_| is_cascading).map(|record| record.ids[0]) {
+        compose_after_record(context, record.as_ref(), |context| {
+            for (feed, additions) in &effects.removable_additions {
+                let subjects = Vec::from_iter(additions.iter().map(|addition| create_removal(addition, cascade)));
+                removals.push(compose_revocations(context, now, (subscriptions, *feed), &subjects)?);
+                removed_members.extend(additions.iter().map(|addition| Membership::from_addition(*feed, addition)));
+            }
+            Ok::<_, crate::Error>(())
+        })?;
     }
-    let id =
-        sign_key_revocations(context, now, None, Vec::from_iter(subjects))?.unwrap_or_else(|| revocations[first_key]);
+    let id = sign_after_record(context, now, (None, record), Vec::from_iter(subjects))?;
+    let id = id.unwrap_or_else(|| revocations[first_key]);
+    if is_cascading {
+        mark_local_cascade(context, &request.keys);
+    }
     for removal in removals {
         context.insert_composition(removal)?;
     }
-    if is_cascading {
-        let keys = select_device_keys(context, keys);
-        cascades::record_key_cascade(context, now, &keys);
-    }
+    let KeyEffects { added_members, former_members, .. } = effects;
     Ok(AccessReport { added_keys, added_members, removed_members, former_members, ..AccessReport::new(id) })
 }
 
@@ -85,6 +91,16 @@ pub(super) fn sign_key_revocations(
     context: &mut Context,
     now: Time,
     signer: Option<&SecretKey>,
+    keys: Vec<PublicKey>,
+) -> Result<Option<PostId>> {
+    sign_after_record(context, now, (signer, None), keys)
+}
+
+/// Like [`sign_key_revocations`], and stores `record` too. That comes first, so that whoever has a revocation knows its cascade.
+fn sign_after_record(
+    context: &mut Context,
+    now: Time,
+    (signer, mut record): (Option<&SecretKey>, Option<Composition>),
     mut keys: Vec<PublicKey>,
 ) -> Result<Option<PostId>> {
     keys.sort_by_key(|key| *key == context.key);
@@ -97,9 +113,12 @@ pub(super) fn sign_key_revocations(
     keys.chunks(MAX_SUBJECTS).skip(1).try_for_each(|keys| compose_revocation(context, keys).map(drop))?;
     let mut first_id = None;
     for keys in keys.chunks(MAX_SUBJECTS) {
-        let composition = compose_revocation(context, keys)?;
+        let mut composition =
+            compose_after_record(context, record.as_ref(), |context| compose_revocation(context, keys))?;
+        composition.posts.splice(..0, record.take().into_iter().flat_map(|record| record.posts));
         first_id.get_or_insert(context.insert_composition(composition)?[0]);
     }
+    record.map(|record| context.insert_composition(record)).transpose()?;
     // The key notices link the new epoch, so that other members can seal to it.
     // If this is parked, the repair of the identity's keys announces it.
     if first_id.is_some()
@@ -110,80 +129,42 @@ pub(super) fn sign_key_revocations(
     Ok(first_id)
 }
 
-/// Lists the members that `keys` added, by feed.
-pub(super) fn list_added_members(
-    context: &mut Context,
-    feed_list: &FeedList,
-    keys: &[PublicKey],
-) -> Result<Vec<Membership>> {
-    let keys = select_device_keys(context, keys);
-    let issuers = Issuers::Keys { identity: context.identity.id, keys: &keys, trusted_key: context.key };
-    let feeds = feed_list.followed.union(&feed_list.unfollowed).filter(|_| !keys.is_empty());
-    members::list_added_members(context, feeds.copied(), issuers)
+/// What some keys, and the keys and admins that they added, have done in the person's feeds. The lists are in feed order.
+#[derive(Default)]
+pub(super) struct KeyEffects {
+    pub added_members: Vec<Membership>,
+    /// The other people who lack a role that they took.
+    pub former_members: Vec<Membership>,
+    /// Those of `added_members` that the person may remove, by feed.
+    removable_additions: Vec<(TangleId, Vec<Addition>)>,
 }
 
-/// Lists the other people who lack a role that `keys` or `added_members` took from them, by feed.
-pub(super) fn list_former_members(
+pub(super) fn list_key_effects(
     context: &mut Context,
     feed_list: &FeedList,
-    keys: &[PublicKey],
-    added_members: &[Membership],
-) -> Result<Vec<Membership>> {
-    let (keys, own_identity) = (BTreeSet::from_iter(select_device_keys(context, keys)), context.identity.id);
-    let added_members = BTreeSet::from_iter(added_members.iter().map(|member| (member.feed, member.identity)));
-    let (mut members, own_key) = (Vec::new(), context.key);
-    for &feed in feed_list.followed.union(&feed_list.unfollowed).filter(|_| !keys.is_empty()) {
-        let is_suspect =
-            |(author, key)| author == own_identity && keys.contains(&key) || added_members.contains(&(feed, author));
-        members.extend(context.get_store_mut().read_uncommitted_graph(&feed, |graph| {
-            let mut subjects = BTreeSet::new();
-            for post in
-                graph.iterate_control_posts(0..if graph.has_been_admin(&own_identity) { graph.len() } else { 0 })
-            {
-                if let Kind::Revoke { identities, .. } = post.kind()
-                    && is_suspect((post.identity(), post.header().key))
-                {
-                    subjects.extend(identities.iter().copied().filter(|subject| *subject != post.identity()));
-                }
-            }
-            let describe = |identity| {
-                let cascade_key = added_members.contains(&(feed, identity)).then_some(own_key);
-                Some(Membership { feed, identity, role: find_taken_role(graph, &identity, cascade_key, is_suspect)? })
-            };
-            Vec::from_iter(subjects.into_iter().filter_map(describe))
-        })?);
-    }
-    Ok(members)
-}
-
-/// Returns the role that `identity` had when an author that `is_suspect` selects lowered it, unless it has that role again or
-/// another author has decided on its role since. A final removal by `cascade_key` is no such decision, unless the first grant is
-/// suspect too.
-fn find_taken_role(
-    graph: &Graph,
-    identity: &IdentityId,
-    cascade_key: Option<PublicKey>,
-    is_suspect: impl Fn((IdentityId, PublicKey)) -> bool,
-) -> Option<Role> {
-    let (mut granted_role, mut taken_role) = (None, None);
-    let mut posts =
-        Vec::from_iter(graph.list_role_changes(identity).into_iter().filter_map(|index| graph.get_control_post(index)));
-    if posts.first().is_some_and(|post| !is_suspect((post.identity(), post.header().key))) {
-        posts.pop_if(|post| {
-            matches!(post.kind(), Kind::Revoke { kept_role: None, .. }) && Some(post.header().key) == cascade_key
-        });
-    }
-    for post in posts {
-        match *post.kind() {
-            Kind::Grant { role, .. } => granted_role = granted_role.max(Some(role)),
-            Kind::Revoke { kept_role, .. } => {
-                (granted_role, taken_role) = (granted_role.min(kept_role), taken_role.max(granted_role))
-            }
-            _ => {}
+    request: &CascadeRecord,
+) -> Result<KeyEffects> {
+    let (mut effects, records, identity) = (KeyEffects::default(), OwnRecords::load(context), context.identity.id);
+    for &feed in feed_list.followed.union(&feed_list.unfollowed).filter(|_| !request.keys.is_empty()) {
+        if !context.get_store_mut().read_uncommitted_graph(&feed, |graph| graph.has_been_admin(&identity))? {
+            continue;
         }
-        taken_role = taken_role.filter(|_| is_suspect((post.identity(), post.header().key)));
+        let (additions, removable, former) = records.evaluate_feed(context, feed, Some(request), |plan, graph| {
+            let additions = plan.list_additions();
+            let removable = select_removable(graph, &identity, &additions);
+            (additions, removable, plan.list_former_members())
+        })?;
+        effects.added_members.extend(additions.iter().map(|addition| Membership::from_addition(feed, addition)));
+        let former = former.iter().filter(|grant| grant.identity != identity);
+        effects.former_members.extend(former.map(|grant| Membership {
+            feed,
+            identity: grant.identity,
+            role: grant.role,
+        }));
+        effects.removable_additions.extend((!removable.is_empty()).then_some((feed, removable)));
     }
-    taken_role.filter(|role| Some(*role) > graph.get_role(identity))
+    effects.former_members.sort_by_key(|member| (member.feed, member.identity));
+    Ok(effects)
 }
 
 /// Returns `keys` without the app keys, which can add nothing.

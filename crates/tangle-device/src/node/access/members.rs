@@ -1,19 +1,20 @@
 //! Signing grants, removals and restorations in one feed.
 
-use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use tangle_core::{Graph, IdentityId, Issuers, LapseCause, LapsedGrant, Role, TangleId, VerifiedPost};
+use tangle_core::{
+    Addition, Graph, IdentityId, LapseCause, LapsedGrant, Removal, RemovalCause, Role, TangleId, VerifiedPost,
+};
 use tangle_sync::Time;
 
-use super::announced_cascades::AnnouncedCascades;
+use super::cascade_records::{OwnRecords, compose_after_record, compose_record, create_request};
+use super::cascades::create_removal;
 use super::short_revocation::{compose_revocations, shorten_removals};
-use super::{AccessReport, Membership, cascades};
-use crate::error::{AccessError, log_failure};
+use super::{AccessReport, Membership};
+use crate::error::AccessError;
 use crate::limits::MAX_REQUEST_IDENTITIES;
 use crate::node::Context;
 use crate::node::feed_list::FeedList;
-use crate::node::invite::index_invited_grants;
 use crate::node::subscriptions::Subscriptions;
 use crate::{Contact, Member, Result};
 
@@ -40,7 +41,7 @@ pub(super) fn grant_roles(
         let lowered = members.iter().filter(|member| member.role < Role::Admin).map(|member| member.identity);
         Vec::from_iter(lowered.filter(|identity| graph.get_role(identity) == Some(Role::Admin)))
     })?;
-    let added_members = list_admin_additions(context, feed, &demoted_admins)?;
+    let added_members = list_memberships(feed, &list_admin_additions(context, feed, &demoted_admins)?);
     let mut grants =
         context.compose_posts(now, feed, None, |composer, graph| composer.compose_grants(graph, &members, &posts))?;
     if let Some(demotions) = shorten_removals(context, subscriptions, &grants)? {
@@ -66,17 +67,29 @@ pub(super) fn remove_members(
     let admins = context.get_store_mut().read_uncommitted_graph(&feed, |graph| {
         Vec::from_iter(identities.iter().copied().filter(|identity| graph.has_been_admin(identity)))
     })?;
-    let added_members = list_admin_additions(context, feed, &admins)?;
-    let removed_members = context.get_store_mut().read_uncommitted_graph(&feed, |graph| {
-        if is_cascading { select_removable(graph, &own_identity, &added_members) } else { Vec::new() }
+    let additions = list_admin_additions(context, feed, &admins)?;
+    let removable = context.get_store_mut().read_uncommitted_graph(&feed, |graph| {
+        select_removable(graph, &own_identity, if is_cascading { &additions } else { &[] })
     })?;
-    let subjects = identities.iter().copied().chain(removed_members.iter().map(|member| member.identity));
-    let subjects = Vec::from_iter(BTreeSet::from_iter(subjects.map(|identity| (identity, None))));
-    let removals = compose_revocations(context, now, (subscriptions, feed), &subjects)?;
-    let ids = context.insert_composition(removals)?;
-    if is_cascading && !admins.is_empty() {
-        cascades::record_admin_cascade(context, feed, ids[0], admins);
+    let request = create_request(context, &[], if is_cascading { &admins } else { &[] });
+    let record = compose_record(context, now, &request, true)?;
+    let mut subjects = BTreeMap::from_iter(identities.iter().map(|&identity| (identity, Removal::new(identity))));
+    if let Some(cascade) = record.as_ref().map(|record| record.ids[0]) {
+        let cause = Some(RemovalCause::Subject(cascade));
+        subjects.extend(admins.iter().map(|&admin| (admin, Removal { cause, ..Removal::new(admin) })));
+        for addition in &removable {
+            subjects.entry(addition.identity).or_insert_with(|| create_removal(addition, cascade));
+        }
     }
+    let removals = compose_after_record(context, record.as_ref(), |context| {
+        compose_revocations(context, now, (subscriptions, feed), &Vec::from_iter(subjects.into_values()))
+    })?;
+    if let Some(record) = record {
+        context.insert_composition(record)?;
+        context.get_store_mut().admit_step();
+    }
+    let ids = context.insert_composition(removals)?;
+    let [added_members, removed_members] = [additions, removable].map(|additions| list_memberships(feed, &additions));
     Ok(AccessReport { added_members, removed_members, ..AccessReport::new(ids[0]) })
 }
 
@@ -115,61 +128,41 @@ pub(super) fn select_restored_members(
             role if graph.get_role(&identity) >= Some(role) => Err(AccessError::NotLapsed { identity, feed }),
             role => Ok(Member { identity, role }),
         };
-    let members = context.get_store_mut().read_uncommitted_graph(&feed, |graph| {
+    let members = OwnRecords::load(context).evaluate_feed(context, feed, None, |plan, graph| {
         if identities.is_empty() {
-            let grants = graph
+            let grants = plan
                 .list_lapsed_grants()
                 .into_iter()
                 .filter(|grant| grant.cause != LapseCause::RemovedEarlier && !grant.is_suspect);
             return Ok(grants.filter_map(|grant| select_role(graph, &grant).ok()).collect());
         }
         let select_named = |&identity| {
-            select_role(graph, &graph.find_lapsed_grant(&identity).ok_or(AccessError::NotLapsed { identity, feed })?)
+            select_role(graph, &plan.find_lapsed_grant(&identity).ok_or(AccessError::NotLapsed { identity, feed })?)
         };
         BTreeSet::from_iter(identities).into_iter().map(select_named).collect::<Result<_, AccessError>>()
     })?;
     Ok(members?)
 }
 
-/// Returns those of `members` that `revoker` may remove together.
-pub(super) fn select_removable(graph: &Graph, revoker: &IdentityId, members: &[Membership]) -> Vec<Membership> {
-    members.iter().filter(|member| graph.may_remove(revoker, &member.identity)).cloned().collect()
+/// Returns those of `additions` that `revoker` may remove together.
+pub(super) fn select_removable(graph: &Graph, revoker: &IdentityId, additions: &[Addition]) -> Vec<Addition> {
+    additions.iter().filter(|addition| graph.may_remove(revoker, &addition.identity)).copied().collect()
 }
 
-/// Lists the members that `issuers` added to `feeds`, by a grant or by an invite.
-pub(super) fn list_added_members(
-    context: &mut Context,
-    feeds: impl IntoIterator<Item = TangleId>,
-    issuers: Issuers,
-) -> Result<Vec<Membership>> {
-    let (mut memberships, key_cache) = (Vec::new(), OnceCell::new());
-    for feed in feeds {
-        let invited_grants = read_invited_grants(context, feed)?;
-        let cascades = cascades::StoredCascades::load(context, &feed);
-        let list_members = |graph: &Graph| {
-            let announced = AnnouncedCascades::from_feed(graph, &context.identity.log, &[issuers], &key_cache);
-            let cascades = [cascades.list_issuers(graph), announced.list_issuers()].concat();
-            graph.list_added_members(issuers, &cascades, &invited_grants)
-        };
-        let members = context.engine.get_store_mut().read_uncommitted_graph(&feed, list_members)?.into_iter();
-        memberships.extend(members.map(|member| Membership { feed, identity: member.identity, role: member.role }));
-    }
-    Ok(memberships)
+pub(super) fn list_lapsed_grants(context: &mut Context, feed: TangleId) -> Result<Vec<LapsedGrant>> {
+    OwnRecords::load(context).evaluate_feed(context, feed, None, |plan, _| plan.list_lapsed_grants())
 }
 
-/// Like [`index_invited_grants`], but an unreadable announcement does not prevent a revocation.
-pub(super) fn read_invited_grants(context: &mut Context, feed: TangleId) -> Result<BTreeMap<u32, u32>> {
-    match index_invited_grants(context.get_store_mut(), feed) {
-        Err(error) if error.is_loading() => Err(error),
-        result => Ok(log_failure("read the invites of a feed", result).unwrap_or_default()),
-    }
+fn list_memberships(feed: TangleId, additions: &[Addition]) -> Vec<Membership> {
+    additions.iter().map(|addition| Membership::from_addition(feed, addition)).collect()
 }
 
-fn list_admin_additions(context: &mut Context, feed: TangleId, identities: &[IdentityId]) -> Result<Vec<Membership>> {
-    if identities.is_empty() {
+fn list_admin_additions(context: &mut Context, feed: TangleId, admins: &[IdentityId]) -> Result<Vec<Addition>> {
+    if admins.is_empty() {
         return Ok(Vec::new());
     }
-    list_added_members(context, [feed], Issuers::Admins { identities, revocation: None })
+    let request = create_request(context, &[], admins);
+    OwnRecords::load(context).evaluate_feed(context, feed, Some(&request), |plan, _| plan.list_additions())
 }
 
 /// Returns the union of `posts` and this device's copies of an identity log, ancestors first.

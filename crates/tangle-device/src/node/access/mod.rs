@@ -1,8 +1,8 @@
 //! Roles and keys: signing their changes (`members`, `keys`, `recovery`) in the right sequence (`changes`), carrying
 //! revocations into every feed (`notices`) and to every home (`delivery`), finding their side effects (`reviews`,
-//! `feed_lookups`), and removing what arrives after a cascade (`cascades`, `announced_cascades`).
+//! `feed_lookups`), and recording and carrying out cascades (`cascade_records`, `cascades`).
 
-mod announced_cascades;
+mod cascade_records;
 mod cascades;
 mod changes;
 mod delivery;
@@ -25,6 +25,7 @@ use tangle_core::{Graph, IdentityId, LapsedGrant, PostId, PublicKey, Role, Tangl
 use tangle_store::Store;
 use tangle_sync::Time;
 
+pub(super) use self::cascade_records::decode_cascade_record;
 pub(super) use self::members::check_grantable;
 pub(crate) use self::members::check_identity_count;
 pub(super) use self::short_revocation::compose_revocations;
@@ -201,7 +202,8 @@ impl DeviceNode {
 
     /// Lists the roles that lapsed with a revocation, or that a since-revoked key or admin took.
     pub fn list_lapsed_members(&mut self, feed: TangleId) -> Result<Vec<LapsedGrant>> {
-        self.inspect_feed(feed, Graph::list_lapsed_grants)
+        self.check_managed(&feed)?;
+        members::list_lapsed_grants(&mut self.context, feed)
     }
 
     /// Lists all subjects of the feed's [`AccessWarning::SuspectMembers`].
@@ -238,24 +240,29 @@ impl DeviceNode {
         Ok(self.get_store_mut().read_graph(&feed, read)?)
     }
 
+    /// Fails unless `feed` is followed, or unfollowed but not left. A revocation reports what its subject did in those too.
+    fn check_managed(&self, feed: &TangleId) -> Result<()> {
+        match self.feed_list.unfollowed.contains(feed) && !self.feed_list.is_left(feed) {
+            true => Ok(()),
+            false => self.feed_list.check_followed(feed),
+        }
+    }
+
     /// Makes the checks that need no post.
     fn check_access_change(&self, change: &AccessChange) -> Result<()> {
         match change {
-            AccessChange::Grant { contacts, role, .. } => {
-                check_grantable(*role).and(check_identity_count(contacts.len()))?
-            }
+            AccessChange::Grant { feed, contacts, role } => check_grantable(*role)
+                .and(check_identity_count(contacts.len()))
+                .and_then(|()| self.feed_list.check_followed(feed)),
             AccessChange::Remove { feed, identities, .. } => {
-                check_identity_count(identities.len())?;
-                // A revocation reports the members that were added to unfollowed feeds too.
-                if self.feed_list.unfollowed.contains(feed) && !self.feed_list.is_left(feed) {
-                    return Ok(());
-                }
+                check_identity_count(identities.len()).and_then(|()| self.check_managed(feed))
             }
-            AccessChange::Restore { identities, .. } => check_identity_count(identities.len().max(1))?,
-            AccessChange::Leave { .. } => {}
-            AccessChange::RevokeKeys { .. } => return Ok(()),
+            AccessChange::Restore { feed, identities, .. } => {
+                check_identity_count(identities.len().max(1)).and_then(|()| self.check_managed(feed))
+            }
+            AccessChange::Leave { feed } => self.feed_list.check_followed(feed),
+            AccessChange::RevokeKeys { .. } => Ok(()),
         }
-        self.feed_list.check_followed(&self.get_changed_tangle(change))
     }
 
     fn get_changed_tangle(&self, change: &AccessChange) -> TangleId {

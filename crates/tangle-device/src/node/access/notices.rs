@@ -59,7 +59,7 @@ impl Notices {
 
     /// Checks all of the person's feeds after a new `revoke_key`, at once if `is_immediate`.
     pub fn schedule_all_feeds(&mut self, context: &Context, now: Time, feed_list: &FeedList, is_immediate: bool) {
-        let delay = if is_immediate { Duration::ZERO } else { DEFERRAL + get_rank_delay(context) };
+        let delay = if is_immediate { Duration::ZERO } else { get_deferral(context) };
         for feed in feed_list.lists.iter().chain(&feed_list.followed).chain(&feed_list.unfollowed) {
             self.schedule_if_unchecked(context, *feed, now.monotonic + delay);
         }
@@ -144,6 +144,11 @@ impl Notices {
         }
         Ok(ids)
     }
+}
+
+/// Returns how long this device waits for a post that is another device's to sign.
+pub(super) fn get_deferral(context: &Context) -> Duration {
+    DEFERRAL + get_rank_delay(context)
 }
 
 fn get_rank_delay(context: &Context) -> Duration {

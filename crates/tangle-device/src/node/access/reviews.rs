@@ -5,13 +5,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tangle_core::{
-    Graph, IdentityId, Issuers, KeyLevel, Kind, LapseCause, PostId, PublicKey, Role, TangleId, VerifiedPost,
+    Addition, CascadeInputs, CascadePlan, Graph, IdentityId, KeyLevel, Kind, LapseCause, LapsedGrant, PostId,
+    PublicKey, Role, TangleId, VerifiedPost,
 };
 use tangle_store::Store;
 
-use super::members::list_added_members;
+use super::cascade_records::{OwnRecords, create_request};
 use super::{AccessWarning, Subjects};
 use crate::Result;
 use crate::node::Context;
@@ -19,6 +21,7 @@ use crate::node::invite::list_announcement_candidates;
 use crate::node::values::Table;
 
 const REVIEWS: Table<Review> = Table::new("review/1/");
+const DISPUTES: Table<Dispute> = Table::new("cascade-dispute/1/");
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Review {
@@ -29,21 +32,36 @@ struct Review {
     suspects: BTreeSet<IdentityId>,
 }
 
-pub(in crate::node) struct Reviews(BTreeMap<TangleId, Review>);
+/// The members that a cascade would remove if the person endorsed it.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Dispute {
+    members: BTreeSet<IdentityId>,
+    /// Those of `members` that the person decided to keep.
+    dismissed: BTreeSet<IdentityId>,
+}
+
+pub(in crate::node) struct Reviews {
+    reviews: BTreeMap<TangleId, Review>,
+    disputes: BTreeMap<TangleId, Dispute>,
+}
 
 impl Reviews {
     pub fn load(store: &Store) -> Self {
-        Self(REVIEWS.list(store).into_iter().map(|(feed, review)| (feed.into(), review)).collect())
+        Self {
+            reviews: REVIEWS.list(store).into_iter().map(|(feed, review)| (feed.into(), review)).collect(),
+            disputes: DISPUTES.list(store).into_iter().map(|(feed, dispute)| (feed.into(), dispute)).collect(),
+        }
     }
 
     pub fn list_warnings(&self) -> Vec<AccessWarning> {
         let mut warnings = Vec::new();
-        for (&feed, Review { lapsed, suspects, .. }) in &self.0 {
+        for feed in BTreeSet::from_iter(self.reviews.keys().chain(self.disputes.keys()).copied()) {
+            let suspects = self.list_suspects(&feed);
             if !suspects.is_empty() {
                 warnings
                     .push(AccessWarning::SuspectMembers { feed, members: Subjects::from_distinct(suspects.iter()) });
             }
-            if !lapsed.is_empty() {
+            if let Some(Review { lapsed, .. }) = self.reviews.get(&feed).filter(|review| !review.lapsed.is_empty()) {
                 warnings.push(AccessWarning::LapsedMembers { feed, members: Subjects::from_distinct(lapsed.keys()) });
             }
         }
@@ -51,17 +69,29 @@ impl Reviews {
     }
 
     pub fn list_suspects(&self, feed: &TangleId) -> Vec<IdentityId> {
-        self.0.get(feed).into_iter().flat_map(|review| &review.suspects).copied().collect()
+        let suspects = self.reviews.get(feed).into_iter().flat_map(|review| &review.suspects);
+        let disputed =
+            self.disputes.get(feed).into_iter().flat_map(|dispute| dispute.members.difference(&dispute.dismissed));
+        Vec::from_iter(BTreeSet::from_iter(suspects.chain(disputed).copied()))
+    }
+
+    pub fn set_disputed_members(&mut self, context: &mut Context, feed: TangleId, additions: &[Addition]) {
+        let members = BTreeSet::from_iter(additions.iter().map(|addition| addition.identity));
+        let dismissed = self.disputes.get(&feed).map(|dispute| &dispute.dismissed & &members).unwrap_or_default();
+        store_record(context, (&DISPUTES, &mut self.disputes), feed, Dispute { members, dismissed });
     }
 
     /// Ends the warnings about `identities` in `feed`, or about everyone if it is empty.
     pub fn dismiss_members(&mut self, context: &mut Context, feed: TangleId, identities: &[IdentityId]) {
         let (mut review, identities) =
-            (self.0.get(&feed).cloned().unwrap_or_default(), BTreeSet::from_iter(identities));
+            (self.reviews.get(&feed).cloned().unwrap_or_default(), BTreeSet::from_iter(identities));
         let is_selected = |identity: &IdentityId| identities.is_empty() || identities.contains(identity);
         review.dismissed.extend(review.lapsed.extract_if(.., |identity, _| is_selected(identity)));
         review.suspects.retain(|identity| !is_selected(identity));
-        self.store_review(context, feed, review);
+        store_record(context, (&REVIEWS, &mut self.reviews), feed, review);
+        let mut dispute = self.disputes.get(&feed).cloned().unwrap_or_default();
+        dispute.dismissed.extend(dispute.members.iter().copied().filter(is_selected));
+        store_record(context, (&DISPUTES, &mut self.disputes), feed, dispute);
     }
 
     /// Takes the new control `posts` of `feed`, in the commit that stores them.
@@ -71,7 +101,7 @@ impl Reviews {
         feed: TangleId,
         posts: &[VerifiedPost],
     ) -> Result<()> {
-        let (identity, own_key, previous) = (context.identity.id, context.key, self.0.get(&feed));
+        let (identity, previous) = (context.identity.id, self.reviews.get(&feed));
         let mut candidates = previous.map(|review| review.suspects.clone()).unwrap_or_default();
         let (previous_count, log) = (candidates.len(), &context.identity.log);
         context.engine.get_store_mut().read_uncommitted_graph(&feed, |graph| {
@@ -90,62 +120,85 @@ impl Reviews {
         let mut review = previous.cloned().unwrap_or_default();
         let has_revocation = posts.iter().any(|post| post.kind().is_revocation());
         if candidates.len() > previous_count || has_revocation && previous_count > 0 {
-            let keys = list_recently_revoked_keys(context);
-            let issuers = Issuers::Keys { identity, keys: &keys, trusted_key: own_key };
-            let added = list_added_members(context, [feed], issuers)?.into_iter();
-            review.suspects = added.map(|member| member.identity).filter(|added| candidates.contains(added)).collect();
+            let request = create_request(context, &list_recently_revoked_keys(context), &[]);
+            let additions = OwnRecords::load(context)
+                .evaluate_feed(context, feed, Some(&request), |plan, _| plan.list_additions())?;
+            let added = additions.iter().map(|addition| addition.identity);
+            review.suspects = added.filter(|added| candidates.contains(added)).collect();
         }
-        let review = context.get_store_mut().read_uncommitted_graph(&feed, |graph| {
-            review.update_lapsed_members(graph, &identity, posts);
-            review
-        })?;
-        self.store_review(context, feed, review);
+        review.update_lapsed_members(context, feed, posts)?;
+        if self.disputes.contains_key(&feed) {
+            let disputed =
+                OwnRecords::load(context).evaluate_feed(context, feed, None, |plan, _| plan.list_disputed_members())?;
+            self.set_disputed_members(context, feed, &disputed);
+        }
+        store_record(context, (&REVIEWS, &mut self.reviews), feed, review);
         Ok(())
     }
+}
 
-    fn store_review(&mut self, context: &mut Context, feed: TangleId, review: Review) {
-        if review == Review::default() {
-            if self.0.remove(&feed).is_some() {
-                REVIEWS.delete(context.get_store_mut(), feed.as_bytes());
-                context.record_change();
-            }
-        } else if self.0.get(&feed) != Some(&review) {
-            REVIEWS.put(context.get_store_mut(), feed.as_bytes(), &review);
-            self.0.insert(feed, review);
+/// Keeps `record` in `table` and in its copy `records`, unless it is the default.
+fn store_record<T: Default + PartialEq + Serialize + DeserializeOwned>(
+    context: &mut Context,
+    (table, records): (&Table<T>, &mut BTreeMap<TangleId, T>),
+    feed: TangleId,
+    record: T,
+) {
+    if record == T::default() {
+        if records.remove(&feed).is_some() {
+            table.delete(context.get_store_mut(), feed.as_bytes());
             context.record_change();
         }
+    } else if records.get(&feed) != Some(&record) {
+        table.put(context.get_store_mut(), feed.as_bytes(), &record);
+        records.insert(feed, record);
+        context.record_change();
     }
 }
 
 impl Review {
-    /// Visits all members only if `posts` can affect others than their subjects.
-    fn update_lapsed_members(&mut self, graph: &Graph, own_identity: &IdentityId, posts: &[VerifiedPost]) {
-        if graph.get_role(own_identity) < Some(Role::Admin) {
-            return self.lapsed.clear();
-        }
-        let affects_all = |post: &VerifiedPost| match post.kind() {
-            Kind::Grant { identities, .. } => identities.contains(own_identity),
-            Kind::Revoke { identities, .. } => identities.iter().any(|identity| graph.has_been_admin(identity)),
-            kind => *kind == Kind::KeyNotice && graph.has_been_admin(&post.identity()),
+    /// Visits all members only if `posts` can affect others than their subjects, and reads the records and the invites only then,
+    /// or if a cascade has removed a subject.
+    fn update_lapsed_members(&mut self, context: &mut Context, feed: TangleId, posts: &[VerifiedPost]) -> Result<()> {
+        let identity_log = &context.identity.log;
+        let subjects = Vec::from_iter(posts.iter().flat_map(|post| match post.kind() {
+            Kind::Grant { identities, .. } | Kind::Revoke { identities, .. } => identities.as_slice(),
+            _ => &[],
+        }));
+        let list_grants = |plan: &CascadePlan, affects_all: bool| -> Vec<LapsedGrant> {
+            match affects_all {
+                true => plan.list_lapsed_grants(),
+                false => subjects.iter().filter_map(|identity| plan.find_lapsed_grant(identity)).collect(),
+            }
         };
-        let grants = if posts.iter().any(affects_all) {
-            self.lapsed.clear();
-            graph.list_lapsed_grants()
-        } else {
-            let subjects = posts.iter().flat_map(|post| match post.kind() {
-                Kind::Grant { identities, .. } | Kind::Revoke { identities, .. } => identities.as_slice(),
-                _ => &[],
+        let (affects_all, grants) = context.engine.get_store_mut().read_uncommitted_graph(&feed, |graph: &Graph| {
+            if graph.get_role(&identity_log.tangle()) < Some(Role::Admin) {
+                return (true, Some(Vec::new()));
+            }
+            let affects_all = posts.iter().any(|post| match post.kind() {
+                Kind::Grant { identities, .. } => identities.contains(&identity_log.tangle()),
+                Kind::Revoke { identities, .. } => identities.iter().any(|identity| graph.has_been_admin(identity)),
+                kind => *kind == Kind::KeyNotice && graph.has_been_admin(&post.identity()),
             });
-            subjects
-                .inspect(|identity| _ = self.lapsed.remove(identity))
-                .filter_map(|identity| graph.find_lapsed_grant(identity))
-                .collect()
+            let needs_records = affects_all || subjects.iter().any(|identity| graph.has_cascade_removal(identity));
+            let inputs = CascadeInputs::new(identity_log);
+            (affects_all, (!needs_records).then(|| list_grants(&graph.plan_cascades(inputs), false)))
+        })?;
+        let grants = match grants {
+            Some(grants) => grants,
+            None => OwnRecords::load(context)
+                .evaluate_feed(context, feed, None, |plan, _| list_grants(plan, affects_all))?,
         };
+        if affects_all {
+            self.lapsed.clear();
+        }
+        subjects.iter().for_each(|identity| _ = self.lapsed.remove(identity));
         for grant in grants {
             if grant.cause != LapseCause::RemovedEarlier && self.dismissed.get(&grant.identity) != Some(&grant.grant) {
                 self.lapsed.insert(grant.identity, grant.grant);
             }
         }
+        Ok(())
     }
 }
 

@@ -4,7 +4,7 @@
 //! in a day. The copy has none of that, so the homes take it at once. The copy of a removal replaces the original, which would
 //! cancel a grant that follows only the copy.
 
-use tangle_core::{Composition, Graph, IdentityId, Kind, PostId, Role, TangleId};
+use tangle_core::{Composition, Graph, Kind, PostId, Removal, TangleId};
 use tangle_sync::{EngineEvent, RefusalCode, Time};
 
 use super::delivery::ShortPost;
@@ -40,13 +40,14 @@ pub(in crate::node) fn shorten_removals(
     Ok(copies)
 }
 
-/// Composes the `revoke` posts of `subjects`, each of whom keeps the role beside it, on a short past if necessary.
+/// Composes the `revoke` posts of `subjects`, on a short past if necessary.
 pub(in crate::node) fn compose_revocations(
     context: &mut Context,
     now: Time,
     (subscriptions, feed): (&Subscriptions, TangleId),
-    subjects: &[(IdentityId, Option<Role>)],
+    subjects: &[impl Into<Removal> + Copy],
 ) -> Result<Composition> {
+    let subjects = &Vec::from_iter(subjects.iter().map(|&subject| subject.into()));
     let original =
         context.compose_posts(now, feed, None, |composer, graph| composer.compose_revocations(graph, subjects))?;
     Ok(shorten_removals(context, subscriptions, &original)?.unwrap_or(original))

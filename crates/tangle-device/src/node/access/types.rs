@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tangle_core::{IdentityId, PostId, PublicKey, Role, TangleId};
+use tangle_core::{Addition, IdentityId, PostId, PublicKey, Role, TangleId};
 
 use crate::{Contact, Member};
 
@@ -21,8 +21,8 @@ pub enum AccessChange {
     /// Empty `identities` select all but the [suspect](tangle_core::LapsedGrant::is_suspect) grants and those with the
     /// cause [`RemovedEarlier`](tangle_core::LapseCause::RemovedEarlier).
     Restore { feed: TangleId, identities: Vec<IdentityId>, max_role: Option<Role> },
-    /// With `is_cascading`, also revokes the keys and removes the members that `keys` added. This device also
-    /// removes those whose grants arrive later.
+    /// With `is_cascading`, also revokes the keys and removes the members that `keys` added. The person's devices also
+    /// remove those whose grants arrive later.
     RevokeKeys { keys: Vec<PublicKey>, is_cascading: bool },
 }
 
@@ -38,6 +38,12 @@ pub struct Membership {
     pub role: Role,
 }
 
+impl Membership {
+    pub(super) fn from_addition(feed: TangleId, addition: &Addition) -> Self {
+        Self { feed, identity: addition.identity, role: addition.role }
+    }
+}
+
 /// The result of an [`AccessChange`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AccessReport {
@@ -47,7 +53,7 @@ pub struct AccessReport {
     pub added_keys: Vec<PublicKey>,
     /// Likewise, the members that the revoked keys, or the removed or demoted admins, had added.
     pub added_members: Vec<Membership>,
-    /// Those of `added_members` that a cascade removed. It leaves the ones that the person lacks the right to remove.
+    /// Those of `added_members` that a cascade removed, or demoted to their other role. It leaves the ones that the person lacks the right to remove.
     pub removed_members: Vec<Membership>,
     /// The people whom the revoked keys, or the keys and members that those added, had removed or demoted, with their former roles.
     #[serde(default)]
@@ -132,7 +138,8 @@ pub enum AccessWarning {
     PendingRemoval { feed: TangleId, members: Subjects<IdentityId> },
     /// `members` lost their roles as a side effect of a revocation.
     LapsedMembers { feed: TangleId, members: Subjects<IdentityId> },
-    /// A revoked key of the person added `members`, and this device learned of it only after the revocation.
+    /// A revoked key of the person added `members`, and this device learned of it only after the revocation. Or a cascade
+    /// that the person has not endorsed would remove them.
     SuspectMembers { feed: TangleId, members: Subjects<IdentityId> },
     /// The recovery phrase has not revoked every earlier `manage` key, and such a key can revoke this device. Or it has
     /// not opened every feed. Recovering again, in the same store and with a network, ends that.

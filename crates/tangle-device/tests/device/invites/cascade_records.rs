@@ -1,6 +1,6 @@
 //! What a cascade records and reports.
 
-use tangle_device::AccessChange;
+use tangle_device::{AccessChange, Membership};
 
 use super::cascades::{find_member_role, grant_with_two_laptops, run_key_cascade, sign_cascade_record};
 use super::*;
@@ -49,9 +49,7 @@ fn a_thiefs_cascade_record_does_not_count_in_another_persons_cascade() {
     }
 }
 
-/// An expected failure: journal/bugs/thief-retires-cascade-signer.md.
 #[test]
-#[should_panic(expected = "the honest member is removed")]
 fn thief_retires_cascade_signer() {
     let (mut world, phone, feed) = start_feed();
     let retired = add_synced_device(&mut world, phone);
@@ -67,9 +65,7 @@ fn thief_retires_cascade_signer() {
     assert_eq!(find_member_role(&mut world, phone, feed, member), Some(Role::Writer), "the honest member is removed");
 }
 
-/// An expected failure: journal/bugs/restore-omits-regranted-member.md.
 #[test]
-#[should_panic(expected = "the member cannot be restored")]
 fn restore_omits_regranted_member() {
     let (mut world, phone, feed, _) = remove_regranted_member();
     let laptop = add_synced_device(&mut world, phone);
@@ -116,9 +112,7 @@ fn remove_member_by_accomplice() -> (World, HostId, TangleId, HostId) {
     (world, phone, feed, stolen)
 }
 
-/// An expected failure: journal/bugs/restore-omits-regranted-member.md.
 #[test]
-#[should_panic(expected = "former_members of cascade_index 1")]
 fn repeated_cascade_omits_former_members() {
     let (mut world, phone, feed, stolen) = remove_member_by_accomplice();
     for cascade_index in 0..2 {
@@ -130,9 +124,7 @@ fn repeated_cascade_omits_former_members() {
     }
 }
 
-/// An expected failure: journal/bugs/cascade-hides-regranted-members.md.
 #[test]
-#[should_panic(expected = "the reported member cannot be restored")]
 fn restore_omits_remaining_admins_removals() {
     let (mut world, phone, feed, stolen) = remove_member_by_accomplice();
     assert_eq!(world.revoke_device(phone, stolen).former_members.len(), 1);
@@ -140,9 +132,7 @@ fn restore_omits_remaining_admins_removals() {
     assert_eq!(grants.len(), 1, "the reported member cannot be restored");
 }
 
-/// An expected failure: journal/bugs/restore-omits-regranted-member.md.
 #[test]
-#[should_panic(expected = "list_lapsed_members in an unfollowed feed")]
 fn restore_fails_in_unfollowed_feed() {
     let (mut world, phone, feed) = start_feed();
     let stolen = add_synced_device(&mut world, phone);
@@ -182,4 +172,100 @@ fn remove_regranted_member() -> (World, HostId, TangleId, Vec<Role>) {
     let keys = vec![world.get_node(stolen).get_key()];
     let report = world.change_access(phone, AccessChange::RevokeKeys { keys, is_cascading: true }).unwrap();
     (world, phone, feed, report.unwrap().former_members.iter().map(|member| member.role).collect())
+}
+
+#[test]
+fn a_member_who_returns_by_a_thiefs_invite_is_reported_and_restorable() {
+    let (mut world, phone, feed) = start_feed();
+    let stolen = add_synced_device(&mut world, phone);
+    let member = add_synced_member(&mut world, phone, feed, Role::Writer);
+    remove_member(&mut world, stolen, feed, member);
+    let ticket = issue_invite(&mut world, stolen, feed, 1);
+    world.set_online(stolen, false);
+    use_invite(&mut world, member, &ticket).unwrap();
+    world.network.run_for(TIMEOUT);
+    assert_eq!(find_member_role(&mut world, phone, feed, member), Some(Role::Writer));
+
+    let (identity, keys) = (world.get_node(member).get_identity(), vec![world.get_node(stolen).get_key()]);
+    let report = world.change_access(phone, AccessChange::RevokeKeys { keys, is_cascading: true }).unwrap().unwrap();
+    let expected = [Membership { feed, identity, role: Role::Writer }];
+    assert_eq!([report.removed_members, report.former_members], [expected.clone(), expected]);
+    let lapsed = world.get_node(phone).list_lapsed_members(feed).unwrap()[0];
+    assert_eq!((lapsed.issuer_key, lapsed.is_suspect), (world.get_node(phone).get_key(), false));
+}
+
+/// ```text
+/// root ─┬─ subject: grant or invite(accomplice) ─┬─ tablet: revoke(accomplice)
+///       └─ phone, offline for good: cascade ─────┘
+/// ```
+#[test]
+fn another_device_carries_out_a_cascade_with_one_removal() {
+    for is_subject_a_device in [true, false] {
+        let (mut world, phone, feed) = start_feed();
+        let [tablet, _] = [(); 2].map(|()| add_synced_device(&mut world, phone));
+        let admin = add_synced_member(&mut world, phone, feed, Role::Admin);
+        let subject = match is_subject_a_device {
+            true => add_synced_device(&mut world, phone),
+            false => add_synced_member(&mut world, phone, feed, Role::Admin),
+        };
+        let ticket = issue_invite(&mut world, subject, feed, 1);
+        [phone, subject].into_iter().for_each(|host| world.set_online(host, false));
+        let (keys, identities) =
+            (vec![world.get_node(subject).get_key()], vec![world.get_node(subject).get_identity()]);
+        let change = match is_subject_a_device {
+            true => AccessChange::RevokeKeys { keys, is_cascading: true },
+            false => AccessChange::Remove { feed, identities, is_cascading: true },
+        };
+        world.change_access(phone, change).unwrap();
+        world.set_online(tablet, false);
+        let (accomplice, state) = add_newcomer(&mut world, &ticket);
+        assert_eq!(state, JOINED);
+        world.sync_directly(phone, tablet).unwrap();
+        world.restart_device(tablet, true);
+        world.network.run_for(2 * TIMEOUT);
+        assert_eq!(find_member_role(&mut world, admin, feed, accomplice), None);
+        let identity = world.get_node(accomplice).get_identity();
+        let changes =
+            world.get_node(admin).get_store_mut().read_graph(&feed, |graph| graph.list_role_changes(&identity));
+        assert_eq!(changes.unwrap().len(), 2);
+    }
+}
+
+#[test]
+fn a_record_whose_endorser_is_stolen_causes_a_warning_until_the_cascade_is_repeated_or_it_is_dismissed() {
+    for is_repeated in [true, false] {
+        let (mut world, feed, [owner, admin], laptops, accomplice) = grant_with_two_laptops(&[true]);
+        reconnect_device(&mut world, owner);
+        let [new_phone, tablet] = [(); 2].map(|()| world.link_device_with(owner, KeyLevel::Manage));
+        world.network.run_for(TIMEOUT);
+        world.revoke_device(new_phone, owner);
+        world.network.run_for(TIMEOUT);
+        run_key_cascade(&mut world, tablet, new_phone);
+        world.network.run_for(TIMEOUT);
+        run_key_cascade(&mut world, admin, laptops[1]);
+        world.restart_device(tablet, true);
+        world.network.run_for(TIMEOUT);
+        assert_eq!(find_member_role(&mut world, tablet, feed, accomplice), Some(Role::Writer));
+        let expected = [world.get_node(accomplice).get_identity()];
+        assert_eq!(world.get_node(tablet).list_suspect_members(&feed), expected);
+        match is_repeated {
+            true => run_key_cascade(&mut world, tablet, laptops[0]),
+            false => world.call(tablet, |node, _| node.dismiss_member_warnings(feed, &[])),
+        }
+        add_synced_member(&mut world, admin, feed, Role::Reader);
+        assert_eq!(find_member_role(&mut world, admin, feed, accomplice), (!is_repeated).then_some(Role::Writer));
+        assert_eq!(world.get_status(tablet).access_warnings, []);
+    }
+}
+
+#[test]
+fn a_cascade_demotes_a_member_whom_its_subject_only_promoted() {
+    let (mut world, phone, feed) = start_feed();
+    let stolen = add_synced_device(&mut world, phone);
+    let member = add_synced_member(&mut world, phone, feed, Role::Writer);
+    world.add_member(stolen, feed, member, Role::Admin);
+    world.network.run_for(TIMEOUT);
+    run_key_cascade(&mut world, phone, stolen);
+    assert_eq!(find_member_role(&mut world, phone, feed, member), Some(Role::Writer));
+    assert_eq!(world.get_node(phone).list_lapsed_members(feed).unwrap(), []);
 }

@@ -239,7 +239,7 @@ fn a_cascade_spares_a_member_whom_its_subject_only_demoted() {
         reconnect_device(&mut world, phone);
         assert_eq!(members.map(|member| find_member_role(&mut world, phone, feed, member)), [Some(Role::Reader), None]);
         let lapsed = world.get_node(phone).list_lapsed_members(feed).unwrap();
-        let expected = [(world.get_node(members[0]).get_identity(), Role::Writer)];
+        let expected = members.map(|member| (world.get_node(member).get_identity(), Role::Writer));
         assert_eq!(Vec::from_iter(lapsed.iter().map(|grant| (grant.identity, grant.role))), expected);
     }
 }
@@ -363,9 +363,7 @@ fn a_cascade_of_a_stolen_key_or_of_one_that_it_added_removes_no_member_later() {
     }
 }
 
-/// An expected failure: journal/bugs/other-devices-cascade-spares-accomplice.md.
 #[test]
-#[should_panic(expected = "the accomplice has a role after both cascades")]
 fn concurrent_cascades_spare_accomplice() {
     let (mut world, feed, [owner, admin], laptops, accomplice) = grant_with_two_laptops(&[true]);
     world.set_online(admin, false);

@@ -24,7 +24,7 @@ pub struct RestoreArgs {
     #[arg(long, conflicts_with = "people")]
     list: bool,
     /// Restore everyone whom --list shows, except those who were removed before the revocation. Those whom a
-    /// revoked device added need a confirmation on a terminal
+    /// revoked device or the subject of a cascade added need a confirmation on a terminal
     #[arg(long, conflicts_with_all = ["people", "list"])]
     all: bool,
     /// The highest role to give back; an admin role is restored only with `--role admin`
@@ -114,6 +114,7 @@ fn format_lapsed_members(members: &[LapsedMember]) -> String {
             LapseCause::IssuerRevoked => "issuer revoked",
             LapseCause::RevokerRevoked => "remover revoked",
             LapseCause::RemovedEarlier => "removed earlier",
+            LapseCause::RemovedByCascade => "unseen by a cascade",
         };
         let key_state = if member.is_granted_by_revoked_key { "the revoked device" } else { "the device" };
         let (name, issuer) = (escape_line(&member.name), escape_line(&member.granted_by.name));

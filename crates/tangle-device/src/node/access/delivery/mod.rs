@@ -119,6 +119,10 @@ impl Deliveries {
             .is_some_and(|delivery| !delivery.are_copies_confirmed && !delivery.is_at_reachable_homes())
     }
 
+    pub fn count_tangles(&self) -> usize {
+        self.tangles.len()
+    }
+
     pub fn is_any_in_progress(&self) -> bool {
         !self.tangles.values().all(Delivery::is_at_reachable_homes)
     }

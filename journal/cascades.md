@@ -1,0 +1,47 @@
+# Cascades that name their causes
+
+## The problem
+
+Cascades had 31 recorded bugs, 10 of them open, and each fix of the last ten caused another. All had one cause: no post said why it existed.
+A cascade's removal looked like a deliberate one, a retirement like a theft, and only one device knew that a cascade was in force. Four pieces
+of code inferred those facts, each differently: the command's report, the continuation, the report of former members and the restore list.
+[restore_omits_regranted_member](bugs/restore-omits-regranted-member.md) and [thief_retires_cascade_signer](bugs/thief-retires-cascade-signer.md)
+have the failed inferences.
+
+## The design
+
+Every cascade has a record in the identity log, and its removals name that record in their bodies. Validity ignores bodies, so no verdict changes
+and older peers accept the posts. `Graph::plan_cascades` derives all four results from the feed, the identity log and the records. It has no
+"examined so far" index: a post's origin depends only on its causal past.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Where does a cascade against admins live? | In its `revoke`; in the feed list; in the identity log | The identity log. Other admins cannot read the feed list. An endorsement of feed posts would need every feed to be current at each revocation. The record names no feed, and the `revoke` names the record |
+| Does the record precede the revocation? | After it, as before; before it | Before. Whoever has the revocation then knows that it is a cascade, and a notice without the record marks a plain revocation |
+| Which records of revoked signers count? | Infer it from the revoker; a chain of endorsements; one list by a live key | One list by a live key. Inference failed in both directions, and a chain passes through keys that may be stolen later |
+| What happens to a record that nobody endorses? | Ignore it; obey it; warn | Warn. A forged record and an honest one whose endorser was stolen are the same posts |
+| Who signs a late removal? | Only the first device; all at once; the others after 2 to 6 s and a sync | The last. Until revocations name grants, a duplicate removal can cancel a later grant |
+
+The stored index had kept a cascade from resuming after a promotion or an admin's departure. Three rules on the causal past replace it: the search
+stops at an admin with a senior grant, a cascade ends where its author's admin grants all follow it, and another grant justifies an admin's post if it
+was live in that post's past.
+
+## Wrong guesses
+
+- **Every device may act on every record of a live signer,** since that key could remove the members itself. But a thief can name a retired phone
+  that once added all other devices, and those would then remove their own members as they add them. So a record covers only revoked keys, and other
+  devices skip what a plain revocation's notice had accepted.
+- **The restore list was already the same on all devices.** The property test failed at seed 11: among concurrent grants, the list chose the one
+  that had arrived last. It now goes by the display order.
+
+## Checks
+
+`tests/core/authorization/cascades.rs` draws 150 thefts in three partitions, with invites and forged records. It requires that no role remains
+without a chain of honest grants, that no direct honest grant is lost, that a second round has nothing to do, that `--all` offers only honest roles,
+and that neither the order of arrival nor a thief's records change the result.
+
+## The wait for a confirmation
+
+A revocation waited 10 s for all feeds. It now counts the feeds that still need a sync, a notice, an upload or a receipt, and each new minimum
+restarts the 10 s. Bytes sent would not do, since a thief can cause traffic without end. With 400 feeds at 20 kB/s on the virtual network, the command
+is confirmed after 35 s.
