@@ -1,7 +1,7 @@
 # Post format 2: a first page without the whole history
 
-This is a design with [an executable model](../models/format2/README.md), which states the rules. Nothing is implemented, and it has not
-yet been checked by anyone but the model that designed it.
+This is a design with [an executable model](../models/format2/README.md), which states the rules. Nothing is implemented. A second model, which did not
+design it, has [reviewed it](#review) and found it **not ready to be built**. The sections before the review describe the design as it was reviewed.
 
 ## The problem
 
@@ -110,3 +110,98 @@ of a device that cannot yet tell which posts are clean has no test.
   Released peers hold every post that links an `add_key` of format 2.
 - After a conversion, a removal reaches the other format only once an admin's device with that history is online. Until then the member can write there, and read what is written there. The owner
   becomes every admin's appointer. Old pages still need the whole history of format 1, and older devices see no post of format 2.
+
+## Review
+
+No history gave two peers different verdicts, or a valid post with its key's revocation in its past. The failures are in promise 3, in what honest devices
+cite, and in everything that format 1 derived from ancestry. Each row below is a test in `test_counterexamples.py`.
+
+### Promise 3 does not hold under rule 4
+
+Bo posts a notice, and Chen's post has it as a parent. A peer without Bo's log holds the notice back, and shows Chen's post. All three are honest.
+Three ways to turn the unfetched logs into references were considered:
+
+| Definition | Result |
+| --- | --- |
+| A link is an edge only for descendants that have its identity among their `authors` | Tested: promises 3 and 4 hold. But an ancestor's ancestor is then no ancestor, and a post is shown above a held parent. That is the special reading under another name |
+| No link is an edge | No key proof or `revoke_key` is in any feed post's past. Promise 4 is vacuous for keys, and the first sentence of promise 3 is false |
+| Only the author's own links are edges | Every control post's author's log is an ancestor again, and most members post a notice within a year |
+
+The cause is general. Promise 3 puts a post's key proof in its past, and ancestry is transitive. So a post needs the log of the author of each of its ancestors.
+Rule 4 also shows posts whose ancestors are unsigned skeletons, where the rule for bodies requires all ancestors' headers to be verified and authorized.
+The only literal solution is for ancestors to have fewer authors: see [sparse parents](#sparse-parents).
+
+### Repaired
+
+Only the first two repairs change verdicts. Ten planted bugs check the repairs.
+
+| Counterexample | Repair |
+| --- | --- |
+| A writer signs one rejected grant to itself in each member's name. Its next post is valid, and needs every member's log | A rejected relevant post rejects its descendant |
+| A stolen key starts an era in the identity log. A recovery inherits it, and then outranks a later offline recovery although every clock is right | Generations compare timestamps, which only the recovery key signs |
+| **The recovery property, after a conversion.** The owner's long-revoked key grants in format 2 on the root, where no notice cancels it | A conversion starts with the owner's notice |
+| **The recovery property, with the allowance.** The thief uses up the owner's, so nobody cites the notice, and R4 never applies | A device always cites its own key's notices. Its next grant or removal carries them |
+| A device without logs takes a head with a false link from its peer. Its removal is valid, but unclean, so nobody ever cites it | Control posts cite only what the device has found clean. A new device needs all logs before its revocation keeps others' grants |
+| The owner removes an admin together with a member whose grant has a false link. Nobody cites that removal | One `revoke` for each subject without a clean grant |
+| A content parent with a false link keeps its victim out of an epoch. One that cites a flood bypasses the allowance | Content parents must be clean, and add no control post |
+| Eviction dropped held posts, against promise 3 | It keeps them |
+| A key revocation in one format never reached the other | Notices are mirrored too |
+| An admin removes a writer in format 1 who is an admin in format 2. The owner's device mirrors that with its own seniority | A mirror needs the remover's seniority |
+
+### Open, as expected failures
+
+| Requirement | Counterexample | Possible repair, not modelled |
+| --- | --- | --- |
+| Promise 3 | Above | Sparse parents |
+| Recovery property | The owner's revoked key converts a feed that the owner never converted. Its accomplice's posts are valid and unlabelled until the owner's device posts a notice | Only a key that is live in format 1 starts a conversion that devices follow, or the recovery key signs it |
+| No member makes a page cost the history | A writer's post descends from any number of control skeletons. They need no signature, and the page is atomic | Commit each post with its changes separately, and send the cheap ones first |
+| The same | An admin's grant flood stays in every page after its removal, which must cite the grants to keep them | Sparse parents |
+| The same | One reader's `merge` with an era of 100 kB adds 100 kB to every later post, for good. With a limit on a post's size, it ends honest ordering | None that keeps the requirement on order. Bound the key, and exempt posts that are dated far ahead from "sorts after" |
+| An admin may revoke writers | A false link beneath a writer's only grant holds every removal by the admin whom it names | With the whole-past rule that grant is itself held |
+| Epochs | A stolen key uses up a writer's allowance, and receives new epochs after its notice | Rotate for every revocation that the writer holds, cited or not |
+| Generations | After a recovery with a fast clock, that key outranks the key of a later offline recovery | Require a connection, or repeat the recovery |
+| Conversion | Two admins mirror one removal. The second mirror cancels a grant that followed the first, since copies need one key | Only the owner's or the remover's devices mirror, or mirrors of one source are copies |
+| Labels | A member withholds posts and publishes the next of its chain. The removal covers them, and they appear later without a label | The remover names only heads whose whole chain it has verified |
+| Labels | A remover that has evicted a member's posts names no head, so all of them are labelled | Keep each key's chain head. A new device must fetch them |
+| 40,000 offline posts | Reading the author's newest post marks its whole backlog as read | Markers hold ranges of sequence numbers |
+| Changes | A device evicts a deletion below its window. An honest relay that lags then shows it the deleted text | Keep the checkpoint, and take old pages only from a relay that has reached it |
+
+### Where the tests and numbers flattered
+
+- Two thirds of the random feed posts are rejected: 12 seeds had 88 valid content posts and 33 valid removals. The first repair changed those histories, and the planted bug that follows
+  only relevant ancestors' links then survived. `test_causal_past.py` now catches it, with its own generator, and an oracle that requires `rejected` where the old one accepted `held`.
+- "Ten times the posts" is true by construction, since only the last 1,024 are generated. They have no changes, and the admins never change.
+- The workload has no `key_link`. If one precedes each notice, a year costs 0.72 MB instead of 0.57, and ten years 4.38 MB instead of 2.90.
+- The sizes leave out `order`, `sequence`, and the evidence for authors' names. Three weeks away assumes that the device has evicted no log.
+
+### Sparse parents
+
+Honest posts cite every control post, but that binds no attacker, who chooses its own parents. It serves only R2 to R4, overriding and epochs. So:
+
+1. A verdict needs the whole past, signed and valid, as in format 1. There are no skeletons, no evidence rule, no clean posts and no allowance.
+2. A post cites only the control posts about its author, its subjects, and everyone who has ever been an admin. It has no content parents.
+3. A revocation lists the IDs of the grants that it keeps. R3 and R4 count a grant as seen if the revocation or one of its ancestors lists it.
+
+`test_sparse_parents.py` models this. A writer's past has only its own and the admins' logs, any missing ancestor holds the post, and the recovery property holds in 400 random histories.
+The sizes come from the same generator as above, with all ancestors' signatures and 32 bytes for each grant ever made. Times are again transfer alone.
+
+| First page | Rule 4 | Sparse parents | Target |
+| --- | --- | --- | --- |
+| 2,000 members, 1 year, 50 posts | 0.57 MB, 0.9 s | 0.24 MB, 0.4 s | 2 s |
+| 2,000 members, 10 years, 50 posts | 2.90 MB, 4.6 s | 0.65 MB, 1.0 s | 2 s |
+| 30 feeds, 50 posts each | 6.9 MB, 11.0 s | 5.3 MB, 8.4 s | 5 s |
+| 30 feeds, 20 posts each | 4.7 MB, 7.5 s | 2.9 MB, 4.7 s | 5 s |
+
+The 7.0 MB further up was summed from rounded sizes. Ten years are met. Thirty feeds are met only with pages of 20 posts, and with no time left for round trips or loss. Shorter pages do not rescue rule 4: ten years still cost 2.69 MB.
+
+The cost is that fewer posts have a revocation in their past. Promise 4 holds literally, but a removed writer's post that cites only others' newer grants is valid and labelled, where it was
+rejected. The removal guarantee of encryption would cover almost no post, so it must be restated for the revocations that the writer **holds**, and an epoch must list those that it has seen.
+Not modelled: those epochs, labels and changes under this rule, lists that exceed one post, and turnover among admins. An admin's flood of notices or admin grants still reaches every page.
+
+### To decide before any byte is fixed
+
+1. Sparse parents, or rule 4 with a reworded promise 3. Only the first keeps the promises word for word. It needs a full model and another review.
+2. The order key: unbounded eras, or an exception to "sorts after every post that its author had seen".
+3. Who may start a conversion, and who mirrors.
+4. What a chain head proves for labels and read markers, and what a device keeps of the changes below its window.
+5. The size of a first page.

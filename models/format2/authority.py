@@ -4,7 +4,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from graph import Graph
-from posts import ADMIN, APP, MANAGE, OWNER, RANKS, READER, RECOVERY, ROOT_KINDS, STANDARD, WRITER, History, Order, Post
+from posts import ADMIN, APP, MANAGE, OWNER, RANKS, READER, RECOVERY, ROOT_KINDS, STANDARD, WRITER, History, Post
 
 
 class Grant(NamedTuple):
@@ -110,12 +110,12 @@ class Authority:
                 live_grants = self.list_live_grants(post.tangle, subject, past)
                 return bool(grants) and all(self.has_seniority(post, grant) for grant in live_grants)
 
-    def get_generation(self, grant: Grant) -> tuple[int, Order]:
+    def get_generation(self, grant: Grant) -> tuple[int, int]:
         """Ranks a key by the add_key at the top of its proof chain. All of those in format 1 rank equally."""
         post = grant.post
         while post.key_proof not in (None, post.tangle):
             post = self.get_key_grant(post).post
-        return post.version, post.order
+        return post.version, post.timestamp if post.version == 2 else 0
 
     def has_seniority(self, revocation: Post, grant: Grant) -> bool:
         if grant.rank < ADMIN:
@@ -139,7 +139,7 @@ class Authority:
         post = grant.post
         if post.kind in ROOT_KINDS:
             return False
-        is_unseen = post.id not in self.graph.get_past(revocation)
+        is_unseen = not self.has_seen_grant(revocation, post)
         if post.kind == "add_key":  # R1, then R3
             return grant.subject in revocation.subjects or (
                 (is_unseen or grant.rank == APP) and self.cancels_grant(revocation, self.get_key_grant(post))
@@ -147,6 +147,9 @@ class Authority:
         if post.version > revocation.version:  # A grant after a conversion never has format 1 in its past.
             return False
         return self.revokes_member(revocation, grant) or (is_unseen and self.ends_proof(revocation, post))
+
+    def has_seen_grant(self, revocation: Post, grant: Post) -> bool:
+        return grant.id in self.graph.get_past(revocation)
 
     def revokes_member(self, revocation: Post, grant: Grant) -> bool:
         """R2."""

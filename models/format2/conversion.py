@@ -31,9 +31,34 @@ def list_unmirrored_removals(replica: Replica, feed: str, source_version: int) -
             stale_grants = [
                 grant for grant in authority.list_live_grants(feed, subject, other) if grant.rank > kept_rank
             ]
-            if any(not has_seen_removal(replica, grant.post, removal) for grant in stale_grants):
+            source_grants = authority.list_grants(feed, subject, source)
+            was_senior = any(grant.rank == ADMIN and authority.cancels_grant(removal, grant) for grant in source_grants)
+            is_permitted = was_senior or all(authority.has_seniority(removal, grant) for grant in stale_grants)
+            if is_permitted and any(not has_seen_removal(replica, grant.post, removal) for grant in stale_grants):
                 removals.append((removal, subject))
     return removals
+
+
+def list_unmirrored_key_revocations(replica: Replica, feed: str, source_version: int) -> list[Post]:
+    """Returns each revoke_key in the history of source_version that needs a key_notice in the other format.
+
+    Before a conversion these are the owner's, whose role proof is the root in both formats.
+    """
+    authority, graph = replica.authority, replica.graph
+    source = replica.get_feed_history(feed, source_version)
+    other = replica.get_feed_history(feed, 3 - source_version) | {feed}
+    notices = [post for post in authority.list_revocations(feed, other) if post.kind == "key_notice"]
+    return [
+        post
+        for post in replica.posts.values()
+        if post.kind == "revoke_key"
+        and post.id in source
+        and replica.is_valid(post)
+        and any(
+            post.id not in graph.get_past(grant.post) for grant in authority.list_live_grants(feed, post.tangle, other)
+        )
+        and not any(notice.identity == post.tangle and post.id in graph.get_past(notice) for notice in notices)
+    ]
 
 
 def has_seen_removal(replica: Replica, grant: Post, removal: Post) -> bool:

@@ -29,10 +29,15 @@ class Workload:
     max_content_ancestor_count: int = 128
     absence_weeks: int = 0  # If positive, the device holds all control posts and identity logs from before.
     flood_count: int = 0  # key_notice posts of one member
+    has_key_links: bool = False  # A key_link precedes each key_notice.
+    page_post_count: int = PAGE_POST_COUNT
+    has_sparse_parents: bool = False  # A post cites only control posts about its author and the admins.
 
 
 class Feed:
     def __init__(self, workload: Workload, seed: int) -> None:
+        self.workload = workload
+        self.member_heads: dict[str, str] = {}
         self.random = rng = random.Random(seed)
         self.graph = Graph(workload.max_content_ancestor_count)
         self.log_heads: dict[str, str] = {}
@@ -81,6 +86,11 @@ class Feed:
         linked: tuple[str, ...] = (author, *fields["subjects"]) if kind == "grant" else (author,)
         fields = {"id": f"p{len(self.graph.posts)}", "links": tuple(self.log_heads[name] for name in linked)} | fields
         fields |= {"key": self.keys[author][0], "key_proof": self.keys[author][1], "link_identities": linked}
+        if self.workload.has_sparse_parents and parents:
+            names = self.members[:11] if kind == "grant" else []
+            parents = tuple(dict.fromkeys(self.member_heads.get(name, FEED) for name in [author, *names]))
+        if kind in ("grant", "key_notice"):
+            self.member_heads[linked[-1]] = fields["id"]
         post = Post(
             kind=kind,
             tangle=FEED,
@@ -115,12 +125,17 @@ class Feed:
     def replace_key(self, name: str) -> None:
         for kind in ("revoke_key", "add_key", "identity_merge"):
             self.add_identity_post(kind, name)
+        if self.workload.has_key_links:
+            self.add_control_post("key_link", name)
         self.add_control_post("key_notice", name, seen_heads=(f"head after {self.log_heads[name]}",))
 
     def find_page_evidence(self) -> Evidence:
         evidence = Evidence()
-        for post in [self.epoch, *self.content[-PAGE_POST_COUNT:]]:
+        for post in [self.epoch, *self.content[-self.workload.page_post_count :]]:
             evidence.extend(self.graph.find_evidence(post))
+            if self.workload.has_sparse_parents:  # The whole past, signed. It has every admin's notices.
+                heads = (self.graph.posts[self.member_heads.get(name, FEED)] for name in self.members[:11])
+                evidence.add_signed_posts(self.graph.get_history([post, *heads]))
         return evidence
 
     def count_bytes(self, evidence: Evidence, has_identity_bodies: bool = True) -> int:
@@ -133,7 +148,9 @@ class Feed:
             known.update(present)
             return byte_count
 
-        total = PAGE_POST_COUNT * (BODY_BYTES + NAME_BYTES) + ENVELOPE_BYTES
+        total = self.workload.page_post_count * (BODY_BYTES + NAME_BYTES) + ENVELOPE_BYTES
+        if self.workload.has_sparse_parents:  # An upper bound: some notice of its admin lists each grant as kept.
+            total += HASH_BYTES * len(self.role_proofs)
         for post in (post for post in self.graph.posts.values() if post.id in sent_ids):
             total += 4 + count_values(post.identity, *post.parents, *post.subjects)
             if post.id not in evidence.details:
@@ -178,6 +195,21 @@ WORKLOADS = {
     "300 members, 5 years": Workload(post_count=785_000, years=5, member_count=300),
     "1 million posts, 1 year, three weeks away": Workload(absence_weeks=3),
     "300 members, 1 year, three weeks away": Workload(post_count=157_000, member_count=300, absence_weeks=3),
+    "1 million posts, 1 year, key links": Workload(has_key_links=True),
+    "10 million posts, 10 years, key links": Workload(years=10, has_key_links=True),
+    "10 million posts, 10 years, 20 posts": Workload(years=10, page_post_count=20),
+    "1 million posts, 1 year, 20 posts": Workload(page_post_count=20),
+    "300 members, 1 year, 20 posts": Workload(member_count=300, page_post_count=20),
+    "Sparse parents, 300 members, 1 year, 15 posts": Workload(
+        member_count=300, has_sparse_parents=True, page_post_count=15
+    ),
+    "Sparse parents, 1 year": Workload(has_sparse_parents=True),
+    "Sparse parents, 10 years": Workload(years=10, has_sparse_parents=True),
+    "Sparse parents, 1 year, 20 posts": Workload(has_sparse_parents=True, page_post_count=20),
+    "Sparse parents, 300 members, 1 year": Workload(member_count=300, has_sparse_parents=True),
+    "Sparse parents, 300 members, 1 year, 20 posts": Workload(
+        member_count=300, has_sparse_parents=True, page_post_count=20
+    ),
 }
 
 if __name__ == "__main__":

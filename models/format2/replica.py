@@ -62,9 +62,10 @@ class Replica:
         evidence = self.graph.find_evidence(post)
         if evidence.is_malformed:
             return Verdict.REJECTED
-        is_undecided = any(
-            self.get_verdict(self.posts[other]) == Verdict.HELD for other in evidence.signatures - {post.id}
-        )
+        others = [self.posts[other] for other in evidence.signatures - {post.id}]
+        is_undecided = any(self.get_verdict(other) == Verdict.HELD for other in others)
+        if any(other.is_lazy and self.get_verdict(other) == Verdict.REJECTED for other in others):
+            return Verdict.REJECTED  # Otherwise forged grants could add every member to the authors of a valid post.
         return Verdict.HELD if evidence.is_incomplete or is_undecided else Verdict.VALID
 
     def check_whole_past(self, post: Post) -> Verdict:

@@ -21,6 +21,10 @@ from replica import Replica
 VERDICTS, ORDER = "test_verdicts.VerdictTest.test_", "test_timeline.OrderTest.test_"
 WINDOWS, EPOCHS = "test_timeline.WindowTest.test_", "test_timeline.EpochTest.test_"
 CONVERSION = "test_timeline.ConversionTest.test_"
+ANCESTRY, FALSE_LINKS, PAGE_COST, RECOVERY, RACES = (
+    f"test_counterexamples.{name}Test.test_"
+    for name in ("Ancestry", "FalseLink", "PageCost", "Recovery", "ConversionRace")
+)
 
 # The function, the original source, its replacement, and the test that must fail.
 PLANTED_BUGS: list[tuple[Callable[..., Any], str, str, str]] = [
@@ -48,7 +52,7 @@ PLANTED_BUGS: list[tuple[Callable[..., Any], str, str, str]] = [
         Graph.find_evidence,
         "for ancestor in [post, *ancestors]",
         "for ancestor in [post, *relevant]",
-        VERDICTS + "revocation_in_past_prevents_validity",
+        "test_causal_past.CausalPastTest.test_post_is_rejected_exactly_if_its_past_revokes_its_key",
     ),
     (Graph.find_evidence, "|= not ancestor.key", "|= False", VERDICTS + "withheld_detail_of_link_holds_descendants"),
     (
@@ -84,7 +88,12 @@ PLANTED_BUGS: list[tuple[Callable[..., Any], str, str, str]] = [
         "True",
         VERDICTS + "recovery_property",
     ),
-    (Authority.get_generation, "post.version, post.order", "0", VERDICTS + "older_key_cannot_revoke_recovered_key"),
+    (
+        Authority.get_generation,
+        "post.version, post.timestamp if post.version == 2 else 0",
+        "0",
+        VERDICTS + "older_key_cannot_revoke_recovered_key",
+    ),
     (
         authority.is_same_removal,
         "first.operation is not None",
@@ -143,6 +152,41 @@ PLANTED_BUGS: list[tuple[Callable[..., Any], str, str, str]] = [
         "False",
         CONVERSION + "removal_is_mirrored_once_in_each_direction",
     ),
+    (windows.evict_posts, " + held", "", ANCESTRY + "eviction_keeps_held_post"),
+    (
+        parents.plan_removals,
+        "if authority.list_grants(feed, subject, cited)",
+        "",
+        FALSE_LINKS + "false_link_in_grant_does_not_protect_its_admin",
+    ),
+    (
+        parents.select_content_parents,
+        "replica.is_clean(head) and ",
+        "",
+        FALSE_LINKS + "false_link_in_content_does_not_exclude_member_from_epoch",
+    ),
+    (
+        parents.select_content_parents,
+        " and not adds_control_post(head)",
+        "",
+        PAGE_COST + "signed_flood_does_not_bypass_allowance",
+    ),
+    (Replica.check_evidence, "other.is_lazy and", "False and", PAGE_COST + "writer_cannot_require_logs_of_all_members"),
+    (
+        parents.select_control_parents,
+        " or candidate.key == own_key",
+        "",
+        RECOVERY + "exhausted_allowance_does_not_block_recovery",
+    ),
+    (Authority.get_generation, "post.timestamp if", "post.order if", RECOVERY + "stolen_key_cannot_raise_generation"),
+    (
+        conversion.list_unmirrored_key_revocations,
+        '== "revoke_key"',
+        '== ""',
+        RACES + "conversion_keeps_earlier_recovery",
+    ),
+    (conversion.list_unmirrored_removals, "is_permitted and ", "", RACES + "mirror_does_not_bypass_seniority"),
+    (conversion.list_unmirrored_removals, "was_senior or ", "", RACES + "removal_by_original_appointer_is_mirrored"),
 ]
 
 

@@ -4,7 +4,7 @@ import hashlib
 from collections.abc import Iterable
 
 from graph import Evidence
-from posts import CONTENT_KINDS, Order, Post
+from posts import CONTENT_KINDS, Order, Post, Verdict
 from replica import Replica
 from timeline import find_chain_path, get_order, list_changes, list_control_posts, list_label_sources
 
@@ -43,7 +43,9 @@ def evict_posts(replica: Replica, feed: str, start: Order, own_key: str, unsaved
     pinned_ids = set(unsaved_ids)
     pinned = [post for post in replica.list_valid_posts(feed) if post.key == own_key or post.id in pinned_ids]
     kept = collect_bundle(replica, list_window(replica, feed, start) + pinned)
-    for post in list_control_posts(replica, feed):
+    signed = (post for post in replica.posts.values() if post.id in replica.signed_ids)
+    held = [post for post in signed if replica.get_verdict(post) == Verdict.HELD]
+    for post in list_control_posts(replica, feed) + held:
         kept.extend(replica.graph.find_evidence(post))
     return replica.copy_subset(kept)
 
