@@ -31,14 +31,25 @@ pub(crate) fn write_format_file(disk: &dyn Disk, version: u32) -> io::Result<()>
     disk.sync_directory()
 }
 
-/// Returns `FORMAT_VERSION` if `contents` differs from its file in at most one byte, or else the version in an intact line,
-/// or else the digit at the version's offset.
+/// Returns a file that declares `FORMAT_VERSION`, and has the length of the file of `earlier_version`. From version 3 on,
+/// a leading zero makes it differ in two bytes, so that the earlier program does not take it for its own damaged file.
+fn encode_raised_file(earlier_version: u32) -> Vec<u8> {
+    let digit_count = if earlier_version < 3 { 1 } else { 2 };
+    let mut contents = format!("{FORMAT_PREFIX}{FORMAT_VERSION:0digit_count$}").into_bytes();
+    contents.resize(encode_format_file(earlier_version).len(), b'\n');
+    contents
+}
+
+/// Returns the version from 3 on whose file differs from `contents` in at most one byte, or else the version in an intact
+/// line, or else the digit at the version's offset.
 fn parse_version(contents: &[u8]) -> Option<u32> {
-    let expected = encode_format_file(FORMAT_VERSION);
-    if contents.len() == expected.len()
-        && contents.iter().zip(&expected).filter(|(left, right)| left != right).count() <= 1
-    {
-        return Some(FORMAT_VERSION);
+    let is_similar = |version: &u32| {
+        let expected = encode_format_file(*version);
+        contents.len() == expected.len()
+            && contents.iter().zip(&expected).filter(|(left, right)| left != right).count() <= 1
+    };
+    if let Some(version) = (3..=FORMAT_VERSION).find(is_similar) {
+        return Some(version);
     }
     let version =
         str::from_utf8(contents).ok().and_then(|text| text.trim_end_matches('\n').strip_prefix(FORMAT_PREFIX));
@@ -52,7 +63,7 @@ pub(crate) fn read_format_version(disk: &dyn Disk) -> Result<u32> {
     let declared_version = read_declared_version(disk)?;
     let files = disk.list_files()?;
     match (declared_version, files.contains(&FileName::Catalog)) {
-        (Some(version @ (2 | FORMAT_VERSION)), true) => Ok(version),
+        (Some(version @ 2..=FORMAT_VERSION), true) => Ok(version),
         _ if has_version_1_data(disk, &files)? => Ok(1),
         (Some(version), false) => Ok(version),
         (Some(_), true) => Ok(FORMAT_VERSION),
@@ -76,8 +87,9 @@ pub(crate) fn read_declared_version(disk: &dyn Disk) -> Result<Option<u32>> {
 
 /// Tells whether the `format` file of a store of version 2 or later differs from what was written.
 pub(crate) fn is_format_file_damaged(disk: &dyn Disk) -> io::Result<bool> {
-    let intact_files = [encode_format_file(2), encode_version_line(FORMAT_VERSION), encode_format_file(FORMAT_VERSION)];
-    Ok(!intact_files.contains(&disk.read_to_end(FileName::Format, 0)?))
+    let contents = disk.read_to_end(FileName::Format, 0)?;
+    let list_files = |version| [encode_format_file(version), encode_version_line(version), encode_raised_file(version)];
+    Ok(!(2..=FORMAT_VERSION).any(|version| list_files(version).contains(&contents)))
 }
 
 /// Creates a store on an empty disk, and migrates an older one. Returns whether the disk was empty.
@@ -100,10 +112,11 @@ pub(crate) fn prepare_store(disk: &Arc<dyn Disk>) -> Result<bool> {
         return migrate_store(disk).map(|()| false);
     }
     let contents = disk.read_to_end(FileName::Format, 0)?;
-    if contents == encode_format_file(2) {
-        // Version 3 only adds records, which a program of version 2 would discard. One byte in place needs no free space.
-        let digit = Overwrite::Byte { offset: FORMAT_PREFIX.len() as u64, value: b'3' };
-        disk.overwrite_durably(FileName::Format, &[digit])?;
+    if let Some(version) = (2..FORMAT_VERSION).find(|version| contents == encode_format_file(*version)) {
+        // Later versions only add records, which an earlier program would discard. Bytes in place need no free space.
+        let bytes = (0..).zip(encode_raised_file(version)).skip(FORMAT_PREFIX.len());
+        let overwrites = Vec::from_iter(bytes.map(|(offset, value)| Overwrite::Byte { offset, value }));
+        disk.overwrite_durably(FileName::Format, &overwrites)?;
     }
     if contents != encode_format_file(FORMAT_VERSION) {
         let is_damaged = is_format_file_damaged(&**disk)?;

@@ -1,7 +1,9 @@
 # Requires: chromium browser-app
+# Variants: --format-3
 """The files that a browser device of store format 2 wrote to its origin-private file system open whole.
 
 The fixture has an encrypted feed with a reply, an edit, a deleted post and an attachment, all of them unsaved.
+`--format-3` takes the fixture of store format 3.
 `--write FILE` writes a fixture with the present build.
 """
 
@@ -12,7 +14,8 @@ from pathlib import Path
 from browser import run_browser_test
 from harness import require
 
-FIXTURE_PATH = Path(__file__).resolve().parents[3] / "crates/tangle/tests/fixtures/version-2/browser.json"
+STORE_VERSION = 3 if "--format-3" in sys.argv else 2
+FIXTURE_PATH = Path(__file__).resolve().parents[3] / f"crates/tangle/tests/fixtures/version-{STORE_VERSION}/browser.json"
 HELPERS = """
 const openDirectory = async () => (await navigator.storage.getDirectory()).getDirectoryHandle("tangle", { create: true });
 async function describeDevice(tab) {

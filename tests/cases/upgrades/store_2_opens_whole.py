@@ -1,4 +1,5 @@
 # Requires: root
+# Variants: --format-3
 """The directories, backups and export file of store format 2 and encryption format 1 open whole.
 
 The fixture has an encrypted and a public feed with a reply, edits, an attachment, a retained copy of a deleted post, a
@@ -10,6 +11,7 @@ Steps, first with the relays' directories and then with their backups:
 3. The phone, which signed the deletion and has no copy, restores the post from the relays.
 Without relays, the laptop restores it from its own copy, the member imports the export, and the held posts are released.
 
+`--format-3` takes the fixture of store format 3.
 `--write DIRECTORY` writes a fixture with the present build, and needs cc.
 """
 
@@ -26,7 +28,8 @@ from export_file import HEADER_BYTES, read_records, write_export
 from harness import Device, Network, Node, require, run_command, wait_until
 
 os.environ.update(TANGLE_LISTEN="127.0.0.1:0", TANGLE_NO_DISCOVERY="true")
-FIXTURE_DIRECTORY = Path(__file__).resolve().parents[3] / "crates/tangle/tests/fixtures/version-2"
+STORE_VERSION = 3 if "--format-3" in sys.argv else 2
+FIXTURE_DIRECTORY = Path(__file__).resolve().parents[3] / f"crates/tangle/tests/fixtures/version-{STORE_VERSION}"
 POST_FIELDS = ("id", "identity", "key", "timestamp", "text", "state", "reply_to", "concurrent_with_revocation")
 FILE_CONTENT = bytes(range(256)) * 300
 RETENTION_S = 100 * 365 * 86_400
