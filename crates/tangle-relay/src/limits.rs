@@ -178,8 +178,10 @@ pub const MAX_PENDING_RECEIPT_REQUESTS: usize = 500_000;
 /// The most post IDs that a home remembers as covered by receipts that devices presented, and for how long.
 pub const MAX_RECEIPTED_POSTS: usize = 200_000;
 pub const RECEIPTED_POST_TIMEOUT: Duration = Duration::from_secs(60);
-/// The most bytes of uploads that wait for the post that a receipt names.
+/// The most bytes of uploads that wait for a live writer's post, or for one that a receipt names.
 pub const MAX_DEFERRED_UPLOAD_BYTES: usize = 32 << 20;
+/// The most keys in one chunk of a non-member's upload whose identity logs a home evaluates to find live writers.
+pub const MAX_CHECKED_NEW_KEYS: usize = 8;
 /// The most receipts of one session that a gateway passes to homes.
 pub const MAX_SESSION_RECEIPTS: usize = 4096;
 /// A home waits this long for the identity log of a device that offers its posts, for at most this many offers.

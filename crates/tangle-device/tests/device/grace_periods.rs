@@ -136,3 +136,61 @@ fn a_key_notice_passes_a_full_quota_that_holds_up_its_authors_new_grant() {
         |graph: &Graph| graph.iterate_control_posts(0..graph.len()).any(|post| *post.kind() == Kind::KeyNotice);
     assert_eq!(world.read_at_relays(feed, has_notice), [true]);
 }
+
+/// Returns a follower without a role that has `post_count` posts of the removed `phone`, and the last of those.
+fn add_carrying_follower(world: &mut World, feed: TangleId, phone: HostId, post_count: usize) -> (HostId, PostId) {
+    let follower = world.add_person_with(Some(world.ticket.clone())).0;
+    world.call(follower, |node, now| node.follow_feed(now, feed)).unwrap();
+    world.network.run_for(TIMEOUT);
+    world.set_online(follower, false);
+    let ids = world.publish(phone, feed, post_count).unwrap();
+    copy_feed(world, feed, phone, follower);
+    (follower, ids[post_count - 1])
+}
+
+#[test]
+fn a_live_writers_post_admits_its_past_and_nothing_else_from_a_follower() {
+    for (post_count, has_new_key) in [(1, false), (1000, false), (1, true), (1000, true)] {
+        let (mut world, feed, [owner, phone, laptop]) = start_feed();
+        let writer = if has_new_key { world.link_device(owner) } else { owner };
+        world.network.run_for(TIMEOUT);
+        world.set_online(writer, false);
+        let (follower, ancestor) = add_carrying_follower(&mut world, feed, phone, post_count);
+        let unrelated = world.publish(laptop, feed, 1).unwrap()[0];
+        copy_feed(&mut world, feed, laptop, follower);
+        copy_feed(&mut world, feed, phone, writer);
+        let descendant = world.publish(writer, feed, 1).unwrap()[0];
+        copy_feed(&mut world, feed, writer, follower);
+        assert!(upload_post(&mut world, follower, feed, descendant), "{post_count} posts, has_new_key {has_new_key}");
+        assert_eq!([ancestor, unrelated].map(|post| world.count_relay_copies(feed, post)), [1, 0]);
+    }
+}
+
+#[test]
+fn a_live_writers_post_admits_what_the_home_has_omitted_on_the_same_channel() {
+    let (mut world, feed, [owner, phone, _]) = start_feed();
+    world.set_online(owner, false);
+    let (follower, ancestor) = add_carrying_follower(&mut world, feed, phone, 1);
+    world.set_online(follower, true);
+    world.network.run_for(TIMEOUT);
+    assert_eq!(world.count_relay_copies(feed, ancestor), 0);
+    copy_feed(&mut world, feed, phone, owner);
+    let descendant = world.publish(owner, feed, 1).unwrap()[0];
+    copy_feed(&mut world, feed, owner, follower);
+    world.network.run_for(TIMEOUT);
+    assert_eq!(world.count_relay_copies(feed, descendant), 1);
+}
+
+#[test]
+fn a_writer_whose_grant_comes_with_the_upload_admits_the_past_of_their_post() {
+    let (mut world, feed, [owner, phone, _]) = start_feed();
+    let writer = world.add_person_with(Some(world.ticket.clone())).0;
+    world.network.run_for(TIMEOUT);
+    [owner, writer].into_iter().for_each(|host| world.set_online(host, false));
+    let (follower, _) = add_carrying_follower(&mut world, feed, phone, 1);
+    world.add_member(owner, feed, writer, Role::Writer);
+    [owner, phone].into_iter().for_each(|host| copy_feed(&mut world, feed, host, writer));
+    let descendant = world.publish(writer, feed, 1).unwrap()[0];
+    copy_feed(&mut world, feed, writer, follower);
+    assert!(upload_post(&mut world, follower, feed, descendant));
+}

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tangle_core::limits::MAX_CLEAR_BODY_BYTES;
-use tangle_core::{Graph, IdentityId, KeyLevel, Kind, Post, PublicKey, ReadAccess, TangleId};
+use tangle_core::{Graph, IdentityId, KeyLevel, Kind, Post, PostId, PublicKey, ReadAccess, TangleId};
 use tangle_store::{Store, StoreError};
 use tangle_sync::{ChannelId, Engine, Reader, Refusal, RefusalCode, Time, Upload};
 
@@ -15,6 +15,7 @@ use super::HOME_SOURCE;
 use super::daily_quota::{DailyQuotas, UploadSize};
 use super::evidence::ReceiptEvidence;
 use super::grace_period::{Decision, GracePeriods};
+use super::live_writers::{get_author, iterate_ancestors, list_admitting_posts};
 use super::storage_quota::StorageQuota;
 use crate::limits::{OVERLOAD_RETRY_DELAY, POLICY_RETRY_DELAY, RelayLimits};
 
@@ -66,9 +67,12 @@ pub(crate) struct Admission {
     grace_periods: GracePeriods,
     storage_quota: StorageQuota,
     daily_quotas: DailyQuotas,
-    /// By tangle and uploader, the channels on which posts were acknowledged but omitted.
-    omitting_channels: BTreeMap<(TangleId, IdentityId), BTreeSet<ChannelId>>,
-    /// Those whose uploaders have been granted a role since. They send the posts again only on new channels.
+    /// The channels on which posts were acknowledged but omitted, by tangle and by the identity whose grant would admit
+    /// those. `None` stands for any identity.
+    omitting_channels: BTreeMap<(TangleId, Option<IdentityId>), BTreeSet<ChannelId>>,
+    /// Those on which a whole upload has ended that way.
+    incomplete_channels: BTreeSet<ChannelId>,
+    /// Those whose omitted posts have become admissible. They send the posts again only on new channels.
     pub(super) outdated_channels: Vec<(TangleId, ChannelId)>,
 }
 
@@ -118,8 +122,8 @@ impl Admission {
         }
         for grant in &grants {
             let Kind::Grant { identities, .. } = grant.kind() else { continue };
-            let channels =
-                identities.iter().filter_map(|identity| self.omitting_channels.remove(&(*tangle, *identity)));
+            let subjects = identities.iter().copied().map(Some).chain([None]);
+            let channels = subjects.filter_map(|subject| self.omitting_channels.remove(&(*tangle, subject)));
             self.outdated_channels.extend(channels.flatten().map(|channel| (*tangle, channel)));
         }
         if grants.is_empty() { Ok(()) } else { self.grace_periods.handle_grant(store, policy, tangle, &grants) }
@@ -135,12 +139,13 @@ impl Admission {
             channels.retain(|channel| engine.get_tangle(*channel).is_some());
             !channels.is_empty()
         });
+        self.incomplete_channels.retain(|channel| engine.get_tangle(*channel).is_some());
         self.storage_quota.trim_counters();
         self.daily_quotas.remove_full_buckets(now);
     }
 
     /// Takes all but the posts of keys that can no longer write, and their descendants. Those need the uploader's grace
-    /// period, a receipt, or one of its final heads.
+    /// period, a receipt, one of its final heads, or a descendant by a live writer.
     fn admit_from_non_member(
         &mut self,
         store: &mut Store,
@@ -149,8 +154,12 @@ impl Admission {
         upload: &mut Upload,
     ) -> Result<(), Refusal> {
         let (tangle, decision) = (upload.tangle, self.grace_periods.check_upload(store, policy, uploader, upload));
+        let is_incomplete = self.incomplete_channels.contains(&upload.channel);
         let (authors, final_heads) = match decision.map_err(convert_store_error)? {
-            Decision::Admit => return self.charge_upload(store, policy, uploader, upload),
+            Decision::Admit if !is_incomplete && self.evidence.find_deferred_ids(&uploader.key, upload).is_none() => {
+                return self.charge_upload(store, policy, uploader, upload);
+            }
+            Decision::Admit => Default::default(),
             Decision::RequireFinalHeads => {
                 let reason =
                     "the uploader's key can no longer write here, so its upload must start with its final heads";
@@ -167,16 +176,31 @@ impl Admission {
                 .for_each(|post| _ = UploadSize::measure(graph, &uploader.identity, post, &BTreeSet::new()))
         };
         store.read_uncommitted_graph(tangle, prefetch).map_err(convert_store_error)?;
+        let deferred_ids = self.evidence.find_deferred_ids(&uploader.key, upload);
+        let find_admitting_posts = |graph: &Graph| {
+            let is_deferred = |id: &PostId| deferred_ids.is_some_and(|ids| ids.contains(id));
+            let chunk_ids = BTreeSet::from_iter(upload.posts.iter().map(Post::id));
+            let is_omitted = |id: &PostId| !chunk_ids.contains(id) && !is_deferred(id) && graph.get_index(id).is_none();
+            let needs_omitted_posts =
+                is_incomplete && !list_admitting_posts(graph, upload.posts, &authors, is_omitted).is_empty();
+            (list_admitting_posts(graph, upload.posts, &authors, is_deferred), needs_omitted_posts)
+        };
+        let (admitting_ids, needs_omitted_posts) =
+            store.read_uncommitted_graph(tangle, find_admitting_posts).map_err(convert_store_error)?;
+        if needs_omitted_posts && self.incomplete_channels.remove(&upload.channel) {
+            self.outdated_channels.push((*tangle, upload.channel));
+        }
         let mut admitted = self.evidence.take_receipted_posts(&uploader.key, upload);
-        let mut named = self.evidence.take_named_posts(policy.0.monotonic, &uploader.key, &final_heads, upload);
+        let mut named = self.evidence.take_named_posts(&uploader.key, &final_heads, upload);
+        named.extend(self.evidence.take_causal_past(&uploader.key, admitting_ids, upload));
         let new_posts = store.read_uncommitted_graph(tangle, |graph| {
             Vec::from_iter(graph.list_new_posts(upload.posts).into_iter().cloned())
         });
         let (mut refused_ids, refused) = (BTreeSet::new(), &mut Vec::new());
+        let deferred_ids = self.evidence.find_deferred_ids(&uploader.key, upload);
         (*refused, *upload.posts) = new_posts.map_err(convert_store_error)?.into_iter().partition(|post| {
-            let mut ancestors = post.header().parents.iter().chain(&post.header().links);
-            let is_refused =
-                authors.contains(&(post.identity(), post.header().key)) || ancestors.any(|id| refused_ids.contains(id));
+            let is_withheld = |id| refused_ids.contains(id) || deferred_ids.is_some_and(|ids| ids.contains(id));
+            let is_refused = authors.contains(&get_author(post)) || iterate_ancestors(post).any(is_withheld);
             refused_ids.extend(is_refused.then(|| post.id()));
             is_refused
         });
@@ -185,7 +209,16 @@ impl Admission {
         *upload.posts = named;
         self.charge_upload(store, policy, uploader, upload)?;
         admitted.append(upload.posts);
-        if refused.is_empty() {
+        if !refused.is_empty() {
+            // A grant can give a role to the uploader, or to the author of a descendant.
+            let has_descendants = refused.iter().any(|post| !authors.contains(&get_author(post)));
+            let subject = (!has_descendants).then_some(uploader.identity);
+            self.omitting_channels.entry((*tangle, subject)).or_default().insert(upload.channel);
+        }
+        let omitted = self.evidence.defer_posts(policy.0.monotonic, &uploader.key, upload, std::mem::take(refused));
+        self.incomplete_channels.extend((upload.is_last && !omitted.is_empty()).then_some(upload.channel));
+        // A refusal ends the channel's uploads, so other people's posts are only left out.
+        if omitted.iter().all(|post| post.identity() != uploader.identity) {
             *upload.posts = admitted;
             return Ok(());
         }
@@ -193,15 +226,6 @@ impl Admission {
         let retry_after = if admitted.is_empty() { POLICY_RETRY_DELAY } else { OVERLOAD_RETRY_DELAY };
         if !admitted.is_empty() {
             store.submit(*tangle, admitted, HOME_SOURCE).map_err(convert_store_error)?;
-        }
-        // A refusal ends the channel's uploads, so other people's posts are only left out.
-        let has_own_posts = refused.iter().any(|post| post.identity() == uploader.identity);
-        upload.posts.append(refused);
-        let is_deferred = self.evidence.defer_posts(&uploader.key, upload);
-        upload.posts.clear();
-        if is_deferred || !has_own_posts {
-            self.omitting_channels.entry((*tangle, uploader.identity)).or_default().insert(upload.channel);
-            return Ok(());
         }
         let reason = format!(
             "the key of a post or of its ancestor can no longer write here, and the uploader has no grace period of {} s \

@@ -9,6 +9,7 @@ mod daily_quota;
 mod evidence;
 mod grace_period;
 mod link_offers;
+mod live_writers;
 mod mailbox;
 mod mailbox_confirmations;
 mod mailbox_repair;

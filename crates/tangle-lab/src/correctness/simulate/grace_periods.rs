@@ -1,10 +1,10 @@
 //! The one exception to convergence: relays refuse a non-member's upload of a post whose key can no longer write,
 //! unless the uploader is such a key, and either its grace period runs or the post is in the past of its final heads.
-//! This module finds the grace periods that can have begun and ended.
+//! A live writer's post admits its past in any case. This module finds the grace periods that can have begun and ended.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tangle_core::{IdentityId, Post, PostId, PublicKey, TangleId};
+use tangle_core::{IdentityId, Kind, Post, PostId, PublicKey, TangleId};
 use tangle_virtual::HostId;
 
 use super::ledger::Entry;
@@ -160,7 +160,15 @@ impl World {
         let final_posts = Vec::from_iter(
             missing_ids.iter().copied().filter(|id| is_own(id) && !self.grace_periods.late_posts.contains(id)),
         );
+        let is_by_live_writer = |id: &&PostId| {
+            model.get_valid_post(id).is_some_and(|post| post.tangle() == tangle && *post.kind() == Kind::Content)
+                && self.list_concurrent_revocations(id).is_empty()
+        };
+        let live_posts = Vec::from_iter(missing_ids.iter().copied().filter(is_by_live_writer));
         let may_refuse = |missing: &PostId| {
+            if live_posts.iter().any(|post| model.is_ancestor(missing, post)) {
+                return false;
+            }
             let revocations = list_at_relays(self.list_concurrent_revocations(missing));
             if revocations.is_empty() || uploader_revocations.is_empty() {
                 return !revocations.is_empty();
