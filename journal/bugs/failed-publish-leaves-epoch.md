@@ -9,7 +9,9 @@ announcement. No message was signed, so the error was right.
 releases the feed's held posts, and a revocation among them fails the last step. In the seed, a post that links the revocation had
 been submitted 15 ms earlier.
 
-**Open.** No fix was tried. Signing the announcement and the messages as one composition would change every caller of
-`encrypt_bodies`, and the stray post is harmless.
+**Fix.** If the feed has held posts, the announcement is first inserted into a fork of the graph, and the planned post is checked there.
 
-**Test.** `failed_publish_leaves_epoch` is an expected failure.
+**Rejected.** Signing the announcement and the messages as one batch would publish them under an epoch that the released revocation has
+made unusable.
+
+**Test.** `a_publish_that_a_held_revocation_forbids_signs_no_epoch`.

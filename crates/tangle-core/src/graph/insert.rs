@@ -108,6 +108,13 @@ impl Graph {
         }
     }
 
+    /// Runs `read` on this graph as it would be with `posts`, and with the held posts that those release.
+    pub fn preview_insertion<T>(&self, posts: &[VerifiedPost], read: impl FnOnce(&Self) -> T) -> T {
+        let mut fork = self.fork();
+        fork.insert(posts.to_vec());
+        read(&fork)
+    }
+
     /// Loads the pages that appending `post` needs, if its ancestors are in the log.
     pub fn prefetch_own_post(&self, post: &Post) {
         let edges = self.resolve_edges(post);

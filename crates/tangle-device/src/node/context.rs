@@ -129,7 +129,7 @@ impl Context {
         signer: Option<&SecretKey>,
         build: impl FnOnce(&mut Composer, &Graph) -> Result<Composition, ComposeError>,
     ) -> Result<Vec<PostId>> {
-        let composition = self.build_composition(now, tangle, signer, build)?;
+        let composition = self.build_composition(now, tangle, signer, &[], build)?;
         self.insert_composition(composition)
     }
 
@@ -141,18 +141,20 @@ impl Context {
         signer: Option<&SecretKey>,
         build: impl FnOnce(&mut Composer, &Graph) -> Result<Composition, ComposeError>,
     ) -> Result<Composition> {
-        let composition = self.build_composition(now, tangle, signer, build)?;
+        let composition = self.build_composition(now, tangle, signer, &[], build)?;
         self.get_store_mut().prepare_insertion(composition.tangle, &composition.posts)?;
         Ok(composition)
     }
 
-    fn build_composition(
+    /// `build` also sees the held posts that `earlier_posts` would release.
+    pub(super) fn build_composition<T>(
         &mut self,
         now: Time,
         tangle: TangleId,
         signer: Option<&SecretKey>,
-        build: impl FnOnce(&mut Composer, &Graph) -> Result<Composition, ComposeError>,
-    ) -> Result<Composition> {
+        earlier_posts: &[tangle_core::VerifiedPost],
+        build: impl FnOnce(&mut Composer, &Graph) -> Result<T, ComposeError>,
+    ) -> Result<T> {
         if signer.is_none() && self.identity.is_revoked() {
             return Err(FeedError::KeyRevoked { key: self.key }.into());
         }
@@ -165,7 +167,7 @@ impl Context {
         let compose = |graph: &Graph| {
             if graph.is_empty() { Err(ComposeError::EmptyTangle(tangle)) } else { build(&mut composer, graph) }
         };
-        Ok(self.engine.get_store_mut().read_uncommitted_graph(&tangle, compose)??)
+        Ok(self.engine.get_store_mut().preview_releases(&tangle, earlier_posts, compose)??)
     }
 
     pub fn insert_composition(&mut self, Composition { tangle, posts, ids }: Composition) -> Result<Vec<PostId>> {

@@ -25,6 +25,24 @@ impl Store {
         self.read_graph_prefix(tangle, None, read)
     }
 
+    /// Like [`read_uncommitted_graph`](Self::read_uncommitted_graph), but if inserting `posts` could release held ones,
+    /// `read` gets the graph as it would be after that.
+    pub fn preview_releases<T>(
+        &mut self,
+        tangle: &TangleId,
+        posts: &[tangle_core::VerifiedPost],
+        read: impl FnOnce(&Graph) -> T,
+    ) -> Result<T> {
+        if posts.is_empty() || self.read_uncommitted_graph(tangle, Graph::get_held_count)? == 0 {
+            return self.read_uncommitted_graph(tangle, read);
+        }
+        // The fork does not keep its pages, so a repeated call makes progress only if the source does.
+        let pages = self.get_loaded(tangle).expect("the graph is open").pages.clone();
+        self.access_graph(tangle, self.may_wait(), |graph| {
+            pages.retain_reads(|| tangle_core::catch_page_fault(|| graph.preview_insertion(posts, read)))
+        })
+    }
+
     /// Like [`read_graph`](Self::read_graph), but closes a graph that it opened if `search` returns `None`. A search of
     /// all tangles thus does not evict the graphs that are in use.
     pub fn search_graph<T>(

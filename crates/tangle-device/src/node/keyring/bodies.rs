@@ -2,9 +2,7 @@
 
 use bytes::Bytes;
 use tangle_core::encryption::{BodyKey, EncryptedBody, EpochSecret};
-use tangle_core::{
-    Composition, Graph, IdentityId, Kind, Post, PostId, PublicKey, RequiredAncestors, SecretKey, TangleId,
-};
+use tangle_core::{Graph, IdentityId, Kind, Post, PostId, PublicKey, RequiredAncestors, SecretKey, TangleId};
 use tangle_sync::Time;
 
 use super::sealing::OWN_EPOCHS;
@@ -69,11 +67,8 @@ impl Context {
             if announcement_count == MAX_ANNOUNCEMENTS_PER_PUBLISH {
                 return Err(crate::error::DiskError::Busy.into());
             }
-            self.compose_posts(now, feed, signer, |composer, graph| {
-                let composition = Composition { tangle: feed, posts: Vec::new(), ids: Vec::new() };
-                composer.check_feed_post(graph, kind.clone()).map(|()| composition)
-            })?;
-            self.announce_feed_epoch(now, feed)?;
+            self.check_planned_post(now, feed, (signer, kind), &[])?;
+            self.announce_feed_epoch(now, feed, Some((signer, kind)))?;
             announcement_count += 1;
         };
         let author = (self.identity.id, signer.map_or(self.key, SecretKey::public_key));

@@ -7,7 +7,7 @@ use tangle_core::encryption::{Audience, BodyKey, Epoch, EpochOrigin, EpochSecret
 use tangle_core::limits::MAX_EPOCH_LINKS;
 use tangle_core::{
     ComposeError, Composer, Composition, Graph, IdentityId, Kind, PostId, PostParts, PublicKey, RequiredAncestors,
-    TangleId,
+    SecretKey, TangleId, VerifiedPost,
 };
 use tangle_sync::Time;
 
@@ -32,6 +32,9 @@ pub(super) struct WritingEpoch {
     /// The number of revocations in the identity log at that time.
     key_revocation_count: usize,
 }
+
+/// The signer, unless that is the device's key, and the kind of the post that an epoch is announced for.
+type PlannedPost<'a> = (Option<&'a SecretKey>, &'a Kind);
 
 /// The recipients of a key post, and the identity logs that it must link for them to follow from its past.
 struct Recipients {
@@ -78,13 +81,19 @@ impl Context {
     pub(in crate::node) fn ensure_feed_epoch(&mut self, now: Time, feed: TangleId) -> Result<bool> {
         let is_needed = self.find_usable_epoch(feed)?.is_none();
         if is_needed {
-            self.announce_feed_epoch(now, feed)?;
+            self.announce_feed_epoch(now, feed, None)?;
         }
         Ok(is_needed)
     }
 
     /// Announces an epoch that is sealed to all members, and that encrypts the held epochs which no other opens.
-    pub(super) fn announce_feed_epoch(&mut self, now: Time, feed: TangleId) -> Result<()> {
+    /// It signs nothing if the announcement would release a held revocation that forbids `planned_post`.
+    pub(super) fn announce_feed_epoch(
+        &mut self,
+        now: Time,
+        feed: TangleId,
+        planned_post: Option<PlannedPost>,
+    ) -> Result<()> {
         self.ensure_identity_epoch(now)?;
         let secret = EpochSecret::generate(&mut self.rng);
         let epoch =
@@ -95,7 +104,7 @@ impl Context {
         let parts =
             build_key_parts((&epoch, &secret), seal_links(&heads, &secret), keys).map_err(ComposeError::from)?;
         let post = KeyPost::Epoch { commitment: epoch.commitment, parts: parts.root };
-        let (index, id) = self.sign_key_post(now, feed, (post, Some(parts)), &heads, &identity_logs)?;
+        let (index, id) = self.sign_key_post(now, feed, (post, Some(parts)), &heads, &identity_logs, planned_post)?;
 
         self.hold_own_epoch(EpochRow::new(index, id, epoch), &secret);
         heads.into_iter().for_each(|head| self.get_key_rows(feed).put_epoch(&EpochRow { is_linked: true, ..head }));
@@ -155,7 +164,7 @@ impl Context {
         let parts = build_key_parts((&row.epoch, secret), Bytes::new(), keys).map_err(ComposeError::from)?;
         let post = KeyPost::Share { target, parts: parts.root };
         let (index, _) =
-            self.sign_key_post(now, feed, (post, Some(parts)), std::slice::from_ref(row), &identity_logs)?;
+            self.sign_key_post(now, feed, (post, Some(parts)), std::slice::from_ref(row), &identity_logs, None)?;
         self.get_key_rows(feed).put_source(row.index, target, index);
         target.map_or(Ok(()), |target| self.record_answer(feed, (row.index, target), self.identity.id))?;
         Ok(true)
@@ -166,7 +175,7 @@ impl Context {
         let feed = row.epoch.origin.tangle;
         let answer_count = row.own_request.map_or(1, |(_, count)| count.saturating_mul(2));
         let post = KeyPost::Request { answer_count };
-        let (index, id) = self.sign_key_post(now, feed, (post, None), std::slice::from_ref(&row), &[])?;
+        let (index, id) = self.sign_key_post(now, feed, (post, None), std::slice::from_ref(&row), &[], None)?;
         let mut rows = self.get_key_rows(feed);
         rows.put_request(&RequestRow { epoch_index: row.index, index, id, answer_count, answerers: Vec::new() });
         rows.put_epoch(&EpochRow { own_request: Some((id, answer_count)), ..row });
@@ -218,6 +227,19 @@ impl Context {
         Ok(Recipients { keys, identity_logs })
     }
 
+    /// Fails unless the planned post would be permitted after `earlier_posts`.
+    pub(super) fn check_planned_post(
+        &mut self,
+        now: Time,
+        feed: TangleId,
+        (signer, kind): PlannedPost,
+        earlier_posts: &[VerifiedPost],
+    ) -> Result<()> {
+        self.build_composition(now, feed, signer, earlier_posts, |composer, graph| {
+            composer.check_feed_post(graph, kind.clone())
+        })
+    }
+
     /// Returns the log index and the ID of the post.
     fn sign_key_post(
         &mut self,
@@ -226,14 +248,17 @@ impl Context {
         (post, parts): (KeyPost, Option<PostParts>),
         epochs: &[EpochRow],
         identity_logs: &[Graph],
+        planned_post: Option<PlannedPost>,
     ) -> Result<(u32, PostId)> {
         let epochs = Vec::from_iter(epochs.iter().map(|row| row.index));
         let required = RequiredAncestors { epochs: &epochs, parents: &[], identity_logs };
         let ids = tangle_store::Store::insert_repeatably(self, |context| {
-            context.sign_posts(now, feed, None, |composer, graph| {
+            let composition = context.compose_posts(now, feed, None, |composer, graph| {
                 let composition = composer.compose_sequence(graph, vec![(Kind::Merge, post.encode())], required)?;
                 Ok(parts.into_iter().fold(composition, Composition::with_parts))
-            })
+            })?;
+            planned_post.map_or(Ok(()), |post| context.check_planned_post(now, feed, post, &composition.posts))?;
+            context.insert_composition(composition)
         })?;
         let index = self.get_store_mut().read_uncommitted_graph(&feed, |graph| graph.get_index(&ids[0]))?;
         Ok((index.ok_or(crate::error::DiskError::Repairing { tangle: feed })?, ids[0]))

@@ -268,10 +268,8 @@ fn epoch_is_replaced_if_its_insertion_releases_a_held_revocation() {
     world.wait_for_texts(members[1], feed, &["first", "second", "third", "AwaitingKey"]);
 }
 
-/// An expected failure: journal/bugs/failed-publish-leaves-epoch.md.
 #[test]
-#[should_panic(expected = "the failed call has signed an epoch")]
-fn failed_publish_leaves_epoch() {
+fn a_publish_that_a_held_revocation_forbids_signs_no_epoch() {
     let mut world = World::start();
     let (owner, member, feed) = world.create_shared_feed(Role::Writer);
     let visitor = world.add_person();
