@@ -12,8 +12,7 @@
 
 **Test.** `a_feed_that_is_deleted_with_a_damaged_record_head_repeats_no_event`.
 
-**Open.** `rejoin_repeats_events_after_faults` is the expected failure for the power loss. That reverts the streams' progress, and
-another client's first read then removes the records above its cursor.
+**Later.** After a power loss, another client's first read removed the records above its cursor. [No read removes records now](../event-cursors.md).
 
 **Rejected.** Keeping those records for every cursor below the deletion. A lagging client passes the same cursors after the deletion,
 without the events, and would never get them ([rejoin_skips_post_events](rejoin-skips-post-events.md)).

@@ -16,9 +16,7 @@ for each deletion.
 
 **Tests.** `crates/tangle-device/tests/device/events.rs`.
 
-**Open.** `lagging_second_client_misses_post_events`. Two clients can hold the same event ID after the deletion, although only one has had a
-post's event. No answer is then right for both, and the device sends the update. If a power loss has also reverted the progress, it sends
-`post` to both.
+**Later.** Two clients could hold the same event ID although only one had had an event. [The ID now carries that](../event-cursors.md).
 
 **Failed attempt.** At first the deletion did not commit the progress. The simulator then repeated an event after a power loss
 during the next read. That remains possible if an earlier power loss has reverted the progress before the deletion.

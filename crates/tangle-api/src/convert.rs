@@ -116,6 +116,7 @@ impl From<tangle_device::Status> for Status {
             name: status.name.unwrap_or_default(),
             contact: status.contact,
             peer_ticket: status.peer_ticket,
+            has_network: status.network.is_some(),
             network: status.network,
             is_revoked: status.is_revoked,
             is_online: status.is_online,

@@ -15,7 +15,9 @@ from browser import run_browser_test
 from harness import require
 
 STORE_VERSION = 3 if "--format-3" in sys.argv else 2
-FIXTURE_PATH = Path(__file__).resolve().parents[3] / f"crates/tangle/tests/fixtures/version-{STORE_VERSION}/browser.json"
+FIXTURE_PATH = (
+    Path(__file__).resolve().parents[3] / f"crates/tangle/tests/fixtures/version-{STORE_VERSION}/browser.json"
+)
 HELPERS = """
 const openDirectory = async () => (await navigator.storage.getDirectory()).getDirectoryHandle("tangle", { create: true });
 async function describeDevice(tab) {

@@ -178,6 +178,13 @@ def read_snapshot(device):
     return snapshot
 
 
+def subtract_concealed_posts(snapshot, read_feed):
+    """The old release counts deleted and hidden posts as unread. In read_feed, they precede the read marker."""
+    for row in (row for row in snapshot["feeds"] if row[0] != read_feed):
+        posts = [post for post in snapshot[f"posts of {row[1]}"] if post["identity"] != snapshot["status"][0]]
+        row[5] -= sum(post["state"] in ("deleted", "hidden") for post in posts)
+
+
 def compare(description, read_actual, expected, timeout=10):
     """Records a difference unless read_actual returns expected within timeout."""
     deadline = time.monotonic() + timeout
@@ -311,6 +318,8 @@ with Cluster(4) as cluster:
     offline_feed = carol.create_feed("Created offline")
     carol.publish_post(offline_feed, "only on this device")
     snapshots = {label: read_snapshot(device) for label, device in cluster.devices.items()}
+    for label, snapshot in snapshots.items():
+        subtract_concealed_posts(snapshot, read_feed=garden if label == "bob" else None)
     unsaved_counts = {label: device.get_status()["unsaved_count"] for label, device in cluster.devices.items()}
     event_post_ids = read_event_post_ids(alice, f"feed={garden}&after={event_cursor}")
     paged_posts = read_posts(alice, garden, page_cursor)

@@ -8,7 +8,7 @@ use axum::response::sse::{Event, Sse};
 use axum::response::{IntoResponse, Response};
 use futures_util::{Stream, StreamExt, stream};
 use tangle_device::sleep;
-use tangle_device::view::{EventKind, PostEvent, PostStream};
+use tangle_device::view::{EventCursor, EventKind, PostEvent, PostStream};
 
 use crate::caller::Caller;
 use crate::error::{ApiError, ApiResult};
@@ -39,18 +39,18 @@ pub async fn stream_events(
     // A browser reconnects to the same URL, so the header overrides `after`.
     let last_event_id = headers.get("last-event-id").map(|value| String::from_utf8_lossy(value.as_bytes()));
     let cursor = last_event_id.as_deref().or(query.after.as_deref()).unwrap_or_default().trim();
-    let after_sequence = resolve_cursor(&caller, cursor).await?;
+    let position = resolve_cursor(&caller, cursor).await?;
     let events = match query.changes_only {
         Some(true) if caller.app.is_some() => return Err(ApiError::forbidden("changes_only needs the device's token")),
         Some(true) => create_change_events(&caller).boxed(),
-        _ => create_post_events(PostStream::new(caller.device.clone(), after_sequence, feeds), caller).boxed(),
+        _ => create_post_events(PostStream::new(caller.device.clone(), position.clone(), feeds), caller).boxed(),
     };
     // The comment makes clients that wait for the first bytes of the body see that the stream is open.
     let mut opening = Event::default().comment("open");
     if cursor == "now" {
         // An ID without data dispatches no event. A client that reconnects before its first event resumes from it,
         // where a second `now` would skip the posts in between.
-        opening = opening.id(after_sequence.to_string());
+        opening = opening.id(position.to_string());
     }
     let events = stream::iter([Ok(opening)]).chain(events);
     let events = events.take_until(state.shutdown.cancelled_owned());
@@ -60,20 +60,21 @@ pub async fn stream_events(
     Ok(response.into_response())
 }
 
-async fn resolve_cursor(caller: &Caller, cursor: &str) -> ApiResult<u64> {
+async fn resolve_cursor(caller: &Caller, cursor: &str) -> ApiResult<EventCursor> {
     let last_sequence = caller.device.call(|node, _| Ok(node.get_store().get_last_sequence())).await?;
-    let sequence = match cursor {
-        "" => 0,
-        "now" => last_sequence,
+    let position = match cursor {
+        "" => EventCursor::default(),
+        "now" => last_sequence.into(),
         text => text.parse().map_err(|_| ApiError::invalid_input(format!("after is {text:?}, not an event ID")))?,
     };
+    let sequence = position.sequence;
     if !caller.device.call(move |node, _| Ok(node.get_store_mut().is_known_sequence(sequence)?)).await? {
         let detail =
             format!("after is {sequence}, which this device never issued; its last event ID is {last_sequence}");
         return Err(ApiError::conflict(detail)
             .with_hint("the ID is from another device or from before a restore; start again from 0"));
     }
-    Ok(sequence)
+    Ok(position)
 }
 
 /// Ends at the first error, after which the client resumes from its last event.
@@ -85,14 +86,14 @@ fn create_post_events(posts: PostStream, caller: Caller) -> impl Stream<Item = R
         }
         Some((stream::iter(events.ok()?), (posts, caller)))
     });
-    batches.flatten().map(|PostEvent { sequence, kind, post }| {
+    batches.flatten().map(|PostEvent { cursor, kind, post, .. }| {
         let name = match kind {
             EventKind::Post => "post",
             EventKind::Update => "post_update",
             EventKind::Revocation => "revocation",
             EventKind::Key => "key",
         };
-        Event::default().id(sequence.to_string()).event(name).json_data(Post::from(post))
+        Event::default().id(cursor.to_string()).event(name).json_data(Post::from(post))
     })
 }
 

@@ -91,6 +91,7 @@ pub async fn list_posts(
         next: page.posts.last().filter(|_| has_next).map(|post| post.id.to_string()),
         posts: convert_all(page.posts),
         event_cursor: page.sequence.to_string(),
+        last_arrived_id: page.last_arrived_id.map(|id| id.to_string()),
     }))
 }
 

@@ -50,6 +50,7 @@ pub async fn get_status(caller: Caller, Query(query): Query<StatusQuery>) -> Api
         level: Some(KeyLevel::App),
         name: status.name,
         is_revoked: status.is_revoked,
+        has_network: status.has_network,
         is_online: status.is_online,
         is_connected: status.is_connected,
         is_current: status.is_current,

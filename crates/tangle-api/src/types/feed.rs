@@ -34,7 +34,7 @@ pub struct Feed {
     pub is_followed: bool,
     /// The number of shown content posts.
     pub post_count: u64,
-    /// The number of other people's content posts that arrived after the read marker.
+    /// The number of other people's content posts that arrived after the read marker, and are not deleted, removed or hidden.
     pub unread_count: u64,
     pub held_count: u64,
     /// The posts whose text has not arrived yet. It is an estimate above 256.

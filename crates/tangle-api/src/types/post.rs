@@ -166,6 +166,9 @@ pub struct PostPage {
     pub previous: Option<String>,
     /// The `after` for `GET /v1/events` that yields exactly the posts that arrive after this response.
     pub event_cursor: String,
+    /// The `through` for the read marker that leaves those posts unread. It is null if the feed has no post yet.
+    #[serde(default)]
+    pub last_arrived_id: Option<String>,
 }
 
 /// The response of `GET /v1/posts/{id}`. A held post has no text. Of a rejected post only `id`, `feed`

@@ -33,8 +33,10 @@ pub struct Status {
     pub contact: String,
     /// A ticket for another device's `POST /v1/sync`.
     pub peer_ticket: Option<String>,
-    /// The network ticket, if the device has one.
+    /// The network ticket, if the device has one. An app does not get it.
     pub network: Option<String>,
+    #[serde(default)]
+    pub has_network: bool,
     pub is_revoked: bool,
     /// Whether relay connections are switched on.
     pub is_online: bool,

@@ -97,6 +97,7 @@ pub struct DeviceNode {
     invites: invite::Invites,
     pub(crate) deferred_events: crate::view::DeferredEvents,
     pub(crate) announced: crate::view::AnnouncedMessages,
+    pub(crate) concealed_counts: crate::view::ConcealedCounts,
     pub(crate) view: crate::view::OutcomeCache,
 }
 

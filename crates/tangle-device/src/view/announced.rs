@@ -1,9 +1,9 @@
 //! Remembers which messages of a deleted feed have had their `post` event. If the feed is downloaded again, their second
 //! arrival is an update.
 //!
-//! A commit for each event would delay it, so the streams' progress is an unsynced value, which a power loss can revert.
-//! A deletion therefore also records the messages from before the start, and the next reader's cursor tells which of
-//! those it has had.
+//! Each client's cursor tells which of them it has had. A cursor that began after the deletion, or that is a bare sequence
+//! number, counts as having had what any stream has read. A commit for each event would delay it, so that progress is an
+//! unsynced value, which a power loss can revert. A deletion therefore also records the messages from before the start.
 
 use std::collections::BTreeMap;
 
@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tangle_core::TangleId;
 use tangle_store::{Arrival, Store};
 
-use super::{EventKind, PostEvent};
+use super::{EventCursor, EventKind, PostEvent};
 use crate::node::values::{Setting, Table};
 use crate::{DeviceNode, Result};
 
@@ -19,8 +19,12 @@ use crate::{DeviceNode, Result};
 const READ_SEQUENCES: Table<u64> = Table::new("read-events/1/");
 /// The last sequence number before [`READ_SEQUENCES`] was kept. An earlier release may have sent any event up to it.
 const UNTRACKED_SEQUENCE: Setting<u64> = Setting::new("untracked-events/1");
-/// By deleted feed, until a stream reads that feed.
-const UNREAD_DELETIONS: Table<Deletion> = Table::new("unread-deletions/1/");
+/// By feed, oldest first.
+const DELETIONS: Table<Vec<Deletion>> = Table::new("feed-deletions/1/");
+/// By feed, the `sequence` and `read_sequence` of a deletion that no stream of an earlier release has passed.
+const UNREAD_DELETIONS: Table<(u64, u64)> = Table::new("unread-deletions/1/");
+/// Followed by a feed. The value is its [`Record`]s, ascending.
+const RECORDS_PREFIX: &[u8] = b"announced-messages/1/";
 /// The entries of one read of the arrival index.
 const SCAN_ENTRY_COUNT: usize = 1024;
 
@@ -34,6 +38,8 @@ struct Deletion {
     sequence: u64,
     /// The records up to this sequence number are known to be read.
     read_sequence: u64,
+    /// The highest sequence number among its records.
+    last_sequence: u64,
 }
 
 /// A search for the arrivals of one feed. It keeps its progress while a read waits for the disk.
@@ -46,10 +52,8 @@ struct ArrivalScan {
 pub(crate) struct AnnouncedMessages {
     /// The last sequence number at the start.
     initial_sequence: u64,
-    unread_deletions: BTreeMap<TangleId, Deletion>,
+    deletions: BTreeMap<TangleId, Vec<Deletion>>,
     scans: BTreeMap<TangleId, ArrivalScan>,
-    /// The number of feeds that were deleted since the start.
-    pub(super) deletion_count: u64,
 }
 
 impl AnnouncedMessages {
@@ -57,26 +61,12 @@ impl AnnouncedMessages {
         if UNTRACKED_SEQUENCE.get(store).is_none() {
             UNTRACKED_SEQUENCE.put(store, &store.get_last_sequence());
         }
-        let deletions = UNREAD_DELETIONS.list(store).into_iter();
+        migrate_deletions(store);
+        let deletions = DELETIONS.list(store).into_iter();
         Self {
             initial_sequence: store.get_last_sequence(),
-            unread_deletions: deletions.map(|(feed, deletion)| (TangleId::from_bytes(feed), deletion)).collect(),
+            deletions: deletions.map(|(feed, deletions)| (TangleId::from_bytes(feed), deletions)).collect(),
             scans: BTreeMap::new(),
-            deletion_count: 0,
-        }
-    }
-
-    /// Takes a read of `feeds` from `cursor`. If it is the first since a deletion, the records that no stream has had are removed.
-    pub(super) fn remove_unread_records(&mut self, store: &mut Store, cursor: u64, feeds: Option<&[TangleId]>) {
-        let is_selected = |feed: &TangleId, _: &mut Deletion| feeds.is_none_or(|feeds| feeds.contains(feed));
-        for (feed, deletion) in self.unread_deletions.extract_if(.., is_selected) {
-            // A later cursor belongs to a stream that has skipped the history.
-            let reached_sequence = if cursor < deletion.sequence { cursor } else { 0 };
-            let read_sequence = deletion.read_sequence.max(reached_sequence);
-            let records = get_records(store, &feed).iter().filter(|record| get_sequence(record) <= read_sequence);
-            let records = records.copied().collect();
-            put_records(store, &feed, records);
-            UNREAD_DELETIONS.delete(store, &feed.0);
         }
     }
 
@@ -104,12 +94,7 @@ impl DeviceNode {
     pub(crate) fn drop_feed(&mut self, feed: TangleId) -> Result<()> {
         let identity = self.get_identity();
         let store = self.context.get_store_mut();
-        let earlier_sequence = match self.announced.unread_deletions.get(&feed) {
-            Some(deletion) => Some(deletion.read_sequence),
-            None => get_records(store, &feed).iter().map(get_sequence).max(),
-        };
-        let read_sequence = READ_SEQUENCES.get_unsynced(store, &feed.0).max(earlier_sequence);
-        let read_sequence = read_sequence.max(UNTRACKED_SEQUENCE.get(store)).unwrap_or(0);
+        let read_sequence = READ_SEQUENCES.get_unsynced(store, &feed.0).max(UNTRACKED_SEQUENCE.get(store)).unwrap_or(0);
         let max_sequence = read_sequence.max(self.announced.initial_sequence);
         let arrivals = self.announced.list_arrivals(store, feed, max_sequence)?;
         let messages = store.read_graph(&feed, |graph| {
@@ -125,21 +110,37 @@ impl DeviceNode {
             records.extend((sequence <= max_sequence).then(|| encode_record(prefix, sequence)));
         }
         store.drop_tangle(&feed)?;
-        if !records.is_empty() {
+        // An identity log has no events, so its late arrival only takes a sequence number.
+        if let Some(last_sequence) = records.iter().map(get_sequence).max()
+            && let [sequence] = store.record_late_arrivals(&identity, &[0])[..]
+        {
             records.extend_from_slice(get_records(store, &feed));
             records.sort_unstable();
-            records.dedup_by(|later, first| later[..8] == first[..8]);
-            put_records(store, &feed, records);
-            // An identity log has no events, so this only takes a sequence number.
-            for sequence in store.record_late_arrivals(&identity, &[0]) {
-                let deletion = Deletion { sequence, read_sequence };
-                UNREAD_DELETIONS.put(store, &feed.0, &deletion);
-                self.announced.unread_deletions.insert(feed, deletion);
-            }
+            store.put_value(&build_key(&feed), records.into_flattened());
+            let deletions = self.announced.deletions.entry(feed).or_default();
+            deletions.push(Deletion { sequence, read_sequence, last_sequence });
+            DELETIONS.put(store, &feed.0, deletions);
         }
         self.deferred_events.delete_feed(store, &feed);
-        self.announced.deletion_count += 1;
         Ok(())
+    }
+
+    /// Records in `cursor` the deletions of `feeds` that it has yet to pass, unless it is known to have had all their events.
+    pub(super) fn record_deletions(&mut self, cursor: &mut EventCursor, feeds: Option<&[TangleId]>) {
+        let mut latest_sequence = None;
+        for (feed, deletions) in &self.announced.deletions {
+            let is_pending = |deletion: &&Deletion| {
+                cursor.sequence < deletion.sequence
+                    && cursor.sequence.min(deletion.read_sequence) < deletion.last_sequence
+            };
+            if let Some(deletion) = deletions.iter().rfind(is_pending)
+                && feeds.is_none_or(|feeds| feeds.contains(feed))
+            {
+                latest_sequence = latest_sequence.max(Some(deletion.sequence));
+                self.context.has_uncommitted_read |= DELETIONS.is_uncommitted(self.context.get_store(), &feed.0);
+            }
+        }
+        latest_sequence.inspect(|sequence| cursor.record_deletion(*sequence));
     }
 
     pub(super) fn record_read_events(&mut self, events: &[PostEvent]) {
@@ -151,21 +152,28 @@ impl DeviceNode {
         }
     }
 
-    /// Turns those `post` events into updates whose messages had one up to `max_sequence`, before `feed` was deleted.
+    /// Turns those `post` events into updates whose messages had one for `cursor`, before `feed` was deleted.
     /// `signature_prefixes` ascends by the sequence numbers of `events`.
     pub(super) fn convert_repeated_events(
         &self,
         feed: &TangleId,
-        max_sequence: u64,
+        cursor: &EventCursor,
         signature_prefixes: &[(u64, [u8; 8])],
         events: &mut [PostEvent],
     ) {
+        let Some(deletions) = self.announced.deletions.get(feed) else { return };
         let records = get_records(self.get_store(), feed);
-        let is_recorded = |prefix: [u8; 8]| {
-            let position = records.binary_search_by(|record| record[..8].cmp(&prefix));
-            position.is_ok_and(|position| get_sequence(&records[position]) <= max_sequence)
+        let was_delivered = |sequence: u64| {
+            let deletion = deletions.iter().find(|deletion| deletion.last_sequence >= sequence).or(deletions.last());
+            deletion.is_some_and(|deletion| {
+                sequence <= cursor.find_position(deletion.sequence).unwrap_or(deletion.read_sequence)
+            })
         };
-        for event in events.iter_mut().filter(|event| event.kind == EventKind::Post && !records.is_empty()) {
+        let is_recorded = |prefix: [u8; 8]| {
+            let later_records = &records[records.partition_point(|record| record[..8] < prefix[..])..];
+            later_records.iter().take_while(|record| record[..8] == prefix).map(get_sequence).any(was_delivered)
+        };
+        for event in events.iter_mut().filter(|event| event.kind == EventKind::Post) {
             let index = signature_prefixes.binary_search_by_key(&event.sequence, |(sequence, _)| *sequence);
             if is_recorded(event.post.id.get_prefix())
                 || index.is_ok_and(|index| is_recorded(signature_prefixes[index].1))
@@ -188,14 +196,20 @@ fn get_records<'a>(store: &'a Store, feed: &TangleId) -> &'a [Record] {
     store.get_value(&build_key(feed)).unwrap_or_default().as_chunks().0
 }
 
-/// `records` ascend.
-fn put_records(store: &mut Store, feed: &TangleId, records: Vec<Record>) {
-    match records.is_empty() {
-        true => store.delete_value(&build_key(feed)),
-        false => store.put_value(&build_key(feed), records.into_flattened()),
+/// Gives each feed whose records an earlier release has written a [`Deletion`].
+fn migrate_deletions(store: &mut Store) {
+    let keys = store.list_values(RECORDS_PREFIX).into_iter().map(|(key, _)| &key[RECORDS_PREFIX.len()..]);
+    for feed in Vec::from_iter(keys.filter_map(|feed| feed.try_into().ok()).map(TangleId::from_bytes)) {
+        if DELETIONS.get(store, &feed.0).is_none() {
+            let last_sequence = get_records(store, &feed).iter().map(get_sequence).max().unwrap_or(0);
+            let (sequence, read_sequence) =
+                UNREAD_DELETIONS.get(store, &feed.0).unwrap_or((store.get_last_sequence(), last_sequence));
+            DELETIONS.put(store, &feed.0, &vec![Deletion { sequence, read_sequence, last_sequence }]);
+            UNREAD_DELETIONS.delete(store, &feed.0);
+        }
     }
 }
 
 fn build_key(feed: &TangleId) -> Vec<u8> {
-    [b"announced-messages/1/".as_slice(), &feed.0].concat()
+    [RECORDS_PREFIX, &feed.0].concat()
 }

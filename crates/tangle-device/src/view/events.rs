@@ -6,7 +6,7 @@ use tangle_store::{Arrival, BarrierId};
 
 use super::limits::{MAX_EVENT_BATCH_TEXT_BYTES, READ_CHUNK_POST_COUNT};
 use super::reader::FeedReader;
-use super::{EventBatch, EventKind, PostEvent, TextState};
+use super::{EventBatch, EventCursor, EventKind, PostEvent, TextState};
 use crate::{DeviceNode, Result};
 
 impl DeviceNode {
@@ -20,31 +20,20 @@ impl DeviceNode {
         Ok((read(self)?, self.context.has_uncommitted_read.then(|| self.request_barrier())))
     }
 
-    /// Lists the next events after `after_sequence`, in `feeds` or else in all feeds. 0 is the start of the history.
+    /// Lists the next events after `cursor`, in `feeds` or else in all feeds. 0 is the start of the history.
     /// Call it within [`read_with_barrier`](Self::read_with_barrier), as [`Device::call`](crate::Device::call) does.
-    pub fn list_events(&mut self, after_sequence: u64, feeds: Option<&[TangleId]>) -> Result<EventBatch> {
-        self.read_event_batch(after_sequence, feeds, after_sequence)
-    }
-
-    /// The reader has had no event of a deleted feed above `max_deleted_sequence`.
-    pub(super) fn read_event_batch(
-        &mut self,
-        after_sequence: u64,
-        feeds: Option<&[TangleId]>,
-        max_deleted_sequence: u64,
-    ) -> Result<EventBatch> {
-        self.announced.remove_unread_records(self.context.get_store_mut(), after_sequence, feeds);
-        let batch = self.collect_events(after_sequence, feeds, max_deleted_sequence)?;
+    pub fn list_events(&mut self, cursor: impl Into<EventCursor>, feeds: Option<&[TangleId]>) -> Result<EventBatch> {
+        let mut cursor = cursor.into();
+        self.record_deletions(&mut cursor, feeds);
+        let mut batch = self.collect_events(&cursor, feeds)?;
+        batch.events.iter_mut().for_each(|event| event.cursor = cursor.advance_to(event.sequence));
+        batch.cursor = cursor.advance_to(batch.sequence);
         self.record_read_events(&batch.events);
         Ok(batch)
     }
 
-    fn collect_events(
-        &mut self,
-        after_sequence: u64,
-        feeds: Option<&[TangleId]>,
-        max_deleted_sequence: u64,
-    ) -> Result<EventBatch> {
+    fn collect_events(&mut self, cursor: &EventCursor, feeds: Option<&[TangleId]>) -> Result<EventBatch> {
+        let after_sequence = cursor.sequence;
         let mut batch = EventBatch { sequence: after_sequence, ..EventBatch::default() };
         let mut remaining_count = READ_CHUNK_POST_COUNT;
         let count_text_bytes =
@@ -76,7 +65,7 @@ impl DeviceNode {
                     arrival.range.end = arrival.range.start + (sequence - arrival.first_sequence) as u32;
                 }
                 self.apply_deferrals(arrival.tangle, &mut events)?;
-                self.convert_repeated_events(&arrival.tangle, max_deleted_sequence, &signature_prefixes, &mut events);
+                self.convert_repeated_events(&arrival.tangle, cursor, &signature_prefixes, &mut events);
                 batch.events.append(&mut events);
                 if let Some(sequence) = awaited_sequence.map(|sequence| sequence - 1) {
                     return Ok(EventBatch { sequence, has_more: false, awaited_feed: Some(arrival.tangle), ..batch });
@@ -140,6 +129,7 @@ impl FeedReader<'_> {
         let posts = self.render_loaded_posts(&posts, &subject_indexes)?;
         events.extend(entries.into_iter().zip(posts).map(|((sequence, kind), post)| PostEvent {
             sequence,
+            cursor: sequence.into(),
             kind,
             post,
         }));

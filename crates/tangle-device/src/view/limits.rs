@@ -28,3 +28,5 @@ pub(super) const MAX_CACHED_OUTCOME_COUNT: usize = 4096;
 pub(super) const NEIGHBOR_COUNT: usize = 6;
 /// The log entries on each side of a post that are searched for its neighborhood.
 pub(super) const NEIGHBOR_SEARCH_LENGTH: u32 = 100_000;
+/// The most deletions of feeds that an event cursor remembers. It records only those that happened while it was behind.
+pub const MAX_CURSOR_DELETION_COUNT: usize = 64;

@@ -5,6 +5,7 @@
 
 mod announced;
 mod attachments;
+mod cursor;
 mod deferred;
 mod events;
 mod explain;
@@ -24,10 +25,11 @@ mod unread;
 mod write;
 
 pub use attachments::AttachmentId;
+pub use cursor::{EventCursor, InvalidEventCursor};
 pub use lookup::{find_key, matches_prefix, normalize_name, select_unique_match};
 pub use overview::FeedOverview;
 pub use stream::PostStream;
-use tangle_core::{Graph, IdentityId, PostId, TangleId};
+use tangle_core::{IdentityId, PostId, TangleId};
 pub use types::*;
 pub use write::encode_message;
 
@@ -36,6 +38,7 @@ pub(crate) use self::deferred::DeferredEvents;
 pub(crate) use self::index::OutcomeCache;
 use self::reader::FeedReader;
 pub(crate) use self::undo::store_shared_repetition;
+pub(crate) use self::unread::ConcealedCounts;
 pub(crate) use self::write::ChangeDraft;
 use crate::{DeviceNode, Result};
 
@@ -57,34 +60,6 @@ impl DeviceNode {
         self.read_feed(feed, |reader| reader.get_change_history(target))
     }
 
-    /// Returns the number of other people's messages that arrived since [`DeviceNode::mark_read`].
-    pub fn get_unread_count(&mut self, feed: TangleId) -> Result<u64> {
-        let (read_count, identity) = (self.get_read_marker(&feed), self.get_identity());
-        let count_unread =
-            |graph: &Graph| graph.count_content_by_others(&identity, read_count.min(graph.len())..graph.len());
-        Ok(self.get_store_mut().read_graph(&feed, count_unread)?.into())
-    }
-
-    /// Marks every message of `feed` as read on this device.
-    pub fn mark_read(&mut self, feed: TangleId) -> Result<()> {
-        if self.get_unread_count(feed)? > 0 {
-            let read_count = self.get_store_mut().read_graph(&feed, Graph::len)?;
-            self.get_store_mut().put_value(&build_marker_key(&feed), read_count.to_le_bytes().to_vec());
-        }
-        Ok(())
-    }
-
-    pub(crate) fn delete_read_marker(&mut self, feed: &TangleId) {
-        self.get_store_mut().delete_value(&build_marker_key(feed));
-        self.delete_overview(feed);
-    }
-
-    /// Returns the length of the log prefix that has been read.
-    fn get_read_marker(&self, feed: &TangleId) -> u32 {
-        let marker = self.get_store().get_value(&build_marker_key(feed));
-        marker.and_then(|bytes| bytes.try_into().ok()).map_or(0, u32::from_le_bytes)
-    }
-
     fn read_feed<T>(&mut self, feed: TangleId, read: impl FnOnce(&mut FeedReader<'_>) -> Result<T>) -> Result<T> {
         if !self.get_store().contains_tangle(&feed) {
             return Err(crate::error::ViewError::EmptyFeed { feed }.into());
@@ -94,8 +69,4 @@ impl DeviceNode {
         reader.scan_new_entries()?;
         read(&mut reader)
     }
-}
-
-fn build_marker_key(feed: &TangleId) -> Vec<u8> {
-    [b"view/read/".as_slice(), &feed.0].concat()
 }

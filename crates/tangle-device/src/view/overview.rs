@@ -7,7 +7,9 @@ use crate::node::values::Table;
 use crate::{DeviceNode, Result};
 
 /// Each overview with the read marker that it was computed for. Its digest names the posts that it describes.
-const OVERVIEWS: Table<(u32, FeedOverview)> = Table::new("overview/2/");
+const OVERVIEWS: Table<(u32, FeedOverview)> = Table::new("overview/3/");
+/// Their unread counts include deleted, removed and hidden messages.
+const OUTDATED_OVERVIEWS: Table<(u32, FeedOverview)> = Table::new("overview/2/");
 
 /// What a list of feeds shows of one feed's committed posts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,6 +42,7 @@ impl DeviceNode {
 
     pub(super) fn delete_overview(&mut self, feed: &TangleId) {
         OVERVIEWS.delete(self.get_store_mut(), &feed.0);
+        OUTDATED_OVERVIEWS.delete(self.get_store_mut(), &feed.0);
     }
 
     fn refresh_stored_overview(&mut self, feed: TangleId) -> Result<FeedOverview> {
@@ -49,6 +52,7 @@ impl DeviceNode {
             Some((count, overview)) if count == read_count && overview.digest == digest => Ok(overview),
             _ => {
                 let record = (read_count, self.compute_overview(feed)?);
+                self.delete_overview(&feed);
                 OVERVIEWS.put(self.get_store_mut(), &feed.0, &record);
                 Ok(record.1)
             }

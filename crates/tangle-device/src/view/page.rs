@@ -16,7 +16,7 @@ impl DeviceNode {
         self.context.engine.set_foreground(feed);
         let sequence = self.get_store().get_last_sequence();
         if self.is_feed_followed(&feed) && !self.get_store().contains_tangle(&feed) {
-            return Ok(Page { posts: Vec::new(), has_more: false, sequence });
+            return Ok(Page { posts: Vec::new(), has_more: false, sequence, last_arrived_id: None });
         }
         let indexes =
             self.read_feed(feed, |reader| reader.read_graph(|graph| list_page_indexes(graph, cursor, limit + 1))?)?;
@@ -35,7 +35,8 @@ impl DeviceNode {
             if matches!(cursor, PageCursor::Before(_)) {
                 posts.reverse();
             }
-            Ok(Page { has_more: indexes.len() > posts.len(), posts, sequence })
+            let last_arrived_id = reader.read_graph(|graph| Some(graph.get_id(graph.len().checked_sub(1)?)))?;
+            Ok(Page { has_more: indexes.len() > posts.len(), posts, sequence, last_arrived_id })
         })
     }
 

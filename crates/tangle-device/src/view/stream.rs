@@ -6,7 +6,7 @@ use tangle_core::TangleId;
 use tangle_store::BarrierId;
 use tokio::sync::watch;
 
-use super::{EventBatch, PostEvent};
+use super::{EventBatch, EventCursor, PostEvent};
 use crate::{Device, DeviceNode, Error, Result};
 
 /// The messages of a [`Device`] in arrival order. It holds one batch at most, so a slow consumer costs no more memory.
@@ -22,36 +22,26 @@ pub struct PostStream {
 
 struct Cursor {
     feeds: Option<Vec<TangleId>>,
-    /// The last sequence number that a batch has covered.
-    sequence: u64,
+    /// The end of the last batch.
+    position: EventCursor,
     batch: Option<Result<EventBatch>>,
     /// Whether the device's thread has skipped a read because `batch` was occupied.
     is_behind: bool,
     awaited_feed: Option<TangleId>,
     /// `batch` is withheld until this is reached.
     barrier: Option<BarrierId>,
-    /// The node's count of deleted feeds at the last read.
-    deletion_count: Option<u64>,
-    /// The value of `sequence` at the first read with that count.
-    max_deleted_sequence: u64,
 }
 
 impl Cursor {
     /// Reads the next batch unless one is waiting or nothing has arrived. Returns whether a batch became available.
     fn read_batch(&mut self, node: &mut DeviceNode) -> bool {
-        let has_arrivals = node.get_store().get_last_sequence() > self.sequence
+        let has_arrivals = node.get_store().get_last_sequence() > self.position.sequence
             && !self.awaited_feed.is_some_and(|feed| node.expects_bodies(&feed));
         self.is_behind = has_arrivals;
         if !has_arrivals || self.batch.is_some() {
             return self.barrier.take_if(|barrier| node.is_barrier_reached(*barrier)).is_some();
         }
-        let deletion_count = Some(node.announced.deletion_count);
-        if std::mem::replace(&mut self.deletion_count, deletion_count) != deletion_count {
-            self.max_deleted_sequence = self.sequence;
-        }
-        let read = |node: &mut DeviceNode| {
-            node.read_event_batch(self.sequence, self.feeds.as_deref(), self.max_deleted_sequence)
-        };
+        let read = |node: &mut DeviceNode| node.list_events(self.position.clone(), self.feeds.as_deref());
         let Some(result) = tangle_store::Store::try_step(node, |node| node.read_with_barrier(read)) else {
             self.is_behind = false;
             return false;
@@ -61,11 +51,10 @@ impl Cursor {
         if let Ok(batch) = &batch {
             self.is_behind = batch.has_more;
             self.awaited_feed = batch.awaited_feed;
-            self.sequence = if batch.has_more || batch.awaited_feed.is_some() {
-                batch.sequence
-            } else {
-                node.get_store().get_last_sequence()
-            };
+            self.position = batch.cursor.clone();
+            if !batch.has_more && batch.awaited_feed.is_none() {
+                self.position.sequence = node.get_store().get_last_sequence();
+            }
         }
         self.batch = Some(batch);
         self.barrier.is_none()
@@ -77,15 +66,13 @@ fn lock_cursor(cursor: &Mutex<Cursor>) -> MutexGuard<'_, Cursor> {
 }
 
 impl PostStream {
-    /// Starts after the event with `after_sequence`, or with 0 at the start of the history. `None` selects all feeds.
-    pub fn new(device: Device, after_sequence: u64, feeds: Option<Vec<TangleId>>) -> Self {
+    /// Starts after the event with `cursor`, or with 0 at the start of the history. `None` selects all feeds.
+    pub fn new(device: Device, cursor: impl Into<EventCursor>, feeds: Option<Vec<TangleId>>) -> Self {
         let cursor = Arc::new(Mutex::new(Cursor {
             awaited_feed: None,
             barrier: None,
-            deletion_count: None,
-            max_deleted_sequence: after_sequence,
             feeds,
-            sequence: after_sequence,
+            position: cursor.into(),
             batch: None,
             is_behind: false,
         }));

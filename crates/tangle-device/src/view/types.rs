@@ -71,6 +71,8 @@ pub struct Page {
     pub has_more: bool,
     /// The arrival sequence number at the time of the page. Later posts are the events after it.
     pub sequence: u64,
+    /// The post of any kind that had arrived last in the feed at that time.
+    pub last_arrived_id: Option<PostId>,
 }
 
 /// What arrived.
@@ -91,6 +93,8 @@ pub enum EventKind {
 pub struct PostEvent {
     /// The position in the device's arrival order. It survives restarts.
     pub sequence: u64,
+    /// Resumes the events after this one.
+    pub cursor: super::EventCursor,
     pub kind: EventKind,
     /// The post as it is now, so a replayed event never has deleted text.
     pub post: RenderedPost,
@@ -100,8 +104,10 @@ pub struct PostEvent {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct EventBatch {
     pub events: Vec<PostEvent>,
-    /// The end of the range: the `after_sequence` of the next call.
+    /// The end of the range.
     pub sequence: u64,
+    /// The `cursor` of the next call.
+    pub cursor: super::EventCursor,
     pub has_more: bool,
     /// The feed of the next event, if that waits for a body which is on its way. An event is sent only once.
     pub awaited_feed: Option<TangleId>,

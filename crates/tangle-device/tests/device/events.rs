@@ -1,6 +1,7 @@
 //! The events of messages that are downloaded again, after leaving their feed or after a repair.
 
 use tangle_core::{PostId, Role, TangleId};
+use tangle_device::view::EventCursor;
 use tangle_device::view::EventKind::{self, Post, Update};
 use tangle_store::{Disk, FileName};
 use tangle_virtual::{HostId, Stop};
@@ -28,10 +29,10 @@ impl Fixture {
     }
 
     /// Returns the kinds of the events of `posts` after `cursor`, and advances it.
-    fn read_events(&mut self, cursor: &mut u64) -> Vec<EventKind> {
-        let batch = self.world.call(self.member, |node, _| node.list_events(*cursor, None)).unwrap();
+    fn read_events(&mut self, cursor: &mut EventCursor) -> Vec<EventKind> {
+        let batch = self.world.call(self.member, |node, _| node.list_events(cursor.clone(), None)).unwrap();
         self.world.network.run_for(ROUND_TRIP);
-        *cursor = batch.sequence;
+        *cursor = batch.cursor.to_string().parse().unwrap();
         batch.events.iter().filter(|event| self.posts.contains(&event.post.id)).map(|event| event.kind).collect()
     }
 
@@ -59,7 +60,7 @@ impl Fixture {
 #[test]
 fn a_message_that_was_unread_at_a_restart_gets_its_post_event_after_a_rejoin() {
     for (loses_unsynced_values, reads_before_rejoin) in [(false, false), (false, true), (true, false), (true, true)] {
-        let (mut fixture, mut cursor) = (Fixture::start(), 0);
+        let (mut fixture, mut cursor) = (Fixture::start(), EventCursor::default());
         fixture.publish_message();
         assert_eq!(fixture.read_events(&mut cursor), [Post]);
         fixture.publish_message();
@@ -82,28 +83,28 @@ fn a_stream_that_starts_after_the_deletion_gets_the_post_events_that_no_stream_h
     fixture.publish_message();
     fixture.restart_member(false);
     fixture.leave_feed();
-    let mut cursor = fixture.world.get_node(fixture.member).get_store().get_last_sequence();
+    let mut cursor = fixture.world.get_node(fixture.member).get_store().get_last_sequence().into();
     fixture.rejoin_feed();
     assert_eq!(fixture.read_events(&mut cursor), [Post]);
 }
 
 #[test]
 fn a_power_loss_during_the_first_read_after_the_deletion_repeats_no_post_event() {
-    let (mut fixture, mut cursor) = (Fixture::start(), 0);
+    let (mut fixture, mut cursor) = (Fixture::start(), EventCursor::default());
     fixture.publish_message();
     assert_eq!(fixture.read_events(&mut cursor), [Post]);
     fixture.leave_feed();
-    cursor = fixture.world.get_node(fixture.member).list_events(cursor, None).unwrap().sequence;
+    cursor = fixture.world.get_node(fixture.member).list_events(cursor, None).unwrap().cursor;
     fixture.restart_member(true);
     fixture.rejoin_feed();
     assert_eq!(fixture.read_events(&mut cursor), [Update]);
 }
 
 /// Returns a fixture whose feed is deleted, the cursor of a client that has read its message, and of one that has not.
-fn start_with_lagging_client() -> (Fixture, u64, u64) {
-    let (mut fixture, mut cursor) = (Fixture::start(), 0);
+fn start_with_lagging_client() -> (Fixture, EventCursor, EventCursor) {
+    let (mut fixture, mut cursor) = (Fixture::start(), EventCursor::default());
     fixture.read_events(&mut cursor);
-    let lagging_cursor = cursor;
+    let lagging_cursor = cursor.clone();
     fixture.publish_message();
     assert_eq!(fixture.read_events(&mut cursor), [Post]);
     fixture.restart_member(false);
@@ -119,10 +120,8 @@ fn only_the_client_that_missed_a_post_event_gets_it_after_a_rejoin() {
     assert_eq!(fixture.read_events(&mut cursor), [Update]);
 }
 
-/// An expected failure: journal/bugs/rejoin-skips-post-events.md.
 #[test]
-#[should_panic(expected = "the lagging client has no `post` event")]
-fn lagging_second_client_misses_post_events() {
+fn a_lagging_client_that_reads_past_the_deletion_gets_its_post_event() {
     let (mut fixture, mut cursor, mut lagging_cursor) = start_with_lagging_client();
     assert_eq!(fixture.read_events(&mut lagging_cursor), []);
     fixture.rejoin_feed();
@@ -132,7 +131,7 @@ fn lagging_second_client_misses_post_events() {
 
 #[test]
 fn a_rejoin_repeats_no_post_event_that_an_earlier_release_has_sent() {
-    let (mut fixture, mut cursor) = (Fixture::start(), 0);
+    let (mut fixture, mut cursor) = (Fixture::start(), EventCursor::default());
     fixture.publish_message();
     assert_eq!(fixture.read_events(&mut cursor), [Post]);
     fixture.world.network.stop_node(fixture.member, Stop::Kill);
@@ -146,27 +145,25 @@ fn a_rejoin_repeats_no_post_event_that_an_earlier_release_has_sent() {
     fixture.world.network.run_for(TIMEOUT);
     fixture.leave_feed();
     fixture.rejoin_feed();
-    fixture.read_events(&mut 0);
+    fixture.read_events(&mut 0.into());
     assert_eq!(fixture.read_events(&mut cursor), [Update]);
 }
 
-/// An expected failure: journal/bugs/rejoin-repeats-events-after-faults.md.
 #[test]
-#[should_panic(expected = "the `post` event is repeated")]
-fn rejoin_repeats_events_after_faults() {
-    let (mut fixture, mut cursor) = (Fixture::start(), 0);
+fn a_power_loss_and_another_clients_read_repeat_no_post_event() {
+    let (mut fixture, mut cursor) = (Fixture::start(), EventCursor::default());
     fixture.publish_message();
     assert_eq!(fixture.read_events(&mut cursor), [Post]);
     fixture.restart_member(true);
     fixture.leave_feed();
     fixture.rejoin_feed();
-    assert_eq!(fixture.read_events(&mut 0), [Post]);
+    assert_eq!(fixture.read_events(&mut 0.into()), [Post]);
     assert_eq!(fixture.read_events(&mut cursor), [Update], "the `post` event is repeated");
 }
 
 #[test]
 fn messages_that_a_repair_removed_get_their_events_after_a_crash() {
-    let (mut fixture, mut cursor) = (Fixture::start(), 0);
+    let (mut fixture, mut cursor) = (Fixture::start(), EventCursor::default());
     let Fixture { feed, member, .. } = fixture;
     fixture.read_events(&mut cursor);
     fixture.publish_message();
@@ -189,14 +186,15 @@ fn messages_that_a_repair_removed_get_their_events_after_a_crash() {
     world.network.run_for(TIMEOUT);
 
     // The first read renumbers the messages. The second finds that uncommitted.
-    world.get_node(member).list_events(cursor, None).unwrap();
-    let (batch, barrier) = world.get_node(member).read_with_barrier(|node| node.list_events(cursor, None)).unwrap();
-    assert!(batch.events.is_empty() && batch.sequence > cursor);
+    world.get_node(member).list_events(cursor.clone(), None).unwrap();
+    let (batch, barrier) =
+        world.get_node(member).read_with_barrier(|node| node.list_events(cursor.clone(), None)).unwrap();
+    assert!(batch.events.is_empty() && batch.sequence > cursor.sequence);
     if let Some(barrier) = barrier {
         world.network.request_flush(member);
         world.wait_until(member, |node| node.is_barrier_reached(barrier));
     }
-    cursor = batch.sequence;
+    cursor = batch.cursor;
     fixture.restart_member(false);
     assert_eq!(fixture.read_events(&mut cursor), [Post, Post]);
 }
