@@ -14,6 +14,7 @@ code of its time; [docs/](../docs) describes the present. [bugs/](bugs) has one 
 - [Getting a revocation past quotas](revocation-delivery.md)
 - [Cascades that name their causes](cascades.md)
 - [Long runs of linked identity posts](linked-identity-posts.md)
+- [Admitting the past of a live writer's post](live-writer-admission.md)
 - [Invites as state of the feed](shared-invites.md)
 - [The time by majority](clock-majority.md)
 - [Post format 2: a first page without the whole history](post-format-2.md)
@@ -64,6 +65,7 @@ code of its time; [docs/](../docs) describes the present. [bugs/](bugs) has one 
 - [How a device reconnects](device-reconnect.md)
 - [The CPU and memory of a device](device-cost.md)
 - [Keeping own posts safe when disks fail](outbox-audit.md)
+- [What an event ID remembers](event-cursors.md)
 - [How a command reaches the device](command-sessions.md)
 - [A device in a browser](browser-device.md)
 

@@ -10,7 +10,6 @@ Models that tested the fixes saw these. None has a short script or a traced caus
 | A restore left the outbox while its only copy was unreadable | One run |
 | With one home absent, two posts stayed unsaved for 20.5 s after healing | One of six runs |
 | An upgrade turned a `missing` post into `edited` without a `post_update` | One run |
-| The daemon does not start on a full disk with a directory of 7edd28b, which has no space reserved for `api.json` | One run |
 | `sync` finds no daemons of 0.1.1 on the local network | Seen on two commits |
 
 `tests/cases/lib/bad_sector.py` does not intercept `preadv2`, so cached reads bypass its fault outside tmpfs.

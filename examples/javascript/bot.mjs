@@ -49,10 +49,22 @@ function saveCursor(cursor) {
   renameSync(`${cursorFile}.tmp`, cursorFile);
 }
 
+/** Waits until the feed's earlier posts have been downloaded, since they arrive as events too. */
+async function waitForHistory() {
+  const { has_network: hasNetwork } = await (await callApi("/v1/status")).json();
+  while (hasNetwork && !(await (await callApi(`/v1/feeds/${feed}`)).json()).is_current) {
+    console.error("waiting until the feed is current");
+    await setTimeout(RETRY_DELAY_MS);
+  }
+}
+
 /** Handles events until the connection ends. The first run starts with the next post. */
 async function followFeed() {
   const postsPath = `/v1/feeds/${feed}/posts`;
-  if (!existsSync(cursorFile)) saveCursor((await (await callApi(`${postsPath}?limit=1`)).json()).event_cursor);
+  if (!existsSync(cursorFile)) {
+    await waitForHistory();
+    saveCursor((await (await callApi(`${postsPath}?limit=1`)).json()).event_cursor);
+  }
   const stream = await callApi(`/v1/events?feed=${feed}&after=${readFileSync(cursorFile, "utf8")}`);
   console.log("following");
   for await (const event of parseEvents(stream)) {

@@ -50,10 +50,21 @@ def save_cursor(cursor_file: Path, cursor: str) -> None:
     temporary_file.replace(cursor_file)
 
 
+def wait_for_history(api_file: Path, feed: str) -> None:
+    """Wait until the feed's earlier posts have been downloaded, since they arrive as events too."""
+    while True:
+        with call_api(api_file, "/v1/status") as status, call_api(api_file, f"/v1/feeds/{feed}") as summary:
+            if not json.load(status)["has_network"] or json.load(summary)["is_current"]:
+                return
+        print("waiting until the feed is current", file=sys.stderr)
+        time.sleep(RETRY_DELAY_S)
+
+
 def follow_feed(api_file: Path, feed: str, cursor_file: Path) -> None:
     """Handle events until the connection ends. The first run starts with the next post."""
     posts_path = f"/v1/feeds/{feed}/posts"
     if not cursor_file.exists():
+        wait_for_history(api_file, feed)
         with call_api(api_file, f"{posts_path}?limit=1") as response:
             save_cursor(cursor_file, json.load(response)["event_cursor"])
     with call_api(api_file, f"/v1/events?feed={feed}&after={cursor_file.read_text()}") as stream:

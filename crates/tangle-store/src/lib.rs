@@ -41,7 +41,7 @@ pub use event::{Arrival, BarrierId, IngestReport, OpenReport, Source, StoreEvent
 pub use job::{Job, JobResult, Lane};
 pub use options::StoreOptions;
 #[cfg(unix)]
-pub use private_file::{create_private_directory, write_secret_file};
+pub use private_file::{create_private_directory, inherit_owner, write_secret_file};
 pub use rows::RowReader;
 pub use salvage::IncompletePost;
 pub use store::Store;

@@ -1,8 +1,8 @@
 //! Files and directories that only their owner can read.
 
-use std::fs::{DirBuilder, File, Permissions};
+use std::fs::{DirBuilder, File, Metadata, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, fchown};
 use std::path::Path;
 
 pub(crate) const PRIVATE_FILE_MODE: u32 = 0o600;
@@ -27,10 +27,20 @@ pub fn write_secret_file(path: &Path, contents: &[u8]) -> io::Result<()> {
     create_private_directory(directory)?;
     let mut file =
         tempfile::Builder::new().permissions(Permissions::from_mode(PRIVATE_FILE_MODE)).tempfile_in(directory)?;
+    inherit_owner(file.as_file(), &directory.metadata()?)?;
     file.write_all(contents)?;
     file.as_file().sync_all()?;
     file.persist(path)?;
     File::open(directory)?.sync_all()
+}
+
+/// Gives the new `file` the owner of its `directory`, so that a command that root runs there does not lock that user out.
+pub fn inherit_owner(file: &File, directory: &Metadata) -> io::Result<()> {
+    if file.metadata()?.uid() != directory.uid() {
+        // Only root may do this. Any other user of the directory keeps its files.
+        let _ = fchown(file, Some(directory.uid()), Some(directory.gid()));
+    }
+    Ok(())
 }
 
 fn get_parent(path: &Path) -> &Path {

@@ -1,4 +1,5 @@
 # Requires: root
+# Variants: --no-reserve
 """On a full disk the daemon does not start and `tangle sync` does not run, so no app or page can read a post.
 
 Steps: a device's data directory is a small tmpfs in a private mount namespace. It publishes a post offline, and its
@@ -6,6 +7,7 @@ daemon stops. Another file fills the disk. Run `tangle sync`, and start the daem
 Expected: `sync` uploads the post, which needs no space, and the daemon starts.
 With the bug: both exit 1 with "cannot write api.json", and no relay has the post.
 --control leaves the disk's free space. Requires root.
+--no-reserve deletes the space that is reserved for api.json, which a directory of an earlier release lacks.
 """
 
 import ctypes
@@ -34,6 +36,8 @@ with Network(3) as network:
         author.publish_post(feed, "second")
         author.process.terminate()
         author.process.wait()
+        if "--no-reserve" in sys.argv:
+            (mount_point / "api.reserve").unlink()
         if "--control" not in sys.argv:
             file_system = os.statvfs(mount_point)
             (mount_point / "filler").write_bytes(bytes(file_system.f_bavail * file_system.f_frsize))

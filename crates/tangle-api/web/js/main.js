@@ -16,7 +16,7 @@ import { explainPairingLink } from "./recovery.js";
 import { refreshers, requestRefresh, setRefreshOutcomeHandler } from "./refresh.js";
 import { changeBanners, refreshChangeBanners } from "./revocations.js";
 import { renderSetup } from "./setup.js";
-import { clearSidebar, getDistinctName, openJoinForm, renderSidebar, showConnection, sidebar } from "./sidebar.js";
+import { clearSidebar, getDistinctNames, openJoinForm, renderSidebar, showConnection, sidebar } from "./sidebar.js";
 import { findLinkedTicket, removeLinkedTicket } from "./ticket.js";
 import { isRecoveryUnconfirmed, renderAccessWarning, renderRecoveryBanner } from "./warnings.js";
 
@@ -105,7 +105,8 @@ async function refreshPage() {
       ...accessWarnings.map((warning) => renderAccessWarning(warning, status, feeds)),
     ],
   );
-  if (feed && pane) feed.unread_count = await pane.refresh({ ...feed, name: getDistinctName(feed, feeds) }, status);
+  if (feed && pane)
+    feed.unread_count = await pane.refresh({ ...feed, name: getDistinctNames(feeds).get(feed.id) ?? "" }, status);
   renderSidebar(status, feeds, feed?.id);
   const unreadCount = feeds.reduce((sum, { unread_count }) => sum + unread_count, 0);
   document.title = unreadCount > 0 ? `(${unreadCount}) tangle` : "tangle";

@@ -38,12 +38,13 @@ export const sidebar = html(
 
 /** @type {(status: Status, feeds: Feed[], selectedId: string | undefined) => void} */
 export function renderSidebar(status, feeds, selectedId) {
+  const names = getDistinctNames(feeds);
   const entries = feeds
     .toSorted(
       (left, right) =>
         Math.sign(right.unread_count) - Math.sign(left.unread_count) || right.last_arrival - left.last_arrival,
     )
-    .map((feed) => ({ id: feed.id, name: getDistinctName(feed, feeds), unread_count: feed.unread_count }));
+    .map((feed) => ({ id: feed.id, name: names.get(feed.id) ?? "", unread_count: feed.unread_count }));
   renderIfChanged(feedList, [entries, selectedId], () =>
     entries.map((feed) => renderFeedLink(feed, feed.id === selectedId)),
   );
@@ -85,10 +86,19 @@ export function showConnection(text) {
   connectionText.classList.toggle("current", text === messages.connections.current);
 }
 
-/** @type {(feed: Feed, feeds: Feed[]) => string} Feeds with one name are numbered in the order of their IDs. */
-export function getDistinctName(feed, feeds) {
-  const namesakes = feeds.filter(({ name }) => name && name === feed.name);
-  return namesakes.length > 1 ? `${feed.name} (${namesakes.filter(({ id }) => id <= feed.id).length})` : feed.name;
+/** @param {Feed[]} feeds Returns their names by ID. Feeds with one name are numbered in the order of their IDs. */
+export function getDistinctNames(feeds) {
+  /** @type {Map<string, string[]>} */
+  const idsByName = new Map();
+  for (const { id, name } of feeds) {
+    if (!idsByName.has(name)) idsByName.set(name, []);
+    idsByName.get(name)?.push(id);
+  }
+  return new Map(
+    [...idsByName].flatMap(([name, ids]) =>
+      ids.sort().map((id, index) => [id, name && ids.length > 1 ? `${name} (${index + 1})` : name]),
+    ),
+  );
 }
 
 /** @param {Status} status */

@@ -129,8 +129,9 @@ pub(super) fn bind_previous_port(
         return Ok(bound);
     }
     let (transport, node_options) = bind_transport(secret_key, options)?;
-    if let Some(Err(error)) =
-        transport.get_listen_address().map(|address| std::fs::write(&path, format!("{}\n", address.port())))
+    if let Some(Err(error)) = transport
+        .get_listen_address()
+        .map(|address| tangle_store::write_secret_file(&path, format!("{}\n", address.port()).as_bytes()))
     {
         tracing::warn!(%error, "cannot record the listen port; this device's tickets will not outlast a restart");
     }

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{self, Read, Seek, SeekFrom};
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, fchown};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
@@ -176,18 +176,14 @@ fn get_write_options() -> OpenOptions {
     options
 }
 
-/// A new file gets the owner of `directory`, so that a command that root runs there does not lock that user out.
+/// A new file gets the owner of `directory`.
 fn open_or_create_file(directory: &File, path: &Path) -> io::Result<File> {
     // An existing name may be a link to any file, which must keep its owner.
     let file = match get_write_options().create_new(true).open(path) {
         Err(error) if error.kind() == io::ErrorKind::AlreadyExists => return get_write_options().open(path),
         result => result?,
     };
-    let owner = directory.metadata()?;
-    if file.metadata()?.uid() != owner.uid() {
-        // Only root may do this. Any other user of the directory keeps its files.
-        let _ = fchown(&file, Some(owner.uid()), Some(owner.gid()));
-    }
+    crate::inherit_owner(&file, &directory.metadata()?)?;
     Ok(file)
 }
 

@@ -14,7 +14,7 @@ use crate::context::Context;
 use crate::error::create_error;
 use crate::input::{join_ticket, read_stdin};
 use crate::output::format::{format_count, format_table, format_time, format_variant, quote_argument, shorten_id};
-use crate::output::{Progress, escape_line, print_to_stderr, write_bytes, write_line};
+use crate::output::{Progress, escape_line, is_stdout_discarded, print_to_stderr, write_bytes, write_line};
 use crate::session::{PeerOptions, Session, get_brief_options};
 
 const EXAMPLES: &str = "\
@@ -109,6 +109,13 @@ async fn create_identity(
     invite: Option<String>,
     context: &Context,
 ) -> anyhow::Result<()> {
+    if is_stdout_discarded() {
+        let message = "no identity was created, because stdout is closed or /dev/null, and its 24 words would be lost";
+        return Err(create_error(
+            message,
+            "let the command print them; for a throwaway identity, append `| cat >/dev/null`",
+        ));
+    }
     // A mistyped or expired invite must fail before the identity exists, so that the user can repeat the command.
     let invite_network = invite.as_deref().map(tangle_device::get_invite_network).transpose()?.flatten();
     let options = if invite.is_some() { get_brief_options(context) } else { DeviceOptions::offline() };

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use axum::http::Method;
 use tangle_api::types::{Feed, Post, PostPage, PostState};
+use tokio::sync::watch;
 
 use super::feed::REMOVAL_NOTE;
 use crate::context::Context;
@@ -63,14 +64,18 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
         session.catch_up().await?;
         let feed: Feed = session.client.get(&format!("/v1/feeds/{}", encode_component(&args.feed))).await?;
         let start = write_history(session, &feed, &args, write).await?;
-        let marked = session.client.call::<()>(Method::PUT, &format!("/v1/feeds/{}/read-marker", feed.id)).await;
+        let marked = mark_read(session, &feed, start.last_arrived_id.as_deref()).await;
         let mut notes = list_notes(session, &feed, &args).await?;
         notes.extend(marked.err().map(|error| format!("The posts were not marked as read: {error}")));
         if !args.follow {
             return Ok(notes);
         }
         notes.iter().for_each(|note| session.output.print_note(note));
-        print_arrivals(session, &feed, start).await.map(|()| Vec::new())
+        let (sender, receiver) = watch::channel(None);
+        tokio::select! {
+            result = print_arrivals(session, &feed, start, &sender) => result.map(|()| Vec::new()),
+            () = mark_printed_posts(session, &feed, receiver) => unreachable!("the sender outlives the loop"),
+        }
     };
     let read_until_signal = async |session: &Session| match args.follow.then(ShutdownSignal::install).transpose()? {
         Some(mut shutdown) => tokio::select! {
@@ -96,6 +101,8 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
 struct FollowStart {
     /// The event cursor of the first page.
     event_cursor: String,
+    /// The last post that had arrived then.
+    last_arrived_id: Option<String>,
     /// The posts of pages that were read after further arrivals, which the events may repeat.
     printed_ids: HashSet<String>,
 }
@@ -109,7 +116,11 @@ async fn write_history(
     let path = format!("/v1/feeds/{}/posts?limit={}", feed.id, args.limit);
     let mut page: PostPage =
         session.client.get(&format!("{path}{}", if args.all { "" } else { "&before=end" })).await?;
-    let mut start = FollowStart { event_cursor: page.event_cursor.clone(), printed_ids: HashSet::new() };
+    let mut start = FollowStart {
+        event_cursor: page.event_cursor.clone(),
+        last_arrived_id: page.last_arrived_id.take(),
+        printed_ids: HashSet::new(),
+    };
     // A page also ends at a size limit.
     while let remaining_count @ 1.. = (args.limit as usize).saturating_sub(page.posts.len())
         && let Some(previous) = page.previous.as_ref().filter(|_| !args.all)
@@ -150,6 +161,21 @@ async fn write_history(
     Ok(start)
 }
 
+async fn mark_read(session: &Session, feed: &Feed, last_id: Option<&str>) -> anyhow::Result<()> {
+    let Some(id) = last_id else { return Ok(()) };
+    session.client.call(Method::PUT, &format!("/v1/feeds/{}/read-marker?through={id}", feed.id)).await
+}
+
+/// Moves the read marker beside the printing, so that a backlog does not wait for a commit after each post.
+async fn mark_printed_posts(session: &Session, feed: &Feed, mut last_printed_id: watch::Receiver<Option<String>>) {
+    while last_printed_id.changed().await.is_ok() {
+        let id = last_printed_id.borrow_and_update().clone();
+        if let Err(error) = mark_read(session, feed, id.as_deref()).await {
+            tracing::debug!(%error, "the printed posts stay unread");
+        }
+    }
+}
+
 async fn list_notes(session: &Session, feed: &Feed, args: &Args) -> anyhow::Result<Vec<String>> {
     let omitted_count = if args.all { 0 } else { feed.post_count.saturating_sub(args.limit.into()) };
     let is_behind = !feed.is_current && session.get_status().await?.network.is_some();
@@ -172,7 +198,12 @@ async fn list_notes(session: &Session, feed: &Feed, args: &Args) -> anyhow::Resu
     Ok(notes.into_iter().filter_map(|(applies, note)| applies.then_some(note)).collect())
 }
 
-async fn print_arrivals(session: &Session, feed: &Feed, mut start: FollowStart) -> anyhow::Result<()> {
+async fn print_arrivals(
+    session: &Session,
+    feed: &Feed,
+    mut start: FollowStart,
+    last_printed_id: &watch::Sender<Option<String>>,
+) -> anyhow::Result<()> {
     let path = format!("/v1/events?feed={}&after={}", feed.id, encode_component(&start.event_cursor));
     let mut events = EventReader::new(session.client.open_stream(Method::GET, &path).await?);
     while let Some(event) = events.read_event().await {
@@ -180,6 +211,9 @@ async fn print_arrivals(session: &Session, feed: &Feed, mut start: FollowStart) 
             let post: Post = serde_json::from_str(&event.data)?;
             if event.name == "post_update" || !start.printed_ids.remove(&post.id) {
                 write_bytes_async((format_entry(&post, session.output)? + "\n").as_bytes()).await?;
+            }
+            if event.name == "post" {
+                last_printed_id.send_replace(Some(post.id));
             }
         } else if event.name == "key" {
             session

@@ -7,7 +7,10 @@ mod palette;
 mod progress;
 mod qr_code;
 
+use std::fs::File;
 use std::io::{ErrorKind, IsTerminal, Write};
+use std::os::fd::AsFd;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
 
 use serde::Serialize;
 
@@ -65,6 +68,14 @@ pub fn write_bytes(bytes: &[u8]) -> anyhow::Result<()> {
 pub async fn write_bytes_async(bytes: &[u8]) -> anyhow::Result<()> {
     let bytes = bytes.to_vec();
     tokio::task::spawn_blocking(move || write_bytes(&bytes)).await?
+}
+
+/// Tells whether stdout is the null device, to which Rust's runtime also connects a stdout that was closed.
+pub fn is_stdout_discarded() -> bool {
+    let stdout =
+        std::io::stdout().as_fd().try_clone_to_owned().and_then(|descriptor| File::from(descriptor).metadata());
+    let (Ok(stdout), Ok(null_device)) = (stdout, std::fs::metadata("/dev/null")) else { return false };
+    stdout.file_type().is_char_device() && stdout.rdev() == null_device.rdev()
 }
 
 /// Unlike `eprintln!`, does not panic when stderr is closed.

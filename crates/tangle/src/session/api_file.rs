@@ -4,13 +4,14 @@
 //! locks, so that no command loses its server halfway.
 
 use std::fs::{File, OpenOptions};
-use std::io::Write;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
+use tempfile::{NamedTempFile, TempPath};
 
 const FILE_NAME: &str = "api.json";
 /// Holds the disk space of `api.json` while that does not exist, so that a server can start on a full disk.
@@ -45,6 +46,8 @@ pub struct ApiLease {
 pub struct ApiFile {
     path: PathBuf,
     file: File,
+    /// The file that `path` links to, if the disk was full. Dropping it deletes that.
+    link_target: Option<TempPath>,
     is_temporary: bool,
 }
 
@@ -73,23 +76,44 @@ fn reserve_space(directory: &Path) {
 /// Overwrites in place, which keeps the file's block.
 fn write_reserve_file(directory: &Path, content: &[u8]) -> std::io::Result<File> {
     let path = directory.join(RESERVE_FILE_NAME);
-    let mut file = OpenOptions::new().write(true).create(true).truncate(false).mode(0o600).open(path)?;
-    file.set_permissions(std::fs::Permissions::from_mode(0o600))?;
+    let open_file = |is_new| OpenOptions::new().write(true).create_new(is_new).mode(0o600).open(&path);
+    let mut file = match open_file(false) {
+        Ok(file) if file.metadata()?.mode() & 0o077 == 0 => file,
+        // It is absent, belongs to another user, or is not private.
+        _ => {
+            let _ = std::fs::remove_file(&path);
+            let file = open_file(true)?;
+            tangle_store::inherit_owner(&file, &directory.metadata()?)?;
+            file
+        }
+    };
     file.write_all(content)?;
     file.set_len(content.len() as u64).map(|()| file)
+}
+
+/// Makes `path` a symbolic link, which needs no block, to a file outside the full disk.
+fn write_linked_file(path: &Path, content: &[u8]) -> std::io::Result<(File, Option<TempPath>)> {
+    let mut file = NamedTempFile::new_in(dirs::runtime_dir().unwrap_or_else(std::env::temp_dir))?;
+    file.write_all(content)?;
+    std::os::unix::fs::symlink(file.path(), path)?;
+    let (file, target) = file.into_parts();
+    Ok((file, Some(target)))
 }
 
 impl ApiFile {
     /// Writes the file atomically, with mode 0600. It is void after a crash, so it is not synced.
     pub fn create(directory: &Path, address: &ApiAddress) -> anyhow::Result<Self> {
-        let path = directory.join(FILE_NAME);
-        let write_file = || {
-            let file = write_reserve_file(directory, format!("{}\n", serde_json::to_string(address)?).as_bytes())?;
-            std::fs::rename(directory.join(RESERVE_FILE_NAME), &path)?;
-            anyhow::Ok(file)
+        let (path, content) = (directory.join(FILE_NAME), format!("{}\n", serde_json::to_string(address)?));
+        let result = match write_reserve_file(directory, content.as_bytes()) {
+            Err(error) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
+                write_linked_file(&path, content.as_bytes())
+            }
+            result => {
+                result.and_then(|file| std::fs::rename(directory.join(RESERVE_FILE_NAME), &path).map(|()| (file, None)))
+            }
         };
-        let file = write_file().with_context(|| format!("cannot write {}", path.display()))?;
-        Ok(Self { path, file, is_temporary: address.is_temporary })
+        let (file, link_target) = result.with_context(|| format!("cannot write {}", path.display()))?;
+        Ok(Self { path, file, link_target, is_temporary: address.is_temporary })
     }
 
     /// Waits until no command holds a lease, and then refuses new ones.
@@ -106,6 +130,7 @@ impl ApiFile {
             self.wait_for_leases().await;
         }
         let _ = std::fs::remove_file(&self.path);
+        drop(self.link_target);
         let deadline = Instant::now() + RELEASE_TIMEOUT;
         while !self.is_temporary && self.file.try_lock().is_err() && Instant::now() < deadline {
             tokio::time::sleep(RELEASE_POLL_INTERVAL).await;

@@ -1,7 +1,6 @@
 //! `page-origin.json`, which keeps the web page's address and its renewal key across restarts. A browser stores the
 //! page's drafts under that address.
 
-use std::io::Write;
 use std::net::SocketAddr;
 use std::path::Path;
 
@@ -29,12 +28,9 @@ pub async fn bind_listener(directory: &Path, address: SocketAddr) -> std::io::Re
     }
     let listener = TcpListener::bind(address).await?;
     let origin = PageOrigin { address: listener.local_addr()?, renewal_key: rand::random() };
-    let write_file = || {
-        let mut file = tempfile::NamedTempFile::new_in(directory)?;
-        writeln!(file, "{}", serde_json::to_string(&origin)?)?;
-        anyhow::Ok(file.persist(&path)?)
-    };
-    if let Err(error) = write_file() {
+    if let Err(error) =
+        tangle_store::write_secret_file(&path, format!("{}\n", serde_json::to_string(&origin)?).as_bytes())
+    {
         tracing::warn!(%error, "cannot record the API's address; an open page will not outlast a restart");
     }
     Ok((listener, origin.renewal_key))
