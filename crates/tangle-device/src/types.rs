@@ -231,6 +231,9 @@ pub struct FeedInvite<Ticket = String> {
     pub use_count: u32,
     pub is_withdrawn: bool,
     pub state: InviteState,
+    /// The identities that unsigned requests of version 0.1 name. Each gets the role only by an admin's own grant.
+    #[serde(default)]
+    pub unconfirmed_identities: Vec<IdentityId>,
 }
 
 /// Whether an invite admits further people. Of several states that apply, the last one counts.
@@ -246,7 +249,7 @@ pub enum InviteState {
 }
 
 /// The progress of a request to join a feed with an invite.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "state", rename_all = "snake_case")]
 pub enum JoinState {
     /// No admin's device has answered yet. The request is repeated, also after a restart.
@@ -267,6 +270,9 @@ pub struct JoinStatus {
     pub feed_name: String,
     #[serde(flatten)]
     pub state: JoinState,
+    /// Whether a pending request waits for the feed's download, at whose end a grant would be.
+    #[serde(default)]
+    pub is_downloading: bool,
     /// Why no relay is reachable, if that holds up a pending request.
     pub relay_error: Option<String>,
     /// Why the relays decline to serve this device, if that holds up a pending request.

@@ -1,5 +1,3 @@
-# Expected failure: a member's join is
-# Racy: the refusal must arrive before the partition ends
 """A newcomer who has been granted a role is refused with `invite_used_up` for good.
 
 Steps: in a partition, the owner admits and removes one person. On the other side, a newcomer asks with the same invite

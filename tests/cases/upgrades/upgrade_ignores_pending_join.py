@@ -3,14 +3,12 @@
 
 Steps: under 0.1.1 (TANGLE_OLD_BINARY), an admin creates an invite and stops. A newcomer asks to join, is told that
 the request is pending, and stops. The relays and the admin are upgraded, and the admin starts.
-Expected: the admin grants the role within 10 s, as 0.1.1 does after a restart.
-With the bug: the admin ignores the stored request. The newcomer must upgrade and connect, and an admin must then
-run again before the invite expires. CHANGELOG.md names no such step.
---control restarts 0.1.1 instead of upgrading.
+Expected: no device has signed that request, so the admin grants nothing by itself. It lists the identity within 15 s, and
+a grant by name admits the newcomer.
+With the bug: the admin ignores the stored request.
 """
 
 import os
-import sys
 import time
 
 import harness
@@ -34,12 +32,16 @@ with Network(3) as network:
         node.process.terminate()
         node.process.wait()
 
-    if "--control" not in sys.argv:
-        harness.find_binary = find_new_binary
+    harness.find_binary = find_new_binary
     for node in [*network.relays, admin]:
         node.start()
-    wait_until(
-        lambda: len(admin.call("GET", f"/feeds/{feed}/members")["members"]) == 2,
-        "the admin grants the pending request",
-        15,
-    )
+
+    def list_unconfirmed_identities() -> list[str]:
+        return admin.call("GET", f"/feeds/{feed}/invites")["invites"][0]["unconfirmed_identities"]
+
+    wait_until(lambda: list_unconfirmed_identities() == [newcomer.identity], "the admin lists the request", 15)
+    require(len(admin.call("GET", f"/feeds/{feed}/members")["members"]) == 1, "an unsigned request has a role")
+    admin.call("POST", f"/feeds/{feed}/grants", {"identities": [newcomer.identity], "role": "writer"})
+    wait_until(lambda: not list_unconfirmed_identities(), "the confirmed request is no longer listed")
+    newcomer.start()
+    wait_until(lambda: newcomer.get_feed(feed)["role"] == "writer", "the newcomer has the role", 15)

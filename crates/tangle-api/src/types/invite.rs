@@ -39,6 +39,9 @@ pub struct Invite {
     pub expires_at: u64,
     pub is_withdrawn: bool,
     pub state: InviteState,
+    /// The identities that unsigned requests of version 0.1 name. Each gets the role only by an admin's own grant.
+    #[serde(default)]
+    pub unconfirmed_identities: Vec<String>,
 }
 
 /// Whether an invite admits further people.
@@ -79,6 +82,9 @@ pub struct Join {
     /// Why the request was refused, as text and as a stable code such as `invite_expired`.
     pub detail: Option<String>,
     pub cause: Option<String>,
+    /// Whether a pending request waits for the feed's download, at whose end a grant would be.
+    #[serde(default)]
+    pub is_downloading: bool,
     /// Why no relay is reachable, if that holds up a pending request.
     pub relay_error: Option<String>,
     /// Why the relays decline to serve this device, if that holds up a pending request.

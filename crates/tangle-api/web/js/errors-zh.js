@@ -133,5 +133,6 @@ export const chineseErrors = {
   invite_issuer_revoked: () => "邀请人已不是管理员，或发出邀请的设备已被撤销。请向管理员索取新的邀请。",
   invite_predates_removal: () => "这个邀请早于你被移除或降级。请向管理员索取新的邀请。",
   join_key_not_allowed: () => "此设备已被撤销或只有应用权限，不能加入频道。请使用你的其他设备。",
+  invite_unavailable: () => "目前能联系到的管理员设备都无法使用这个邀请。请求仍然有效，也可以索取新的邀请。",
   join_cancelled: () => "管理员答复之前，你已退出该频道。如需加入，请再次输入邀请码。",
 };

@@ -93,7 +93,8 @@ function renderInvite(path, invite) {
 export function renderJoinBanner(join) {
   const name = isolateText(join.feed_name);
   if (join.state === "pending") {
-    const text = join.relay_error ? messages.joinUnreachable(name, join.relay_error) : messages.joinPending(name);
+    const progress = join.is_downloading ? messages.joinDownloading(name) : messages.joinPending(name);
+    const text = join.relay_error ? messages.joinUnreachable(name, join.relay_error) : progress;
     return html("p", { class: "banner" }, text);
   }
   const reason = translateError({

@@ -89,7 +89,7 @@ async function refreshPage() {
   const feed = feeds.find(({ id }) => id === selectedId);
   if (pane?.feedId !== feed?.id) replacePane(feed && new FeedPane(feed.id, status.identity));
   const warnings = listWarnings(status, feed);
-  // A refusal removes its feed from the list, so it is shown whichever feed is selected.
+  // A refusal can arrive much later, so it is shown whichever feed is selected.
   const shownJoins = joins.filter(
     (join) => join.state === "refused" || (join.state === "pending" && join.feed === feed?.id),
   );

@@ -92,6 +92,8 @@ export const english = {
   joinFeed: "Join a feed",
   inviteCode: "Invite code",
   /** @type {(feed: string) => string} */
+  joinDownloading: (feed) => `Downloading ${feed}. Your role follows its posts, once it is granted.`,
+  /** @type {(feed: string) => string} */
   joinPending: (feed) => `Waiting for an admin's device to let you into ${feed}.`,
   /** @type {(feed: string, error: string) => string} */
   joinUnreachable: (feed, error) =>

@@ -82,6 +82,7 @@ export const chinese = {
   join: "加入",
   joinFeed: "加入频道",
   inviteCode: "邀请码",
+  joinDownloading: (feed) => `正在下载「${feed}」。获得批准后，你的角色会在帖子之后到达。`,
   joinPending: (feed) => `正在等待管理员的设备批准你加入「${feed}」。`,
   joinUnreachable: (feed) =>
     `无法连接任何中继，加入「${feed}」的请求仍在等待。如果你已联网，邀请中的中继可能已被更换，请索取新的邀请。`,

@@ -96,6 +96,7 @@ export interface Join {
   state: "pending" | "joined" | "refused";
   detail: string | null;
   cause: string | null;
+  is_downloading: boolean;
   relay_error: string | null;
 }
 

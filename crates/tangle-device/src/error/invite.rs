@@ -54,5 +54,7 @@ define_error! {
         KeyNotAllowed => (Forbidden, "join_key_not_allowed"),
         #[error("the feed was left before an admin answered")]
         Cancelled => (Conflict, "join_cancelled"),
+        #[error("no admin's device that is reachable can use this invite now; the request stays valid, or ask for a new invite")]
+        Unavailable => (Conflict, "invite_unavailable"),
     }
 }

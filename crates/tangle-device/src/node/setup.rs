@@ -148,12 +148,12 @@ impl DeviceNode {
         store.copy_missed_revocations(usize::MAX, IMPORT_SOURCE);
         let mut context = Context::new(store, record.identity, secret_key, options.rng_seed)?;
         context.other_local_keys.extend(FORMER_KEYS.get(context.get_store()).unwrap_or_default());
+        let mut feed_list = super::feed_list::FeedList::load(context.get_store());
         let mut node = Self {
             apps: apps::Apps::load(&mut context),
             commits: Default::default(),
             parked_steps: Vec::new(),
             failed_steps: Default::default(),
-            feed_list: super::feed_list::FeedList::load(context.get_store()),
             subscriptions: Default::default(),
             outbox: super::outbox::Outbox::load(&mut context),
             audit: Default::default(),
@@ -166,7 +166,8 @@ impl DeviceNode {
             rename: super::rename::Rename::load(context.get_store()),
             gateway: gateway::Gateway::load(&mut context, options.is_online),
             peers: peer::Peers::load(&context, options.listen_addresses),
-            invites: invite::Invites::load(&mut context),
+            invites: invite::Invites::load(&mut context, &mut feed_list),
+            feed_list,
             deferred_events: crate::view::DeferredEvents::load(context.get_store_mut()),
             concealed_counts: Default::default(),
             announced: crate::view::AnnouncedMessages::load(context.get_store_mut()),

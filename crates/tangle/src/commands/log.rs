@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use axum::http::Method;
-use tangle_api::types::{Feed, Post, PostPage, PostState};
+use tangle_api::types::{Feed, JoinList, Post, PostPage, PostState};
 use tokio::sync::watch;
 
 use super::feed::REMOVAL_NOTE;
@@ -180,12 +180,20 @@ async fn list_notes(session: &Session, feed: &Feed, args: &Args) -> anyhow::Resu
     let omitted_count = if args.all { 0 } else { feed.post_count.saturating_sub(args.limit.into()) };
     let is_behind = !feed.is_current && session.get_status().await?.network.is_some();
     let is_unreadable = feed.role.is_none() && !feed.is_public;
+    let is_joining = is_unreadable && {
+        let JoinList { joins } = session.client.get("/v1/joins").await?;
+        joins.iter().any(|join| join.feed == feed.id && join.is_downloading)
+    };
     let notes = [
         (feed.post_count == 0 && !args.follow && !is_unreadable, "No posts yet.".to_owned()),
         (feed.is_removed, REMOVAL_NOTE.to_owned()),
         (
-            is_unreadable && !feed.is_removed,
+            is_unreadable && !feed.is_removed && !is_joining,
             "You have no role in this feed, so you get no new posts. An admin can grant one.".to_owned(),
+        ),
+        (
+            is_joining,
+            "The feed is still downloading, and your role follows its posts. `tangle sync` waits for that.".to_owned(),
         ),
         (omitted_count > 0, format!("{} not shown; --all prints them.", format_count(omitted_count, "earlier post"))),
         (feed.held_count > 0, format!("{} held until their ancestors arrive.", format_count(feed.held_count, "post"))),

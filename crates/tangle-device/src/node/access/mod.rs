@@ -122,11 +122,8 @@ impl DeviceNode {
         };
         let may_lack_grant = matches!(change, AccessChange::Leave { .. }) && !self.is_tangle_current(&tangle);
         let result = self.sign_access_change(now, change);
-        if may_lack_grant && result.is_ok() {
-            self.invites.record_stale_departure(&mut self.context, tangle);
-        }
         if is_departure && result.is_ok() {
-            self.invites.cancel_join(&mut self.context, tangle);
+            self.invites.joins.record_leave(&mut self.context, now, &mut self.feed_list, tangle, may_lack_grant);
         }
         self.propagate_changes(now);
         let Some(mut report) = result? else { return Ok(None) };

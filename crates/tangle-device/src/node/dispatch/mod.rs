@@ -156,9 +156,7 @@ impl DeviceNode {
             self.update_subscription(tangle);
         }
         self.access.notices.skip_left_feeds(&self.context, &self.feed_list);
-        while let Some(tangle) =
-            self.access.poll_changed_tangle().or_else(|| self.invites.departures.poll_changed_feed())
-        {
+        while let Some(tangle) = self.access.poll_changed_tangle().or_else(|| self.invites.joins.poll_changed_feed()) {
             self.update_subscription(tangle);
         }
         while let Some(tangle) = self.outbox.poll_changed_tangle() {
@@ -178,7 +176,7 @@ impl DeviceNode {
         let has_unsaved_posts = self.outbox.has_unsaved_posts(&tangle);
         let is_followed = self.is_tangle_followed(&tangle);
         let is_left = self.feed_list.is_left(&tangle) && self.get_store().contains_tangle(&tangle);
-        let goal = if is_left && !self.invites.departures.contains(&tangle) {
+        let goal = if is_left && !self.invites.joins.needs_feed(&tangle) {
             Some(Goal::Delete)
         } else {
             self.outbox.has_own_posts(&tangle).then_some(Goal::KeepOwnPostsSaved)
@@ -190,7 +188,7 @@ impl DeviceNode {
             let is_needed = has_unsaved_posts
                 || self.audit.is_uploading(&tangle)
                 || self.access.needs_tangle(&tangle)
-                || self.invites.departures.contains(&tangle)
+                || self.invites.joins.needs_feed(&tangle)
                 || self.invites.lookups.contains(&tangle);
             is_needed
                 .then_some(Purpose::Temporary)
@@ -270,8 +268,8 @@ impl DeviceNode {
 
     /// Returns whether the lookup of an identity log started or ended.
     fn flush_invites(&mut self, now: Time, io: &mut dyn Io) -> bool {
-        let Self { context, gateway, subscriptions, peers, invites, feed_list, .. } = self;
-        invites.flush(context, now, io, &Connectivity { gateway, subscriptions, peers }, feed_list);
+        let Self { context, gateway, subscriptions, peers, outbox, invites, feed_list, .. } = self;
+        invites.flush(context, now, io, &Connectivity { gateway, subscriptions, peers, outbox }, feed_list);
         let (addresses, lookups) = (invites.take_addresses(), invites.lookups.take_changes(now));
         if !addresses.is_empty() {
             addresses.into_iter().for_each(|(address, end_time)| peers.pin_address(now, address, end_time));
@@ -293,11 +291,11 @@ impl DeviceNode {
         }
         let (mailbox, message) = (*mailbox, message.to_vec());
         self.run_step(now, self.context.identity.id, "handle a mailbox message", move |node, now| {
-            let Self { context, gateway, subscriptions, peers, invites, .. } = node;
+            let Self { context, gateway, subscriptions, peers, outbox, invites, .. } = node;
             invites.handle_message(
                 context,
                 now,
-                &Connectivity { gateway, subscriptions, peers },
+                &Connectivity { gateway, subscriptions, peers, outbox },
                 route,
                 &mailbox,
                 &message,

@@ -7,15 +7,16 @@ use serde::{Deserialize, Serialize};
 use tangle_core::{Graph, Post, PostId, PrincipalError, PublicKey, TangleId};
 use tangle_store::Store;
 
+use super::intents::Intents;
 use crate::Result;
 use crate::error::FeedError;
 use crate::limits::MAX_FOLLOWED_FEEDS;
 use crate::node::values::Table;
 use crate::node::{Context, Plaintext};
 
-const SNAPSHOTS: Table<ListEntries> = Table::new("feed-list/2/");
-/// Its layout lacks the indexes of the leaves and of the ignored own follows. The list's posts give all of it again.
-const VERSION_1_SNAPSHOTS: Table<()> = Table::new("feed-list/1/");
+const SNAPSHOTS: Table<ListEntries> = Table::new("feed-list/3/");
+/// They were written without reading all kinds of records. The list's posts give all of it again.
+const OLD_SNAPSHOTS: [Table<()>; 2] = [Table::new("feed-list/1/"), Table::new("feed-list/2/")];
 /// The left feeds in which the person had a role again when this device deleted them.
 const FEEDS_WITH_ROLE: Table<()> = Table::new("left-feed-role/1/");
 /// A start reads at most this many posts of a list, and one more for each eight of its feeds.
@@ -96,10 +97,6 @@ impl super::FeedList {
         })?)
     }
 
-    pub fn is_followed_by_other_device(&self, context: &mut Context, feed: &TangleId) -> Result<bool> {
-        Ok(self.list_following_keys(context, feed)?.iter().any(|key| !context.is_local_key(key)))
-    }
-
     /// Fails if `new_count` more feeds would exceed the limit. It omits those that only revoked keys have followed, so
     /// that a thief cannot exhaust it.
     pub fn check_capacity(&self, context: &mut Context, new_count: usize) -> Result<()> {
@@ -176,6 +173,7 @@ impl ListEntries {
         &mut self,
         context: &mut Context,
         list: &TangleId,
+        intents: &mut Intents,
         changed_feeds: &mut Vec<TangleId>,
     ) -> Result<()> {
         let (end, mut is_outdated) =
@@ -185,16 +183,16 @@ impl ListEntries {
         }
         if is_outdated {
             let mut entries = Self::default();
-            entries.read_entries(context, list, end, changed_feeds)?;
+            entries.read_entries(context, list, end, intents, changed_feeds)?;
             *self = entries;
         }
-        self.read_entries(context, list, end, changed_feeds)?;
+        self.read_entries(context, list, end, intents, changed_feeds)?;
         if !self.has_locked_entries()
             && self.count - self.snapshot_count > MAX_SNAPSHOT_LAG + self.follows.len() as u32 / 8
         {
             self.snapshot_count = self.count;
             SNAPSHOTS.put(context.get_store_mut(), &list.0, self);
-            VERSION_1_SNAPSHOTS.delete(context.get_store_mut(), &list.0);
+            OLD_SNAPSHOTS.iter().for_each(|table| table.delete(context.get_store_mut(), &list.0));
         }
         Ok(())
     }
@@ -215,6 +213,7 @@ impl ListEntries {
         context: &mut Context,
         list: &TangleId,
         end: u32,
+        intents: &mut Intents,
         feeds: &mut Vec<TangleId>,
     ) -> Result<()> {
         while self.count < end {
@@ -229,6 +228,9 @@ impl ListEntries {
                 }
                 let Some(body) = plaintext.into_bytes() else { continue };
                 let (signer, is_own) = (&post.header().key, context.is_local_key(&post.header().key));
+                if intents.apply_body(context.get_store_mut(), *signer, &body) {
+                    continue;
+                }
                 let Some(entry) = Entry::decode(&body) else {
                     if !is_own && context.identity.log.get_principal(signer) != Err(PrincipalError::Revoked) {
                         crate::view::store_shared_repetition(context.get_store_mut(), signer, &body);

@@ -4,17 +4,21 @@
 //! the entries for that feed in its causal past. A device that cannot write to it yet keeps its changes locally.
 
 mod entries;
+mod intents;
 mod root;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use bytes::Bytes;
 use tangle_core::{Graph, KeyLevel, Kind, PrincipalError, PublicKey, TangleId};
 use tangle_store::{Store, StoreError};
 use tangle_sync::Time;
 
 pub(super) use self::entries::record_deleted_feed;
 use self::entries::{Action, Entry, ListEntries};
+use self::intents::Intents;
+pub(super) use self::intents::{Closure, IntentId, IntentKind, Record, find_closure};
 pub(super) use self::root::create_feed_list;
 use super::values::Table;
 use super::{Context, DeviceNode, take_due_timer};
@@ -44,6 +48,8 @@ pub(crate) struct FeedList {
     pub lists: Vec<TangleId>,
     /// Grows whenever `followed`, `lists` or `temporary_feeds` changes.
     pub generation: u64,
+    /// The requests to join and their cancellations.
+    pub(in crate::node) intents: Intents,
     /// The feeds that are not followed, and that the device syncs with direct peers for now.
     temporary_feeds: BTreeSet<TangleId>,
     entries: BTreeMap<TangleId, ListEntries>,
@@ -63,7 +69,7 @@ impl FeedList {
         let changes = PENDING_FOLLOWS.list(store).into_iter();
         let changes =
             changes.map(|(feed, action)| (TangleId::from_bytes(feed), LocalChange { action, position: None }));
-        Self { local_changes: changes.collect(), ..Self::default() }
+        Self { local_changes: changes.collect(), intents: Intents::load(store), ..Self::default() }
     }
 
     pub fn is_followed(&self, feed: &TangleId) -> bool {
@@ -83,6 +89,11 @@ impl FeedList {
 
     pub fn has_locked_entries(&self) -> bool {
         self.entries.values().any(ListEntries::has_locked_entries)
+    }
+
+    /// Tells whether the last read of the lists succeeded, and nothing waits to be posted.
+    pub fn is_read(&self) -> bool {
+        self.retry_time.is_none() && !self.is_parked
     }
 
     pub fn is_list(&self, tangle: &TangleId) -> bool {
@@ -164,7 +175,7 @@ impl FeedList {
         self.read_identity(context, &mut feeds);
         let results = Vec::from_iter(self.entries.iter_mut().map(|(list, entries)| {
             root::restore_root(context, *list)?;
-            entries.catch_up(context, list, &mut feeds)
+            entries.catch_up(context, list, &mut self.intents, &mut feeds)
         }));
         feeds.extend(self.local_changes.keys());
         let is_read = |(list, count)| self.entries.get(&list).is_none_or(|entries| entries.get_count() >= count);
@@ -178,7 +189,8 @@ impl FeedList {
             self.update_feed(context, feed);
         }
         let result: Result<()> = results.into_iter().collect();
-        if result.is_err() || self.local_changes.values().any(|change| change.position.is_none()) {
+        let has_unposted_entries = self.local_changes.values().any(|change| change.position.is_none());
+        if result.is_err() || has_unposted_entries || self.intents.has_unposted_records() {
             self.retry_time.get_or_insert_default();
         }
         result
@@ -201,6 +213,31 @@ impl FeedList {
         let unposted = self.local_changes.iter().filter(|(_, change)| is_read && change.position.is_none());
         for entry in Vec::from_iter(unposted.map(|(&feed, change)| Entry { feed, action: change.action })) {
             self.add_entry(context, now, entry);
+        }
+        if is_read {
+            self.post_records(context, now);
+        }
+    }
+
+    /// Applies `record` at once, and posts it after the entry for `feed`.
+    pub(in crate::node) fn add_record(&mut self, context: &mut Context, now: Time, feed: TangleId, record: Record) {
+        self.store_record(context, feed, record);
+        self.post_records(context, now);
+    }
+
+    /// Like [`add_record`](Self::add_record), but leaves the posting to the flush after the next refresh.
+    pub(in crate::node) fn store_record(&mut self, context: &mut Context, feed: TangleId, record: Record) {
+        let key = context.key;
+        self.intents.add_own_record(context.get_store_mut(), key, feed, record);
+        context.record_change();
+    }
+
+    fn post_records(&mut self, context: &mut Context, now: Time) {
+        for (hash, feed, body) in self.intents.list_unposted_records() {
+            let is_entry_posted = self.local_changes.get(&feed).is_none_or(|change| change.position.is_some());
+            if is_entry_posted && self.try_post_body(context, now, feed, body).is_some() {
+                self.intents.remove_unposted_record(context.get_store_mut(), &hash);
+            }
         }
     }
 
@@ -247,12 +284,7 @@ impl FeedList {
     /// It cannot fail, so an operation that ends with it applies wholly.
     fn add_entry(&mut self, context: &mut Context, now: Time, entry: Entry) {
         let Entry { feed, action } = entry;
-        let result = Store::try_step(context, |context| self.post_entry(context, now, entry));
-        self.is_parked |= result.is_none();
-        let position = result.and_then(|result| log_failure("write to the feed list", result)).unwrap_or_else(|| {
-            self.retry_time = Some(now.monotonic + READ_RETRY_INTERVAL);
-            None
-        });
+        let position = self.try_post_body(context, now, feed, entry.encode());
         match position {
             Some(_) => PENDING_FOLLOWS.delete(context.get_store_mut(), &feed.0),
             None => PENDING_FOLLOWS.put(context.get_store_mut(), &feed.0, &action),
@@ -261,12 +293,34 @@ impl FeedList {
         self.update_feed(context, feed);
     }
 
-    /// Returns `None` if the device's key cannot write to the list at present.
-    fn post_entry(&self, context: &mut Context, now: Time, entry: Entry) -> Result<Option<(TangleId, u32)>> {
-        let list = (self.find_deciding_list(&entry.feed).map(|(list, _)| list))
+    /// Like [`post_body`](Self::post_body), but schedules a retry after a failure.
+    fn try_post_body(
+        &mut self,
+        context: &mut Context,
+        now: Time,
+        feed: TangleId,
+        body: Bytes,
+    ) -> Option<(TangleId, u32)> {
+        let result = Store::try_step(context, |context| self.post_body(context, now, &feed, body));
+        self.is_parked |= result.is_none();
+        result.and_then(|result| log_failure("write to the feed list", result)).unwrap_or_else(|| {
+            self.retry_time = Some(now.monotonic + READ_RETRY_INTERVAL);
+            None
+        })
+    }
+
+    /// Posts `body` to the list that decides on `feed`. Returns `None` if the device's key cannot write to it at present.
+    fn post_body(
+        &self,
+        context: &mut Context,
+        now: Time,
+        feed: &TangleId,
+        body: Bytes,
+    ) -> Result<Option<(TangleId, u32)>> {
+        let list = (self.find_deciding_list(feed).map(|(list, _)| list))
             .or_else(|| self.lists.iter().copied().find(|list| context.get_store().contains_tangle(list)));
         let Some(list) = list.filter(|_| context.identity.is_live_device()) else { return Ok(None) };
-        match context.publish_bodies(now, list, None, Kind::Content, vec![entry.encode()]) {
+        match context.publish_bodies(now, list, None, Kind::Content, vec![body]) {
             Ok(_) => Ok(Some((list, context.get_store_mut().read_uncommitted_graph(&list, Graph::len)?))),
             Err(error) if error.get_kind() == ErrorKind::Forbidden => Ok(None),
             Err(error) => Err(error),
@@ -323,8 +377,11 @@ impl DeviceNode {
     /// Stops following `feed` on all of the person's devices. Its posts stay on disk, and own ones are still sent.
     pub fn unfollow_feed(&mut self, now: Time, feed: TangleId) -> Result<()> {
         let result = self.feed_list.unfollow(&mut self.context, now, feed);
+        if result.is_ok() {
+            self.invites.joins.record_leave(&mut self.context, now, &mut self.feed_list, feed, false);
+        }
         self.propagate_changes(now);
-        result.map(|()| self.invites.cancel_join(&mut self.context, feed))
+        result
     }
 
     /// Posts `records`, which are no entries, to the feed list for the person's other devices.

@@ -14,6 +14,7 @@ use tangle_sync::{Time, hash_mailbox_message};
 use super::Connectivity;
 use super::batch::answer_batch;
 use super::body::{InviteId, MAX_REQUESTS_PER_GRANT};
+use super::late_grants::LateGrants;
 use super::ledger::Ledger;
 use super::lookups::Lookups;
 use super::mailbox::{Mailboxes, Route};
@@ -71,6 +72,7 @@ pub(super) struct Answerer {
     next_timeout: Option<Duration>,
     /// Whether requests are left in their mailboxes.
     pub is_disabled: bool,
+    pub late_grants: LateGrants,
 }
 
 pub(super) fn get_standby_delay(record: &InviteRecord, key: &PublicKey) -> Duration {
@@ -86,6 +88,10 @@ pub(super) fn get_standby_delay(record: &InviteRecord, key: &PublicKey) -> Durat
 }
 
 impl Answerer {
+    pub fn new(late_grants: LateGrants) -> Self {
+        Self { late_grants, ..Self::default() }
+    }
+
     pub fn get_next_timeout(&self) -> Option<Duration> {
         self.next_timeout
     }
@@ -142,8 +148,9 @@ impl Answerer {
             let requests = self.take_due_requests(context, now, connectivity, ledger, id, &mut queue);
             if !requests.is_empty() {
                 // The requests of a batch that fails stay in their mailbox.
-                let answer =
-                    |context: &mut _| answer_batch(context, now, connectivity, ledger, mailboxes, id, &requests);
+                let answer = |context: &mut _| {
+                    answer_batch(context, now, connectivity, ledger, (mailboxes, &mut self.late_grants), id, &requests)
+                };
                 let Some(result) = tangle_store::Store::try_step(context, answer) else {
                     queue.requests.splice(..0, requests);
                     self.queues.insert(id, queue);

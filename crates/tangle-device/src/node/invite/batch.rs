@@ -6,8 +6,9 @@ use tangle_core::{Graph, IdentityId, KeyLevel, KeyProof, PostId, PublicKey, Veri
 use tangle_sync::{ControlMessage, MailboxRemoval, Time};
 
 use super::answer::{Dependency, QueuedRequest};
-use super::body::{GrantCause, InviteBody, InviteId, RequestTag, compute_request_tag};
+use super::body::{GrantCause, InviteBody, InviteId, compute_request_tag};
 use super::excess_uses::{ANSWERED_INVITES, count_competing_uses};
+use super::late_grants::LateGrants;
 use super::ledger::Ledger;
 use super::mailbox::{Mailboxes, Route};
 use super::message::{AdminKeys, Answer, JoinRequest};
@@ -20,8 +21,7 @@ use crate::{Contact, InviteState, JoinRefusal, Result};
 /// A request that a holder of the ticket signed.
 struct VerifiedRequest {
     departures: Vec<PostId>,
-    /// A request from version 0.1 has none.
-    reply_key: Option<PublicKey>,
+    reply_key: PublicKey,
     identity: IdentityId,
     /// All that the request and this device have of the identity log, ancestors first.
     identity_posts: Vec<VerifiedPost>,
@@ -35,7 +35,7 @@ pub(super) fn answer_batch(
     now: Time,
     connectivity: &Connectivity,
     ledger: &mut Ledger,
-    mailboxes: &mut Mailboxes,
+    (mailboxes, late_grants): (&mut Mailboxes, &mut LateGrants),
     id: InviteId,
     requests: &[QueuedRequest],
 ) -> Result<BTreeMap<usize, Dependency>> {
@@ -49,7 +49,7 @@ pub(super) fn answer_batch(
     let (mut admitted, mut answers, mut hashes) = (BTreeMap::new(), Vec::new(), Vec::new());
     for (index, queued) in requests.iter().enumerate() {
         if let Some(verified) = verify_request(context, record, &keys, &queued.message)?
-            && !verified.reply_key.is_some_and(|key| record.cancelled_keys.contains(&key))
+            && !record.cancelled_keys.contains(&verified.reply_key)
         {
             // The request's own copy of the log may predate the revocation of its key.
             let lacks_role = |graph: &Graph| graph.get_role(&verified.identity) < Some(record.terms.role);
@@ -69,21 +69,23 @@ pub(super) fn answer_batch(
             }
             let reply_key = verified.reply_key;
             let answer = decide_request(context, now, record, verified, &mut admitted)?;
-            answers.extend(reply_key.map(|reply_key| (queued.route, reply_key, answer)));
+            answers.push((queued.route, reply_key, answer));
         }
         hashes.push(queued.hash);
     }
     if !admitted.is_empty() {
         let identities = admitted.keys().copied().collect();
-        let (tags, posts): (Vec<_>, Vec<_>) = admitted.into_values().unzip();
-        // A request from version 0.1 has no tag.
-        let requests = tags.into_iter().collect::<Option<_>>().unwrap_or_default();
+        let (reply_keys, posts): (Vec<_>, Vec<_>) = admitted.into_values().unzip();
+        let requests = reply_keys.iter().map(compute_request_tag).collect();
         let (posts, cause) = (posts.concat(), GrantCause { invite: id, announcement: record.post, requests });
-        context.sign_posts(now, record.feed, None, |composer, graph| {
+        let ids = context.sign_posts(now, record.feed, None, |composer, graph| {
             let (announcement, body) =
                 (record.post.and_then(|post| graph.get_index(&post)), InviteBody::Use(cause.clone()).encode());
             composer.compose_grant_after(graph, identities, record.terms.role, &posts, body, announcement.as_slice())
         })?;
+        if connectivity.gateway.network.is_some() {
+            late_grants.add_grant(context, record, ids[0], reply_keys);
+        }
         ANSWERED_INVITES.put(context.get_store_mut(), &id, &());
         // The grant is stored, so a parked read must not repeat the batch. Each later decision refreshes the record too.
         tangle_store::Store::try_step(context, |context| ledger.refresh_record(context, id).map(drop)).transpose()?;
@@ -108,15 +110,6 @@ fn verify_request(
     keys: &AdminKeys,
     message: &[u8],
 ) -> Result<Option<VerifiedRequest>> {
-    if let Some((identity, excerpt)) =
-        record.get_legacy_rendezvous().and_then(|rendezvous| rendezvous.open_legacy_request(message))
-    {
-        let presented_posts = Contact::decode_excerpt(excerpt).unwrap_or_default();
-        let (_, identity_posts) = merge_identity_posts(context, record, identity, presented_posts)?;
-        let request =
-            VerifiedRequest { departures: Vec::new(), reply_key: None, identity, identity_posts, is_live_device: true };
-        return Ok(Some(request).filter(|request| !request.identity_posts.is_empty()));
-    }
     let opened = JoinRequest::open_message(keys, &record.terms.request_key, message);
     let Some(request) = opened.filter(|request| request.feed == record.feed) else { return Ok(None) };
     let presented_posts = Contact::decode_excerpt(request.identity_excerpt.clone()).unwrap_or_default();
@@ -126,7 +119,7 @@ fn verify_request(
     let (log, identity_posts) = merge_identity_posts(context, record, identity, presented_posts)?;
     let level = proof.authenticate(Some(&log)).map(|principal| principal.level);
     let is_live_device = matches!(level, Ok(KeyLevel::Standard | KeyLevel::Manage));
-    let (departures, reply_key) = (request.departures, Some(request.reply_key));
+    let (departures, reply_key) = (request.departures, request.reply_key);
     Ok(Some(VerifiedRequest { departures, reply_key, identity, identity_posts, is_live_device }))
 }
 
@@ -153,7 +146,7 @@ fn decide_request(
     now: Time,
     record: &InviteRecord,
     verified: VerifiedRequest,
-    admitted: &mut BTreeMap<IdentityId, (Option<RequestTag>, Vec<VerifiedPost>)>,
+    admitted: &mut BTreeMap<IdentityId, (PublicKey, Vec<VerifiedPost>)>,
 ) -> Result<Answer> {
     let VerifiedRequest { departures: named_departures, identity, identity_posts, is_live_device, reply_key } =
         verified;
@@ -182,7 +175,7 @@ fn decide_request(
             return Ok(Answer::Outdated { departures });
         }
         _ => {
-            admitted.insert(identity, (reply_key.as_ref().map(compute_request_tag), identity_posts));
+            admitted.insert(identity, (reply_key, identity_posts));
             return Ok(Answer::Accepted);
         }
     };

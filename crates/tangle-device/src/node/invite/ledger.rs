@@ -13,7 +13,7 @@ use super::message::open_cancellation;
 use super::policy::is_author_revoked;
 use super::record::InviteRecord;
 use crate::error::log_failure;
-use crate::limits::MAX_JOIN_CANCELLATIONS;
+use crate::limits::{MAX_INVITE_USES, MAX_JOIN_CANCELLATIONS};
 use crate::node::Context;
 use crate::node::values::Table;
 use crate::{InviteState, Result};
@@ -107,6 +107,18 @@ impl Ledger {
         let Some(reply_key) = open_cancellation(keys, message) else { return false };
         cancelled_keys.extend((cancelled_keys.len() < MAX_JOIN_CANCELLATIONS).then_some(reply_key));
         cancelled_keys.contains(&reply_key)
+    }
+
+    /// Returns whether `message` is a request from version 0.1 for the invite `id`. It only lists its identity for an admin.
+    pub fn apply_unsigned_request(&mut self, context: &mut Context, id: InviteId, message: &[u8]) -> bool {
+        let Some(record) = self.records.get_mut(&id) else { return false };
+        let identity = record.get_legacy_rendezvous().and_then(|rendezvous| rendezvous.open_legacy_request(message));
+        if let Some(identity) = identity.filter(|_| record.unconfirmed_identities.len() < MAX_INVITE_USES as usize)
+            && record.unconfirmed_identities.insert(identity)
+        {
+            context.record_change();
+        }
+        identity.is_some()
     }
 
     pub fn delete_records(&mut self, store: &mut Store, is_obsolete: impl Fn(&InviteRecord) -> bool) {

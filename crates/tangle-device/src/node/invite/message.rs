@@ -61,8 +61,8 @@ impl Rendezvous {
         (self.compute_authentication_code(&content) == code).then(|| postcard::from_bytes(&content).ok())?
     }
 
-    /// Returns the identity and the identity posts of a request to join from version 0.1, which no device has signed.
-    pub fn open_legacy_request(&self, message: &[u8]) -> Option<(IdentityId, Bytes)> {
+    /// Returns the identity that a request to join from version 0.1 names. No device has signed it.
+    pub fn open_legacy_request(&self, message: &[u8]) -> Option<IdentityId> {
         let (content, code) = message.split_last_chunk::<32>()?;
         let fields = content.strip_prefix(&[LEGACY_REQUEST_TAG])?;
         (self.compute_authentication_code(content) == *code).then(|| postcard::from_bytes(fields).ok())?

@@ -6,17 +6,19 @@
 //! `pairing` answers device invites, and `pairing_request` uses them.
 //!
 //! Feed invites are posts of their feed: `ledger` reads them, `sharing` gives their
-//! keys to the admins, `answer` and `batch` handle requests, and `join` makes them.
-//! `cancellations` cancels requests, and `departures` handles grants that arrive after the feed was left.
+//! keys to the admins, and `answer` and `batch` handle requests.
 //! `excess_uses` revokes the grants that turn out to exceed an invite's uses.
+//!
+//! `plan` is the rule for the person's own joins and leaves. `facts` reads its input, and `join` acts on its output.
 
 mod answer;
+mod attempt;
 mod batch;
 mod body;
-mod cancellations;
-mod departures;
 mod excess_uses;
+mod facts;
 mod join;
+mod late_grants;
 mod ledger;
 mod lookups;
 mod mailbox;
@@ -25,6 +27,9 @@ mod migration;
 mod operations;
 mod pairing;
 mod pairing_request;
+mod plan;
+#[cfg(test)]
+mod plan_tests;
 mod policy;
 mod record;
 mod sharing;
@@ -43,9 +48,9 @@ use tangle_core::{Role, TangleId};
 use tangle_sync::{ConnectionId, Io, MailboxId, Time};
 
 use self::answer::Answerer;
-use self::departures::Departures;
 use self::excess_uses::ExcessChecks;
 use self::join::Joins;
+use self::late_grants::LateGrants;
 use self::ledger::Ledger;
 use self::lookups::Lookups;
 use self::mailbox::Mailboxes;
@@ -54,6 +59,7 @@ use self::message::Answer;
 use self::pairing::DeviceInvites;
 pub use self::pairing_request::PairingGrant;
 pub(super) use self::pairing_request::PairingRequest;
+pub(super) use self::plan::Request;
 use self::record::InviteRecord;
 use self::sharing::KeySharing;
 pub use self::ticket::get_invite_network;
@@ -61,6 +67,7 @@ pub(super) use self::uses::{index_invited_grants, list_announcement_candidates};
 use super::Context;
 use super::feed_list::FeedList;
 use super::gateway::Gateway;
+use super::outbox::Outbox;
 use super::peer::Peers;
 use super::subscriptions::Subscriptions;
 use crate::error::log_failure;
@@ -76,6 +83,7 @@ pub(super) struct Connectivity<'a> {
     pub gateway: &'a Gateway,
     pub subscriptions: &'a Subscriptions,
     pub peers: &'a Peers,
+    pub outbox: &'a Outbox,
 }
 
 impl Connectivity<'_> {
@@ -106,26 +114,24 @@ pub(super) struct Invites {
     sharing: KeySharing,
     answerer: Answerer,
     excess_checks: ExcessChecks,
-    joins: Joins,
-    pub departures: Departures,
+    pub joins: Joins,
     mailboxes: Mailboxes,
     pub lookups: Lookups,
 }
 
 impl Invites {
-    pub fn load(context: &mut Context) -> Self {
+    pub fn load(context: &mut Context, feed_list: &mut FeedList) -> Self {
         let mut ledger = Ledger::load(context.get_store());
-        migration::migrate_records(context, &mut ledger);
+        migration::migrate_records(context, &mut ledger, feed_list);
         let mut sharing = KeySharing::default();
         ledger.iterate_records().for_each(|(_, record)| sharing.schedule_feed(record.feed, false));
         Self {
             device_invites: DeviceInvites::load(context.get_store()),
             ledger,
             sharing,
-            answerer: Answerer::default(),
+            answerer: Answerer::new(LateGrants::load(context.get_store())),
             excess_checks: ExcessChecks::load(context.get_store()),
             joins: Joins::load(context.get_store()),
-            departures: Departures::load(context.get_store()),
             mailboxes: Mailboxes::default(),
             lookups: Lookups::default(),
         }
@@ -136,6 +142,7 @@ impl Invites {
             self.ledger.retry_time,
             self.sharing.get_next_timeout(),
             self.answerer.get_next_timeout(),
+            self.answerer.late_grants.get_next_timeout(),
             self.joins.get_next_timeout(),
             self.mailboxes.get_next_timeout(),
             self.lookups.get_next_timeout(),
@@ -175,28 +182,9 @@ impl Invites {
     }
 
     /// Acts on committed control posts of `feed` from other devices.
-    pub fn handle_control_posts(&mut self, context: &mut Context, feed: TangleId) -> Result<()> {
+    pub fn handle_control_posts(&mut self, context: &Context, feed: TangleId) {
         self.excess_checks.schedule_feed(context.get_store(), &self.ledger, feed);
-        self.joins.handle_control_posts(context, feed)
-    }
-
-    /// Ends a pending join, because this device's user has left or unfollowed `feed`.
-    pub fn cancel_join(&mut self, context: &mut Context, feed: TangleId) {
-        self.joins.cancel_join(context, feed);
-        self.record_cancelled_requests(context);
-    }
-
-    /// Notes that the person has left `feed` while the device may have lacked a grant.
-    pub fn record_stale_departure(&mut self, context: &mut Context, feed: TangleId) {
-        self.departures.update_departure(context, feed, |departure| departure.may_lack_grant = true);
-    }
-
-    fn record_cancelled_requests(&mut self, context: &mut Context) {
-        for (feed, expires_ms) in self.joins.cancelled_requests.drain(..) {
-            self.departures.update_departure(context, feed, |departure| {
-                departure.request_expires_ms = departure.request_expires_ms.max(Some(expires_ms))
-            });
-        }
+        self.joins.schedule_feed(feed);
     }
 
     /// Repeats the requests and watches, which the lost home may have been the only one to get.
@@ -210,6 +198,7 @@ impl Invites {
     }
 
     pub fn handle_following_change(&mut self, context: &mut Context, feed: TangleId) {
+        self.joins.schedule_feed(feed);
         if self.ledger.iterate_feed_records(feed).next().is_some() {
             // The store may drop a feed that is not followed.
             self.ledger.handle_renumbering(context.get_store_mut(), feed);
@@ -227,7 +216,8 @@ impl Invites {
         message: &[u8],
     ) {
         if let Some(id) = self.ledger.find_by_mailbox(mailbox) {
-            if !self.ledger.apply_cancellation(id, message) {
+            if !self.ledger.apply_cancellation(id, message) && !self.ledger.apply_unsigned_request(context, id, message)
+            {
                 self.answerer.add_request(now, id, route, message);
             }
             return;
@@ -268,8 +258,7 @@ impl Invites {
         self.excess_checks.flush(context, now, connectivity, &mut self.ledger);
         self.sharing.flush(context, now, connectivity, &mut self.ledger);
         self.joins.flush(context, now, io, connectivity, feed_list);
-        self.record_cancelled_requests(context);
-        self.departures.flush(context, now, connectivity, feed_list);
+        self.answerer.late_grants.flush(context, now, io, connectivity);
         let gateway = connectivity.gateway.get_trusted_connection();
         let changes = [&mut self.device_invites.has_changed, &mut self.ledger.has_changed, &mut self.joins.has_changed];
         if changes.map(std::mem::take).contains(&true) || self.mailboxes.are_watches_due(now, gateway) {

@@ -8,6 +8,7 @@ use tangle_sync::Time;
 
 use super::body::InviteBody;
 use super::is_admin_device;
+use super::policy::is_excluded;
 use super::record::InviteRecord;
 use super::ticket::{FeedOffer, FeedTicket, Rendezvous};
 use crate::limits::{MAX_INVITE_LIFETIME, MAX_INVITE_USES, MAX_OPEN_INVITES};
@@ -65,7 +66,17 @@ impl DeviceNode {
         let mut invites = Vec::new();
         for id in Vec::from_iter(records.map(|(id, _)| id)) {
             let record = ledger.refresh_record(context, id)?;
-            invites.push(record.describe_invite(now_ms, record.ticket.as_ref().map(FeedTicket::encode)));
+            let mut invite = record.describe_invite(now_ms, record.ticket.as_ref().map(FeedTicket::encode));
+            if invite.state == InviteState::Open {
+                invite.unconfirmed_identities = context.get_store_mut().read_graph(&feed, |graph| {
+                    let identities = record.unconfirmed_identities.iter().copied();
+                    let may_join = |identity: &_| {
+                        graph.get_role(identity) < Some(invite.role) && !is_excluded(graph, record, identity)
+                    };
+                    identities.filter(may_join).collect()
+                })?;
+            }
+            invites.push(invite);
         }
         invites.sort_by_key(|invite| invite.expires_ms);
         Ok(invites)
@@ -110,8 +121,7 @@ impl DeviceNode {
 
     /// Tells whether the device is fetching a feed that was left, in which the person may have a role to give up.
     pub fn is_checking_departures(&self) -> bool {
-        let is_awaited = |feed| !self.subscriptions.is_synced(feed) && self.subscriptions.get_refusal(feed).is_none();
-        self.is_relay_expected() && self.invites.departures.iterate_feeds().any(is_awaited)
+        self.is_relay_expected() && self.invites.joins.is_checking_feeds(&self.subscriptions)
     }
 
     /// Adopts the invite's network if the device has none, follows its feed and asks for the role. Returns the feed.
@@ -159,7 +169,12 @@ impl DeviceNode {
         let refusal = self.gateway.get_refusal().filter(|_| is_cut_off);
         let error = self.gateway.get_last_error().filter(|_| is_cut_off && refusal.is_none());
         let relay_refusal = refusal.map(|refusal| refusal.reason.clone());
-        Some(JoinStatus { relay_error: error.map(str::to_owned), relay_refusal, ..join })
+        // A grant follows its ancestors.
+        let is_downloading = join.state == JoinState::Pending
+            && self.gateway.is_connected()
+            && self.subscriptions.is_syncing(feed)
+            && !self.get_store().get_committed_log(feed).is_empty();
+        Some(JoinStatus { is_downloading, relay_error: error.map(str::to_owned), relay_refusal, ..join })
     }
 
     /// Forgets the join of `feed`, which must have ended.

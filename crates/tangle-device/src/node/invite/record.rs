@@ -45,6 +45,9 @@ pub(super) struct InviteRecord {
     /// The reply keys of the cancelled requests. The cancellations stay in the mailbox, so each run receives them again.
     #[serde(skip)]
     pub cancelled_keys: BTreeSet<PublicKey>,
+    /// The identities that the unsigned requests of version 0.1 name. Those stay in their mailbox too.
+    #[serde(skip)]
+    pub unconfirmed_identities: BTreeSet<IdentityId>,
 }
 
 impl InviteRecord {
@@ -69,6 +72,7 @@ impl InviteRecord {
             admitted: BTreeSet::new(),
             scanned_count: 0,
             cancelled_keys: BTreeSet::new(),
+            unconfirmed_identities: BTreeSet::new(),
         }
     }
 
@@ -180,6 +184,7 @@ impl InviteRecord {
             use_count: self.count_uses(),
             is_withdrawn: self.state == InviteState::Withdrawn,
             state: self.get_state(now_ms),
+            unconfirmed_identities: Vec::new(),
         }
     }
 }

@@ -11,11 +11,16 @@ use super::ticket::{FeedOffer, FeedTicket, Rendezvous};
 use super::*;
 use crate::JoinRefusal;
 
+fn load_invites(context: &mut Context) -> Invites {
+    Invites::load(context, &mut FeedList::default())
+}
+
 /// Passes `message` in `mailbox` to `invites`, and returns what they send after the commit.
 fn deliver_message(invites: &mut Invites, context: &mut Context, mailbox: &MailboxId, message: &[u8]) -> RecordingIo {
     let (now, mut io) = (Time::default(), RecordingIo::default());
     let (gateway, peers) = (Gateway::load(context, false), Peers::load(context, Vec::new()));
-    let connectivity = Connectivity { gateway: &gateway, subscriptions: &Subscriptions::default(), peers: &peers };
+    let (subscriptions, outbox) = (&Subscriptions::default(), &Outbox::load(context));
+    let connectivity = Connectivity { gateway: &gateway, subscriptions, peers: &peers, outbox };
     let mut feed_list = FeedList::load(context.get_store());
     feed_list.refresh(context).unwrap();
     invites.handle_message(context, now, &connectivity, Route::Peer(CONNECTION), mailbox, message);
@@ -34,7 +39,7 @@ fn announce_invite(context: &mut Context, migrated_use_count: Option<u32>) -> Fe
     let ticket = FeedTicket { offer, answer_key: answer_key.public_key() };
     let mut record = InviteRecord::from_ticket(context, ticket.clone(), answer_key, 1);
     record.terms.migrated_use_count = migrated_use_count;
-    Invites::load(context).ledger.announce_invite(context, Time::default(), record).unwrap();
+    load_invites(context).ledger.announce_invite(context, Time::default(), record).unwrap();
     context.commit_for_test();
     ticket
 }
@@ -67,7 +72,7 @@ fn an_invite_admits_up_to_its_use_count_across_reloads() {
     let ticket = announce_invite(context, None);
     let acceptances = [2, 2].map(|seed| (seed, (Answer::Accepted, Some(Role::Writer))));
     for (seed, expected) in acceptances.into_iter().chain(once((3, (JoinRefusal::UsedUp.into(), None)))) {
-        assert_eq!(request_role(&mut Invites::load(context), context, &ticket, seed), expected);
+        assert_eq!(request_role(&mut load_invites(context), context, &ticket, seed), expected);
     }
 }
 
@@ -78,7 +83,7 @@ fn request_role_unsigned(migrated_use_count: Option<u32>) -> Option<Role> {
     let content = crate::node::values::encode_record(&(3_u8, other.id, &other.encoded_log));
     let code = blake3::keyed_hash(&blake3::derive_key("tangle v1 invite authentication", &rendezvous.secret), &content);
     let message = [&content[..], code.as_bytes()].concat();
-    deliver_message(&mut Invites::load(context), context, &rendezvous.get_request_mailbox(), &message);
+    deliver_message(&mut load_invites(context), context, &rendezvous.get_request_mailbox(), &message);
     context.get_store_mut().read_graph(&feed, |graph| graph.get_role(&other.id)).unwrap()
 }
 
@@ -87,9 +92,7 @@ fn a_new_invite_admits_no_unsigned_request() {
     assert_eq!(request_role_unsigned(None), None);
 }
 
-/// An expected failure: journal/bugs/old-invite-admits-unsigned-request.md.
 #[test]
-#[should_panic(expected = "an identity that did not ask has a role")]
-fn old_invite_admits_unsigned_request() {
+fn an_old_invite_admits_no_unsigned_request() {
     assert_eq!(request_role_unsigned(Some(0)), None, "an identity that did not ask has a role");
 }

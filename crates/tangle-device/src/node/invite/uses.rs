@@ -33,14 +33,13 @@ pub(in crate::node) fn list_announcement_candidates(graph: &Graph, post: &Verifi
     candidates
 }
 
-/// Tells whether `post` is a grant for an invite with one of `request_keys`.
-pub(super) fn is_grant_for_request(graph: &Graph, post: &VerifiedPost, request_keys: &[PublicKey]) -> bool {
+/// Tells whether `post` is a grant for an invite with `request_key`.
+pub(super) fn is_grant_for_request(graph: &Graph, post: &VerifiedPost, request_key: &PublicKey) -> bool {
     let announcer_keys = list_announcement_candidates(graph, post).into_iter().map(|index| graph.get_author(index).1);
     // The issuer of a migrated invite may sign `post` before the announcement.
-    announcer_keys.chain([post.header().key]).any(|issuer_key| {
-        let compute_id = |key| compute_invite_id(&graph.tangle(), &issuer_key, key);
-        request_keys.iter().any(|key| find_used_invite(post) == Some(compute_id(key)))
-    })
+    let mut issuer_keys = announcer_keys.chain([post.header().key]);
+    issuer_keys
+        .any(|issuer_key| find_used_invite(post) == Some(compute_invite_id(&graph.tangle(), &issuer_key, request_key)))
 }
 
 /// Maps the entries of the grants that answer invites to those of the committed announcements.

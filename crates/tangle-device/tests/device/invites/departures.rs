@@ -52,10 +52,8 @@ fn a_newcomer_who_left_gives_up_a_grant_that_arrives_after_the_expiry() {
     check_late_grant(false);
 }
 
-/// An expected failure: journal/bugs/cancelled-join-uses-up-invite.md.
 #[test]
-#[should_panic(expected = "the person who left has a role")]
-fn late_grant_outlasts_cancelled_join() {
+fn a_person_who_left_a_public_feed_deletes_it_and_gives_up_a_grant_that_arrives_after_the_expiry() {
     check_late_grant(true);
 }
 
@@ -74,7 +72,10 @@ fn check_late_grant(is_public: bool) {
     world.set_online(owner, false);
     cancel_join(&mut world, newcomer, feed, true);
     world.network.run_for(2 * LIFETIME);
+    assert!(world.get_node(newcomer).get_store().get_committed_log(&feed).is_empty());
+    world.restart_device(newcomer, true);
     reconnect_device(&mut world, owner);
+    assert_eq!(world.call(owner, |node, now| node.list_feed_invites(now, feed)).unwrap()[0].use_count, 1);
     assert_eq!(find_role(&mut world, owner, feed, newcomer), None, "the person who left has a role");
 }
 
@@ -197,10 +198,8 @@ fn a_cancelled_request_keeps_the_role_from_another_devices_invite() {
     }
 }
 
-/// An expected failure: journal/bugs/leave-keeps-other-devices-request.md.
 #[test]
-#[should_panic(expected = "the role from the later request is gone")]
-fn cancelled_requests_remove_rejoined_member() {
+fn cancelled_requests_keep_the_role_from_a_request_that_the_leave_did_not_observe() {
     let (mut world, owner, feed, phone, ticket) = start_pending_join();
     let laptop = add_synced_device(&mut world, phone);
     assert_eq!(use_invite(&mut world, laptop, &ticket), Ok(JoinState::Pending));
@@ -214,7 +213,7 @@ fn cancelled_requests_remove_rejoined_member() {
 }
 
 #[test]
-fn the_refusal_of_a_repeated_request_unfollows_only_without_another_devices_request() {
+fn the_refusal_of_a_repeated_request_does_not_unfollow() {
     for has_other_request in [false, true] {
         let (mut world, owner, feed, phone, ticket) = start_pending_join();
         let laptop = add_synced_device(&mut world, phone);
@@ -226,7 +225,7 @@ fn the_refusal_of_a_repeated_request_unfollows_only_without_another_devices_requ
         assert_eq!(use_invite(&mut world, phone, &ticket), Ok(JoinState::Pending));
         world.network.run_for(LIFETIME);
         assert_eq!(get_join_state(&mut world, phone), create_refusal(JoinRefusal::Expired));
-        assert_eq!(world.get_node(laptop).is_feed_followed(&feed), has_other_request);
+        assert!(world.get_node(laptop).is_feed_followed(&feed));
     }
 }
 
@@ -250,10 +249,8 @@ fn leaving_gives_up_the_grant_for_a_stopped_devices_earlier_request() {
 }
 
 #[test]
-fn leaving_gives_up_the_grant_for_a_replaced_request_of_an_earlier_release() {
+fn leaving_gives_up_the_grant_for_a_replaced_request() {
     let (mut world, owner, feed, phone, _) = start_pending_join();
-    let record_key = [b"request-keys/1/".as_slice(), feed.as_bytes()].concat();
-    world.call(phone, |node, _| node.get_store_mut().delete_value(&record_key));
     let ticket = issue_invite(&mut world, owner, feed, 1);
     assert_eq!(use_invite(&mut world, phone, &ticket), Ok(JoinState::Pending));
     cancel_join(&mut world, phone, feed, true);
@@ -275,7 +272,8 @@ fn leaving_gives_up_a_grant_that_does_not_link_its_announcement() {
     world.publish(owner, feed, 1).unwrap();
     crate::revocations::sign_directly(&mut world, owner, &secret_key, feed, |composer, graph| {
         let grant = graph.get_control_post(graph.list_role_changes(&member)[0]).unwrap();
-        let body = grant.body().bytes_or_empty().to_vec().into();
+        let body = tangle_core::ClearBody::decode(grant.body().bytes_or_empty()).unwrap();
+        let body = tangle_core::ClearBody { data: &body.data[..32], ..body }.encode();
         composer.compose_grant_after(graph, [identity].into(), Role::Writer, &[], body, &[]).unwrap()
     });
     world.network.run_for(TIMEOUT);
@@ -320,10 +318,75 @@ fn a_standard_device_stops_checking_a_left_feed_whose_role_it_cannot_give_up() {
     assert!(!world.get_node(laptop).get_store().contains_tangle(&feed));
 }
 
-/// An expected failure: journal/bugs/standard-device-keeps-late-grant.md.
 #[test]
-#[should_panic(expected = "the person who left has a role")]
-fn standard_device_keeps_late_grant() {
+fn a_manage_device_gives_up_the_grant_for_a_request_that_a_standard_device_cancelled() {
     let (mut world, owner, feed, laptop) = grant_after_standard_device_left();
     assert_eq!(find_role(&mut world, owner, feed, laptop), None, "the person who left has a role");
+}
+
+/// Counts the `revoke` posts of `feed`.
+fn count_revocations(world: &mut World, host: HostId, feed: TangleId) -> usize {
+    let count_posts = |graph: &tangle_core::Graph| {
+        graph.iterate_control_posts(0..graph.len()).filter(|post| post.kind().name() == "revoke").count()
+    };
+    world.get_node(host).get_store_mut().read_graph(&feed, count_posts).unwrap()
+}
+
+#[test]
+fn one_of_the_other_manage_devices_gives_up_the_grant_after_the_leaving_device_is_lost() {
+    let (mut world, owner, feed, phone, _) = start_pending_join();
+    let laptops = [(); 2].map(|()| pair_device_with_level(&mut world, phone, KeyLevel::Manage, 0));
+    world.network.run_for(TIMEOUT);
+    [phone, laptops[0], laptops[1]].into_iter().for_each(|host| world.set_online(host, false));
+    reconnect_device(&mut world, owner);
+    cancel_join(&mut world, phone, feed, true);
+    world.sync_directly(phone, laptops[0]).unwrap();
+    world.network.stop_node(phone, Stop::PowerLoss);
+    assert_eq!(find_role(&mut world, owner, feed, laptops[0]), Some(Role::Writer));
+    laptops.into_iter().for_each(|host| world.set_online(host, true));
+    world.network.run_for(TIMEOUT);
+    assert_eq!(find_role(&mut world, owner, feed, laptops[0]), None);
+    assert_eq!(count_revocations(&mut world, owner, feed), 1);
+}
+
+#[test]
+fn a_standard_device_that_lacks_the_feed_cannot_end_a_role_by_leaving() {
+    let (mut world, owner, feed) = start_feed();
+    let (ticket, phone) = (issue_invite(&mut world, owner, feed, 1), world.add_person());
+    let laptop = add_synced_device(&mut world, phone);
+    world.set_online(laptop, false);
+    assert_eq!(use_invite(&mut world, phone, &ticket), Ok(JOINED));
+    world.call(laptop, |node, now| node.follow_feed(now, feed)).unwrap();
+    cancel_join(&mut world, laptop, feed, true);
+    world.call(phone, |node, now| node.unfollow_feed(now, feed)).unwrap();
+    reconnect_device(&mut world, laptop);
+    assert_eq!(find_role(&mut world, owner, feed, phone), Some(Role::Writer));
+}
+
+#[test]
+fn a_leave_that_a_power_loss_undoes_has_not_cancelled_the_request() {
+    let (mut world, owner, feed, newcomer, _) = start_pending_join();
+    world.network.set_disk_delay(newcomer, Duration::from_secs(1));
+    world.call(newcomer, |node, now| node.leave_feed(now, feed)).unwrap();
+    world.network.run_for(Duration::from_millis(500));
+    world.network.set_disk_delay(newcomer, Duration::ZERO);
+    world.restart_device(newcomer, true);
+    assert_eq!(get_join_state(&mut world, newcomer), JoinState::Pending);
+    reconnect_device(&mut world, owner);
+    assert_eq!(get_join_state(&mut world, newcomer), JOINED);
+}
+
+#[test]
+fn a_pending_join_tells_whether_the_feed_is_downloading() {
+    let (mut world, owner, feed, newcomer, _) = start_pending_join();
+    assert!(!world.get_node(newcomer).get_join(&feed).unwrap().is_downloading);
+    (0..5).for_each(|_| _ = world.publish(owner, feed, 1000).unwrap());
+    world.network.set_bandwidth(newcomer, 200_000);
+    world.set_online(owner, true);
+    world.wait_until(newcomer, |node| node.get_store().get_committed_log(&feed).len() > 100);
+    let join = world.get_node(newcomer).get_join(&feed).unwrap();
+    assert_eq!((join.state, join.is_downloading), (JoinState::Pending, true));
+    world.network.run_for(TIMEOUT);
+    let join = world.get_node(newcomer).get_join(&feed).unwrap();
+    assert_eq!((join.state, join.is_downloading), (JOINED, false));
 }

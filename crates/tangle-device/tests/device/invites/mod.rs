@@ -70,8 +70,11 @@ fn add_synced_device(world: &mut World, inviter: HostId) -> HostId {
 
 /// Pairs a device, whose clock is off by `clock_offset_ms` meanwhile, with a device invite.
 fn pair_device(world: &mut World, inviter: HostId, clock_offset_ms: i64) -> HostId {
-    let ticket =
-        world.call(inviter, |node, now| node.invite_device(now, KeyLevel::Standard, Vec::new(), None)).unwrap();
+    pair_device_with_level(world, inviter, KeyLevel::Standard, clock_offset_ms)
+}
+
+fn pair_device_with_level(world: &mut World, inviter: HostId, level: KeyLevel, clock_offset_ms: i64) -> HostId {
+    let ticket = world.call(inviter, |node, now| node.invite_device(now, level, Vec::new(), None)).unwrap();
     let host = world.add_host();
     world.network.set_clock_offset(host, clock_offset_ms);
     world.pair_host(host, &ticket).unwrap();
@@ -118,7 +121,7 @@ fn inviter_and_newcomer_are_never_online_together() {
     world.set_online(admin, false);
     let (latecomer, state) = add_newcomer(&mut world, &ticket);
     assert_eq!(state, create_refusal(JoinRefusal::UsedUp));
-    assert!(!world.get_node(latecomer).is_feed_followed(&feed));
+    assert!(world.get_node(latecomer).is_feed_followed(&feed));
 
     world.network.run_for(LIFETIME);
     reconnect_device(&mut world, newcomer);

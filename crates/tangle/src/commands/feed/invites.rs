@@ -67,7 +67,19 @@ pub async fn list_invites(session: &Session, feed: &str) -> anyhow::Result<()> {
             let uses = format!("{} of {}", invite.use_count, invite.max_use_count);
             [invite.id.clone(), format_variant(invite.role), uses, format_time(invite.expires_at), issuer, state]
         });
-        format_table(["ID", "ROLE", "USES", "EXPIRES", "ISSUER", "STATE"], rows)
+        let table = format_table(["ID", "ROLE", "USES", "EXPIRES", "ISSUER", "STATE"], rows);
+        let requests = list.invites.iter().flat_map(|invite| {
+            invite.unconfirmed_identities.iter().map(|identity| {
+                format!(
+                    "\nInvite {} has an unsigned request from version 0.1. If that person asked, run \
+                     `tangle feed grant {} {identity} --role {}`.",
+                    invite.id,
+                    invite.feed,
+                    format_variant(invite.role)
+                )
+            })
+        });
+        table + &String::from_iter(requests)
     })
 }
 
@@ -88,25 +100,34 @@ pub async fn run_join(session: &Session, args: JoinArgs) -> anyhow::Result<()> {
 pub async fn join_feed(session: &Session, ticket: &str) -> anyhow::Result<Join> {
     let mut join: Join =
         session.client.post("/v1/joins", &TicketRequest { ticket: ticket.to_owned(), timeout_s: None }).await?;
-    let mut check_answered = async || {
+    let mut update_join = async || {
         let JoinList { joins } = session.client.get("/v1/joins").await?;
         if let Some(latest) = joins.into_iter().find(|other| other.feed == join.feed) {
             join = latest;
         }
-        anyhow::Ok(join.state != JoinState::Pending)
+        anyhow::Ok(join.clone())
     };
     if session.get_status().await?.network.is_some() {
-        session.get_relay_wait().wait_until(ANSWER_TIMEOUT, async |_| check_answered().await).await?;
+        let wait = session.get_relay_wait();
+        wait.wait_until(ANSWER_TIMEOUT, async |_| Ok(update_join().await?.state != JoinState::Pending)).await?;
+        // The grant arrives after the posts before it. A daemon goes on after the command.
+        if session.device.is_some() {
+            wait.wait_until(Duration::MAX, async |_| Ok(!update_join().await?.is_downloading)).await?;
+        }
     } else {
         // Without relays, the request goes straight to the inviting device.
         let deadline = Instant::now() + ANSWER_TIMEOUT;
-        while !check_answered().await? && Instant::now() < deadline {
+        while update_join().await?.state == JoinState::Pending && Instant::now() < deadline {
             tokio::time::sleep(ANSWER_POLL_INTERVAL).await;
         }
     }
     match join.state {
         JoinState::Refused => {
-            return Err(create_error(format_join(&join), "ask an admin of the feed for a new invite"));
+            let hint = format!(
+                "ask an admin of the feed for a new invite, or remove the feed with `tangle feed leave {}`",
+                shorten_id(&join.feed)
+            );
+            return Err(create_error(format_join(&join), hint));
         }
         JoinState::Joined => session.catch_up().await?,
         JoinState::Pending => {}
@@ -124,6 +145,9 @@ pub fn format_join(join: &Join) -> String {
                     "The request to join {name} waits, because a relay refused this device: {}",
                     escape_line(reason)
                 )
+            }
+            (None, None) if join.is_downloading => {
+                format!("Asked to join {name}. Its posts are downloading, and a role follows them once it is granted.")
             }
             (None, None) => format!("Asked to join {name}. You become a member when an admin's device is next online."),
             (None, Some(error)) => format!(
