@@ -24,6 +24,7 @@ code of its time; [docs/](../docs) describes the present. [bugs/](bugs) has one 
 - [Storage engine: a log of our own, not redb](storage-engine.md)
 - [The store's index: a merge tree of our own, beside the log](store-index.md)
 - [Damage: what one bad record may cost](store-damage.md)
+- [A second copy of unsaved posts, and repairs that sign nothing](second-copy.md)
 - [Graphs that do not grow with a feed](graph-paging.md)
 - [Large stores: a new device, and what grew with the store](large-stores.md)
 - [Posts without their bodies](detached-bodies.md)

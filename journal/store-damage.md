@@ -28,6 +28,8 @@ still lose a post whose body is intact.
 
 A destroyed root cannot be signed again, since its ID is the feed's. An unsaved root therefore has a copy outside the log.
 
+[The second copy](second-copy.md) has since replaced the head copies, the root copies and the unmerged records.
+
 ## The last commit
 
 Wider damage to a killed device's last commit looked like a torn write, and cost the whole commit. Keeping its intact posts

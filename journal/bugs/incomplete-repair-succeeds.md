@@ -1,11 +1,11 @@
-# incomplete_repair_succeeds (open)
+# incomplete_repair_succeeds
 
 **Found by** a model that tested the fixes of `doctor --repair`.
 
-**Symptom.** A `doctor --repair` that lists lost actions exits 0, although a feed in which you lack the role keeps its held posts.
+**Symptom.** A repair that listed lost actions exited 0, although a feed kept its held posts.
 
-**Cause**, by reading. `repair_posts` returns either the report or the error, and only that call can report the lost actions.
+**Cause.** `repair_posts` returned either the report or an error, and only that call could report the lost actions.
 
-**Open.** No fix was attempted. The report needs a field for the error.
+**Fix.** Entries stay listed until the user sends or discards them, each draft with its error. The command exits 1 while any is left.
 
-**Test.** `tests/cases/damage/incomplete_repair_succeeds.py`, an expected failure.
+**Test.** The case of this name.

@@ -6,11 +6,8 @@
 
 **Cause.** The empty frame that tells damage from a torn write was not synced.
 
-**Fix.** A commit with a post of the device's person is acknowledged only after a second sync, which covers that frame.
+**Fix.** A commit of own posts records its end in the file `copies`, so damage to it is damage. Any other discarded tail is reported by
+`doctor` as an interrupted or damaged commit, and is fetched again. Telling those two apart would take a second sync for each received post.
 
-**Cost.** One more `fdatasync` for each such commit.
-
-**Test.** `damage_to_the_last_own_commit_after_a_power_loss_is_reported`.
-
-**Open.** A commit of other people's posts keeps one sync, since a peer has them. `power_loss_hides_damage_to_last_commit` is its
-expected failure. By reading, a power loss during the next commit, which overwrites the empty frame, has the same effect.
+**Tests.** `damage_to_the_last_own_commit_after_a_power_loss_is_reported` and
+`a_discarded_last_commit_of_received_posts_is_reported_and_fetched_again`.

@@ -1,13 +1,12 @@
-# Read errors postpone a store's repair (open)
+# read_errors_postpone_store_repair
 
-Found by the simulator: in seed 13106937 at e47660e, the check of the graphs gets `StoreError::Damaged`. A device has a zeroed
-signature, and its reads fail for 9 s. The repair is still pending 0.75 s after healing. The device is revoked, so convergence does
-not wait for its feed. With a check that waited, the repair ended 14 s later, and the seed passed.
+**Found by** the simulator, in seed 13106937 at e47660e.
 
-The store has no clock. After a failed scan, `Repair::record_failure` skips up to 16,384 calls of `poll_job`, and no timer of a
-device makes those calls for a pending repair. So the delay depends on the device's other activity.
+**Symptom.** After ten minutes of read errors, an idle device had not repaired a damaged feed 5,000 s later.
 
-A fix would let the device end the backoff every `READ_RETRY_INTERVAL`. None was attempted.
+**Cause.** The store has no clock, and backed off for up to 16,384 calls of `poll_job`, which no timer made.
 
-`read_errors_postpone_store_repair` in `crates/tangle-device/tests/device/damage.rs` is the expected failure. After ten minutes of
-read errors, its connected, idle device had not repaired the feed 5,000 s later.
+**Fix.** The backoff counts calls of `retry_failed_read`, which the owner makes on a timer. It ends as soon as the failed read works again,
+so a lasting bad sector does not cost a scan of the whole feed twice a second.
+
+**Test.** `a_repair_resumes_when_the_read_errors_end` in `crates/tangle-device/tests/device/damage.rs`.

@@ -2,13 +2,15 @@
 
 **Found by** a model that tested `doctor --repair`.
 
-**Symptom.** The text and edit of a repaired post with a file stay on the disk after its deletion.
+**Symptom.** The text and edit of a repaired post with a file stayed on the disk after its deletion.
 
-**Cause.** `discard_held_posts` kept the parts under the old IDs, which no deletion names.
+**Cause.** The parts stayed under the old IDs, which no deletion names.
 
-**Open. Tried and undone:** erasing them after the replacements. If a peer then returned the original post, its file was lost and it stayed
-unsaved. `repair_erases_file_of_returning_post` guards against that. The deletion of the replacement must trigger the erasure instead.
+**Fix.** The store records which message replaces each discarded post, and erases the old parts with that message. The record ends
+if the original returns.
 
-**Not covered.** The parts of the destroyed post itself are not erased.
+**Failed attempt.** Erasing them after the replacement. If a peer then returned the original, its file was lost and it stayed unsaved.
 
-**Tests.** The case of this name, an expected failure.
+**Not covered.** The parts of a post whose two copies are both destroyed, since its ID is lost too.
+
+**Tests.** The case of this name, and `repair_erases_file_of_returning_post`.

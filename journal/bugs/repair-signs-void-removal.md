@@ -1,11 +1,11 @@
-# repair_signs_void_removal (open)
+# repair_signs_void_removal
 
 **Found by** a model that tested the fixes of `doctor --repair`.
 
-**Symptom.** A former admin's `doctor --repair` signs a stranded removal or hiding again, where it no longer counts, and reports success.
+**Symptom.** A former admin's repair signed a stranded removal again, where it no longer counted, and reported success.
 
-**Cause**, by reading. `repost` does not call `ChangeSigner::check_change`.
+**Cause.** The repair had its own path for signing, without the checks of a change.
 
-**Open.** No fix was attempted.
+**Fix.** A removal is listed as a lost action. A draft takes the ordinary path of a post or an edit.
 
-**Test.** `tests/cases/damage/repair_signs_void_removal.py`, an expected failure.
+**Test.** The case of this name.

@@ -21,14 +21,15 @@ pub mod view;
 pub use contact::Contact;
 pub use error::{Error, ErrorKind, InviteError, JoinRefusal, Result};
 pub use export_file::{ExportReader, ExportWriter};
-#[cfg(unix)]
-pub use handle::create_export_file;
 pub use handle::{Device, PendingIdentity, parse_contacts, sleep};
 #[cfg(not(unix))]
 pub use handle::{FilePool, mount_file_pool};
+#[cfg(unix)]
+pub use handle::{RepairRequest, create_export_file};
 pub use node::{
     AccessChange, AccessChangeId, AccessReport, AccessWarning, DeviceNode, Enrollment, EnrollmentNode, ImportId,
     Membership, NodeOptions, PairingGrant, Plaintext, RecoveryRequest, Subjects, SyncId, get_invite_network,
 };
+pub use node::{Draft, LostAction, RepairReport};
 pub use phrase::RecoveryPhrase;
 pub use types::*;

@@ -306,15 +306,6 @@ pub struct ImportReport {
     pub rejected_count: u64,
 }
 
-/// The result of [`DeviceNode::repair_posts`](crate::DeviceNode::repair_posts).
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RepairReport {
-    pub reposted_count: u64,
-    pub followed_feeds: Vec<TangleId>,
-    /// The feed and the kind of each discarded grant, revocation or post of a revoked app. The user must decide on it again.
-    pub lost_actions: Vec<(TangleId, String)>,
-}
-
 /// One finding of [`Device::run_checks`](crate::Device::run_checks).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Check {

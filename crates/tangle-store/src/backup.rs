@@ -36,7 +36,7 @@ pub fn back_up_store(source: &dyn Disk, destination: Arc<dyn Disk>) -> Result<Ba
     let mut copied_lengths = BTreeMap::new();
     for _ in 0..MAX_BACKUP_ATTEMPTS {
         let (version, roots) = (read_format_version(source)?, read_root_files(source)?);
-        // After `copy_files`, these could name a position or segment that is newer than the copy.
+        // After `copy_files`, these could name posts or a segment that are newer than the copy.
         let unsynced = read_if_intact(source, FileName::Unsynced, 0)?;
         let recorded_segment = find_recorded_segment(&source.list_files()?);
         copy_files(source, &*destination, &mut copied_lengths)?;

@@ -6,6 +6,7 @@ use std::{fmt, io};
 
 use tangle_core::TangleId;
 
+use crate::copies::file::CopyWrite;
 use crate::disk::{Disk, FileName, MonitoredDisk};
 use crate::index::change::Change;
 use crate::log::writer::LogWriter;
@@ -43,12 +44,14 @@ pub(crate) enum Task {
     RetryRead(Arc<MonitoredDisk>),
     Maintain(MaintenanceTask),
     WriteUnsynced(UnsyncedWrite),
+    WriteCopies(Box<CopyWrite>),
     Function(Priority, Box<dyn FnOnce() -> Box<dyn Any + Send> + Send>),
     Disk {
         disk: Arc<dyn Disk>,
         writer: LogWriter,
         /// It precedes the commit.
         unsynced: Option<UnsyncedWrite>,
+        copies: Option<Box<CopyWrite>>,
         task: CommitTask,
     },
 }
@@ -64,11 +67,19 @@ pub(crate) enum Outcome {
     Verified(Priority, Vec<VerifiedChunk>),
     Resumed(TangleId),
     Loaded(LoadResult),
-    ReadRetried,
+    ReadRetried {
+        has_worked: bool,
+    },
     Maintained(Completion),
     UnsyncedWritten(io::Result<()>),
+    CopiesWritten(Box<CopyWrite>),
     Output(Box<dyn Any + Send>),
-    Disk { writer: LogWriter, unsynced_result: Option<io::Result<()>>, outcome: CommitOutcome },
+    Disk {
+        writer: LogWriter,
+        unsynced_result: Option<io::Result<()>>,
+        copies: Option<Box<CopyWrite>>,
+        outcome: CommitOutcome,
+    },
 }
 
 /// The changes of the index, or the operations to commit again and the error.
@@ -85,7 +96,7 @@ impl Job {
             Task::Load(request) if !request.is_rebuild() => Lane::Read,
             Task::RetryRead(_) => Lane::Read,
             Task::Verify(..) | Task::Resume(_) | Task::Load(_) | Task::Function(..) => Lane::Compute,
-            Task::Disk { .. } | Task::WriteUnsynced(_) => Lane::Disk,
+            Task::Disk { .. } | Task::WriteUnsynced(_) | Task::WriteCopies(_) => Lane::Disk,
             Task::Maintain(_) => Lane::Maintenance,
         }
     }
@@ -110,17 +121,25 @@ impl Job {
             Task::Verify(priority, chunks) => Outcome::Verified(priority, verify_chunks(chunks)),
             Task::Resume(tangle) => Outcome::Resumed(tangle),
             Task::Load(request) => Outcome::Loaded(request.run()),
-            Task::RetryRead(disk) => {
-                disk.run_retry();
-                Outcome::ReadRetried
-            }
+            Task::RetryRead(disk) => Outcome::ReadRetried { has_worked: disk.run_retry() },
             Task::WriteUnsynced(write) => Outcome::UnsyncedWritten(write.run()),
             Task::Maintain(task) => Outcome::Maintained(task()),
             Task::Function(_, function) => Outcome::Output(function()),
-            Task::Disk { disk, mut writer, unsynced, task } => {
+            Task::WriteCopies(mut write) => {
+                let _ = write.zero_stale_records();
+                write.write_records(None);
+                Outcome::CopiesWritten(write)
+            }
+            Task::Disk { disk, mut writer, unsynced, mut copies, task } => {
                 let unsynced_result = unsynced.map(UnsyncedWrite::run);
-                let outcome = task.run(&*disk, &mut writer);
-                Outcome::Disk { writer, unsynced_result, outcome }
+                let outcome = match copies.as_mut().map_or(Ok(()), |copies| copies.zero_stale_records()) {
+                    Ok(()) => task.run(&*disk, &mut writer),
+                    Err(error) => Err((task.operations, error)),
+                };
+                if let Some(copies) = copies.as_mut().filter(|_| outcome.is_ok()) {
+                    copies.write_records(Some(writer.get_position()));
+                }
+                Outcome::Disk { writer, unsynced_result, copies, outcome }
             }
         })
     }
@@ -145,9 +164,6 @@ impl CommitTask {
             let needs_reserve = error.kind() == io::ErrorKind::StorageFull && self.frees_space;
             if needs_reserve && disk.remove_file(FileName::Reserve).is_ok() { append_frame() } else { Err(error) }
         });
-        if result.is_ok() && self.operations.iter().any(Operation::has_own_posts) {
-            writer.sync_confirmation(disk);
-        }
         result
             .map(|records| records.iter().map(Change::from_record).collect())
             .map_err(|error| (self.operations, error))

@@ -6,6 +6,7 @@
 mod backup;
 mod blob_faults;
 mod check;
+mod copies;
 mod disk;
 mod entry;
 mod error;

@@ -22,8 +22,6 @@ pub(crate) enum Operation {
         tangle: TangleNumber,
         posts: Vec<Post>,
         rejections: Vec<(PostId, Rejection)>,
-        /// See [`PendingEntries::has_own_posts`].
-        has_own_posts: bool,
     },
     /// Puts one blob for each of `indexes`, or deletes them if `blobs` is empty.
     Blobs {
@@ -52,10 +50,7 @@ impl Operation {
     }
 
     pub fn has_own_posts(&self) -> bool {
-        matches!(
-            self,
-            Self::Entries(PendingEntries { has_own_posts: true, .. }) | Self::Held { has_own_posts: true, .. }
-        )
+        matches!(self, Self::Entries(PendingEntries { has_own_posts: true, .. }))
     }
 
     pub fn is_drop(&self) -> bool {
@@ -70,17 +65,15 @@ impl Operation {
                 }
                 let kind =
                     RecordKind::Entries { tangle, epoch, first_index, count: entries.posts.len() as u32, digest };
-                frame.slots.has_head_copy = entries.has_own_posts && entries.posts.len() > 1;
                 frame.add_record(kind, &[&entries.sequences.encode(), &entries.metadata]);
             }
             Self::Tangle { tangle, id, ref truncations } => {
                 frame.add_record(RecordKind::Tangle { tangle, id }, &[&encode_value(truncations)]);
             }
-            Self::Held { tangle, ref posts, ref rejections, has_own_posts } => {
-                for posts in posts.chunks(if has_own_posts { 1 } else { usize::MAX }) {
+            Self::Held { tangle, ref posts, ref rejections } => {
+                if !posts.is_empty() {
                     frame.slots.push_slot(|output| output.extend_from_slice(&encode_posts(posts)));
                 }
-                frame.slots.has_head_copy = has_own_posts;
                 frame.add_record(RecordKind::Held { tangle }, &[&encode_value(rejections)]);
             }
             Self::Blobs { tangle, epoch, table, ref indexes, ref blobs } => {
@@ -103,7 +96,7 @@ pub(crate) struct PendingEntries {
     pub metadata: Vec<u8>,
     pub posts: Vec<VerifiedPost>,
     pub payload_length: usize,
-    /// The store may have the only copy of a post, so damage to one post's bytes must not cost another.
+    /// Whether a post is of the store's owner. The end of its commit is then recorded outside the log.
     pub has_own_posts: bool,
 }
 

@@ -47,9 +47,6 @@ pub struct StoreOptions {
     pub confirms_commits: bool,
     /// How long the bytes of a deleted or removed post are kept for a restore, where they are kept at all.
     pub retention: std::time::Duration,
-    /// Whether the root of a tangle that `insert_verified` starts has a second copy until `set_unsaved_range` excludes it.
-    /// It is off for relays, which sign no posts.
-    pub copies_roots: bool,
 }
 
 impl StoreOptions {
@@ -74,7 +71,6 @@ impl StoreOptions {
             commits_digests: false,
             confirms_commits: true,
             retention: crate::limits::DEFAULT_RETENTION,
-            copies_roots: true,
         }
     }
 
@@ -91,7 +87,6 @@ impl StoreOptions {
             compacts_eagerly: false,
             commits_digests: true,
             confirms_commits: false,
-            copies_roots: false,
             ..Self::for_device()
         }
     }

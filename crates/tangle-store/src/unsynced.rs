@@ -7,34 +7,15 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-use tangle_core::{TangleId, append_serialized};
+use tangle_core::append_serialized;
 
 use crate::disk::{Disk, FileName, read_if_intact};
-use crate::log::frame::LogPosition;
-use crate::log::record::TangleNumber;
-use crate::serialization::encode_value;
 
-/// Followed by a tangle's number. The value is a [`RootCopy`].
-const ROOT_COPY_PREFIX: &[u8] = b"\xffroot/";
-/// The value is the [`LogPosition`] after a durable commit, normally the last one with own posts.
-const DURABLE_END_KEY: &[u8] = b"\xffend";
+/// Store format 3 kept what is now in the file `copies` under these keys. They are dropped.
+const OBSOLETE_PREFIXES: [&[u8]; 2] = [b"\xffroot/", b"\xffend"];
 const HEADER_BYTES: usize = 8;
 /// The file is rewritten when its garbage exceeds this plus the size of its live records.
 const MIN_GARBAGE_BYTES: usize = 32 << 10;
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct RootCopy {
-    pub tangle: TangleId,
-    pub entry_count: u32,
-    /// A post stream of the tangle's first `entry_count` entries.
-    pub posts: Bytes,
-}
-
-fn build_root_key(tangle: TangleNumber) -> Vec<u8> {
-    [ROOT_COPY_PREFIX, &tangle.0.to_be_bytes()].concat()
-}
 
 /// One job's change of the file.
 pub(crate) struct UnsyncedWrite {
@@ -81,7 +62,9 @@ impl UnsyncedValues {
         let Some(contents) = read_if_intact(disk, FileName::Unsynced, 0)? else { return Ok(loaded) };
         let mut rest = contents.as_slice();
         while let Some((key, value)) = decode_record(&mut rest) {
-            loaded.insert_value(key, value.to_vec());
+            if !OBSOLETE_PREFIXES.iter().any(|prefix| key.starts_with(prefix)) {
+                loaded.insert_value(key, value.to_vec());
+            }
         }
         loaded.file_bytes = rest.is_empty().then_some(contents.len());
         Ok(loaded)
@@ -134,37 +117,6 @@ impl UnsyncedValues {
 
     pub fn retry_failed_write(&mut self) {
         self.is_write_due |= self.has_unsynced_changes && self.file_bytes.is_none();
-    }
-
-    pub fn get_durable_end(&self) -> Option<LogPosition> {
-        postcard::from_bytes(self.get_value(DURABLE_END_KEY)?).ok()
-    }
-
-    pub fn put_durable_end(&mut self, end: LogPosition) {
-        self.put_value(DURABLE_END_KEY, encode_value(&end));
-    }
-
-    pub fn get_root_copy(&self, tangle: TangleNumber) -> Option<RootCopy> {
-        postcard::from_bytes(self.get_value(&build_root_key(tangle))?).ok()
-    }
-
-    pub fn iterate_root_copies(&self) -> impl Iterator<Item = (TangleNumber, RootCopy)> {
-        self.values.keys().filter_map(|key| {
-            let tangle = TangleNumber(u32::from_be_bytes(key.strip_prefix(ROOT_COPY_PREFIX)?.try_into().ok()?));
-            Some((tangle, self.get_root_copy(tangle)?))
-        })
-    }
-
-    pub fn put_root_copy(&mut self, tangle: TangleNumber, copy: &RootCopy) {
-        self.put_value(&build_root_key(tangle), encode_value(copy));
-        self.request_sync();
-    }
-
-    pub fn delete_root_copy(&mut self, tangle: TangleNumber) {
-        if let Some((key, value)) = self.values.remove_entry(&build_root_key(tangle)) {
-            self.live_bytes -= HEADER_BYTES + key.len() + value.len();
-            (self.file_bytes, self.is_write_due, self.has_unsynced_changes) = (None, true, true);
-        }
     }
 
     fn insert_value(&mut self, key: &[u8], value: Vec<u8>) {

@@ -30,7 +30,7 @@ def main() -> None:
         author.process.terminate()
         author.process.wait()
 
-        paths = [path for path in (author.data_directory / "store").iterdir() if marker.encode() in path.read_bytes()]
+        paths = [path for path in (author.data_directory / "store").glob("0*") if marker.encode() in path.read_bytes()]
         require(len(paths) == 1, f"{len(paths)} files have the marker, not 1")
         contents = bytearray(paths[0].read_bytes())
         contents[contents.find(marker.encode())] ^= 1

@@ -1,9 +1,9 @@
 # Variants: --visibility
 """`doctor --repair` discards the last restore of a post, although no change is concurrent.
 
-Steps: one device deletes a saved post. Offline, it restores it, deletes it and restores it. Damage destroys the first
-restore. Run `doctor --repair`.
-Expected: the intact changes are signed again, so the post is restored.
+Steps: one device deletes a saved post. Offline, it restores it, deletes it and restores it. Damage destroys both copies of
+the first restore. Run `doctor --repair`.
+Expected: the last change is listed, and repeating it restores the post.
 With the bug: they are discarded without a report, and the post stays deleted.
 --visibility hides a member's post, and offline removes it (destroyed) and shows it.
 --control destroys an unrelated earlier post instead.
@@ -13,7 +13,8 @@ import os
 import sys
 import time
 
-from harness import Network, require, run_command, wait_for_convergence, wait_until
+from harness import Network, require, wait_for_convergence, wait_until
+from repair import destroy_copies, run_repair
 
 os.environ.update(TANGLE_LISTEN="127.0.0.1:0", TANGLE_NO_DISCOVERY="true")
 
@@ -44,6 +45,7 @@ with Network(3) as network:
     require(phone.call("GET", path)["state"] in ("original", "missing"), "setup: the last change is shown")
     phone.process.terminate()
     phone.process.wait()
+    destroy_copies(phone.data_directory)
     with log_path.open("r+b") as file:
         file.seek(end_offset + 100)
         file.write(bytes(100))
@@ -53,7 +55,10 @@ with Network(3) as network:
     wait_until(lambda: phone.get_feed(feed)["is_current"], "setup: the feed is current")
     time.sleep(2)
     require(member.call("GET", path)["state"] != "original", "setup: no change is destroyed")
-    output = run_command("tangle", "doctor", "--repair", "--data-dir", phone.data_directory)
+    output = run_repair(phone.data_directory)
+    kinds = [action["kind"] for action in output["lost_actions"]]
+    require(kinds == ["show" if is_visibility else "restore"], f"the repair reported {output}")
+    phone.call(*requests[-1])
     time.sleep(4)
     states = [device.call("GET", path)["state"] for device in (phone, member)]
     require(states == ["original"] * 2, f"the post's states are {states}; the repair printed {output!r}")

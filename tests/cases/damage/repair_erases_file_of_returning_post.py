@@ -1,7 +1,8 @@
 """`doctor --repair` erases the only copy of a file whose post a member has, so that post is never saved.
 
 Steps: away from the relays, the phone publishes a post and then one with a file, and syncs directly with a member.
-Damage destroys the first post on the phone. Run `doctor --repair`. The member then returns, and uploads both originals.
+Damage destroys both copies of the first post on the phone. Run `doctor --repair --resend all`.
+The member then returns, and uploads both originals.
 Expected: all posts are saved, and each listed file can be downloaded.
 With the bug: the original's file is missing everywhere.
 --control leaves out the repair.
@@ -14,6 +15,7 @@ import time
 
 from bad_sector import find_sector, zero_sector
 from harness import Network, find_binary, require, run_command, wait_until
+from repair import destroy_copies, run_repair
 
 os.environ.update(TANGLE_LISTEN="127.0.0.1:0", TANGLE_NO_DISCOVERY="true")
 
@@ -35,13 +37,14 @@ with Network(3) as network:
     member.kill()
     phone.process.terminate()
     phone.process.wait()
+    destroy_copies(phone.data_directory)
     zero_sector(*find_sector(phone.data_directory, lost_text))
 
     for node in [*network.relays, phone]:
         node.start()
     wait_until(lambda: phone.get_feed(feed)["is_current"], "setup: the feed is current", 20)
     if "--control" not in sys.argv:
-        run_command("tangle", "doctor", "--repair", "--data-dir", phone.data_directory)
+        run_repair(phone.data_directory, "--resend", "all")
         wait_until(lambda: phone.get_status()["unsaved_count"] == 0, "setup: the replacement is saved")
     time.sleep(2)
     member.start()

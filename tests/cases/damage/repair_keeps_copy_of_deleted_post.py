@@ -1,10 +1,11 @@
-# Expected failure: the deleted post is still on the disk
-"""A post that `doctor --repair` has signed again keeps its text and edit on the disk after its deletion.
+# Variants: --discard
+"""A draft that `doctor --repair` has sent again keeps its text and edit on the disk after its deletion.
 
-Steps: offline, publish a post, then one with a file, and edit the latter. Damage destroys the first post. Run
-`doctor --repair`, delete the post that it has signed again, and restart the daemon.
+Steps: offline, publish a post, then one with a file, and edit the latter. Damage destroys both copies of the first.
+Run `doctor --repair --resend all`, delete the new post, and restart the daemon.
 Expected: its text and its edit leave the deleting device's disk at once.
 With the bug: both stay, as parts of the discarded originals.
+--discard discards the draft instead.
 --control leaves out the damage.
 """
 
@@ -15,6 +16,7 @@ import time
 
 from bad_sector import find_sector, zero_sector
 from harness import Network, require, run_command, wait_until
+from repair import destroy_copies, run_repair
 
 os.environ.update(TANGLE_LISTEN="127.0.0.1:0", TANGLE_NO_DISCOVERY="true")
 
@@ -41,16 +43,18 @@ with Network(3) as network:
     phone.call("PATCH", f"/posts/{phone.read_post_ids(feed)[-1]}", {"text": edited_text})
     phone.process.terminate()
     phone.process.wait()
+    destroy_copies(phone.data_directory)
     if "--control" not in sys.argv:
         zero_sector(*find_sector(phone.data_directory, lost_text))
 
     phone.start()
     phone.set_online(True)
-    run_command("tangle", "doctor", "--repair", "--data-dir", phone.data_directory)
+    run_repair(phone.data_directory, "--discard" if "--discard" in sys.argv else "--resend", "all")
     wait_until(lambda: phone.get_status()["unsaved_count"] == 0, "setup: the posts are saved")
-    post = phone.read_timeline(feed)[-1]
-    require(post["text"] == edited_text, "setup: the edited post is not the last one")
-    phone.call("DELETE", f"/posts/{post['id']}")
+    if "--discard" not in sys.argv:
+        post = phone.read_timeline(feed)[-1]
+        require(post["text"] == edited_text, "setup: the edited post is not the last one")
+        phone.call("DELETE", f"/posts/{post['id']}")
     time.sleep(70 if "--long" in sys.argv else 5)
     phone.process.terminate()
     phone.process.wait()

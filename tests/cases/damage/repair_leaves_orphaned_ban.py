@@ -1,7 +1,7 @@
 """A post whose unsaved deletion is destroyed stays `missing` after `doctor --repair`, until the daemon restarts.
 
-Steps: offline, delete a saved post and publish another. Damage destroys the deletion. Go online, and run
-`doctor --repair`.
+Steps: offline, delete a saved post and publish another. Damage destroys both copies of the deletion. Go online, and run
+`doctor --repair --resend all`.
 Expected: the text returns once the feed is current.
 With the bug: the feed is current, and the post stays `missing`.
 --control restarts the daemon after the repair.
@@ -11,7 +11,8 @@ import os
 import sys
 import time
 
-from harness import Network, run_command, wait_until
+from harness import Network, wait_until
+from repair import destroy_copies, run_repair
 
 os.environ.update(TANGLE_LISTEN="127.0.0.1:0", TANGLE_NO_DISCOVERY="true")
 
@@ -30,6 +31,7 @@ with Network(3) as network:
     phone.publish_post(feed, "later post")
     phone.process.terminate()
     phone.process.wait()
+    destroy_copies(phone.data_directory)
     with log_path.open("r+b") as file:
         file.seek(end_offset + 100)
         file.write(bytes(100))
@@ -42,7 +44,7 @@ with Network(3) as network:
 
     wait_until(lambda: phone.get_feed(feed)["is_current"] and get_state() == "missing", "setup: the deletion is lost")
     time.sleep(2)
-    run_command("tangle", "doctor", "--repair", "--data-dir", phone.data_directory)
+    run_repair(phone.data_directory, "--resend", "all")
     wait_until(lambda: phone.get_status()["unsaved_count"] == 0, "setup: the repaired post is saved")
     if "--control" in sys.argv:
         phone.kill()

@@ -1,9 +1,8 @@
-# Expected failure: after the repair, expected
 """`doctor --repair` publishes a deleted text again, and replaces a newer edit with an older one.
 
 Steps: the phone deletes a post. Offline, the laptop publishes a post, restores the deleted one, and edits another.
-The phone then restores the first post, deletes it again, and edits the second. Damage destroys the laptop's unsaved
-post. Run `doctor --repair` on the laptop, which is current and shows the phone's changes.
+The phone then restores the first post, deletes it again, and edits the second. Damage destroys both copies of the
+laptop's unsaved post. Run `doctor --repair --resend all` on the laptop, which is current and shows the phone's changes.
 Expected: the later deletion and the later edit stay in effect, as they do without the damage.
 With the bug: a member reads the deleted text again, and the older edit.
 --control leaves out the damage.
@@ -14,7 +13,8 @@ import sys
 import time
 
 from bad_sector import find_sector, zero_sector
-from harness import Network, require, run_command, wait_for_convergence, wait_until
+from harness import Network, require, wait_for_convergence, wait_until
+from repair import destroy_copies, run_repair
 
 os.environ.update(TANGLE_LISTEN="127.0.0.1:0", TANGLE_NO_DISCOVERY="true")
 EXPECTED_TEXTS = ["", "newer edit"]
@@ -41,6 +41,7 @@ with Network(3) as network:
     laptop.call("PATCH", f"/posts/{edited_id}", {"text": "older edit"})
     laptop.process.terminate()
     laptop.process.wait()
+    destroy_copies(laptop.data_directory)
     if "--control" not in sys.argv:
         zero_sector(*find_sector(laptop.data_directory, lost_text))
 
@@ -53,7 +54,7 @@ with Network(3) as network:
     laptop.start()
     laptop.set_online(True)
     wait_until(lambda: read_texts(laptop) == read_texts(member) == EXPECTED_TEXTS, "setup: the changes are shown")
-    run_command("tangle", "doctor", "--repair", "--data-dir", laptop.data_directory)
+    run_repair(laptop.data_directory, "--resend", "all")
     time.sleep(3)
     texts = read_texts(member)
     require(texts == EXPECTED_TEXTS, f"the member reads {texts} after the repair, expected {EXPECTED_TEXTS}")

@@ -1,8 +1,9 @@
 # Variants: --removed
 """One stranded post that can no longer be signed makes every `doctor --repair` fail, for all later posts.
 
-Steps: offline, a device publishes in two feeds, and damage destroys its first unsaved post in each. The feed with the
-lower ID also has a stranded post of an app. Revoke that app, and run `doctor --repair` twice.
+Steps: offline, a device publishes in two feeds, and damage destroys both copies of its first unsaved post in each.
+The feed with the lower ID also has a stranded post of an app. Revoke that app, and run
+`doctor --repair --resend all` twice.
 Expected: the device's own intact posts of both feeds are signed again and reach the owner.
 With the bug: each run exits 1 with "key ... was revoked", and those posts stay hidden and unsaved.
 --removed removes the person from the first feed instead, and expects the second feed's post.
@@ -11,12 +12,12 @@ With the bug: each run exits 1 with "key ... was revoked", and those posts stay 
 
 import base64
 import os
-import subprocess
 import sys
 import time
 
 from bad_sector import find_sector, zero_sector
-from harness import Network, find_binary, require, wait_until
+from harness import Network, require, wait_until
+from repair import destroy_copies, run_repair
 
 os.environ.update(TANGLE_LISTEN="127.0.0.1:0", TANGLE_NO_DISCOVERY="true")
 
@@ -41,6 +42,7 @@ with Network(3) as network:
         writer.publish_post(feed, "intact post")
     writer.process.terminate()
     writer.process.wait()
+    destroy_copies(writer.data_directory)
     for text in lost_texts.values():
         zero_sector(*find_sector(writer.data_directory, text))
 
@@ -50,10 +52,9 @@ with Network(3) as network:
         owner.call("POST", f"/feeds/{feeds.pop(0)}/revocations", {"identities": [writer.identity]})
     elif "--control" not in sys.argv:
         writer.call("DELETE", f"/apps/{app['key']}")
-    command = [find_binary("tangle"), "doctor", "--repair", "--data-dir", writer.data_directory]
     for _ in range(2):
         time.sleep(2)
-        result = subprocess.run(command, capture_output=True, text=True, timeout=25)
+        report = run_repair(writer.data_directory, "--resend", "all")
     time.sleep(2)
     missing_count = sum("intact post" not in [post["text"] for post in owner.read_timeline(feed)] for feed in feeds)
-    require(missing_count == 0, f"{missing_count=}, the repair exited {result.returncode}: {result.stderr.strip()}")
+    require(missing_count == 0, f"{missing_count=}, the repair reported {report}")

@@ -8,7 +8,11 @@ SECTOR_BYTES = 512
 SHIM_SOURCE = r"""
 #define _GNU_SOURCE
 #include <errno.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <stddef.h>
 #include <stdlib.h>
+#include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -38,13 +42,25 @@ ssize_t pread64(int descriptor, void *buffer, size_t count, off64_t offset) {
     ssize_t limit = limit_read(descriptor, offset, count);
     return limit < 0 ? -1 : syscall(SYS_pread64, descriptor, buffer, limit, offset);
 }
+/* Cached reads make the preadv2 system call without the C library. If it is unsupported, they use pread64. */
+__attribute__((constructor)) static void disable_preadv2(void) {
+    struct sock_filter instructions[] = {
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, nr)),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_preadv2, 0, 1),
+        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EOPNOTSUPP),
+        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+    };
+    struct sock_fprog program = {sizeof instructions / sizeof *instructions, instructions};
+    if (prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) || prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program)) abort();
+}
 """
 
 
 def find_sector(data_directory: Path, text: str) -> tuple[Path, int]:
-    """Returns the file that contains text, and the offset of the first sector that starts inside text."""
+    """Returns the file of the log that contains text, and the offset of the first sector that starts inside text."""
     needle = text.encode()
-    path = next(path for path in data_directory.rglob("*") if path.is_file() and needle in path.read_bytes())
+    paths = (path for path in data_directory.rglob("*") if path.suffix in (".log", ".pack"))
+    path = next(path for path in paths if needle in path.read_bytes())
     return path, (path.read_bytes().index(needle) // SECTOR_BYTES + 1) * SECTOR_BYTES
 
 

@@ -75,7 +75,7 @@ pub async fn confirm_changes(
     Ok(Json(Confirmation { change_count: change_count as u64 }))
 }
 
-fn parse_id<T: FromStr<Err: Display>>(field: &str, text: &str) -> ApiResult<T> {
+pub(super) fn parse_id<T: FromStr<Err: Display>>(field: &str, text: &str) -> ApiResult<T> {
     text.trim()
         .parse()
         .map_err(|error| ApiError::invalid_input(format!("{field} has the invalid ID {text:?}: {error}")))

@@ -95,15 +95,47 @@ pub async fn run_checks(caller: Caller) -> ApiResult<Json<DoctorReport>> {
     Ok(Json(DoctorReport { checks: convert_all(caller.device.run_checks().await?) }))
 }
 
-/// Signs the unsaved posts again whose ancestor damage has destroyed, and follows the feeds that it took off the list.
+/// Repairs the store, and lists the unsaved posts whose ancestor damage has destroyed. It publishes or discards those that
+/// the request names.
 #[cfg(unix)]
-#[utoipa::path(post, path = "/v1/repairs", responses((status = 200, body = RepairResponse)))]
-pub async fn repair_posts(caller: Caller) -> ApiResult<Json<RepairResponse>> {
-    let report = caller.device.repair_posts().await?;
-    let lost_actions = report.lost_actions.into_iter().map(|(feed, kind)| LostAction { feed: feed.to_string(), kind });
+#[utoipa::path(post, path = "/v1/repairs", request_body = RepairRequest, responses((status = 200, body = RepairResponse)))]
+pub async fn repair_posts(
+    caller: Caller,
+    JsonBody(request): JsonBody<RepairRequest>,
+) -> ApiResult<Json<RepairResponse>> {
+    let parse_selection = |field, ids: &[String]| {
+        let named_ids = ids.iter().filter(|id| *id != "all").map(|id| super::changes::parse_id(field, id));
+        ApiResult::Ok((named_ids.collect::<ApiResult<_>>()?, ids.iter().any(|id| id == "all")))
+    };
+    let (resent_posts, resends_all) = parse_selection("resend", &request.resend)?;
+    let (discarded_posts, discards_all) = parse_selection("discard", &request.discard)?;
+    let request = tangle_device::RepairRequest { resent_posts, resends_all, discarded_posts, discards_all };
+    if let Some(id) = request.resent_posts.intersection(&request.discarded_posts).next() {
+        return Err(ApiError::invalid_input(format!("both resend and discard have the ID {id}")));
+    }
+    let report = caller.device.repair_posts(request).await?;
+    let convert_draft = |draft: tangle_device::Draft| Draft {
+        id: draft.post.to_string(),
+        feed: draft.feed.to_string(),
+        file_names: draft.list_file_names(),
+        text: draft.text,
+        reply_to: draft.reply_to.map(|id| id.to_string()),
+        edited_post: draft.edited_post.map(|id| id.to_string()),
+        error: draft.error,
+    };
+    let convert_action = |tangle_device::LostAction { post, feed, kind, targets, .. }| LostAction {
+        id: post.to_string(),
+        feed: feed.to_string(),
+        kind: kind.into(),
+        targets,
+    };
+    let resent_posts = report.resent_posts.iter();
     Ok(Json(RepairResponse {
-        reposted_count: report.reposted_count,
+        drafts: report.drafts.into_iter().map(convert_draft).collect(),
+        lost_actions: report.lost_actions.into_iter().map(convert_action).collect(),
+        resent_drafts: resent_posts
+            .map(|(id, post)| ResentDraft { id: id.to_string(), post: post.to_string() })
+            .collect(),
         followed_feeds: report.followed_feeds.iter().map(ToString::to_string).collect(),
-        lost_actions: lost_actions.collect(),
     }))
 }

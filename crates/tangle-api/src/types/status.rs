@@ -201,19 +201,55 @@ pub struct TokenResponse {
     pub token: String,
 }
 
-/// The response of `POST /v1/repairs`.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct RepairResponse {
-    /// The posts that were signed again, under new IDs.
-    pub reposted_count: u64,
-    /// The stored feeds that the feed list had lost.
-    pub followed_feeds: Vec<String>,
-    pub lost_actions: Vec<LostAction>,
+/// The body of `POST /v1/repairs`. Each list has post IDs from an earlier response, or `"all"`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct RepairRequest {
+    /// The drafts to publish. `"all"` leaves out the edits, which would replace the present texts of their messages.
+    #[serde(deserialize_with = "crate::extract::deserialize_list")]
+    pub resend: Vec<String>,
+    /// The drafts to erase, and the lost actions to forget. `"all"` leaves out the drafts that `resend` selects.
+    #[serde(deserialize_with = "crate::extract::deserialize_list")]
+    pub discard: Vec<String>,
 }
 
-/// A grant or revocation that a repair discarded. It is not repeated without the user.
+/// The response of `POST /v1/repairs`. The repair is complete if it has no drafts and no lost actions.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RepairResponse {
+    pub drafts: Vec<Draft>,
+    pub lost_actions: Vec<LostAction>,
+    pub resent_drafts: Vec<ResentDraft>,
+    /// The stored feeds that the feed list had lost.
+    pub followed_feeds: Vec<String>,
+}
+
+/// The text of an unsaved post that cannot enter its feed, because damage took an ancestor.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Draft {
+    pub id: String,
+    pub feed: String,
+    pub text: String,
+    pub reply_to: Option<String>,
+    /// The message whose text this one was to replace.
+    pub edited_post: Option<String>,
+    pub file_names: Vec<String>,
+    /// Why this request could not publish it.
+    pub error: Option<String>,
+}
+
+/// Any other such post, for example a `grant` or a `delete`. It has no effect unless the user repeats it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct LostAction {
+    pub id: String,
     pub feed: String,
     pub kind: String,
+    /// The IDs of the message, the people or the keys that it concerns.
+    pub targets: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ResentDraft {
+    pub id: String,
+    /// The message that has the draft's text.
+    pub post: String,
 }

@@ -1,6 +1,6 @@
 use std::path::Path;
 
-use tangle_core::{PublicKey, TangleId};
+use tangle_core::{PostId, PublicKey, TangleId};
 use tangle_store::StoreError;
 
 define_error! {
@@ -33,6 +33,10 @@ define_error! {
         Loading { tangle: TangleId } => (Storage, "store_loading"),
         #[error("the relays may still have the lost posts; connect, and repair once the device is current")]
         RepairNeedsRelays => (Conflict, "repair_needs_relays"),
+        #[error("post {id} is not among the drafts and lost actions that a repair lists")]
+        NotStranded { id: PostId } => (NotFound, "not_stranded"),
+        #[error("damage took a file of draft {id}; post its text again by hand, and discard the draft")]
+        DraftFilesLost { id: PostId } => (Conflict, "draft_files_lost"),
         #[error("the store is busy; retry in 1 s")]
         Busy => (RateLimited, "store_busy"),
         #[error("{detail}")]

@@ -7,13 +7,10 @@ use std::time::Duration;
 use super::Device;
 use super::directory::KEY_FILE_NAME;
 use super::driver::run_blocking;
-use crate::error::DiskError;
 use crate::{AccessWarning, Check, DeviceNode, Result, Status};
 
 /// How long the checks wait for a device that has just started to reach a relay and save its posts.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(6);
-/// How long `repair_posts` waits for the store's repairs before it fails with [`DiskError::Repairing`].
-const STORE_REPAIR_TIMEOUT: Duration = Duration::from_secs(60);
 /// Less free space than this fails the disk check.
 const MIN_FREE_BYTES: u64 = 64 << 20;
 
@@ -38,16 +35,17 @@ impl Device {
         let status = self.get_status().await?;
         let facts = self.call(|node, now| {
             let write_error = node.get_store().get_write_error().map(str::to_owned);
-            let damage_age =
-                node.get_damage_time_ms().map(|time_ms| Duration::from_millis(now.unix_ms.saturating_sub(time_ms)));
-            Ok((write_error, damage_age, node.get_relay_error().map(str::to_owned)))
+            let get_age = |time_ms| Duration::from_millis(now.unix_ms.saturating_sub(time_ms));
+            let ages = [node.get_damage_time_ms(), node.get_discard_time_ms()]
+                .map(|time_ms| time_ms.map(get_age).filter(|age| *age < DAMAGE_REPORT_DURATION));
+            Ok((write_error, ages, node.get_relay_error().map(str::to_owned)))
         });
-        let (write_error, damage_age, relay_error) = facts.await?;
+        let (write_error, ages, relay_error) = facts.await?;
         let directory = self.get_data_directory().to_owned();
         run_blocking(move || {
             let findings = [
                 ("keys", check_keys(&status, &directory.join(KEY_FILE_NAME))),
-                ("disk", check_disk(&directory, write_error, damage_age, post_count)),
+                ("disk", check_disk(&directory, write_error, ages, post_count)),
                 ("clock", check_clock(&status)),
                 ("relays", check_relays(&status, relay_error)),
                 ("outbox", check_outbox(&status)),
@@ -63,37 +61,9 @@ impl Device {
         .await
     }
 
-    /// Checks the log, lets the store repair it, catches up, and then does what [`DeviceNode::repair_posts`] does.
-    pub async fn repair_posts(&self) -> Result<crate::RepairReport> {
-        self.check_log().await?;
-        self.wait_for_store_repairs().await?;
-        self.catch_up(|node| node.is_current()).await?;
-        let report = self.call_and_commit(|node, now| node.repair_posts(now)).await?;
-        // The discarded posts have blocked this check. It needs the replacements of their deletions to be committed.
-        self.0
-            .driver
-            .call(|node, _| {
-                node.get_store().list_tangles().iter().for_each(|tangle| node.lift_orphaned_bans(tangle));
-                Ok(())
-            })
-            .await?;
-        Ok(report)
-    }
-
-    /// Returns once the repairs are committed, so that the descendants of lost posts are held and their feeds sync again.
-    async fn wait_for_store_repairs(&self) -> Result<()> {
-        let is_writable = |node: &DeviceNode| node.get_store().get_write_error().is_none();
-        self.wait_while(STORE_REPAIR_TIMEOUT, is_writable, |node| node.get_store().find_pending_repair().is_none())
-            .await?;
-        match self.call_and_commit(|node, _| Ok(node.get_store().find_pending_repair())).await? {
-            Some(tangle) => Err(DiskError::Repairing { tangle }.into()),
-            None => Ok(()),
-        }
-    }
-
     /// Checks all records and posts off the device's thread, and returns the number of posts. The store repairs the
     /// damage that this finds.
-    async fn check_log(&self) -> Result<u64> {
+    pub(super) async fn check_log(&self) -> Result<u64> {
         let check = self.call(|node, _| Ok(node.get_store().start_log_check())).await?;
         let report = run_blocking(move || Ok(check.run()?)).await?;
         let post_count = report.post_count;
@@ -145,7 +115,7 @@ fn check_keys(status: &Status, key_file: &Path) -> Finding {
 fn check_disk(
     directory: &Path,
     write_error: Option<String>,
-    damage_age: Option<Duration>,
+    [damage_age, discard_age]: [Option<Duration>; 2],
     post_count: Result<u64>,
 ) -> Finding {
     let (path, free_space) = (directory.display(), "free some disk space; writing resumes automatically");
@@ -157,13 +127,17 @@ fn check_disk(
         Ok(post_count) => post_count,
         Err(error) => return create_failure_with_cause("damage", error.to_string(), repair),
     };
-    if let Some(age) = damage_age.filter(|age| *age < DAMAGE_REPORT_DURATION) {
+    if let Some(age) = damage_age {
         return create_failure_with_cause(
             "damage",
             format!("damaged records were found {} h ago", age.as_secs() / 3600),
             repair,
         );
     }
+    let discard = discard_age.map_or(String::new(), |age| {
+        let hours = age.as_secs() / 3600;
+        format!("; an interrupted or damaged last commit was discarded {hours} h ago, and peers send its posts again")
+    });
     match rustix::fs::statvfs(directory).map(|statistics| statistics.f_bavail.saturating_mul(statistics.f_frsize)) {
         Err(error) => create_failure(
             format!("cannot inspect {path}: {error}"),
@@ -172,7 +146,7 @@ fn check_disk(
         Ok(bytes) if bytes < MIN_FREE_BYTES => {
             create_failure(format!("{path} has only {} MiB free", bytes >> 20), free_space)
         }
-        Ok(bytes) => Ok(format!("{path} has {} MiB free; read {post_count} posts, all intact", bytes >> 20)),
+        Ok(bytes) => Ok(format!("{path} has {} MiB free; read {post_count} posts, all intact{discard}", bytes >> 20)),
     }
 }
 

@@ -11,6 +11,8 @@ mod feeds;
 mod keys;
 mod pending_identity;
 mod platform;
+#[cfg(unix)]
+mod repair;
 mod setup;
 #[cfg(unix)]
 mod transfer;
@@ -32,6 +34,8 @@ pub use self::pending_identity::PendingIdentity;
 pub use self::platform::sleep;
 #[cfg(not(unix))]
 pub use self::platform::{FilePool, mount_file_pool};
+#[cfg(unix)]
+pub use self::repair::RepairRequest;
 #[cfg(unix)]
 pub use self::transfer::create_export_file;
 use crate::error::{DiskError, log_failure};

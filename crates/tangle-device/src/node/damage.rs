@@ -1,26 +1,34 @@
 //! What the device does about damage to its store: it remembers it, and restores its identity log from the feeds.
 
+use std::time::Duration;
+
 use tangle_core::{IdentityId, Kind, PublicKey};
 use tangle_store::{LogReport, Store};
 use tangle_sync::Time;
 
 use super::values::Setting;
-use super::{Context, DeviceNode, IMPORT_SOURCE};
+use super::{Context, DeviceNode, IMPORT_SOURCE, take_due_timer};
 use crate::Result;
+use crate::limits::READ_RETRY_INTERVAL;
 
 /// When damage was last found, in Unix milliseconds.
 const DAMAGE_TIME: Setting<u64> = Setting::new("damage/1");
+/// When a start last discarded an incomplete commit. Nothing tells an interrupted write from damage to that commit.
+const DISCARD_TIME: Setting<u64> = Setting::new("discarded-tail/1");
 
-/// Makes damage that one run found known to later runs.
+/// Makes damage that one run found known to later runs, and retries a repair that read errors have delayed.
 pub(super) struct DamageLog {
     has_new_damage: bool,
     /// The store's damage count at the last flush.
     recorded_count: u64,
+    has_discarded_tail: bool,
+    pub retry_time: Option<Duration>,
 }
 
 impl DamageLog {
     pub fn new(store: &Store) -> Self {
-        Self { has_new_damage: is_damaged_at_open(store), recorded_count: 0 }
+        let has_discarded_tail = store.get_open_report().torn_bytes > 0;
+        Self { has_new_damage: is_damaged_at_open(store), recorded_count: 0, has_discarded_tail, retry_time: None }
     }
 
     pub fn flush(&mut self, context: &mut Context, now: Time) {
@@ -28,6 +36,16 @@ impl DamageLog {
         self.has_new_damage |= std::mem::replace(&mut self.recorded_count, damage_count) < damage_count;
         if std::mem::take(&mut self.has_new_damage) {
             DAMAGE_TIME.put(context.engine.get_store_mut(), &context.clock.get_time_ms(now));
+        }
+        if std::mem::take(&mut self.has_discarded_tail) {
+            DISCARD_TIME.put(context.engine.get_store_mut(), &context.clock.get_time_ms(now));
+        }
+        let store = context.get_store_mut();
+        if take_due_timer(&mut self.retry_time, now) {
+            store.retry_failed_read();
+        }
+        if store.is_repair_delayed() {
+            self.retry_time.get_or_insert(now.monotonic + READ_RETRY_INTERVAL);
         }
     }
 }
@@ -84,5 +102,10 @@ impl DeviceNode {
     /// Returns when the device last found a damaged record, in Unix milliseconds.
     pub fn get_damage_time_ms(&self) -> Option<u64> {
         DAMAGE_TIME.get(self.get_store())
+    }
+
+    /// Returns when a start last discarded an incomplete commit, in Unix milliseconds.
+    pub fn get_discard_time_ms(&self) -> Option<u64> {
+        DISCARD_TIME.get(self.get_store())
     }
 }

@@ -55,6 +55,7 @@ pub use self::invite::{PairingGrant, get_invite_network};
 pub use self::keyring::Plaintext;
 pub(crate) use self::outbox::Outbox;
 pub use self::peer::SyncId;
+pub use self::repair::{Draft, LostAction, RepairReport};
 
 /// Posts that a key on this device signed.
 const LOCAL_SOURCE: Source = Source(0);

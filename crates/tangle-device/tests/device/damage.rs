@@ -24,6 +24,11 @@ pub fn find_bytes(disk: &MemoryDisk, bytes: &[u8]) -> (FileName, u64) {
     disk.list_files().unwrap().into_iter().find_map(find_in_file).unwrap()
 }
 
+/// Takes the second copies of the unsaved posts of the stopped `device`, so that damage to its log destroys them.
+pub fn destroy_copies(world: &mut World, device: HostId) {
+    world.devices[&device].1.set_length(FileName::Copies, 512).unwrap();
+}
+
 /// Publishes posts offline, and kills the device once they are on its disk.
 fn publish_and_kill(world: &mut World, device: HostId, feed: TangleId, post_count: usize) -> Vec<PostId> {
     world.set_online(device, false);
@@ -140,6 +145,7 @@ fn a_destroyed_unsaved_file_is_reported_with_its_post_until_that_is_deleted() {
     world.publish(phone, feed, 20).unwrap();
     world.network.run_for(SECOND);
     (150_000..150_064).for_each(|offset| world.devices[&phone].1.corrupt_byte(SEGMENT, offset).unwrap());
+    (150_000..150_064).for_each(|offset| world.devices[&phone].1.corrupt_byte(FileName::Copies, offset).unwrap());
     world.set_online(phone, true);
     world.network.run_for(10 * SECOND);
 
@@ -205,16 +211,16 @@ fn an_unfollowed_feed_with_own_posts_is_not_downloaded() {
 /// lost (unsaved, then destroyed) ── first ── second ── third ── edit of second
 /// ```
 #[test]
-fn a_repair_signs_the_descendants_of_a_destroyed_unsaved_post_again() {
-    assert_repair(tangle_device::view::PostChange::Edit { text: "edited".into() }, 4, &["first", "edited", "third"]);
+fn a_repair_offers_the_descendants_of_a_destroyed_unsaved_post() {
+    assert_repair(tangle_device::view::PostChange::Edit { text: "edited".into() }, &["first", "edited", "third"]);
 }
 
 #[test]
 fn a_repair_does_not_bring_back_a_deleted_descendant() {
-    assert_repair(tangle_device::view::PostChange::Delete, 2, &["first", "third"]);
+    assert_repair(tangle_device::view::PostChange::Delete, &["first", "third"]);
 }
 
-fn assert_repair(change: tangle_device::view::PostChange, expected_count: u64, expected_texts: &[&str]) {
+fn assert_repair(change: tangle_device::view::PostChange, expected_texts: &[&str]) {
     let mut world = World::start();
     let phone = world.add_person();
     let feed = world.create_feed(phone);
@@ -231,6 +237,7 @@ fn assert_repair(change: tangle_device::view::PostChange, expected_count: u64, e
     world.call(phone, |node, now| node.change_post(now, feed, ids[2], change, None)).unwrap();
     world.network.run_for(SECOND);
     world.network.stop_node(phone, Stop::Kill);
+    destroy_copies(&mut world, phone);
     let disk = world.devices[&phone].1.clone();
     let (name, offset) = find_bytes(&disk, ids[0].as_bytes());
     (offset..offset + 64).for_each(|offset| disk.corrupt_byte(name, offset).unwrap());
@@ -238,7 +245,7 @@ fn assert_repair(change: tangle_device::view::PostChange, expected_count: u64, e
     world.start_device(phone, true);
     world.network.run_for(5 * SECOND);
     assert_eq!(world.get_status(phone).unsaved_count, 4);
-    assert_eq!(world.call(phone, |node, now| node.repair_posts(now)).unwrap().reposted_count, expected_count);
+    assert_eq!(resend_drafts(&mut world, phone), expected_texts);
     world.wait_until_settled(phone);
     world.restart_device(phone, true);
     world.wait_until_settled(phone);
@@ -246,9 +253,27 @@ fn assert_repair(change: tangle_device::view::PostChange, expected_count: u64, e
     assert_eq!(Vec::from_iter(page.posts.iter().map(|post| post.text.as_str())), expected_texts);
 }
 
+/// Checks that a repair signs nothing, then sends each of its drafts, and returns their texts.
+fn resend_drafts(world: &mut World, device: HostId) -> Vec<String> {
+    let unsaved_count = world.get_status(device).unsaved_count;
+    let drafts = world.call(device, |node, now| node.repair_posts(now)).unwrap().drafts;
+    world.network.run_for(SECOND);
+    assert_eq!(world.get_status(device).unsaved_count, unsaved_count);
+    let mut remaining = &drafts[..];
+    while !remaining.is_empty() {
+        remaining = &remaining[world.call(device, |node, now| node.resend_drafts(now, remaining)).unwrap().len()..];
+    }
+    assert!(drafts.is_empty() || world.call(device, |node, now| node.resend_drafts(now, &drafts)).is_err());
+    world.network.run_for(SECOND);
+    assert!(world.call(device, |node, now| node.repair_posts(now)).unwrap().drafts.is_empty());
+    world.network.run_for(SECOND);
+    drafts.into_iter().map(|draft| draft.text).collect()
+}
+
 /// Zeroes the record of the post `id` from its first copy of that ID to its last, which takes the head and its copy.
 fn destroy_record(world: &mut World, device: HostId, id: PostId) {
     world.network.stop_node(device, Stop::Kill);
+    destroy_copies(world, device);
     let disk = world.devices[&device].1.clone();
     let (name, start) = find_bytes(&disk, id.as_bytes());
     let bytes = disk.read_to_end(name, start).unwrap();
@@ -277,7 +302,7 @@ fn list_texts(world: &mut World, device: HostId, feed: TangleId) -> Vec<String> 
 /// add_key, lost (one record, unsaved, then destroyed) ── 1 ── 2 ── 3 ── 4 ── 5 ── edit of 2 ── deletion of 4
 /// ```
 #[test]
-fn a_repair_signs_posts_with_a_lost_key_proof_again_once_and_in_order() {
+fn a_repair_offers_posts_with_a_lost_key_proof_once_and_in_order() {
     for (is_public, later_texts) in [(true, &[][..]), (true, &["later"]), (false, &[]), (false, &["later"])] {
         let mut world = World::start();
         let phone = world.add_person();
@@ -296,9 +321,8 @@ fn a_repair_signs_posts_with_a_lost_key_proof_again_once_and_in_order() {
         world.start_device(laptop, true);
         world.network.run_for(5 * SECOND);
         publish_texts(&mut world, laptop, feed, later_texts);
-        for expected_count in [5, 0] {
-            let report = world.call(laptop, |node, now| node.repair_posts(now)).unwrap();
-            assert_eq!(report.reposted_count, expected_count, "is_public {is_public}, later_texts {later_texts:?}");
+        for expected_texts in [&["1", "edited", "3", "5"][..], &[]] {
+            assert_eq!(resend_drafts(&mut world, laptop), expected_texts, "is_public {is_public}, {later_texts:?}");
             world.wait_until_settled(laptop);
             world.restart_device(laptop, true);
             world.wait_until_settled(laptop);
@@ -311,11 +335,9 @@ fn a_repair_signs_posts_with_a_lost_key_proof_again_once_and_in_order() {
 /// deletion (phone) ─┬─ lost (unsaved, then destroyed) ── restore ── edit    (laptop)
 ///                   └─ restore ── deletion                                  (phone, optional and earlier)
 /// ```
-/// An expected failure: journal/bugs/repair-overrides-later-changes.md.
 #[test]
-#[should_panic(expected = "has_concurrent_deletion is true")]
-fn a_repair_signs_a_restore_again_unless_a_deletion_is_concurrent() {
-    for (has_concurrent_deletion, expected_text) in [(false, "edited"), (true, "")] {
+fn a_repair_lists_a_restore_and_overrides_no_concurrent_deletion() {
+    for has_concurrent_deletion in [false, true] {
         let mut world = World::start();
         let phone = world.add_person();
         let feed = world.call(phone, |node, now| node.create_feed(now, "feed", true)).unwrap();
@@ -339,19 +361,21 @@ fn a_repair_signs_a_restore_again_unless_a_deletion_is_concurrent() {
 
         world.start_device(laptop, true);
         world.network.run_for(5 * SECOND);
-        world.call(laptop, |node, now| node.repair_posts(now)).unwrap();
+        let report = world.call(laptop, |node, now| node.repair_posts(now)).unwrap();
+        let ([draft], [action]) = (&report.drafts[..], &report.lost_actions[..]) else {
+            panic!("one of each is expected")
+        };
+        assert_eq!((draft.text.as_str(), draft.edited_post), ("edited", Some(id)));
+        assert_eq!((action.kind, &action.targets), ("restore", &vec![id.to_string()]));
+        world.call(laptop, |node, now| node.discard_stranded(now, &report, |_| true)).unwrap();
         world.wait_until_settled(laptop);
         world.network.run_for(5 * SECOND);
-        assert_eq!(
-            list_texts(&mut world, phone, feed),
-            [expected_text],
-            "has_concurrent_deletion is {has_concurrent_deletion}"
-        );
+        assert_eq!(list_texts(&mut world, phone, feed), [""], "has_concurrent_deletion is {has_concurrent_deletion}");
     }
 }
 
 #[test]
-fn a_repair_does_not_sign_another_devices_post_with_a_lost_key_proof() {
+fn a_repair_does_not_offer_another_devices_post_with_a_lost_key_proof() {
     let mut world = World::start();
     let phone = world.add_person();
     let feed = world.call(phone, |node, now| node.create_feed(now, "feed", true)).unwrap();
@@ -369,7 +393,8 @@ fn a_repair_does_not_sign_another_devices_post_with_a_lost_key_proof() {
 
     world.start_device(phone, true);
     world.network.run_for(5 * SECOND);
-    assert_eq!(world.call(phone, |node, now| node.repair_posts(now)).unwrap().reposted_count, 0);
+    let report = world.call(phone, |node, now| node.repair_posts(now)).unwrap();
+    assert!(report.drafts.is_empty() && report.lost_actions.is_empty());
     let posts = world.get_node(phone).get_store().list_incomplete_posts(&feed);
     assert_eq!(Vec::from_iter(posts.iter().map(|post| (post.id(), post.get_author()))), [(ids[1], None)]);
 }
@@ -421,12 +446,12 @@ fn a_feed_survives_the_destruction_of_its_unsaved_root() {
     world.start_device(phone, true);
     world.wait_until_settled(phone);
     // The entry of the feed list was in the same commit.
-    assert_eq!(world.call(phone, |node, now| node.repair_posts(now)).unwrap().followed_feeds, [feed]);
+    assert!(world.get_node(phone).is_feed_followed(&feed));
     world.wait_for_post_count(phone, feed, 20);
     assert!(world.count_relay_copies(feed, ids[19]) >= 2);
     world.network.run_for(SECOND);
-    let unsynced = disk.read_to_end(FileName::Unsynced, 0).unwrap();
-    assert!(!unsynced.windows(64).any(|window| window == root.signature().0), "the copy of a saved root was kept");
+    let copies = disk.read_to_end(FileName::Copies, 0).unwrap();
+    assert!(!copies.windows(64).any(|window| window == root.signature().0), "the copy of a saved root was kept");
 }
 
 #[test]
@@ -490,10 +515,8 @@ fn damage_to_the_last_own_commit_after_a_power_loss_is_reported() {
     assert_last_commit_damage_is_reported(true);
 }
 
-/// An expected failure: journal/bugs/power-loss-hides-damage-to-last-commit.md.
 #[test]
-#[should_panic(expected = "the damage is not reported")]
-fn power_loss_hides_damage_to_last_commit() {
+fn a_discarded_last_commit_of_received_posts_is_reported_and_fetched_again() {
     assert_last_commit_damage_is_reported(false);
 }
 
@@ -515,14 +538,26 @@ fn assert_last_commit_damage_is_reported(is_own_commit: bool) {
 
         world.start_device(member, false);
         world.network.run_for(SECOND);
-        assert!(world.get_node(member).get_damage_time_ms().is_some(), "seed {crash_seed}: the damage is not reported");
-        world.wait_for_post_count(member, feed, 3);
+        let node = world.get_node(member);
+        let report_time_ms = node.get_damage_time_ms().or(node.get_discard_time_ms().filter(|_| !is_own_commit));
+        assert!(report_time_ms.is_some(), "seed {crash_seed}: the damage is not reported");
+        world.set_online(member, !is_own_commit);
+        world.wait_for_post_count(member, feed, 4);
     }
 }
 
 /// A removal takes the header of a post past a quota, and damage then destroys the only copy of its text.
 #[test]
+fn a_lost_text_is_restored_from_its_copy() {
+    assert_lost_text_is_handled(true);
+}
+
+#[test]
 fn a_lost_text_is_reported_until_its_post_is_deleted() {
+    assert_lost_text_is_handled(false);
+}
+
+fn assert_lost_text_is_handled(has_copy: bool) {
     let mut world = World::start();
     let (phone, member, feed) = world.create_shared_feed(Role::Writer);
     world.limit_storage(1);
@@ -539,9 +574,15 @@ fn a_lost_text_is_reported_until_its_post_is_deleted() {
     let disk = world.devices[&phone].1.clone();
     let (name, offset) = find_bytes(&disk, &posts.iter().find(|post| post.id() == id).unwrap().signature().0);
     disk.write_at(name, offset, &[0; 64]).unwrap();
+    if !has_copy {
+        destroy_copies(&mut world, phone);
+    }
     world.limit_storage(u64::MAX);
     world.start_device(phone, true);
     world.network.run_for(30 * SECOND);
+    if has_copy {
+        return assert!(world.get_node(phone).get_own_post_state(&feed, &id).unwrap().is_saved);
+    }
     let later_id = world.publish(phone, feed, 1).unwrap()[0];
     world.wait_until(phone, |node| node.get_own_post_state(&feed, &later_id).is_some_and(|state| state.is_saved));
     world.network.run_for(120 * SECOND);
@@ -553,10 +594,8 @@ fn a_lost_text_is_reported_until_its_post_is_deleted() {
     world.wait_until_settled(phone);
 }
 
-/// An expected failure: journal/bugs/unreadable-unfollowed-feed-reopens-channel.md.
 #[test]
-#[should_panic(expected = "the audit of an unreadable feed repeats without a delay")]
-fn unreadable_unfollowed_feed_reopens_channel() {
+fn the_audit_of_an_unreadable_feed_backs_off() {
     let [readable_step_count, unreadable_step_count] = [0..0, 0..u64::MAX].map(|failing_reads| {
         let mut world = World::start();
         let phone = world.add_person();
@@ -594,10 +633,8 @@ fn unreadable_unfollowed_feed_reopens_channel() {
     );
 }
 
-/// An expected failure: journal/bugs/read-errors-postpone-store-repair.md.
 #[test]
-#[should_panic(expected = "the repair is still pending 10 s after the read errors")]
-fn read_errors_postpone_store_repair() {
+fn a_repair_resumes_when_the_read_errors_end() {
     let [is_control_pending, is_pending] = [0..0, 0..u64::MAX].map(|failing_reads| {
         let mut world = World::start();
         let phone = world.add_person();

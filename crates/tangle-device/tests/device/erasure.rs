@@ -266,6 +266,7 @@ fn a_device_fetches_a_text_whose_unsaved_deletion_is_destroyed() {
     let deletion = posts.last().unwrap();
     fixture.world.network.stop_node(phone, Stop::Kill);
     let disk = fixture.world.devices[&phone].1.clone();
+    crate::damage::destroy_copies(&mut fixture.world, phone);
     let (name, offset) = crate::damage::find_bytes(&disk, deletion.body().bytes_or_empty());
     disk.write_at(name, offset, &[0; 16]).unwrap();
 
@@ -294,6 +295,7 @@ fn a_deletion_keeps_its_ban_if_another_unsaved_post_is_destroyed() {
         }
         fixture.world.network.stop_node(phone, Stop::Kill);
         let disk = fixture.world.devices[&phone].1.clone();
+        crate::damage::destroy_copies(&mut fixture.world, phone);
         let (name, offset) = crate::damage::find_bytes(&disk, b"the destroyed text");
         disk.write_at(name, offset, &[0; 16]).unwrap();
 

@@ -45,16 +45,12 @@ impl FileDisk {
         let directory_file = File::open(&directory).map_err(to_error)?;
         let lock = open_or_create_file(&directory_file, &directory.join(LOCK_FILE_NAME)).map_err(to_error)?;
         match lock.try_lock() {
-            Ok(()) => Ok(Self {
-                directory,
-                directory_file,
-                lock: Some(lock),
-                open_files: Mutex::default(),
-                has_cached_reads: OnceLock::new(),
-            }),
-            Err(TryLockError::WouldBlock) => Err(StoreError::Locked { directory }),
-            Err(TryLockError::Error(source)) => Err(to_error(source)),
+            Ok(()) => super::unreadable::finish_replacements(&directory).map_err(to_error)?,
+            Err(TryLockError::WouldBlock) => return Err(StoreError::Locked { directory }),
+            Err(TryLockError::Error(source)) => return Err(to_error(source)),
         }
+        let (open_files, has_cached_reads) = Default::default();
+        Ok(Self { directory, directory_file, lock: Some(lock), open_files, has_cached_reads })
     }
 
     /// Opens an existing directory without its lock, as the source of an online backup. Writes fail.
@@ -135,7 +131,7 @@ impl FileDisk {
     }
 
     /// Returns the path of a file whose directory entry is about to change.
-    fn close_file(&self, name: FileName) -> io::Result<PathBuf> {
+    pub(super) fn close_file(&self, name: FileName) -> io::Result<PathBuf> {
         self.check_writable()?;
         let open_files = &mut *self.lock_open_files();
         open_files.files.remove(&name);

@@ -52,6 +52,8 @@ pub enum FileName {
     Run(TreeName, u32),
     /// An empty file that states that the log has reached this segment.
     LastSegment(u32),
+    /// The second copies of unsaved own posts.
+    Copies,
 }
 
 /// A rebuildable index.
@@ -74,6 +76,7 @@ impl FileName {
             Some(("maintenance", "new")) => Self::MaintenanceTemporary,
             Some(("rows", "manifest")) => Self::Manifest(TreeName::Rows),
             Some((number, "rows")) => Self::Run(TreeName::Rows, number.parse().ok()?),
+            None if name == "copies" => Self::Copies,
             None if name == "catalog" => Self::Catalog,
             None if name == "reserve" => Self::Reserve,
             Some((number, "pack")) => Self::Pack(number.parse().ok()?),
@@ -96,6 +99,7 @@ impl fmt::Display for FileName {
             Self::Segment(number) => write!(formatter, "{number:08}.log"),
             Self::Pack(number) => write!(formatter, "{number:08}.pack"),
             Self::LastSegment(number) => write!(formatter, "{number:08}.last"),
+            Self::Copies => formatter.write_str("copies"),
             Self::Catalog => formatter.write_str("catalog"),
             Self::Reserve => formatter.write_str("reserve"),
             Self::Manifest(TreeName::Index) => formatter.write_str("index.manifest"),

@@ -58,7 +58,8 @@ impl MonitoredDisk {
         state.failed_read.is_some() && !std::mem::replace(&mut state.is_retrying, true)
     }
 
-    pub fn run_retry(&self) {
+    /// Returns whether the read has worked.
+    pub fn run_retry(&self) -> bool {
         let failed_read = self.lock_state().failed_read.clone();
         let failed_read = failed_read.and_then(|read| {
             self.disk.read_at(read.name, read.offset, &mut vec![0; read.length]).err().filter(is_read_fault)?;
@@ -66,6 +67,7 @@ impl MonitoredDisk {
         });
         let mut state = self.lock_state();
         (state.failed_read, state.is_retrying) = (failed_read, false);
+        state.failed_read.is_none()
     }
 
     fn record_error(&self, name: FileName, offset: u64, length: usize, error: &io::Error) {

@@ -3,7 +3,7 @@
 //! The store never does this by itself, because an error that passes must not cost an unsaved post.
 
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use super::{Disk, FileDisk, FileName, SECTOR_BYTES};
 use crate::Result;
@@ -11,6 +11,8 @@ use crate::format::read_declared_version;
 use crate::limits::MAX_MAINTENANCE_STEP_BYTES;
 
 const SECTOR_READ_ATTEMPTS: usize = 3;
+/// Ends the name of a complete copy until it has the original's name.
+const REPLACEMENT_SUFFIX: &str = ".replacement";
 
 /// A file that [`FileDisk::replace_unreadable_files`] has replaced.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -50,8 +52,15 @@ impl FileDisk {
         })?;
         // If the whole device has stopped answering, this read fails too, and the file stays.
         read_declared_version(self)?;
-        let original_path = self.link_original(name)?;
-        self.rename_file(FileName::Temporary, name)?;
+        let path = self.get_path(name);
+        let mut paths = (1..).map(|number| path.with_file_name(format!("{name}.unreadable-{number}")));
+        let original_path = paths.find(|path| path.symlink_metadata().is_err()).expect("the numbers do not end");
+        // Not every file system has hard links, so the name is absent for a moment.
+        let replacement_path = path.with_file_name(format!("{name}{REPLACEMENT_SUFFIX}"));
+        std::fs::rename(self.close_file(FileName::Temporary)?, &replacement_path)?;
+        self.sync_directory()?;
+        std::fs::rename(self.close_file(name)?, &original_path)?;
+        std::fs::rename(replacement_path, path)?;
         self.sync_directory()?;
         Ok(ReplacedFile { original_path, lost_bytes })
     }
@@ -62,19 +71,20 @@ impl FileDisk {
         let lost_bytes = read_sectors(self, name, |offset, bytes| self.write_at(FileName::Temporary, offset, bytes))?;
         self.sync_file(FileName::Temporary).map(|()| lost_bytes)
     }
+}
 
-    /// Durably gives the file a second name, which is no name of a store's file.
-    fn link_original(&self, name: FileName) -> io::Result<PathBuf> {
-        let path = self.get_path(name);
-        for number in 1.. {
-            let original_path = path.with_file_name(format!("{name}.unreadable-{number}"));
-            match std::fs::hard_link(&path, &original_path) {
-                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
-                result => return result.and_then(|()| self.sync_directory()).map(|()| original_path),
-            }
+/// Completes a replacement that was interrupted after it had moved the original, and undoes any other.
+pub(super) fn finish_replacements(directory: &Path) -> io::Result<()> {
+    for entry in std::fs::read_dir(directory)? {
+        let entry = entry?;
+        let name = entry.file_name().to_str().and_then(|name| FileName::parse(name.strip_suffix(REPLACEMENT_SUFFIX)?));
+        match name.map(|name| directory.join(name.to_string())) {
+            Some(path) if path.try_exists()? => std::fs::remove_file(entry.path())?,
+            Some(path) => std::fs::rename(entry.path(), path)?,
+            None => {}
         }
-        unreachable!("a directory has fewer names than numbers")
     }
+    Ok(())
 }
 
 /// Calls `visit` with each offset and the bytes there, in which unreadable sectors are zeros. Returns their size.

@@ -8,6 +8,7 @@ use super::Index;
 use super::catalog::{Catalog, scan_resident_rows};
 use super::change::{Change, Effect};
 use super::schema::{Extent, Header, Loss, get_space};
+use crate::copies::file::read_durable_end;
 use crate::disk::{Disk, FileName, TreeName};
 use crate::limits::INDEX_VERSION;
 use crate::log::frame::LogPosition;
@@ -16,7 +17,6 @@ use crate::log::record::{LogFile, Marker, TangleNumber};
 use crate::log::scanner::RecordScanner;
 use crate::log::writer::LogTail;
 use crate::tree::Tree;
-use crate::unsynced::UnsyncedValues;
 use crate::{OpenReport, StoreOptions};
 
 pub(crate) struct Recovery {
@@ -26,6 +26,8 @@ pub(crate) struct Recovery {
     /// The length of each segment and pack on the disk.
     pub lengths: BTreeMap<LogFile, u32>,
     pub is_rebuilt: bool,
+    /// Where the last commit of own posts ended.
+    pub durable_end: Option<LogPosition>,
     /// Whether the last replayed frame has posts. Damage to it would count as a torn write.
     pub has_unconfirmed_posts: bool,
     /// Descriptions of everything that was found damaged, including what redundancy made up for.
@@ -49,6 +51,7 @@ impl Recovery {
             tail: LogTail::Absent,
             lengths,
             is_rebuilt: false,
+            durable_end: read_durable_end(&**disk)?,
             has_unconfirmed_posts: false,
             problems: Vec::new(),
             suspect_extents: Vec::new(),
@@ -78,12 +81,11 @@ impl Recovery {
             recovery.check_last_segment(recorded_segment);
         }
         let end = recovery.index.header.end;
-        if UnsyncedValues::load(&**disk)?.get_durable_end() > Some(end) {
+        if recovery.durable_end > Some(end) {
             let name = FileName::Segment(end.segment);
             recovery.report_damage(format!("{name} has lost its commits from offset {}", end.offset));
         }
         if recovery.report.is_damaged {
-            recovery.restore_tangle_ids(&UnsyncedValues::load(&**disk)?);
             recovery.remove_unusable_tangles();
         }
         if recovery.is_rebuilt {
@@ -144,15 +146,6 @@ impl Recovery {
             }
         }
         Ok(())
-    }
-
-    /// Names the tangles whose `Tangle` records are lost by the copies of their roots.
-    fn restore_tangle_ids(&mut self, unsynced: &UnsyncedValues) {
-        for (number, copy) in unsynced.iterate_root_copies() {
-            if self.index.tangles.get(&number).is_some_and(|indexed| indexed.id.is_none()) {
-                self.index.change_tangle(number).id = Some(copy.tangle);
-            }
-        }
     }
 
     /// Removes the tangles whose ID is lost, and those whose `DropTangle` record is lost although they were replaced.

@@ -18,7 +18,7 @@ fn has_flag(scanned: Option<&Scanned>, flag: u8) -> bool {
 fn is_complete(frame: &[Scanned]) -> bool {
     has_flag(frame.first(), STARTS_FRAME)
         && has_flag(frame.last(), ENDS_FRAME)
-        && frame.iter().all(|scanned| matches!(scanned, Scanned::Record(record) if record.has_intact_slots() && !record.is_head_restored))
+        && frame.iter().all(|scanned| matches!(scanned, Scanned::Record(record) if record.has_intact_slots()))
 }
 
 impl Recovery {
@@ -80,7 +80,10 @@ impl Recovery {
             }
             frame.push(scanned);
         }
-        if !is_last || is_complete(&frame) {
+        let is_durable_end = |offset| self.durable_end == Some(LogPosition { offset, ..start });
+        let was_durable =
+            matches!(frame.last(), Some(Scanned::Record(last)) if is_durable_end(last.location.get_end()));
+        if !is_last || was_durable || is_complete(&frame) {
             frame.drain(..).for_each(|scanned| end = self.apply_scanned(file, scanned));
         }
         is_torn |= !frame.is_empty();

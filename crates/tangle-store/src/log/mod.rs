@@ -4,7 +4,6 @@
 
 pub(crate) mod correction;
 pub(crate) mod frame;
-mod head_copy;
 pub(crate) mod last_segment;
 pub(crate) mod reader;
 pub(crate) mod record;

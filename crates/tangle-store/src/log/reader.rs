@@ -49,13 +49,12 @@ impl<'a, I: Iterator<Item = Location> + Clone> RecordReader<'a, I> {
         Ok(())
     }
 
-    fn decode_record(&self, bytes: Bytes, location @ Location { file, offset, .. }: Location) -> Option<Record> {
+    fn decode_record(&self, bytes: Bytes, Location { file, offset, .. }: Location) -> Option<Record> {
         if self.mode != ReadMode::Correcting {
             return Record::decode(bytes, file, offset);
         }
-        let mut record = Record::decode(bytes.clone(), file, offset)
-            .or_else(|| Record::restore_head(&bytes, location))
-            .or_else(|| Record::decode_damaged(&bytes, file, offset))?;
+        let mut record =
+            Record::decode(bytes.clone(), file, offset).or_else(|| Record::decode_damaged(&bytes, file, offset))?;
         record.correct_slots();
         Some(record)
     }

@@ -20,9 +20,9 @@ pub(super) const MAX_HEADER_BYTES: usize = 96;
 
 pub(crate) const STARTS_FRAME: u8 = 1;
 pub(crate) const ENDS_FRAME: u8 = 2;
-/// A copy of the head follows the slots. Contiguous damage then costs only the slots that it covers.
-pub(super) const HAS_HEAD_COPY: u8 = 4;
-pub(super) const IS_HEAD_COPY: u8 = 8;
+/// Only store format 3 wrote these. A copy of the head follows the slots, and is skipped.
+const HAS_HEAD_COPY: u8 = 4;
+const IS_HEAD_COPY: u8 = 8;
 
 /// The store's short name for a tangle. A tangle that is dropped and stored again gets a new one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -167,8 +167,6 @@ pub(crate) struct Record {
     pub slots: SmallVec<[Slot; 2]>,
     /// The bytes on the disk are damaged, and these are their correction.
     pub is_corrected: bool,
-    /// The correction took the head from its copy.
-    pub is_head_restored: bool,
     pub(super) bytes: Bytes,
 }
 
@@ -194,17 +192,12 @@ impl Record {
 
     /// Decodes the record at the start of `bytes`, which were read at `offset` of `file` and may end before the slots.
     pub fn decode(bytes: Bytes, file: LogFile, offset: u32) -> Option<Self> {
-        Self::decode_head(bytes, file, offset).filter(|record| record.flags & IS_HEAD_COPY == 0)
-    }
-
-    /// Like `decode`, but also accepts the copy of a head, as if its record started there.
-    pub(super) fn decode_head(bytes: Bytes, file: LogFile, offset: u32) -> Option<Self> {
         let head = bytes.get(..Self::peek_head_length(&bytes)?)?;
         let is_intact = compute_head_checksum(head, file, offset) == head[CHECKSUM_OFFSET..FLAGS_OFFSET];
-        is_intact.then(|| Self::decode_unchecked(bytes, file, offset))?
+        (is_intact && head[FLAGS_OFFSET] & IS_HEAD_COPY == 0).then(|| Self::decode_unchecked(bytes, file, offset))?
     }
 
-    /// Like `decode_head`, but ignores the head's checksum. Only a slot that passes its own can be trusted.
+    /// Like `decode`, but ignores the head's checksum. Only a slot that passes its own can be trusted.
     pub fn decode_unchecked(bytes: Bytes, file: LogFile, offset: u32) -> Option<Self> {
         let (RecordHeader { flags, kind, slot_table_length, .. }, table_offset, head_length) =
             Self::decode_header(&bytes)?;
@@ -228,7 +221,6 @@ impl Record {
             metadata: bytes.slice(metadata_offset..head_length),
             slots,
             is_corrected: false,
-            is_head_restored: false,
             bytes,
         })
     }
@@ -247,10 +239,6 @@ impl Record {
     /// Returns the bytes that were read from the record's start on, with any corrections.
     pub fn into_bytes(self) -> Bytes {
         self.bytes
-    }
-
-    pub fn has_head_copy(&self) -> bool {
-        self.flags & HAS_HEAD_COPY != 0
     }
 
     pub fn get_marker(&self) -> Marker {
@@ -276,8 +264,6 @@ pub(super) fn compute_head_checksum(head: &[u8], file: LogFile, offset: u32) -> 
 pub(crate) struct SlotBuilder {
     table: Vec<u8>,
     bytes: Vec<u8>,
-    /// Whether the next record gets a copy of its head.
-    pub has_head_copy: bool,
 }
 
 impl SlotBuilder {
@@ -300,19 +286,14 @@ impl SlotBuilder {
     /// Moves the slots into a new record at the end of `output`, which `seal_record` completes.
     pub fn encode_record(&mut self, kind: RecordKind, metadata: &[&[u8]], output: &mut Vec<u8>) {
         let metadata_length = metadata.iter().map(|part| part.len() as u32).sum();
-        let (start, flags) = (output.len(), if std::mem::take(&mut self.has_head_copy) { HAS_HEAD_COPY } else { 0 });
         output.extend_from_slice(&[0; FLAGS_OFFSET]);
         append_serialized(
-            &RecordHeader { flags, kind, slot_table_length: self.table.len() as u32, metadata_length },
+            &RecordHeader { flags: 0, kind, slot_table_length: self.table.len() as u32, metadata_length },
             output,
         );
         output.append(&mut self.table);
         metadata.iter().for_each(|part| output.extend_from_slice(part));
-        let head = start..output.len();
         output.append(&mut self.bytes);
-        if flags & HAS_HEAD_COPY != 0 {
-            output.extend_from_within(head);
-        }
     }
 }
 
@@ -320,19 +301,10 @@ impl SlotBuilder {
 /// its head.
 pub(crate) fn seal_record(bytes: &mut [u8], marker: Marker, flags: u8, file: LogFile, offset: u32) -> u32 {
     let head_length = Record::peek_head_length(bytes).expect("`encode_record` wrote the header");
-    let flags = flags | bytes[FLAGS_OFFSET];
-    seal_head(&mut bytes[..head_length], marker, flags, file, offset);
-    if flags & HAS_HEAD_COPY != 0 {
-        let record = Record::decode(Bytes::copy_from_slice(&bytes[..head_length]), file, offset);
-        let start = record.expect("the head was sealed above").location.length as usize - head_length;
-        seal_head(&mut bytes[start..][..head_length], marker, flags | IS_HEAD_COPY, file, offset + start as u32);
-    }
-    head_length as u32
-}
-
-pub(super) fn seal_head(head: &mut [u8], marker: Marker, flags: u8, file: LogFile, offset: u32) {
+    let head = &mut bytes[..head_length];
     head[FLAGS_OFFSET] = flags;
     let checksum = compute_head_checksum(head, file, offset);
     head[..CHECKSUM_OFFSET].copy_from_slice(&marker);
     head[CHECKSUM_OFFSET..FLAGS_OFFSET].copy_from_slice(&checksum);
+    head_length as u32
 }

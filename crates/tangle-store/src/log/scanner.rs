@@ -5,7 +5,6 @@ use std::ops::Range;
 
 use bytes::{Buf, Bytes};
 
-use super::head_copy::locate_copied_record;
 use super::record::{LogFile, MAX_HEADER_BYTES, Marker, Record};
 use crate::disk::Disk;
 
@@ -24,18 +23,16 @@ pub(crate) struct RecordScanner {
     remaining: Range<u32>,
     /// The start of `remaining`.
     buffer: Bytes,
-    /// The record between the last gap and `remaining`.
-    restored_record: Option<Record>,
 }
 
 impl RecordScanner {
     pub fn new(file: LogFile, marker: Marker, range: Range<u32>) -> Self {
-        Self { file, marker, remaining: range, buffer: Bytes::new(), restored_record: None }
+        Self { file, marker, remaining: range, buffer: Bytes::new() }
     }
 
     pub fn read_next(&mut self, disk: &dyn Disk) -> io::Result<Option<Scanned>> {
-        if self.restored_record.is_some() || self.remaining.is_empty() {
-            return Ok(self.restored_record.take().map(Scanned::Record));
+        if self.remaining.is_empty() {
+            return Ok(None);
         }
         let record = self.decode_record(disk)?;
         if let Some(record) = if record.is_some() { record } else { self.correct_record(disk)? } {
@@ -52,24 +49,7 @@ impl RecordScanner {
             if self.remaining.is_empty() || (marker_index.is_some() && self.decode_record(disk)?.is_some()) {
                 return Ok(Some(Scanned::Gap(start..self.remaining.start)));
             }
-            if marker_index.is_some()
-                && let Some(record) = self.restore_record(disk, start)?
-            {
-                let gap = start..record.location.offset;
-                self.skip_bytes(record.location.head_length as usize);
-                self.restored_record = Some(record);
-                return if gap.is_empty() { self.read_next(disk) } else { Ok(Some(Scanned::Gap(gap))) };
-            }
         }
-    }
-
-    /// Reads the record whose copied head starts the buffer, unless it starts before `min_offset`.
-    fn restore_record(&self, disk: &dyn Disk, min_offset: u32) -> io::Result<Option<Record>> {
-        let location = locate_copied_record(self.buffer.clone(), self.file, self.remaining.start);
-        let Some(location) = location.filter(|location| location.offset >= min_offset) else { return Ok(None) };
-        let mut bytes = vec![0; location.length as usize];
-        disk.read_at(self.file.get_name(), location.offset.into(), &mut bytes)?;
-        Ok(Record::restore_head(&bytes.into(), location))
     }
 
     /// Like `read_next`, but skips gaps.

@@ -117,15 +117,6 @@ impl LogWriter {
         result
     }
 
-    /// Makes the empty frame after the last one durable, so that damage after a power loss is not taken for a torn write.
-    pub fn sync_confirmation(&mut self, disk: &dyn Disk) {
-        if self.needs_confirmation() {
-            // The last frame is durable, so a failure must not fail its commit.
-            self.has_dirty_tail = disk.sync_file(FileName::Segment(self.position.segment)).is_err();
-            let _ = self.remove_dirty_tail(disk);
-        }
-    }
-
     fn needs_confirmation(&self) -> bool {
         self.confirmation == Confirmation::Needed && !self.has_dirty_tail && self.segment == Segment::Open
     }

@@ -41,8 +41,6 @@ pub(crate) struct Compaction {
     scanners: Vec<RecordScanner>,
     /// By tangle and table, the indexes whose rows may refer to a source. A table of `None` stands for held records.
     candidates: BTreeMap<(TangleNumber, Option<Table>), Range<u32>>,
-    /// By tangle, the entries whose records are copied without being merged.
-    pub unsaved_ranges: BTreeMap<TangleNumber, Range<u32>>,
     current_tangle: Option<TangleNumber>,
     pub pack: PackWriter,
     /// The changes of the index.
@@ -62,7 +60,6 @@ impl Compaction {
             sources: sources.iter().map(|(file, _)| *file).collect(),
             scanners: sources.iter().map(|&(file, length)| RecordScanner::new(file, marker, 0..length)).collect(),
             candidates: BTreeMap::new(),
-            unsaved_ranges: BTreeMap::new(),
             current_tangle: None,
             pack: PackWriter::new(pack_number, marker),
             rows: Memtable::default(),
@@ -189,17 +186,7 @@ impl Compaction {
             if slots.iter().any(Bytes::is_empty) && !reader.check_record(extent, Some(&record))? {
                 return Err(damage());
             }
-            // The record after the range starts a new one too.
-            let is_separate =
-                |unsaved: &Range<u32>| unsaved.start < extent.get_range().end && extent.first_index <= unsaved.end;
-            let is_separate = self.unsaved_ranges.get(&reader.number).is_some_and(is_separate);
-            if is_separate {
-                self.pack.close_entries();
-            }
             self.pack.append_entries(extent.first_index, sequences.list_runs(), entries, &slots).ok_or_else(damage)?;
-            if is_separate && extent.count > 1 {
-                self.pack.request_head_copy();
-            }
             self.put_row(reader.number, Table::Extents, extent.get_range().end, Cell::new(None));
         }
         Ok(cost)
@@ -249,7 +236,7 @@ impl Compaction {
             };
             let contents = record?.and_then(|record| Some((get_slots(&record)?, record)));
             let (streams, record) = contents.ok_or(CompactionError::DamagedTangle(reader.number))?;
-            let location = self.pack.append_held(&record.metadata, &streams, record.has_head_copy());
+            let location = self.pack.append_held(&record.metadata, &streams);
             self.moved_held_records.insert(record.location, (reader.number, location));
             cost += record.location.length as usize;
         }

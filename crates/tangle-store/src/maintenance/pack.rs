@@ -90,14 +90,8 @@ impl PackWriter {
         Some(())
     }
 
-    /// Gives the record of the last `append_entries` a copy of its head.
-    pub fn request_head_copy(&mut self) {
-        self.entries.slots.has_head_copy = true;
-    }
-
-    pub fn append_held(&mut self, rejections: &[u8], streams: &[bytes::Bytes], has_head_copy: bool) -> Location {
+    pub fn append_held(&mut self, rejections: &[u8], streams: &[bytes::Bytes]) -> Location {
         let mut slots = SlotBuilder::default();
-        slots.has_head_copy = has_head_copy;
         streams.iter().for_each(|posts| slots.push_slot(|output| output.extend_from_slice(posts)));
         self.append_record(RecordKind::Held { tangle: self.tangle }, &[rejections], slots)
     }

@@ -18,7 +18,7 @@ const RECORD_COST_BYTES: usize = 4 << 10;
 pub(crate) const MAX_SCRUB_STEP_TANGLES: usize = MAX_SCRUB_STEP_BYTES / RECORD_COST_BYTES;
 
 /// The first log entry that a pass has not checked, and its first such slice.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct ScrubCursor {
     pub tangle: TangleNumber,
     index: u32,

@@ -129,9 +129,7 @@ impl Migration {
         for location in tangle.held_records {
             let record = location.read_record(&self.disk, RecordKind::Held { tangle: number })?;
             match record.and_then(|record| Some((record.metadata, record.payload?))) {
-                Some((rejections, posts)) => {
-                    indexed.held_records.push(self.pack.append_held(&rejections, &[posts], false))
-                }
+                Some((rejections, posts)) => indexed.held_records.push(self.pack.append_held(&rejections, &[posts])),
                 None => self.is_damaged = true,
             }
             self.write_pack()?;

@@ -28,7 +28,6 @@ struct Commit {
     /// The events to emit once the commit is durable.
     events: Vec<StoreEvent>,
     bytes: usize,
-    has_own_posts: bool,
 }
 
 /// Commits are numbered from 1. A failed commit merges into the next one.
@@ -224,8 +223,6 @@ impl Store {
         *state.number.get_or_insert_with(|| {
             let number = self.next_tangle_number;
             self.next_tangle_number.0 += 1;
-            // A crash may have undone an earlier use of the number.
-            self.unsynced.delete_root_copy(number);
             self.commits.push_operation(
                 Operation::Tangle { tangle: number, id: *tangle, truncations: Truncations::default() },
                 0,
@@ -292,7 +289,9 @@ impl Store {
     }
 
     pub(super) fn start_disk_task(&mut self) -> Option<Task> {
-        self.writer.as_ref().filter(|_| !self.loads.delays_commit && !self.unsynced.is_writing)?;
+        self.writer
+            .as_ref()
+            .filter(|_| !self.loads.delays_commit && !self.unsynced.is_writing && !self.copies.is_writing)?;
         let mut task = self.commits.start_commit().or_else(|| self.start_early_commit())?;
         let mut writer = self.writer.take()?;
         if self.commits.sealed_segment == Some(writer.get_position().segment) {
@@ -306,10 +305,9 @@ impl Store {
                     self.compute_cheap_digest(&entries.id, entries.first_index + entries.posts.len() as u32);
             }
         }
-        if let Some(commit) = &mut self.commits.in_flight {
-            commit.has_own_posts = task.operations.iter().any(Operation::has_own_posts);
-        }
-        Some(Task::Disk { disk: self.disk.clone(), writer, unsynced: self.unsynced.start_write(&self.disk), task })
+        let copies = self.copies.start_commit_write(&self.disk, &task.operations, writer.get_position());
+        let unsynced = self.unsynced.start_write(&self.disk);
+        Some(Task::Disk { disk: self.disk.clone(), writer, unsynced, copies, task })
     }
 
     /// Returns the checkpoint digest of the tangle's graph, if that has `count` entries and few heads.
@@ -337,7 +335,7 @@ impl Store {
 
     fn finish_commit(&mut self, changes: Vec<Change>) {
         changes.into_iter().for_each(|change| self.index.apply_change(change));
-        let Some(Commit { events, has_own_posts, .. }) = self.commits.in_flight.take() else {
+        let Some(Commit { events, .. }) = self.commits.in_flight.take() else {
             // Only drops were committed. The rest is retried when maintenance has freed their space.
             (self.commits.is_awaiting_retry, self.maintenance.backoff_commit_count) = (true, 0);
             return;
@@ -352,11 +350,6 @@ impl Store {
             }
         }
         self.counters.commit_count += 1;
-        // After a loss, the recorded end is past the log's, and would make a later torn write count as damage.
-        let end = self.index.header.end;
-        if has_own_posts || self.unsynced.get_durable_end() > Some(end) {
-            self.unsynced.put_durable_end(end);
-        }
         self.unsynced.retry_failed_write();
 
         let commits = &mut self.commits;

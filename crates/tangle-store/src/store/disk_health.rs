@@ -9,8 +9,15 @@ impl Store {
         self.monitored_disk.get_persistent_error()
     }
 
-    /// Has a job repeat the read that failed, if any.
+    /// Tells whether a repair waits for calls of [`retry_failed_read`](Self::retry_failed_read).
+    pub fn is_repair_delayed(&self) -> bool {
+        self.maintenance.repair.backoff_retry_count > 0
+    }
+
+    /// Has a job repeat the read that failed, if any. The owner calls it on a timer.
     pub fn retry_failed_read(&mut self) {
+        let repair = &mut self.maintenance.repair;
+        repair.backoff_retry_count = repair.backoff_retry_count.saturating_sub(1);
         if self.monitored_disk.start_retry() {
             self.ready_tasks.push_back(Task::RetryRead(self.monitored_disk.clone()));
         }

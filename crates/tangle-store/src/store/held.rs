@@ -9,7 +9,7 @@ use crate::limits::{MAX_STORED_REJECTIONS, RESERVED_HELD_BYTES};
 use crate::log::record::RecordKind;
 use crate::operation::{Operation, estimate_post_bytes};
 
-/// Posts in one record of a rewrite, which bounds how many of other people's posts one damaged slot loses.
+/// Posts in one record of a rewrite, which bounds how many posts one damaged slot loses.
 const REWRITTEN_RECORD_POSTS: usize = 128;
 
 /// What a tangle's `Held` records contain, including what is no longer held.
@@ -103,8 +103,7 @@ impl Store {
         counts.post_count += posts.len();
         counts.rejection_count += rejections.len();
         let bytes = posts.iter().map(estimate_post_bytes).sum::<usize>() + size_of_val(rejections.as_slice());
-        let has_own_posts = posts.iter().any(|post| Some(post.identity()) == self.own_identity);
-        let operation = Operation::Held { tangle: self.begin_write(tangle), posts, rejections, has_own_posts };
+        let operation = Operation::Held { tangle: self.begin_write(tangle), posts, rejections };
         self.commits.push_operation(operation, bytes);
     }
 }

@@ -221,16 +221,13 @@ impl Store {
         // These posts come from no socket, so they get their priority here.
         let priority = if posts.len() <= CHUNK_POSTS { Priority::Live } else { Priority::Bulk };
         let mut submission = self.start_submission(source, priority);
-        let (id, root_copy) = (submission.id, self.prepare_root_copy(tangle, &posts));
+        let id = submission.id;
         let result = self.insert_posts(&tangle, &mut posts, &mut submission, &mut { u64::MAX }, true);
         if let Some(step) = &mut self.steps.current {
             step.has_inserted_posts |= submission.report.accepted_count > 0;
             step.is_admitted |= step.has_inserted_posts;
         }
         if result.is_ok() {
-            root_copy
-                .filter(|copy| copy.entry_count <= submission.report.accepted_count)
-                .inspect(|copy| self.keep_root_copy(copy));
             self.finish_submission(&tangle, submission);
         }
         self.remove_if_unused(&tangle);

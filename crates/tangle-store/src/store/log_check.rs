@@ -5,6 +5,7 @@ use std::sync::Arc;
 use super::Store;
 use crate::Result;
 use crate::blob_faults::{BlobFaults, SharedBlobFaults};
+use crate::copies;
 use crate::disk::{Disk, is_data_loss};
 use crate::log::record::{Location, LogFile, Marker, TangleNumber};
 use crate::log::scanner::{RecordScanner, Scanned};
@@ -18,6 +19,7 @@ pub struct LogCheck {
     /// The remaining files, the next one last.
     scanners: Vec<(LogFile, RecordScanner)>,
     remaining_tangles: Vec<TangleReader>,
+    copies: Vec<copies::Location>,
     report: LogReport,
 }
 
@@ -30,12 +32,19 @@ pub struct LogReport {
     /// One of each tangle's held records is damaged, unless a compaction or a rewrite has replaced them since.
     damaged_held_records: Vec<(TangleNumber, Vec<Location>)>,
     blob_faults: SharedBlobFaults,
+    /// They may also have been released during the check, or torn by a power loss.
+    unreadable_copies: Vec<copies::Location>,
 }
 
 impl LogCheck {
     /// Reads the whole log.
     pub fn run(mut self) -> Result<LogReport> {
         while self.run_step()? {}
+        for (key, range) in self.copies {
+            if copies::file::read_payload(&*self.disk, key, &range)?.is_none() {
+                self.report.unreadable_copies.push((key, range));
+            }
+        }
         Ok(self.report)
     }
 
@@ -74,7 +83,7 @@ fn is_intact(scanned: Scanned, marker: Marker) -> bool {
     let Scanned::Record(mut record) = scanned else { return false };
     record.correct_slots();
     // No checksum covers the marker.
-    !record.is_corrected && record.get_marker() == marker && !record.has_damaged_head_copy()
+    !record.is_corrected && record.get_marker() == marker
 }
 
 impl Store {
@@ -86,7 +95,7 @@ impl Store {
             disk: self.disk.clone(),
             marker,
             scanners,
-
+            copies: self.copies.list_tangles().iter().flat_map(|tangle| self.copies.list_records(tangle)).collect(),
             remaining_tangles: self
                 .index
                 .tangles
@@ -99,6 +108,7 @@ impl Store {
 
     /// Schedules the repair of each file and tangle that `report` names, and returns whether there is one.
     pub fn finish_log_check(&mut self, report: LogReport) -> bool {
+        report.unreadable_copies.into_iter().for_each(|location| self.copies.replace_record(location));
         let held = report.damaged_held_records.into_iter().filter_map(|(number, records)| {
             (self.index.tangles.get(&number)?.held_records == records).then_some(number)
         });

@@ -6,12 +6,11 @@ use std::io;
 use super::Store;
 use super::reclamation::Reclamation;
 use super::repair::Repair;
+use super::scrubbing::Scrub;
 use super::stale_values::StaleValueRemoval;
 use crate::StoreEvent;
 use crate::disk::{Disk, FileName, TreeName};
-use crate::index::catalog::Catalog;
 use crate::job::Task;
-use crate::maintenance::scrub::{MAX_SCRUB_STEP_TANGLES, ScrubCursor, scrub_records};
 use crate::tree::MergeTask;
 
 /// A clean shutdown flushes the index if the next start would otherwise replay more than this.
@@ -19,6 +18,8 @@ const MIN_SHUTDOWN_FLUSH_BYTES: u64 = 128 << 10;
 const MAX_UNDIGESTED_ENTRIES: u32 = 2048;
 /// A shutdown leaves larger merges and compactions to the next process.
 const MAX_SHUTDOWN_TASK_BYTES: u64 = 32 << 20;
+/// The values that a device is created with lie within this much of its log.
+const MAX_NEW_STORE_BYTES: u32 = 16 << 10;
 const COMMITS_AFTER_FAILURE: u64 = 16;
 
 /// Applies the result of a task to the store.
@@ -54,16 +55,7 @@ pub(super) struct Maintenance {
     pub reclamation: Reclamation,
     pub repair: Repair,
     pub stale_value_removal: StaleValueRemoval,
-    scrub_cursor: ScrubCursor,
-    scrub_state: ScrubState,
-}
-
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-enum ScrubState {
-    #[default]
-    Waiting,
-    StepDue,
-    PassComplete,
+    pub scrub: Scrub,
 }
 
 impl Maintenance {
@@ -122,6 +114,7 @@ impl Store {
         let task = if self.maintenance.prefers_compaction { self.start_compaction_step() } else { None };
         task.or_else(|| self.rows.tree.start_merge(max_bytes).map(create_row_task))
             .or_else(|| self.start_compaction_step())
+            .or_else(|| self.start_demand_scan_step())
             .or_else(|| self.retry_removal())
     }
 
@@ -163,7 +156,7 @@ impl Store {
         self.plan_compaction();
         let (index, options) = (&mut self.index, &self.options);
         // A new store is flushed each time that it has doubled, so that its first values soon have a second copy.
-        let is_new = index.header.end.segment == 1;
+        let is_new = index.header.end.segment == 1 && index.flushed_end.offset < MAX_NEW_STORE_BYTES;
         let interval =
             options.flush_interval_bytes.min(if is_new { index.flushed_end.offset.into() } else { u64::MAX });
         let is_due = self.maintenance.is_flush_requested
@@ -199,6 +192,7 @@ impl Store {
             store.report_damaged_numbers(damaged_tangles);
             store.reapply_all_changes();
             // A rebuild omits the blobs that it cannot read.
+            store.request_demand_scan();
             store.list_tangles().iter().for_each(|tangle| store.report_retained_loss(tangle));
             store.maintenance.backoff_commit_count = 0;
             store.retire_compacted_files();
@@ -208,45 +202,6 @@ impl Store {
             }
             Ok(())
         })
-    }
-
-    /// Lets the store check the checksums of its next megabyte of records, bodies and parts, and returns false once at the end of each
-    /// pass. Calling it on a timer finds damage in tangles that nobody reads.
-    pub fn continue_scrub(&mut self) -> bool {
-        let continues = self.maintenance.scrub_state != ScrubState::PassComplete;
-        self.maintenance.scrub_state = if continues { ScrubState::StepDue } else { ScrubState::Waiting };
-        continues
-    }
-
-    fn start_scrub_step(&mut self) -> Option<MaintenanceTask> {
-        if self.maintenance.scrub_state != ScrubState::StepDue {
-            return None;
-        }
-        self.maintenance.scrub_state = ScrubState::Waiting;
-        let (cursor, disk, marker) = (self.maintenance.scrub_cursor, self.disk.clone(), self.index.header.marker);
-        let numbers = self.index.tangles.range(cursor.tangle..).map(|(number, _)| *number);
-        let readers: Vec<_> =
-            numbers.filter_map(|number| self.create_checking_reader(number)).take(MAX_SCRUB_STEP_TANGLES).collect();
-        let last_tangle = self.index.tangles.last_key_value().map(|(number, _)| *number);
-        let work = move || {
-            let (cursor, damaged_tangles) = scrub_records(&readers, cursor);
-            let check_catalog = || Catalog::read_file(&*disk, marker).map(|catalog| catalog.is_intact);
-            (cursor, damaged_tangles, (Some(cursor.tangle) > last_tangle).then(check_catalog))
-        };
-        Some(create_task(work, |store, (cursor, damaged_tangles, catalog_check)| {
-            store.report_damaged_numbers(damaged_tangles);
-            let maintenance = &mut store.maintenance;
-            maintenance.scrub_cursor = cursor;
-            if let Some(is_intact) = catalog_check {
-                (maintenance.scrub_cursor, maintenance.scrub_state) =
-                    (ScrubCursor::default(), ScrubState::PassComplete);
-                if !is_intact.unwrap_or(false) {
-                    tracing::error!(file = %FileName::Catalog, "a file is damaged or unreadable; writing it again");
-                    maintenance.reclamation.request_catalog();
-                }
-            }
-            Ok(())
-        }))
     }
 
     /// Limits the remaining maintenance to what is quick.

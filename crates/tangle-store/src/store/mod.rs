@@ -23,8 +23,8 @@ mod read;
 mod reclamation;
 mod repair;
 mod revocations;
-mod root_copies;
 mod rows;
+mod scrubbing;
 pub(crate) mod stale_values;
 mod steps;
 mod unprocessed;
@@ -45,6 +45,7 @@ use self::lost_posts::LostPosts;
 use self::maintenance::Maintenance;
 use self::rows::{RowStore, TangleRows};
 use crate::blob_faults::SharedBlobFaults;
+use crate::copies::Copies;
 use crate::disk::{Disk, MonitoredDisk};
 use crate::index::Index;
 use crate::index::schema::IndexedTangle;
@@ -88,6 +89,7 @@ pub struct Store {
     bans: Bans,
     retention: Retention,
     unsynced: UnsyncedValues,
+    copies: Copies,
     rows: RowStore,
     maintenance: Maintenance,
     /// Tangles that await repair. Nothing is inserted into them.
@@ -132,6 +134,7 @@ impl Store {
         self.submit_completed_posts();
         self.advance_bans();
         self.replace_lost_blobs();
+        self.advance_copies();
         let verification = self.verification.start_batch().map(|(priority, chunks)| Task::Verify(priority, chunks));
         let task = verification.or_else(|| self.start_disk_task());
         let task = task.or_else(|| {
@@ -141,7 +144,9 @@ impl Store {
             self.ready_tasks.pop_front()
         });
         let task = task.or_else(|| {
-            self.writer.as_ref().and_then(|_| self.unsynced.start_write(&self.disk)).map(Task::WriteUnsynced)
+            self.writer.as_ref().filter(|_| !self.unsynced.is_writing && !self.copies.is_writing)?;
+            let task = self.unsynced.start_write(&self.disk).map(Task::WriteUnsynced);
+            task.or_else(|| self.copies.start_write(&self.disk).map(Task::WriteCopies))
         });
         let task = task.or_else(|| self.start_maintenance_task());
         // Maintenance may have requested a commit.
@@ -156,12 +161,15 @@ impl Store {
                 chunks.into_iter().for_each(|chunk| self.receive_verified_chunk(chunk));
             }
             Outcome::Loaded(result) => self.finish_load(result),
-            Outcome::ReadRetried => {}
+            Outcome::ReadRetried { has_worked: true } => self.maintenance.repair.backoff_retry_count = 0,
+            Outcome::ReadRetried { .. } => {}
             Outcome::Maintained(outcome) => self.finish_maintenance_task(outcome),
             Outcome::UnsyncedWritten(result) => self.unsynced.finish_write(result),
             Outcome::Resumed(tangle) => self.resume_submissions(&tangle),
             Outcome::Output(_) => panic!("the output of `Job::from_function` belongs to the store's owner"),
-            Outcome::Disk { writer, unsynced_result, outcome } => {
+            Outcome::CopiesWritten(write) => self.copies.finish_write(*write, None),
+            Outcome::Disk { writer, unsynced_result, copies, outcome } => {
+                self.copies.finish_commit(copies, outcome.is_ok().then(|| writer.get_position()));
                 unsynced_result.into_iter().for_each(|result| self.unsynced.finish_write(result));
                 self.finish_disk_task(writer, outcome);
             }
@@ -176,9 +184,10 @@ impl Store {
         self.events.pop_front()
     }
 
-    /// Runs all jobs on the calling thread and returns the events. It retries a failed commit or load once.
+    /// Runs all jobs on the calling thread and returns the events. It retries a failed commit, load or repair once.
     pub fn run_until_idle(&mut self) -> Result<Vec<StoreEvent>> {
         self.retry_writes();
+        self.maintenance.repair.backoff_retry_count = 0;
         self.loads.errors.remove_reported_errors();
         let mut events = Vec::new();
         loop {
@@ -217,7 +226,7 @@ impl Store {
             self.forget_periods(number);
             self.mark_dropped_withheld_bytes(number);
             self.forget_watched_range(tangle);
-            self.unsynced.delete_root_copy(number);
+            self.copies.set_unsaved_posts(*tangle, &BTreeSet::new());
         }
         self.remove_tangle_state(tangle);
         Ok(())

@@ -8,6 +8,7 @@ use super::commit::CommitQueue;
 use super::reclamation::{Reclamation, create_reserve};
 use super::rows::RowStore;
 use super::{Store, TangleState};
+use crate::copies::Copies;
 use crate::disk::{Disk, FileName, MonitoredDisk, TreeName};
 use crate::format::prepare_store;
 use crate::index::catalog::Catalog;
@@ -61,6 +62,7 @@ impl Store {
         let sequence_gap = if has_cursors { u64::from_le_bytes(disk.generate_marker()) % MAX_SEQUENCE_GAP } else { 0 };
         let mut store = Self {
             unsynced: UnsyncedValues::load(&*disk)?,
+            copies: Copies::load(&*disk)?,
             rows: RowStore::new(Tree::open(
                 disk.clone(),
                 &files,
@@ -120,9 +122,13 @@ impl Store {
         store.load_lost_posts();
         store.watch_stored_entries();
         store.repair_recovered_tangles(suspect_extents)?;
+        if store.open_report.is_damaged {
+            store.restore_lost_tangles()?;
+        }
         // A damaged record may have been a marker or a retention period.
         if is_rebuilt || store.open_report.is_damaged {
             store.reapply_all_changes();
+            store.request_demand_scan();
         } else {
             let with_merges = store.index.tangles.values().filter(|indexed| indexed.merge_end_index > 0);
             Vec::from_iter(with_merges.filter_map(|indexed| indexed.id))

@@ -1,10 +1,6 @@
 //! Frees space: releases the records of dropped tangles, and drives compactions.
 
-use std::collections::BTreeMap;
 use std::io;
-use std::ops::Range;
-
-use tangle_core::TangleId;
 
 use super::Store;
 use super::maintenance::{MaintenanceTask, create_task};
@@ -31,7 +27,6 @@ pub(super) struct Reclamation {
     is_catalog_requested: bool,
     pub catalog_bytes: u64,
     last_pack_number: u32,
-    unsaved_ranges: BTreeMap<TangleNumber, Range<u32>>,
     /// Files that the index does not need, and that the catalog may.
     unused_files: Vec<LogFile>,
     /// Files that the catalog does not need, and that the index needs until its next flush.
@@ -85,15 +80,6 @@ fn build_dropped_withheld_key(tangle: TangleNumber) -> Vec<u8> {
 }
 
 impl Store {
-    /// Names the entries of a stored tangle among which are posts with no other copy. Compaction does not merge their
-    /// records, since damage to one head would then take them all. The setting does not survive a restart.
-    pub fn set_unsaved_range(&mut self, tangle: &TangleId, range: Range<u32>) {
-        if let Some(number) = self.tangles.get(tangle).and_then(|state| state.number) {
-            self.release_root_copy(number, &range);
-            self.maintenance.reclamation.unsaved_ranges.insert(number, range);
-        }
-    }
-
     /// Returns whether the disk may have a copy of a body or part that the index does not refer to. After a failed task,
     /// stale records do not count: `start_stale_record_erasure` zeroes them, and their compaction stays forced.
     pub(super) fn may_have_second_copies(&self) -> bool {
@@ -187,9 +173,7 @@ impl Store {
         let Some(sources) = sources.or(reclamation.is_catalog_requested.then(Vec::new)) else { return };
         let sources: Vec<_> = sources.into_iter().map(|file| (file, header.files[&file].length)).collect();
         reclamation.last_pack_number += 1;
-        let mut compaction = Compaction::new(&sources, reclamation.last_pack_number, header.marker);
-        reclamation.unsaved_ranges.retain(|_, range| range.start < range.end);
-        compaction.unsaved_ranges = reclamation.unsaved_ranges.clone();
+        let compaction = Compaction::new(&sources, reclamation.last_pack_number, header.marker);
         reclamation.state = CompactionState::BetweenSteps(Box::new(compaction));
         self.maintenance.is_flush_requested = true;
     }

@@ -11,6 +11,7 @@ use tangle_core::{Graph, IdentityId, Post, TangleId, VerifiedPost};
 use super::Store;
 use super::lost_posts::{Fingerprint, LostPosts, get_id_prefix};
 use super::maintenance::{MaintenanceTask, create_task};
+use crate::copies;
 use crate::index::schema::{Extent, OWN_IDENTITY_KEY};
 use crate::limits::MAX_REPAIR_BYTES;
 use crate::log::correction::write_corrected_record;
@@ -18,10 +19,9 @@ use crate::log::record::TangleNumber;
 use crate::operation::{Operation, estimate_post_bytes};
 use crate::reader::{StoredHeld, TangleReader};
 use crate::salvage::{RecordState, Salvaged};
-use crate::unsynced::RootCopy;
 use crate::{IncompletePost, StoreError, StoreEvent};
 
-const MAX_BACKOFF_EXPONENT: u32 = 14;
+const MAX_BACKOFF_EXPONENT: u32 = 7;
 
 /// What a scan found from the first record of a tangle on that it could not correct.
 #[derive(Default)]
@@ -98,6 +98,7 @@ struct Scan {
     suffix: Suffix,
     lost_posts: LostPosts,
     held: StoredHeld,
+    copied_posts: Vec<VerifiedPost>,
     graph: Graph,
 }
 
@@ -105,8 +106,8 @@ struct Scan {
 pub(super) struct Repair {
     scan: Option<Box<Scan>>,
     failure_count: u32,
-    /// The store has no clock, so it backs off for a number of `poll_job` calls.
-    skipped_poll_count: u32,
+    /// The calls of `retry_failed_read` until the next scan. A failed read that works again ends the backoff.
+    pub backoff_retry_count: u32,
     /// The tangles past `MAX_REPAIR_BYTES`. They stay damaged, with all of their records on the disk.
     oversized_tangles: BTreeSet<TangleNumber>,
 }
@@ -120,7 +121,7 @@ impl Repair {
         if self.failure_count == 0 {
             tracing::warn!(%error, "cannot read a damaged tangle; the repair will be retried");
         }
-        self.skipped_poll_count = 1 << (self.failure_count / 2).min(MAX_BACKOFF_EXPONENT);
+        self.backoff_retry_count = 1 << (self.failure_count / 2).min(MAX_BACKOFF_EXPONENT);
         self.failure_count += 1;
     }
 }
@@ -140,8 +141,7 @@ impl Store {
             .find(|tangle| self.tangles[tangle].number.is_none_or(|number| !oversized_tangles.contains(&number)))
     }
 
-    /// Names the author of whose posts this store may have the only copy. Their records get a copy of the
-    /// head. The setting is stored like a value.
+    /// Names the person whose device this store belongs to. The setting is stored like a value.
     pub fn set_own_identity(&mut self, identity: &IdentityId) {
         self.own_identity = Some(*identity);
         self.put_value(OWN_IDENTITY_KEY, identity.0.to_vec());
@@ -169,10 +169,10 @@ impl Store {
     pub(super) fn repair_recovered_tangles(&mut self, suspect_extents: Vec<(TangleNumber, Extent)>) -> io::Result<()> {
         let with_gaps = self.index.tangles.iter().filter(|(_, indexed)| indexed.has_gap);
         let mut numbers: Vec<_> = with_gaps.map(|(number, _)| *number).collect();
-        let lacks_root = |(number, copy): &(_, RootCopy)| {
-            self.index.tangles.get(number).is_some_and(|indexed| indexed.count < copy.entry_count)
-        };
-        numbers.extend(self.unsynced.iterate_root_copies().filter(lacks_root).map(|(number, _)| number));
+        if self.open_report.is_damaged {
+            // The end of a log can be lost without a gap.
+            numbers.extend(self.copies.list_tangles().iter().filter_map(|tangle| self.tangles.get(tangle)?.number));
+        }
         for (number, extent) in suspect_extents {
             let Some(reader) = self.create_reader(number) else { continue };
             let indexes = extent.get_range().filter(|index| *index < reader.indexed.count);
@@ -201,8 +201,7 @@ impl Store {
                 && state.number.is_none_or(|number| !repair.oversized_tangles.contains(&number))
         };
         let mut ready_tangles = self.damaged_tangles.iter().filter(is_ready);
-        repair.skipped_poll_count = repair.skipped_poll_count.saturating_sub(1);
-        if repair.scan.is_some() || repair.skipped_poll_count > 0 {
+        if repair.scan.is_some() || repair.backoff_retry_count > 0 {
             return None;
         }
         // Tangles take turns, so that an unreadable one does not hold up the others.
@@ -237,7 +236,9 @@ impl Store {
     fn prepare_scan(&self, tangle: &TangleId) -> impl FnOnce() -> io::Result<Scan> + use<> {
         let mut reader = self.get_reader(tangle).expect("only a durable tangle can be damaged");
         let (arrivals, last_commit) = (self.index.get_arrival_reader().into_owned(), self.tangles[tangle].last_commit);
+        let (disk, copy_locations) = (self.disk.clone(), self.copies.list_post_records(tangle));
         move || {
+            let copied_posts = copies::read_posts(&*disk, &copy_locations)?;
             let (mut suffix, held) = (Suffix::scan_tangle(&reader)?, reader.read_held()?);
             let is_truncated = suffix.first_index < reader.indexed.count || reader.indexed.has_gap;
             reader.indexed.count = suffix.first_index;
@@ -252,12 +253,12 @@ impl Store {
                 &suffix.fingerprints,
                 std::mem::take(&mut suffix.incomplete_posts),
             )?;
-            Ok(Scan { lost_posts, reader, last_commit, is_truncated, suffix, held, graph })
+            Ok(Scan { lost_posts, reader, last_commit, is_truncated, suffix, held, copied_posts, graph })
         }
     }
 
     fn repair_tangle(&mut self, scan: Scan) {
-        let Scan { reader, is_truncated, suffix, lost_posts, mut held, graph, .. } = scan;
+        let Scan { reader, is_truncated, suffix, lost_posts, mut held, copied_posts, graph, .. } = scan;
         let (tangle, has_damage) = (&reader.id, is_truncated || held.is_damaged || suffix.follows_correction);
         if let Some(loaded) = self.get_loaded(tangle) {
             held.posts.extend(loaded.graph.list_held_posts());
@@ -266,8 +267,9 @@ impl Store {
             self.await_lost_posts(reader.number, lost_posts);
             self.truncate_tangle(&reader, &suffix.extents);
         }
-        held.posts.extend(self.list_copied_root_posts(reader.number, tangle));
         held.posts.extend(suffix.posts.into_iter().map(VerifiedPost::from_trusted_storage));
+        held.posts.extend(copied_posts);
+        self.copies.request_part_check(tangle);
         self.tangles.entry(*tangle).or_default().checkpoint = None;
         let pending_bytes = self.commits.get_pending_bytes();
         self.replace_graph(graph, held);
@@ -279,6 +281,7 @@ impl Store {
         (self.maintenance.is_flush_requested, self.rows.is_flush_requested) = (true, true);
         self.damaged_tangles.remove(tangle);
         if has_damage {
+            self.request_demand_scan();
             self.maintenance.backoff_commit_count = 0;
             self.events.push_back(StoreEvent::Damaged { tangle: *tangle });
         }

@@ -297,8 +297,11 @@ fn a_repair_reads_only_in_jobs_and_waits_for_an_unreadable_record() {
     assert_eq!((store.run_until_idle().unwrap(), store.get_committed_log(&feed.id).len()), (vec![], 13));
 
     disk.clear_read_errors();
-    let job = (0..100).find_map(|_| store.poll_job()).unwrap();
-    let result = job.run();
+    assert!(store.poll_job().is_none() && store.is_repair_delayed());
+    store.retry_failed_read();
+    let retry = store.poll_job().unwrap();
+    store.complete_job(retry.run());
+    let result = store.poll_job().unwrap().run();
     disk.set_unreadable_range(SEGMENT, 0..u64::MAX);
     store.complete_job(result);
     assert_eq!(store.poll_event(), Some(StoreEvent::Damaged { tangle: feed.id }));

@@ -158,3 +158,17 @@ fn no_damaged_byte_of_the_format_file_reads_as_a_later_version() {
         assert!(matches!(result, Err(StoreError::UnsupportedVersion { found, .. }) if found == version));
     }
 }
+
+#[test]
+fn an_interrupted_replacement_is_completed_or_undone() {
+    for (has_original, expected_contents) in [(true, "original"), (false, "replacement")] {
+        let directory = tempfile::tempdir().unwrap();
+        fs::write(directory.path().join("00000001.log.replacement"), "replacement").unwrap();
+        if has_original {
+            fs::write(directory.path().join("00000001.log"), "original").unwrap();
+        }
+        let disk = FileDisk::open(directory.path()).unwrap();
+        assert_eq!(disk.read_to_end(FileName::Segment(1), 0).unwrap(), expected_contents.as_bytes());
+        assert!(!directory.path().join("00000001.log.replacement").exists());
+    }
+}

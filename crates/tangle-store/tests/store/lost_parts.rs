@@ -61,12 +61,15 @@ fn neither_a_read_nor_a_log_check_demands_an_evicted_or_on_demand_part() {
     }
 }
 
-/// The known issue `device_misses_lost_part`.
 #[test]
-#[should_panic(expected = "the lost part is not demanded")]
 fn a_device_demands_a_part_whose_record_is_lost_before_any_read() {
     let (disk, feed) = create_device_disk();
     corrupt_bytes(&disk, TEXT);
-    let mut store = open_store(&copy_without_index(&disk));
-    assert_eq!(count_missing_entries(&mut store, &feed), 1, "the lost part is not demanded");
+    for is_restarted in [false, true] {
+        let disk = copy_without_index(&disk);
+        if is_restarted {
+            open_store(&disk).close().unwrap();
+        }
+        assert_eq!(count_missing_entries(&mut open_store(&disk), &feed), 1, "the lost part is not demanded");
+    }
 }

@@ -3,6 +3,7 @@
 mod blob_damage;
 mod bodies;
 mod cold_graphs;
+mod copies;
 mod crash;
 mod damage;
 mod files;

@@ -1,4 +1,4 @@
-//! Damage among posts of the store's owner, of which the store may have the only copy.
+//! Damage among posts of the store's owner, which no other peer may have.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -13,61 +13,67 @@ fn create_store(disk: &Arc<MemoryDisk>, feed: &Feed) -> Store {
     let mut store = Store::open(disk.clone(), get_small_options()).unwrap();
     store.set_own_identity(&feed.posts[0].id());
     store.insert_verified(feed.id, feed.posts[..SETUP_COUNT].to_vec(), SOURCE).unwrap();
-    store.set_unsaved_range(&feed.id, 0..u32::MAX);
+    store.add_unsaved_posts(feed.id, [feed.id]);
     store.run_until_idle().unwrap();
     store
 }
 
-/// Zeroes 300 bytes at many offsets of the file `name`. Of the posts from `first_index` on, only those may be lost whose
-/// signatures are within `slot_bytes` of the damage.
-fn check_losses(disk: &MemoryDisk, name: FileName, feed: &Feed, first_index: usize, slot_bytes: usize) {
+/// Zeroes 300 bytes at many offsets of the file `name`. No post from `first_index` on may be lost.
+fn check_losses(disk: &MemoryDisk, name: FileName, feed: &Feed, first_index: usize) {
     let (contents, posts) = (disk.read_to_end(name, 0).unwrap(), &feed.posts[first_index..]);
-    let find_signature = |signature: [u8; 64]| contents.windows(64).position(|window| window == signature).unwrap();
-    let offsets = Vec::from_iter(posts.iter().map(|post| find_signature(post.signature().0)));
-    for (start, has_index) in (0..contents.len() - 400).step_by(211).flat_map(|start| [(start, true), (start, false)]) {
+    for (start, has_index) in
+        (0..contents.len().saturating_sub(400)).step_by(211).flat_map(|start| [(start, true), (start, false)])
+    {
         let copy = if has_index { Arc::new(disk.copy_contents()) } else { copy_without_index(disk) };
         copy.write_at(name, start as u64, &[0; 300]).unwrap();
         let mut store = open_store(&copy);
         store.finish_log_check(store.start_log_check().run().unwrap());
         store.run_until_idle().unwrap();
 
-        let mut kept = BTreeSet::from_iter(store.list_incomplete_posts(&feed.id).iter().map(|post| post.id()));
-        kept.extend(read_all_posts(&mut store, feed.id).iter().map(|post| post.id()));
+        let mut kept = BTreeSet::from_iter(read_all_posts(&mut store, feed.id).iter().map(|post| post.id()));
         kept.extend(store.read_graph(&feed.id, |graph| graph.list_held_posts()).unwrap().iter().map(|post| post.id()));
         assert!(kept.contains(&feed.id), "damage at {start} cost the root; has_index {has_index}");
-        for (post, offset) in posts.iter().zip(&offsets).filter(|(post, _)| !kept.contains(&post.id())) {
-            let is_damaged = (start.saturating_sub(slot_bytes)..start + 300 + slot_bytes).contains(offset);
-            assert!(is_damaged, "damage at {start} cost {} at {offset}; has_index {has_index}", post.id());
+        for post in posts {
+            assert!(kept.contains(&post.id()), "damage at {start} cost {}; has_index {has_index}", post.id());
         }
     }
 }
 
 #[test]
-fn damage_costs_only_the_damaged_posts_of_a_commit() {
+fn damage_costs_no_unsaved_post_of_a_commit() {
     for is_compacted in [false, true] {
         let (disk, feed) = (create_disk(), Feed::new(1, 40, BODY_BYTES));
         let mut store = create_store(&disk, &feed);
         store.insert_verified(feed.id, feed.posts[SETUP_COUNT..].to_vec(), SOURCE).unwrap();
+        store.add_unsaved_posts(feed.id, feed.posts[SETUP_COUNT..].iter().map(|post| post.id()));
         store.put_value(b"garbage", vec![1; if is_compacted { 20_000 } else { 1 }]);
         store.run_until_idle().unwrap();
         drop(store);
         let (name, _) = find_bytes(&disk, &feed.posts[SETUP_COUNT].signature().0).unwrap();
         assert_eq!(matches!(name, FileName::Pack(_)), is_compacted);
-        check_losses(&disk, name, &feed, SETUP_COUNT, 64 + BODY_BYTES);
+        check_losses(&disk, name, &feed, SETUP_COUNT);
     }
 }
 
 /// ```text
-/// missing ── 19 held posts
+/// destroyed, and saved ── 19 held posts
 /// ```
 #[test]
-fn damage_costs_only_the_damaged_held_posts() {
+fn damage_costs_no_unsaved_post_that_is_held() {
     let (disk, feed) = (create_disk(), Feed::new(1, 20, BODY_BYTES));
     let mut store = create_store(&disk, &feed);
-    assert_eq!(ingest_posts(&mut store, feed.id, feed.get_posts(SETUP_COUNT + 1..)).held_count, 19);
+    store.insert_verified(feed.id, feed.posts[SETUP_COUNT..].to_vec(), SOURCE).unwrap();
+    store.add_unsaved_posts(feed.id, feed.posts[SETUP_COUNT + 1..].iter().map(|post| post.id()));
+    store.run_until_idle().unwrap();
+    corrupt_bytes(&disk, &feed.posts[SETUP_COUNT].signature().0);
+    store.finish_log_check(store.start_log_check().run().unwrap());
+    store.run_until_idle().unwrap();
+    assert_eq!(store.get_held_count(&feed.id).unwrap(), 19);
     store.close().unwrap();
-    let (name, _) = find_bytes(&disk, &feed.posts[SETUP_COUNT + 1].signature().0).unwrap();
-    check_losses(&disk, name, &feed, SETUP_COUNT + 1, 300 + BODY_BYTES);
+    let is_log = |name: &FileName| matches!(name, FileName::Segment(_) | FileName::Pack(_));
+    for name in disk.list_files().unwrap().into_iter().filter(is_log) {
+        check_losses(&disk, name, &feed, SETUP_COUNT + 1);
+    }
 }
 
 #[test]

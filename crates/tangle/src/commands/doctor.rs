@@ -1,7 +1,6 @@
 //! `tangle doctor`.
 
-use axum::http::Method;
-use tangle_api::types::{DoctorCheck, DoctorReport, RepairResponse, Severity};
+use tangle_api::types::{DoctorCheck, DoctorReport, Draft, LostAction, RepairRequest, RepairResponse, Severity};
 use tangle_device::Device;
 
 use crate::context::Context;
@@ -12,27 +11,24 @@ use crate::session::run_synced;
 
 /// Check the keys, the disk, the clock and the relays, and name the fixes
 ///
-/// The exit code is 1 if a check fails.
+/// The exit code is 1 if a check fails, or if a repair leaves drafts or lost actions.
 #[derive(clap::Args)]
-#[command(after_help = "Examples:\n  tangle doctor")]
+#[command(after_help = "Examples:\n  tangle doctor\n  tangle doctor --repair\n  tangle doctor --repair --resend all")]
 pub struct Args {
-    /// Replace unreadable files, sign the posts after a damaged unsaved one again, and follow the feeds that went missing
+    /// Replace unreadable files, follow the feeds that went missing, and list the posts that damage has stranded
     #[arg(long)]
     repair: bool,
+    /// Publish a draft that the repair lists. `all` selects every draft that is not an edit
+    #[arg(long, value_name = "ID", requires = "repair")]
+    resend: Vec<String>,
+    /// Erase a draft, or forget a lost action. `all` selects all that --resend does not
+    #[arg(long, value_name = "ID", requires = "repair")]
+    discard: Vec<String>,
 }
 
 pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     if args.repair {
-        for file in Device::replace_unreadable_files(&context.get_data_directory()?)? {
-            context.output.print_note(&format!(
-                "Replaced a file in which {} could not be read. The original is {}; deleted posts are not erased from it.",
-                format_count(file.lost_bytes, "byte"),
-                file.original_path.display()
-            ));
-        }
-        let report =
-            run_synced(context, async |session| session.client.call(Method::POST, "/v1/repairs").await).await?;
-        return context.output.print_result(&report, || format_repair(&report));
+        return run_repair(RepairRequest { resend: args.resend, discard: args.discard }, context).await;
     }
     let mut report: DoctorReport = run_synced(context, async |session| {
         session.flush_outbox().await?;
@@ -53,6 +49,29 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     }
 }
 
+async fn run_repair(request: RepairRequest, context: &Context) -> anyhow::Result<()> {
+    for file in Device::replace_unreadable_files(&context.get_data_directory()?)? {
+        context.output.print_note(&format!(
+            "Replaced a file in which {} could not be read. The original is {}; deleted posts are not erased from it.",
+            format_count(file.lost_bytes, "byte"),
+            file.original_path.display()
+        ));
+    }
+    let report: RepairResponse =
+        run_synced(context, async |session| session.client.post("/v1/repairs", &request).await).await?;
+    context.output.print_result(&report, || format_repair(&report))?;
+    if report.drafts.is_empty() && report.lost_actions.is_empty() {
+        return Ok(());
+    }
+    let drafts = format_count(report.drafts.len() as u64, "draft");
+    let actions = format_count(report.lost_actions.len() as u64, "lost action");
+    Err(create_error(
+        format!("damage has stranded {drafts} and {actions}"),
+        "repeat the actions that you still want, and run `tangle doctor --repair` with `--resend ID` or `--discard ID` for \
+         each entry, or with `all` for an ID",
+    ))
+}
+
 /// Returns the command that applies the fix of a failure's `cause`.
 fn find_command(cause: &str) -> Option<&'static str> {
     Some(match cause {
@@ -67,13 +86,25 @@ fn find_command(cause: &str) -> Option<&'static str> {
 }
 
 fn format_repair(report: &RepairResponse) -> String {
-    let (posts, feeds) =
-        (format_count(report.reposted_count, "post"), format_count(report.followed_feeds.len() as u64, "feed"));
-    let losses = report
-        .lost_actions
-        .iter()
-        .map(|action| format!("\nA `{}` in feed {} was lost; repeat it.", action.kind, shorten_id(&action.feed)));
-    format!("Signed {posts} again, and followed {feeds} again.{}", String::from_iter(losses))
+    let drafts = format_count(report.resent_drafts.len() as u64, "draft");
+    let feeds = format_count(report.followed_feeds.len() as u64, "feed");
+    let summary = format!("Published {drafts}, and followed {feeds} again.");
+    let entries = report.drafts.iter().map(format_draft).chain(report.lost_actions.iter().map(format_lost_action));
+    Vec::from_iter([summary].into_iter().chain(entries)).join("\n\n")
+}
+
+fn format_draft(draft: &Draft) -> String {
+    let mut lines = vec![format!("Draft {} in feed {}", draft.id, shorten_id(&draft.feed))];
+    lines.extend(draft.edited_post.iter().map(|id| format!("edits: {id}")));
+    lines.extend(draft.file_names.iter().map(|name| format!("file: {}", escape_line(name))));
+    lines.extend(draft.error.iter().map(|error| format!("error: {}", escape_line(error))));
+    lines.extend(draft.text.lines().map(|line| format!("> {}", escape_line(line))));
+    lines.join("\n  ")
+}
+
+fn format_lost_action(LostAction { id, feed, kind, targets }: &LostAction) -> String {
+    let targets = String::from_iter(targets.iter().map(|target| format!("\n  concerns: {target}")));
+    format!("Lost action {id} in feed {}\n  kind: {kind}{targets}", shorten_id(feed))
 }
 
 fn format_check(check: &DoctorCheck, palette: Palette) -> String {

@@ -17,6 +17,7 @@ use self::release::{Confirmation, Purpose};
 use super::outbox::send_receipt_requests;
 use super::{Context, take_due_timer};
 use crate::Result;
+use crate::limits::READ_RETRY_INTERVAL;
 
 /// A tangle is uploaded if two receipts for one of its own posts take longer than this.
 const RECEIPT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -51,8 +52,9 @@ struct Request {
 pub(super) struct Audit {
     goals: BTreeMap<TangleId, Goal>,
     due: BTreeSet<TangleId>,
-    /// They become due when their loads end.
+    /// They become due when their loads end, or after a read error at `retry_time`.
     parked: BTreeSet<TangleId>,
+    retry_time: Option<Duration>,
     /// The posts of the present batch that lack receipts.
     requests: BTreeMap<PostId, Request>,
     deadline: Option<Duration>,
@@ -128,7 +130,7 @@ impl Audit {
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
-        self.deadline.into_iter().chain(self.get_next_query_timeout()).min()
+        [self.deadline, self.retry_time, self.get_next_query_timeout()].into_iter().flatten().min()
     }
 
     pub fn is_awaited(&self, receipt: &Receipt) -> bool {
@@ -171,11 +173,19 @@ impl Audit {
             findings.push(Finding::Answered);
         }
         self.end_queries(context, now.monotonic, &mut findings);
+        if take_due_timer(&mut self.retry_time, now) {
+            self.due.append(&mut self.parked);
+        }
         let has_room = self.deadline.is_none() && self.queries.len() < BATCH_SIZE;
         if let Some(gateway) = gateway.filter(|_| has_room && !self.due.is_empty()) {
             for tangle in Vec::from_iter(std::iter::from_fn(|| self.due.pop_first()).take(BATCH_SIZE)) {
                 match self.add_requests(context, tangle) {
                     Err(error) if error.is_loading() => _ = self.parked.insert(tangle),
+                    // An upload needs no read if the homes lack nothing, so another would not help.
+                    Err(_) if self.uploaded.contains(&tangle) => {
+                        self.parked.insert(tangle);
+                        self.retry_time.get_or_insert(now.monotonic + READ_RETRY_INTERVAL);
+                    }
                     Err(_) if self.uploading.insert(tangle) => findings.push(Finding::LacksPosts(tangle)),
                     _ => {}
                 }

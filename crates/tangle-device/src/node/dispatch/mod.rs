@@ -107,6 +107,7 @@ impl Node for DeviceNode {
             self.subscriptions.get_next_timeout(),
             self.outbox.get_next_timeout(),
             self.audit.get_next_timeout(),
+            self.damage_log.retry_time,
             self.eviction.get_next_timeout(),
             self.peers.get_next_timeout(),
             self.invites.get_next_timeout(),

@@ -27,6 +27,11 @@ impl Outbox {
         for tangle in Vec::from_iter(unsaved.map(|(tangle, _)| *tangle)) {
             outbox.read_tangle(context, tangle);
         }
+        for tangle in context.get_store().list_copied_tangles() {
+            if !outbox.has_unsaved_posts(&tangle) {
+                context.get_store_mut().set_unsaved_posts(tangle, &BTreeSet::new());
+            }
+        }
         for tangle in BTreeSet::from_iter(context.get_store().list_unsaved_restores(None).into_iter().map(|key| key.0))
         {
             if let Err(error) = outbox.add_restores(context, tangle) {
@@ -59,10 +64,14 @@ impl Outbox {
     /// Replaces the tangle's unsaved posts with those that its bounds and its kept receipts leave.
     pub(super) fn read_tangle(&mut self, context: &mut Context, tangle: TangleId) {
         match self.try_read_tangle(context, tangle) {
-            Ok(()) => drop(self.unread_tangles.remove(&tangle)),
+            Ok(()) => {
+                self.unread_tangles.remove(&tangle);
+                let outbox = self.tangles.get(&tangle).into_iter();
+                let ids = outbox.flat_map(|it| it.posts.values().map(|post| &post.id).chain(it.held_posts.keys()));
+                context.get_store_mut().set_unsaved_posts(tangle, &ids.copied().collect());
+            }
             Err(error) => self.mark_unread(tangle, context.get_store().get_uncommitted_count(&tangle), error),
         }
-        self.report_unsaved_range(context, &tangle);
         self.changed_tangles.insert(tangle);
     }
 

@@ -174,6 +174,7 @@ impl Outbox {
         match result {
             Ok(posts) => {
                 let needs_bounds = !has_bounds && !posts.is_empty();
+                context.get_store_mut().add_unsaved_posts(tangle, posts.iter().map(|(_, post)| post.id));
                 self.add_posts(tangle, posts);
                 self.remove_released_posts(context, tangle);
                 if needs_bounds || self.are_bounds_lagging(&tangle, range.end) {
@@ -190,13 +191,6 @@ impl Outbox {
         if let Some(unread) = self.unread_tangles.get_mut(&tangle) {
             unread.candidate_count += range.len() as u32;
         }
-        self.report_unsaved_range(context, &tangle);
-    }
-
-    /// Tells the store which entries may be the only copies of their posts.
-    fn report_unsaved_range(&self, context: &mut Context, tangle: &TangleId) {
-        let range = if self.unread_tangles.contains_key(tangle) { 0..u32::MAX } else { self.get_range(tangle) };
-        context.get_store_mut().set_unsaved_range(tangle, range);
     }
 
     /// Forgets a tangle without unsaved posts that the store has dropped.
@@ -241,7 +235,6 @@ impl Outbox {
             let is_kept = coverage != Coverage::Headers && !self.tangles[&tangle].restores.contains(&index);
             if self.apply_receipt(context, tangle, id, receipt, coverage)? {
                 has_progressed = true;
-                self.report_unsaved_range(context, &tangle);
                 let count = context.get_store().get_committed_log(&tangle).len();
                 if !is_kept
                     || !self.receipts.keep_receipt(context.get_store_mut(), now, tangle, receipt)
@@ -362,6 +355,7 @@ impl Outbox {
             outbox.attempt_count = 0;
             if let Some(saved) = outbox.add_receipt(index, receipt.relay_key) {
                 self.locations.remove(&saved);
+                context.get_store_mut().release_saved_post(&tangle, saved);
                 if outbox.restores.remove(&index) {
                     context.get_store_mut().remove_unsaved_restore(&tangle, &saved);
                 }

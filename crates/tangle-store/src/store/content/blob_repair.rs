@@ -77,6 +77,9 @@ impl Store {
         damaged_ids: Vec<u32>,
         demand: Option<Demand>,
     ) {
+        if !damaged_ids.is_empty() || demand.is_some() {
+            self.copies.request_post_check(tangle, post.id);
+        }
         if !damaged_ids.is_empty() {
             tracing::error!(%tangle, post = %post.id, "a stored part is damaged; it must be fetched again");
             self.counters.damage_count += 1;
@@ -107,6 +110,7 @@ impl Store {
         if is_stored {
             tracing::error!(%tangle, post = %state.id, "a stored body is damaged; it must be fetched again");
             self.counters.damage_count += 1;
+            self.copies.request_post_check(tangle, state.id);
             self.index.remove_body(number, index, !state.is_withheld);
             self.maintenance.is_flush_requested = true;
             let event = StoreEvent::BodiesNeeded { tangle: *tangle, indexes: vec![index] };

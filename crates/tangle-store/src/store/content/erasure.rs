@@ -88,6 +88,8 @@ impl Store {
             // They may still have the posts from when those were held.
             self.rewrite_held(tangle);
         }
+        states.iter().for_each(|state| self.copies.erase_content(tangle, state.id));
+        self.erase_replaced_posts(tangle, states);
         let mut blobs = Vec::new();
         for state in states.iter().filter(|state| state.root.is_some() || state.is_body_detachable()) {
             self.queue_erasure(tangle, get_erasure(state));

@@ -31,6 +31,8 @@ mod releases;
 mod retained_copies;
 mod retention;
 mod state;
+mod stranded_posts;
+mod unsaved_posts;
 
 pub(super) use self::bans::Bans;
 pub(super) use self::blobs::PendingBlobs;

@@ -228,14 +228,6 @@ impl Store {
         Ok(posts)
     }
 
-    /// Reads all stored slices of `post`, which damage has taken out of the log.
-    pub fn read_stranded_slices(&mut self, tangle: &TangleId, post: PostId, root: PartsRoot) -> Result<Vec<PartSlice>> {
-        self.read_content(tangle, move |reader| {
-            let ids = Vec::from_iter(reader.list_slices(&post)?.into_iter().map(SliceId));
-            Ok(reader.read_slices(&PostWithParts { index: 0, id: post, root }, &ids, usize::MAX)?.slices)
-        })
-    }
-
     /// Reads those of the ascending slices `ids` of entry `index` that are stored, at least one and then up to
     /// `max_bytes`. `retained_for` also gets withheld slices, if it may fetch them.
     pub fn read_slices(
@@ -317,6 +309,7 @@ impl Store {
     pub(in crate::store) fn queue_carried_slices(&mut self, tangle: &TangleId, index: u32, post: &Post) {
         let Some(root) = post.body().get_parts_root().filter(|_| post.tangle() == *tangle) else { return };
         // Parts outlive the truncation of their post.
+        self.forget_replacement(tangle, &post.id());
         let reader = self.get_reader(tangle).filter(|reader| reader.indexed.truncations.get_epoch() > 0);
         let mut ids =
             reader.and_then(|reader| reader.without_blocking().list_slices(&post.id()).ok()).unwrap_or_default();

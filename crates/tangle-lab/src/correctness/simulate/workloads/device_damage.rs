@@ -1,5 +1,5 @@
 //! A byte or a signature in a device's store is damaged. That may cost one post, and hold back its descendants until it
-//! returns.
+//! returns. It never costs an unsaved own post, which has a second copy.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -34,6 +34,8 @@ pub const WORKLOAD: Workload = Workload {
 pub struct State {
     /// The posts that each damaged disk had, by host and disk generation.
     logs: BTreeMap<(HostId, u32), BTreeMap<TangleId, History>>,
+    /// The own posts that were unsaved then.
+    unsaved_posts: BTreeMap<(HostId, u32), History>,
     /// The posts of each machine's last commit that had any.
     last_commits: BTreeMap<HostId, History>,
 }
@@ -69,6 +71,9 @@ fn damage_device(world: &mut World) -> Result<()> {
     // If the power loss took the frame that confirms the last commit, damage to that commit looks like a tear.
     let is_damaged = |ids: &&History| machine.posts_near_damage.iter().any(|id| ids.contains(id));
     let torn_ids = state.last_commits.get(&host).filter(|ids| is_torn && is_damaged(ids)).cloned().unwrap_or_default();
+    let unsaved_ids = History::from_iter(machine.unsaved_posts.iter().map(|(_, id)| *id));
+    let torn_ids = &torn_ids - &unsaved_ids;
+    state.unsaved_posts.insert((host, machine.disk_generation), unsaved_ids);
     let logs = world.ledger.list_logs(host).map(|(tangle, log)| (*tangle, &log.ids - &torn_ids)).collect();
     state.logs.insert((host, machine.disk_generation), logs);
     machine.expected_verdicts.clear();
@@ -107,9 +112,7 @@ fn check_losses(world: &mut World, selected_host: Option<HostId>) -> Result<()> 
         }
         let mut lost_posts = Vec::new();
         for (tangle, earlier_ids) in logs {
-            let missing = earlier_ids.difference(world.ledger.get_ids(host, tangle));
-            let missing: Vec<_> =
-                missing.filter(|id| !world.ledger.is_deleted_with_feed(host, *tangle, **id)).collect();
+            let missing = Vec::from_iter(earlier_ids.difference(world.ledger.get_ids(host, tangle)));
             let store = world.machines[host.0].get_store(&mut world.network);
             let mut is_held_back = |id: &PostId| {
                 missing.iter().any(|other| world.ledger.model.is_ancestor(other, id))
@@ -118,7 +121,9 @@ fn check_losses(world: &mut World, selected_host: Option<HostId>) -> Result<()> 
                         Ok(Some(Verdict::Held))
                     )
             };
-            lost_posts.extend(missing.iter().filter(|id| !is_held_back(id)).map(|id| (*tangle, **id)));
+            // A post that the device once deleted with its feed still holds back its descendants.
+            let is_lost = |id: &&&PostId| !world.ledger.is_deleted_with_feed(host, *tangle, ***id) && !is_held_back(id);
+            lost_posts.extend(missing.iter().filter(is_lost).map(|id| (*tangle, **id)));
         }
         let machine = &world.machines[host.0];
         // A feed holds back an identity post until a valid post links it.
@@ -130,8 +135,10 @@ fn check_losses(world: &mut World, selected_host: Option<HostId>) -> Result<()> 
                     Ok(Some(Verdict::Held))
                 )
         });
-        let is_damaged_record =
-            |(_, id): &(_, PostId)| *id == lost_posts[0].1 && machine.posts_near_damage.contains(id);
+        let unsaved_ids = &world.state.device_damage.unsaved_posts[&(host, generation)];
+        let is_damaged_record = |(_, id): &(_, PostId)| {
+            *id == lost_posts[0].1 && machine.posts_near_damage.contains(id) && !unsaved_ids.contains(id)
+        };
         if lost_posts.iter().all(is_damaged_record) {
             continue;
         }

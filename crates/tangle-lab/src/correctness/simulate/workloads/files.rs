@@ -142,7 +142,7 @@ impl World {
     /// The post's header can return to the device, but nothing can save it.
     pub fn has_lost_own_file(&mut self, host: HostId, key: (TangleId, PostId)) -> bool {
         let mut hosts = self.list_hosts(Machine::is_awake_relay).into_iter().chain([host]);
-        self.machines[host.0].has_lost_posts
+        self.machines[host.0].disk_generation > 0
             && self.state.files.0.contains_key(&key)
             && !hosts.any(|host| has_file(self, host, key))
     }

@@ -1,0 +1,164 @@
+//! Offers the texts of stranded posts as drafts, and lists the other stranded actions.
+//!
+//! An own post is stranded if damage has taken every copy of an ancestor that this device and the relays had. Only the
+//! user sends a draft again: it gets a new ID, it follows all present posts, and a peer may still have the ancestor.
+
+mod plan;
+mod stranded;
+
+use std::collections::BTreeSet;
+
+use tangle_core::{Graph, PostId, SliceId, TangleId};
+use tangle_sync::Time;
+
+pub use self::plan::{Draft, LostAction};
+use self::plan::{Meaning, plan_repair};
+use super::DeviceNode;
+use crate::Result;
+use crate::error::DiskError;
+use crate::view::{PostChange, encode_message};
+
+/// The drafts that one commit sends again.
+const MAX_BATCH_DRAFTS: usize = 1024;
+
+/// The result of [`DeviceNode::repair_posts`].
+#[derive(Clone, Default)]
+pub struct RepairReport {
+    pub drafts: Vec<Draft>,
+    pub lost_actions: Vec<LostAction>,
+    /// The stored feeds that the feed list had lost.
+    pub followed_feeds: Vec<TangleId>,
+    /// Each draft that was sent again, with the message that has its text now.
+    pub resent_posts: Vec<(PostId, PostId)>,
+}
+
+impl DeviceNode {
+    /// Lists what is stranded, and follows the stored feeds that the feed list has lost. A device with a network must be
+    /// current on their feeds.
+    pub fn repair_posts(&mut self, now: Time) -> Result<RepairReport> {
+        let tangles = Vec::from_iter(self.outbox.list_tangles_with_held_posts());
+        let mut awaited = tangles.iter().chain(&self.feed_list.lists);
+        if self.gateway.network.is_some() && !awaited.all(|tangle| self.is_tangle_current(tangle)) {
+            return Err(DiskError::RepairNeedsRelays.into());
+        }
+        let mut report = RepairReport::default();
+        for tangle in tangles {
+            let posts = self.list_stranded_posts(tangle)?;
+            let ids = Vec::from_iter(posts.iter().map(|post| post.id));
+            let logged_ids = self.get_store_mut().read_uncommitted_graph(&tangle, |graph| {
+                let targets = posts.iter().filter_map(|post| match post.meaning {
+                    Meaning::Edit { target, .. } => Some(target),
+                    _ => None,
+                });
+                BTreeSet::from_iter(targets.filter(|target| graph.get_index(target).is_some()))
+            })?;
+            let plan = plan_repair(tangle, posts, |id| logged_ids.contains(id));
+            // Internal posts and deleted messages stay until then, because the others need them if the ancestor returns.
+            if plan.drafts.is_empty() && plan.lost_actions.is_empty() {
+                self.discard_stranded_posts(now, tangle, ids.into_iter().map(|id| (id, None)).collect())?;
+            }
+            report.drafts.extend(plan.drafts);
+            report.lost_actions.extend(plan.lost_actions);
+        }
+        for tangle in self.get_store().list_tangles() {
+            // A feed that only ignored entries name may be a thief's choice, so it needs a role.
+            let is_listed = self.is_tangle_followed(&tangle)
+                || self.feed_list.has_entry(&tangle)
+                || (self.feed_list.unfollowed.contains(&tangle) && self.context.find_role(tangle)?.is_none());
+            if !is_listed && self.get_store_mut().read_graph(&tangle, Graph::is_feed)? {
+                report.followed_feeds.push(tangle);
+            }
+        }
+        report.followed_feeds.iter().try_for_each(|feed| self.follow_feed(now, *feed))?;
+        Ok(report)
+    }
+
+    /// Publishes the first of `drafts` and as many of the next as fit into its commit, like any new post or edit. Returns
+    /// the message that has each one's text.
+    pub fn resend_drafts(&mut self, now: Time, drafts: &[Draft]) -> Result<Vec<PostId>> {
+        let Some(first @ Draft { feed, .. }) = drafts.first() else { return Ok(Vec::new()) };
+        // A step that has inserted posts must not read more of the disk, as files and edits do.
+        let is_plain = |draft: &&Draft| draft.feed == *feed && draft.files.is_none() && draft.edited_post.is_none();
+        let later_drafts = drafts[1..].iter().take_while(is_plain).take(MAX_BATCH_DRAFTS - 1);
+        let batch = Vec::from_iter([first].into_iter().chain(later_drafts));
+        let held_ids = self.get_store_mut().read_uncommitted_graph(feed, |graph| {
+            BTreeSet::from_iter(batch.iter().map(|draft| draft.post).filter(|id| graph.get_held_post(id).is_some()))
+        })?;
+        let incomplete_ids = BTreeSet::from_iter(self.get_store().list_incomplete_posts(feed).iter().map(|it| it.id()));
+        let mut resent: Vec<(&Draft, PostId)> = Vec::new();
+        for draft in batch {
+            let find_replacement = |id| {
+                let recent = resent.iter().find(|(draft, _)| draft.post == id).map(|(_, new_id)| *new_id);
+                recent.or(self.get_store().find_replacement(feed, &id)).unwrap_or(id)
+            };
+            let result = match held_ids.contains(&draft.post) || incomplete_ids.contains(&draft.post) {
+                true => self.publish_draft(now, draft, draft.reply_to.map(find_replacement)),
+                false => Err(DiskError::NotStranded { id: draft.post }.into()),
+            };
+            match result {
+                Ok(id) => resent.push((draft, id)),
+                Err(error) if resent.is_empty() => return Err(error),
+                Err(_) => break,
+            }
+        }
+        let replaced = resent.iter().flat_map(|(draft, id)| draft.covered_posts.iter().map(|post| (*post, Some(*id))));
+        self.discard_stranded_posts(now, *feed, replaced.collect())?;
+        Ok(resent.into_iter().map(|(_, id)| id).collect())
+    }
+
+    /// Erases the drafts and forgets the lost actions of `report` that `is_selected` accepts.
+    pub fn discard_stranded(
+        &mut self,
+        now: Time,
+        report: &RepairReport,
+        is_selected: impl Fn(&PostId) -> bool,
+    ) -> Result<()> {
+        let drafts = report.drafts.iter().map(|draft| (draft.feed, draft.post, &draft.covered_posts));
+        let actions = report.lost_actions.iter().map(|action| (action.feed, action.post, &action.covered_posts));
+        let selected = Vec::from_iter(drafts.chain(actions).filter(|(_, post, _)| is_selected(post)));
+        for tangle in BTreeSet::from_iter(selected.iter().map(|(tangle, ..)| *tangle)) {
+            let posts = selected.iter().filter(|(other, ..)| *other == tangle).flat_map(|(.., posts)| *posts);
+            self.discard_stranded_posts(now, tangle, posts.map(|post| (*post, None)).collect())?;
+        }
+        Ok(())
+    }
+
+    /// Lifts the bans of `tangle` whose deletion or removal is lost, if the device has all posts that its homes have.
+    pub(crate) fn lift_orphaned_bans(&mut self, tangle: &TangleId) {
+        if self.subscriptions.is_current(tangle) && !self.subscriptions.lacks_access(tangle) {
+            self.get_store_mut().lift_orphaned_bans(tangle);
+        }
+    }
+
+    fn publish_draft(&mut self, now: Time, draft: &Draft, reply_to: Option<PostId>) -> Result<PostId> {
+        let (feed, text) = (draft.feed, draft.text.clone());
+        let app_key = Some(draft.key).filter(|key| self.apps.get_secret_key(key).is_ok());
+        if let Some(target) = draft.edited_post {
+            return self.change_post(now, feed, target, PostChange::Edit { text }, app_key).map(|()| target);
+        }
+        let body = encode_message(text, reply_to)?;
+        let Some((root, manifest)) = &draft.files else {
+            let request = crate::PublishRequest { bodies: vec![body], app_key, ..Default::default() };
+            return Ok(self.publish(now, feed, request)?[0]);
+        };
+        let slices = self.get_store_mut().read_stranded_slices(&feed, draft.post, *root, SliceId(u32::MAX))?;
+        let find_part = |index| slices.iter().find(|slice| slice.id() == root.get_group(index))?.get_part(index);
+        let parts: Option<Vec<_>> = root.get_on_demand_indexes().map(find_part).collect();
+        let parts = parts.ok_or(DiskError::DraftFilesLost { id: draft.post })?;
+        self.check_followed(&feed)?;
+        let signer = app_key.map(|key| self.apps.get_secret_key(&key)).transpose()?;
+        Ok(self.sign_with_attachments(now, feed, signer.as_ref(), manifest.encode_content(&body), parts)?[0])
+    }
+
+    fn discard_stranded_posts(
+        &mut self,
+        now: Time,
+        tangle: TangleId,
+        posts: Vec<(PostId, Option<PostId>)>,
+    ) -> Result<()> {
+        self.get_store_mut().discard_stranded_posts(&tangle, &posts)?;
+        self.outbox.handle_repair(&mut self.context, tangle);
+        self.propagate_changes(now);
+        Ok(())
+    }
+}

@@ -1,0 +1,174 @@
+//! The second copies of unsaved own posts.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tangle_core::{ClearBody, ExtraParts, PostId, PostParts};
+use tangle_store::{Disk, FileName, MemoryDisk, Store};
+
+use crate::support::*;
+
+const BODY_BYTES: usize = 100;
+const PARTS: [&[u8]; 2] = [b"the text of the common part", b"the bytes of the file"];
+
+/// Returns a feed whose last post has a text and a file as parts.
+fn create_feed() -> Feed {
+    let mut feed = Feed::new(1, 4, BODY_BYTES);
+    let parts = PostParts::build(PARTS[0].into(), ExtraParts::OnDemand(vec![PARTS[1].into()])).unwrap();
+    let clear_body = ClearBody { body_type: 7, target: None, parts: Some(parts.root), data: &[] };
+    let post = feed.sign_content(vec![feed.posts.last().unwrap().id()], clear_body.encode().to_vec());
+    feed.posts.push(post.with_slices(parts.slices));
+    feed
+}
+
+fn list_own_ids(feed: &Feed) -> BTreeSet<PostId> {
+    feed.posts[SETUP_COUNT - 1..].iter().map(|post| post.id()).collect()
+}
+
+/// Commits the posts one by one. Unless `is_copied_at_once`, the store learns only afterwards that they are unsaved.
+fn create_store(disk: &Arc<MemoryDisk>, feed: &Feed, is_copied_at_once: bool) -> Store {
+    let mut store = open_store(disk);
+    store.set_own_identity(&feed.posts[0].id());
+    for posts in [&feed.posts[..SETUP_COUNT]].into_iter().chain(feed.posts[SETUP_COUNT..].chunks(1)) {
+        store.insert_verified(feed.id, posts.to_vec(), SOURCE).unwrap();
+        store.add_unsaved_posts(feed.id, posts.last().map(|post| post.id()).filter(|_| is_copied_at_once));
+        store.run_until_idle().unwrap();
+    }
+    store.set_unsaved_posts(feed.id, &list_own_ids(feed));
+    store.run_until_idle().unwrap();
+    store
+}
+
+/// Does what a device does at its start and in `doctor`, and checks that it has all of `feed`.
+fn assert_feed_is_whole(disk: &Arc<MemoryDisk>, feed: &Feed, context: &str) {
+    let mut store = open_store(disk);
+    store.set_own_identity(&feed.posts[0].id());
+    store.set_unsaved_posts(feed.id, &list_own_ids(feed));
+    store.run_until_idle().unwrap();
+    store.finish_log_check(store.start_log_check().run().unwrap());
+    store.run_until_idle().unwrap();
+    let list_bodies =
+        |posts: Vec<tangle_core::Post>| Vec::from_iter(posts.iter().map(|it| (it.id(), it.body().clone())));
+    assert_eq!(list_bodies(read_all_posts(&mut store, feed.id)), list_bodies(feed.get_posts(..)), "{context}");
+    let index = feed.posts.len() as u32 - 1;
+    store.read_parts(&feed.id, index, 0..2).unwrap();
+    store.run_until_idle().unwrap();
+    assert_eq!(store.read_parts(&feed.id, index, 0..2).unwrap(), PARTS, "{context}");
+}
+
+fn has_bytes(disk: &MemoryDisk, bytes: &[u8]) -> bool {
+    find_bytes(disk, bytes).is_some()
+}
+
+fn is_copy_file_empty(disk: &MemoryDisk) -> bool {
+    disk.read_to_end(FileName::Copies, 512).unwrap().iter().all(|byte| *byte == 0)
+}
+
+fn remove_log(disk: &MemoryDisk) {
+    let is_log = |name: &FileName| matches!(name, FileName::Segment(_) | FileName::Pack(_));
+    disk.list_files().unwrap().into_iter().filter(is_log).for_each(|name| disk.remove_file(name).unwrap());
+}
+
+#[test]
+fn no_damage_to_one_file_costs_an_unsaved_post() {
+    for is_copied_at_once in [true, false] {
+        let (disk, feed) = (create_disk(), create_feed());
+        drop(create_store(&disk, &feed, is_copied_at_once));
+        for (name, has_index) in [(FileName::Segment(1), true), (FileName::Segment(1), false), (FileName::Copies, true)]
+        {
+            let length = disk.read_to_end(name, 0).unwrap().iter().rposition(|byte| *byte != 0xa5).unwrap() as u64;
+            for (offset, is_truncated) in (0..length).step_by(97).flat_map(|offset| [(offset, false), (offset, true)]) {
+                let copy = if has_index { Arc::new(disk.copy_contents()) } else { copy_without_index(&disk) };
+                if is_truncated { copy.set_length(name, offset) } else { copy.write_at(name, offset, &[7; 300]) }
+                    .unwrap();
+                let context = format!("{name} at {offset}, is_truncated {is_truncated}, has_index {has_index}");
+                assert_feed_is_whole(&copy, &feed, &context);
+                // Both files have every post again.
+                remove_log(&copy);
+                assert_feed_is_whole(&copy_without_index(&copy), &feed, &context);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_saved_post_leaves_no_copy_and_its_space_is_used_again() {
+    let (disk, feed) = (create_disk(), Feed::new(1, 400, 1000));
+    let mut store = open_store(&disk);
+    for (index, post) in feed.posts.iter().enumerate().skip(SETUP_COUNT - 1) {
+        store.insert_verified(feed.id, feed.posts[index.saturating_sub(2)..=index].to_vec(), SOURCE).unwrap();
+        store.add_unsaved_posts(feed.id, [post.id()]);
+        store.run_until_idle().unwrap();
+        // The first content post stays unsaved.
+        store.release_saved_post(&feed.id, feed.posts[if index == SETUP_COUNT { index - 1 } else { index }].id());
+        store.run_until_idle().unwrap();
+    }
+    assert!(disk.get_length(FileName::Copies).unwrap() < 8 << 10);
+    assert!(!is_copy_file_empty(&disk));
+    store.set_unsaved_posts(feed.id, &BTreeSet::new());
+    store.close().unwrap();
+    assert!(is_copy_file_empty(&disk));
+}
+
+#[test]
+fn an_erasure_covers_the_copy_after_a_power_loss_at_any_step() {
+    let (original, feed) = (create_disk(), create_feed());
+    create_store(&original, &feed, true).close().unwrap();
+    let (indexes, body) = ([SETUP_COUNT as u32 + 2, feed.posts.len() as u32 - 1], [2; BODY_BYTES]);
+    for (job_count, is_saved) in (0..12).flat_map(|count| [(count, false), (count, true)]) {
+        for crash_seed in 0..8 {
+            let disk = Arc::new(original.copy_contents());
+            let mut store = open_store(&disk);
+            if is_saved {
+                store.set_unsaved_posts(feed.id, &BTreeSet::new());
+                store.run_until_idle().unwrap();
+            }
+            store.erase_bodies(&feed.id, &indexes).unwrap();
+            for _ in 0..job_count {
+                store.poll_job().into_iter().for_each(|job| store.complete_job(job.run()));
+            }
+            drop(store);
+            disk.crash(crash_seed);
+            let mut store = open_store(&disk);
+            store.run_until_idle().unwrap();
+            let is_erased = store.read_posts(&feed.id, indexes[0]..indexes[0] + 1, 1).unwrap()[0].body().is_detached();
+            assert!(is_erased || job_count == 0);
+            for bytes in [&body, PARTS[0], PARTS[1]] {
+                assert_eq!(has_bytes(&disk, bytes), !is_erased, "{job_count} jobs, seed {crash_seed}");
+            }
+            if is_erased && !is_saved {
+                // The header's copy stays, since the later posts need it.
+                drop(store);
+                remove_log(&disk);
+                let mut store = open_store(&copy_without_index(&disk));
+                store.run_until_idle().unwrap();
+                assert_eq!(read_all_posts(&mut store, feed.id).len(), feed.posts.len());
+            }
+        }
+    }
+}
+
+#[test]
+fn a_post_whose_commit_fails_gets_no_copy() {
+    let (disk, mut feed) = (create_disk(), create_feed());
+    let mut store = create_store(&disk, &feed, true);
+    let post = feed.sign_content(vec![feed.posts.last().unwrap().id()], vec![9; 50_000]);
+    store.insert_verified(feed.id, vec![post.clone()], SOURCE).unwrap();
+    store.add_unsaved_posts(feed.id, [post.id()]);
+    disk.set_capacity(Some(disk.get_used_bytes()));
+    store.run_until_idle().unwrap_err();
+    assert!(!has_bytes(&disk, &post.signature().0));
+
+    // There is room for the commit and not for the copy, which follows the next commit.
+    disk.set_capacity(Some(disk.get_used_bytes() + 60_000));
+    store.run_until_idle().unwrap();
+    disk.set_capacity(None);
+    store.put_value(b"key", Vec::new());
+    store.run_until_idle().unwrap();
+    drop(store);
+    remove_log(&disk);
+    feed.posts.push(post);
+    let mut store = open_store(&copy_without_index(&disk));
+    store.run_until_idle().unwrap();
+    assert_eq!(read_all_posts(&mut store, feed.id).pop().unwrap().body(), feed.posts.last().unwrap().body());
+}
