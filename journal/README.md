@@ -67,6 +67,7 @@ code of its time; [docs/](../docs) describes the present. [bugs/](bugs) has one 
 - [The CPU and memory of a device](device-cost.md)
 - [Keeping own posts safe when disks fail](outbox-audit.md)
 - [What an event ID remembers](event-cursors.md)
+- [Where the page keeps drafts](draft-storage.md)
 - [How a command reaches the device](command-sessions.md)
 - [A device in a browser](browser-device.md)
 

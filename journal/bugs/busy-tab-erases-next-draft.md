@@ -1,4 +1,4 @@
-# busy_tab_erases_next_draft (open)
+# busy_tab_erases_next_draft
 
 **Found by** a model that tested the page's drafts.
 
@@ -14,4 +14,6 @@ another's Send for its own, and erased the characters typed next: "113 kg" was p
 
 **Rejected.** Restoring in the tab that has the newer draft. It may have closed, and a frozen third tab would restore the draft again later.
 
-**Test.** The case of this name, an expected failure.
+**Fix.** [Each draft ID has its own record](../draft-storage.md), and a removal covers only the version that its tab has seen.
+
+**Test.** The case of this name.

@@ -7,7 +7,8 @@ the log of IndexedDB.
 
 **Cause.** The browser saves form fields for session restore. LevelDB keeps removed values until a compaction, which a page cannot request.
 
-**Fix.** Partial: the input has `autocomplete="off"`, which ends the copy in `Sessions`. The copies in the logs remain.
+**Fix.** The input has `autocomplete="off"`, which ends the copy in `Sessions`. [Drafts are files](../draft-storage.md), and reach local
+storage only from a closing tab.
 
 **Tried and undone.** Files and the snapshot of the drafts moved to the origin's private file system, which has no log. Local storage
 had only ciphertext, with a new ChaCha20 key for each write, from a one-way chain. Only the snapshot had keys, and none of a sent
@@ -16,4 +17,4 @@ which is worse. Another attempt must keep an unsent text readable from local sto
 
 **Rejected.** Web Crypto, and a file for each key: both are asynchronous, whereas a draft must be stored before its tab closes.
 
-**Test.** `tests/cases/page/page_storage_keeps_deleted_post.py` is expected to fail for the logs, and fails the run for any other copy.
+**Test.** `tests/cases/page/page_storage_keeps_deleted_post.py`.

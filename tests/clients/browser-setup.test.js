@@ -4,7 +4,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { APP_URL, callPageApi, createGarden, joinAsNewcomer } from "./browser-support.js";
-import { attachFile, clickButton, closeDialogs, findPost, publishPost } from "./page-support.js";
+import { attachFile, clickButton, closeDialogs, findPost, publishPost, readPageStorage } from "./page-support.js";
 import { waitUntil } from "./support.js";
 
 const UNUSED_PHRASE = `${"abandon ".repeat(23)}art`;
@@ -122,16 +122,11 @@ test("an erasure deletes a draft and its file", async (context) => {
   await joinAsNewcomer(page);
   await page.locator(".composer textarea").fill("Private");
   await attachFile(page, "list.txt", Buffer.from("beans"));
-  const countFiles = () =>
-    page.evaluate(`new Promise((resolve) => {
-      indexedDB.open("tangle.attachments").onsuccess = ({ target }) => {
-        target.result.transaction("files").objectStore("files").count().onsuccess = (event) => resolve(event.target.result);
-      };
-    })`);
-  await waitUntil("the file is stored", async () => (await countFiles()) === 1);
+  await waitUntil("both are stored", async () => /Private[^]*beans/.test(await readPageStorage(page)));
   await page.evaluate("import('/js/backend.js').then(({ backend }) => backend.eraseDevice())");
   await page.locator(".setup").waitFor();
-  assert.deepEqual([await countFiles(), await page.evaluate("Object.keys(localStorage)")], [0, []]);
+  assert.doesNotMatch(await readPageStorage(page), /Private|beans/);
+  assert.deepEqual(await page.evaluate("Object.keys(localStorage)"), []);
 });
 
 test("an erasure leaves no text, name or dialog in any tab", async (context) => {

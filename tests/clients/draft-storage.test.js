@@ -2,7 +2,15 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { attachFile, findPost, listTexts, openGarden, openSecondTab, publishPost } from "./page-support.js";
+import {
+  attachFile,
+  findPost,
+  listTexts,
+  openGarden,
+  openSecondTab,
+  publishPost,
+  readPageStorage,
+} from "./page-support.js";
 import { waitUntil } from "./support.js";
 
 for (const fault of ["evicted", "unreadable"]) {
@@ -36,6 +44,7 @@ test("erased drafts do not return when a crash reverts local storage", async (co
   const { page, input } = await openGarden(context, 1);
   const { href, origin } = new URL(page.url());
   await input.fill("Private");
+  await page.reload();
   const json = await page.evaluate("JSON.stringify(localStorage)");
   assert.match(json, /Private/);
   await page.evaluate("import('/js/drafts.js').then(({ deleteAllDrafts }) => deleteAllDrafts())");
@@ -43,7 +52,8 @@ test("erased drafts do not return when a crash reverts local storage", async (co
   await page.evaluate(`void Object.assign(localStorage, ${json})`);
   await page.goto(href);
   await page.locator(".composer textarea:enabled").waitFor();
-  assert.doesNotMatch(await page.evaluate("JSON.stringify(localStorage)"), /Private/);
+  assert.equal(await input.inputValue(), "");
+  await waitUntil("the storage lacks the draft", async () => !/Private/.test(await readPageStorage(page)));
 });
 
 test("while the browser's storage hangs, the page shows posts and keeps the draft", async (context) => {
@@ -93,4 +103,14 @@ test("input in a tab that still has a sent draft keeps only the new text", async
   await findPost(page, "Second").waitFor();
   assert.deepEqual(await listTexts(page), ["Post 0.", "First", "Second"]);
   assert.equal(await findPost(page, "Second").getByText("list.txt").count(), 0);
+});
+
+test("a draft that no storage takes is reported, and can still be sent", async (context) => {
+  const { page, input } = await openGarden(context, 1);
+  await page.evaluate(`const fail = () => { throw new DOMException("the disk is full", "QuotaExceededError"); };
+    navigator.storage.getDirectory = IDBDatabase.prototype.transaction = Storage.prototype.setItem = fail; undefined`);
+  await input.fill("Draft");
+  await page.getByText("cannot hold this text").waitFor();
+  await input.press("Enter");
+  await findPost(page, "Draft").waitFor();
 });

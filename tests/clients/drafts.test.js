@@ -13,6 +13,7 @@ import {
   openGarden,
   openSecondTab,
   publishPost,
+  readPageStorage,
 } from "./page-support.js";
 import { waitUntil } from "./support.js";
 
@@ -125,13 +126,8 @@ test("a refused post blocks no other and can be discarded, and a deleted text le
   await device.callApi("DELETE", `/posts/${ids[0]}`);
   await page.getByText("Editing your post").waitFor({ state: "detached" });
   assert.equal(await input.inputValue(), "");
-  assert.deepEqual(await page.evaluate("Object.keys(localStorage).sort()"), ["tangle.draftRevision", "tangle.token"]);
-  assert.match(await page.evaluate("localStorage['tangle.draftRevision']"), /^\d+$/);
-  const readSnapshot = `import("/js/database.js").then(({ openDatabase }) =>
-    openDatabase("tangle.drafts", "snapshots")("readonly", (store) => store.get("latest")))`;
-  const isSnapshotEmpty = async () =>
-    page.evaluate(`${readSnapshot}.then(({ records }) => !Object.keys(records).length)`);
-  await waitUntil("the snapshot has no record", async () => Boolean(await isSnapshotEmpty()));
+  assert.deepEqual(await page.evaluate("Object.keys(localStorage)"), ["tangle.token"]);
+  await waitUntil("the storage has only removals", async () => !/"json":"/.test(await readPageStorage(page)));
 });
 
 test("a queued post is still offered after its feed is unfollowed", async (context) => {
@@ -155,7 +151,7 @@ test("a typed rewrite outlasts an admin's removal of its post", async (context) 
   await page.getByText("Editing your post").waitFor({ state: "detached" });
   await page.reload();
   await page.getByText("Unsent edit: Rewritten").waitFor();
-  assert.doesNotMatch(await page.evaluate("JSON.stringify(localStorage)"), /Post 1/);
+  await waitUntil("the storage lacks the removed text", async () => !/Post 1/.test(await readPageStorage(page)));
 });
 
 test("the queued posts of release 7edd28b are sent", async (context) => {
@@ -167,6 +163,33 @@ test("the queued posts of release 7edd28b are sent", async (context) => {
   await findPost(page, "Queued").waitFor();
   assert.equal(await input.inputValue(), "Draft");
 });
+
+for (const hasCrashed of [false, true]) {
+  test(`a draft and a queued file of release 90e0eba8 are kept${hasCrashed ? " after a crash" : ""}`, async (context) => {
+    const { device, path, page, input } = await openGarden(context, 1);
+    const [feedId, { identity }] = [path.replace("/feeds/", ""), await device.callApi("GET", "/status")];
+    const files = [{ id: "1-1-1-1-1", name: "list.txt", size: 5 }];
+    const post = { key: "1-2-3-4-5", order: 1, text: "Queued", files, keepsOriginals: false, feedId, identity };
+    const records = {
+      [`tangle.draft.${feedId}`]: JSON.stringify({ draftId: "2-2-2-2-2", text: "Draft", mode: {}, files: [] }),
+      [`tangle.pending.${post.key}`]: JSON.stringify(post),
+    };
+    const localRecords = hasCrashed ? { [`tangle.draft.${feedId}`]: '{"text": "Dr"}' } : records;
+    await page.evaluate(`import("/js/database.js").then(async ({ openDatabase }) => {
+      Object.assign(localStorage, ${JSON.stringify(localRecords)}, { "tangle.draftRevision": ${hasCrashed ? 1 : 2} });
+      await openDatabase("tangle.drafts", "snapshots")("readwrite", (store) =>
+        store.put({ revision: 2, time: 2, records: ${JSON.stringify(records)} }, "latest"));
+      await openDatabase("tangle.attachments", "files")("readwrite", (store) =>
+        store.put({ content: new TextEncoder().encode("beans").buffer, type: "text/plain" }, "${files[0].id}"));
+    })`);
+    await page.reload();
+    await findPost(page, "Queued").getByText("list.txt").waitFor();
+    await waitUntil("the storage lacks the post", async () => !/Queued|beans/.test(await readPageStorage(page)));
+    await page.reload();
+    await page.locator(".composer textarea:enabled").waitFor();
+    assert.equal(await input.inputValue(), "Draft");
+  });
+}
 
 test("deleting a post that no relay has promises no restore", async (context) => {
   const { page } = await openGarden(context, 1);

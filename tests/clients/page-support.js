@@ -4,6 +4,7 @@
 /** @import { BrowserContextOptions, Page } from "playwright-core" */
 /** @import { Device } from "./support.js" */
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { chromium } from "playwright-core";
 import { Harness, REPOSITORY, TIMEOUT_MS, findChromium } from "./support.js";
@@ -101,3 +102,7 @@ export const attachFile = (page, name, buffer) =>
 export async function closeDialogs(page) {
   while ((await page.locator("dialog[open]").count()) > 0) await page.keyboard.press("Escape");
 }
+
+/** @type {(page: Page) => Promise<string>} Returns all values that the page has stored. */
+export const readPageStorage = (page) =>
+  page.evaluate(readFileSync(new URL("read-page-storage.js", import.meta.url), "utf8"));

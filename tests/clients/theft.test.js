@@ -8,7 +8,15 @@ import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { findFreePort } from "./browser-support.js";
-import { DESKTOP, clickButton, clickPostAction, closeDialogs, findPost, startBrowser } from "./page-support.js";
+import {
+  DESKTOP,
+  clickButton,
+  clickPostAction,
+  closeDialogs,
+  findPost,
+  readPageStorage,
+  startBrowser,
+} from "./page-support.js";
 import { BINARY, Harness, waitUntil } from "./support.js";
 
 /** @param {TestContext} context The owner has a phone and a laptop, and Li Na is a writer. */
@@ -84,7 +92,7 @@ test("keeping a revoked device's deletion confirms it", async (context) => {
 });
 
 /** @type {(page: Page) => Promise<boolean>} */
-const hasStoredRewrite = (page) => page.evaluate("JSON.stringify(localStorage).includes('Rewritten')");
+const hasStoredRewrite = async (page) => (await readPageStorage(page)).includes("Rewritten");
 
 for (const isQueued of [false, true]) {
   test(`a ${isQueued ? "queued" : "typed"} edit returns when a thief's deletion is undone`, async (context) => {
@@ -118,7 +126,7 @@ for (const isOwnDeletion of [true, false]) {
       assert.ok(await hasStoredRewrite(page));
       await phone.callApi("PATCH", "/storage", { retention_s: 1 });
     }
-    await waitUntil("local storage lacks the edit", async () => !(await hasStoredRewrite(page)));
+    await waitUntil("the storage lacks the edit", async () => !(await hasStoredRewrite(page)));
   });
 }
 

@@ -13,7 +13,7 @@ import sys
 import time
 
 from devtools import Browser
-from harness import ApiError, Network, require, run_command, wait_until
+from harness import ApiError, Network, run_command, wait_until
 
 RETENTION_S, SECRET = 15, "door code 4711"
 
@@ -44,12 +44,8 @@ with Network(3) as network, Browser(network.directory / "profile") as browser:
     browser.evaluate_script(f"{edit_button}.click()")
     browser.call_method("Input.insertText", text="!")
 
-    def read_storage():
-        return browser.evaluate_script(
-            "JSON.stringify(Object.entries(localStorage).filter(([key]) => key.includes('draft')))"
-        )
-
-    require(SECRET in read_storage(), "setup: the edit is not stored")
+    read_storage = browser.read_page_storage
+    wait_until(lambda: SECRET in read_storage(), "setup: the edit is stored")
     run_command("tangle", "delete", post_id, "--data-dir", phone.data_directory)
     wait_until(lambda: "editedId" not in read_storage(), "setup: the page sees the deletion", 20)
     time.sleep(1)
@@ -60,4 +56,4 @@ with Network(3) as network, Browser(network.directory / "profile") as browser:
         wait_until(lambda: get_post_state(laptop, post_id) != "deleted", "setup: the laptop deletes the feed", 90)
     open_page(browser, laptop)
     wait_until(lambda: "Li" in browser.get_page_text(), "setup: the page loads", 20)
-    wait_until(lambda: SECRET not in read_storage(), "the edit leaves local storage", 20)
+    wait_until(lambda: SECRET not in read_storage(), "the edit leaves the page's storage", 20)

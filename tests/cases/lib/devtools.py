@@ -8,6 +8,7 @@ import shutil
 import signal
 import subprocess
 import threading
+from pathlib import Path
 
 from browser import APP_DIRECTORY
 from harness import require, wait_until
@@ -69,6 +70,9 @@ class Browser:
         self.session = {}
         target_id = self.call_method("Target.createTarget", url=url)["targetId"]
         self.session = self.call_method("Target.attachToTarget", targetId=target_id, flatten=True)
+
+    def read_page_storage(self):
+        return self.evaluate_script((Path(__file__).parents[2] / "clients/read-page-storage.js").read_text())
 
     def get_page_text(self):
         return self.evaluate_script("document.body?.innerText") or ""

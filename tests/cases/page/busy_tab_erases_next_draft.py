@@ -1,5 +1,3 @@
-# Expected failure: the draft is '', and the posts are
-# Racy: the second tab must handle the click before the first tab's storage events
 # Requires: chromium
 """A busy tab that sends its outdated draft erases the draft that another tab has typed since.
 

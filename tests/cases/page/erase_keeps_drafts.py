@@ -2,7 +2,7 @@
 """Erasing a browser's device leaves its drafts in the browser, with the text of a post that was being edited.
 
 Steps: publish a post in a members-only feed, and click Edit. Erase the device, as "Erase and start over" does.
-Expected: the local storage has no text of a post.
+Expected: the page's storage has no text of a post.
 With the bug: it has the text. --control does not click Edit.
 """
 
@@ -16,6 +16,7 @@ import subprocess
 import sys
 import threading
 import time
+from pathlib import Path
 
 from browser import APP_DIRECTORY
 from harness import Network, require, wait_until
@@ -108,5 +109,5 @@ with Network(3) as network, Browser(network.directory / "profile") as browser:
     browser.evaluate_script("import('/js/backend.js').then(({ backend }) => backend.eraseDevice())")
     wait_until(lambda: browser.find_element(".setup"), "setup: the device is erased", 20)
     time.sleep(2)
-    storage = browser.evaluate_script("JSON.stringify(localStorage)")
-    require("private text" not in storage, "the local storage has a post's text after the erasure")
+    storage = browser.evaluate_script((Path(__file__).parents[2] / "clients/read-page-storage.js").read_text())
+    require("private text" not in storage, "the page's storage has a post's text after the erasure")

@@ -1,17 +1,14 @@
 # Requires: chromium browser-app
-# Expected failure: the database logs have the deleted post
 """A post that was written in the page stays in the browser's profile after its deletion, with its file.
 
 Steps: in the browser app, attach a small file, type a text, send it 10 s later, and delete the post. Close the browser,
 and search the profile's files.
 Expected: neither the text nor the file's content is on the disk.
-With the bug: the logs of local storage and IndexedDB, which held the draft, still have them. A copy elsewhere, such as
-for session restore, is not an expected failure.
+With the bug: the logs of local storage and IndexedDB, which held the draft, still have them.
 --control publishes through the device's API, without the composer.
 """
 
 import os
-import re
 import sys
 import time
 
@@ -51,6 +48,4 @@ with Network(3) as network:
         for file in profile_directory.rglob("*")
         if file.is_file() and any(pattern in file.read_bytes() for pattern in patterns)
     ]
-    other_copies = [copy for copy in copies if not re.search("Local ?Storage|IndexedDB", copy)]
-    require(not other_copies, f"the profile has the deleted post outside the page's storage: {other_copies}")
-    require(not copies, f"the database logs have the deleted post: {copies}")
+    require(not copies, f"the profile has the deleted post: {copies}")

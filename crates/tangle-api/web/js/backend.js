@@ -30,7 +30,7 @@ async function fetchToken() {
   const algorithm = { name: "AES-GCM", iv, additionalData: new TextEncoder().encode(challenge) };
   const token = new TextDecoder().decode(await crypto.subtle.decrypt(algorithm, renewalKey, bytes.slice(NONCE_BYTES)));
   // Cleared storage is a logout, which must last.
-  if (localStorage.getItem(TOKEN_KEY)) localStorage.setItem(TOKEN_KEY, token);
+  if ((localStorage.getItem(TOKEN_KEY) ?? token) !== token) localStorage.setItem(TOKEN_KEY, token);
   return token;
 }
 

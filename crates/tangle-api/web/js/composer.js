@@ -4,6 +4,7 @@
 /** @import { StoredFile } from "./file-store.js" */
 /** @import { Post } from "./types.js" */
 import { html, renderButton, renderIfChanged } from "./dom.js";
+import { isStorageFailing } from "./draft-storage.js";
 import {
   addPendingPost,
   discardEdit,
@@ -37,7 +38,7 @@ export function renderUnsentPostBanner(post) {
 export class Composer {
   #feedId;
   #identity;
-  /** The stored text that `#input` last showed. The input is ahead of it while the storage is full. */
+  /** The stored text that `#input` last showed. */
   #storedText = "";
   /** @type {string | undefined} The ID of the draft that `#input` shows. Another tab may have sent that draft. */
   #shownDraftId;
@@ -116,18 +117,11 @@ export class Composer {
     this.#input.focus();
   }
 
-  /** @param {(draft: Draft) => unknown} change Returns whether the result was stored. */
+  /** @param {(draft: Draft) => unknown} change Returns whether it was applied. */
   #update(change) {
     if (!isStorageLoaded) return false;
-    try {
-      updateDraft(this.#feedId, change);
-      this.#errorText.textContent = "";
-      return true;
-    } catch (error) {
-      if (!(error instanceof DOMException)) throw error;
-      this.#errorText.textContent = messages.draftNotStored;
-      return false;
-    }
+    updateDraft(this.#feedId, change);
+    return true;
   }
 
   #showDraft() {
@@ -137,6 +131,7 @@ export class Composer {
     if (this.#storedText !== value && this.#input.value !== value) this.#input.value = value;
     this.#storedText = value;
     this.#shownDraftId = draftId;
+    this.#errorText.textContent = isStorageFailing ? messages.draftNotStored : "";
     const label = mode.editedId ? messages.editing : mode.replyTo && messages.replyingTo(mode.repliedName ?? "");
     this.#modeLine.hidden = !label;
     this.#attachButton.hidden = Boolean(mode.editedId);

@@ -15,13 +15,18 @@ function waitForResult(request) {
 
 /** @type {(name: string, storeName: string, options?: IDBTransactionOptions) => TransactionRunner} */
 export function openDatabase(name, storeName, options) {
-  const opening = indexedDB.open(name);
-  opening.onupgradeneeded = () => opening.result.createObjectStore(storeName);
-  const database = waitForResult(opening).catch(console.warn);
+  /** @type {Promise<IDBDatabase> | undefined} The browser can close it at any time, as when it evicts the origin. */
+  let connection;
+  const connect = async () => {
+    const opening = indexedDB.open(name);
+    opening.onupgradeneeded = () => opening.result.createObjectStore(storeName);
+    const database = await waitForResult(opening);
+    database.onclose = () => (connection = undefined);
+    return database;
+  };
   return async (mode, createRequest) => {
     try {
-      const transaction = (await database)?.transaction(storeName, mode, options);
-      if (!transaction) return;
+      const transaction = (await (connection ??= connect())).transaction(storeName, mode, options);
       const request = createRequest(transaction.objectStore(storeName));
       transaction.commit();
       // For a large value, Chromium completes the transaction before the request has its result.
@@ -35,6 +40,7 @@ export function openDatabase(name, storeName, options) {
       return request.result;
     } catch (error) {
       console.warn(error);
+      connection = undefined;
     }
   };
 }

@@ -1,11 +1,19 @@
-// Each feed's draft and the queued posts, in local storage. All tabs share them, so nothing is cached, and each queued
-// post has a key of its own.
+// Each feed's draft and the queued posts. All tabs share them. Each queued post has a key of its own, and so has the
+// content of each draft ID, so a tab that sends an outdated draft cannot remove a newer one.
 
 /** @import { StoredFile } from "./file-store.js" */
-import { DRAFT_PREFIX, PENDING_PREFIX, deleteAllRecords, listKeys, readRecord, writeRecord } from "./draft-storage.js";
+import {
+  DRAFT_PREFIX,
+  PENDING_PREFIX,
+  deleteAllRecords,
+  listKeys,
+  readRecord,
+  storageEvents,
+  waitForOtherTabs,
+  writeRecord,
+} from "./draft-storage.js";
 import { deleteAllFiles, generateId } from "./file-store.js";
-import { LOCK_PREFIX } from "./locks.js";
-import { recordSentDraft, removeSentContent, waitForStorageEvents } from "./sent-drafts.js";
+import { recordSentDraft, removeSentContent } from "./sent-drafts.js";
 
 /** @typedef {{replyTo?: string, repliedName?: string, editedId?: string}} Mode */
 /**
@@ -28,12 +36,13 @@ import { recordSentDraft, removeSentContent, waitForStorageEvents } from "./sent
  * @property {string} [refusal] Why it was refused. It is sent again only on request.
  * @property {boolean} [mayBePublished] Whether a request has ended without a verdict, or has not ended.
  */
-/** @typedef {Mode & Pick<Draft, "draftId" | "text" | "files" | "keepsOriginals"> & QueueFields} PendingPost */
+/** @typedef {Pick<Draft, "draftId" | "text" | "files" | "keepsOriginals">} Content */
+/** @typedef {Mode & Content & QueueFields} PendingPost */
 
 /** Dispatches `change` after any tab has changed a draft or a queued post. */
 export const draftEvents = new EventTarget();
 export const announceChange = () => draftEvents.dispatchEvent(new Event("change"));
-window.addEventListener("storage", ({ key }) => key?.startsWith(LOCK_PREFIX) || announceChange());
+storageEvents.addEventListener("change", announceChange);
 
 /** @type {() => Draft} */
 const createDraft = () => ({
@@ -46,32 +55,55 @@ const createDraft = () => ({
   keepsOriginals: false,
 });
 
-export const listDraftFeedIds = () => listKeys(DRAFT_PREFIX).map((key) => key.slice(DRAFT_PREFIX.length));
+export const listDraftFeedIds = () => [
+  ...new Set(listKeys(DRAFT_PREFIX).map((key) => key.slice(DRAFT_PREFIX.length).split("/")[0])),
+];
 
-/** @type {(feedId: string) => Draft} */
-const readDraft = (feedId) => ({ ...createDraft(), ...readRecord(DRAFT_PREFIX + feedId) });
+/** @param {string} feedId */
+const listContentKeys = (feedId) => listKeys(`${DRAFT_PREFIX}${feedId}/`);
 
-/** @type {(feedId: string) => Draft} */
+/** @type {(feedId: string) => Content[]} Oldest first. An earlier release kept the content in the feed's record. */
+function readContents(feedId) {
+  const records = [DRAFT_PREFIX + feedId, ...listContentKeys(feedId).sort()].map(readRecord);
+  return records.map((record) => ({ ...createDraft(), ...record }));
+}
+
+/** @type {(feedId: string) => Draft} What two tabs have typed at once, under different IDs, is joined. */
 export function getDraft(feedId) {
-  const draft = readDraft(feedId);
-  removeSentContent(draft);
-  return draft;
+  /** @type {Map<string | undefined, Content>} */
+  const contentsById = new Map();
+  for (const content of readContents(feedId)) {
+    removeSentContent(content);
+    const isLonger = content.text.length >= (contentsById.get(content.draftId)?.text.length ?? 0);
+    if (isLonger && (content.text || content.files.length)) contentsById.set(content.draftId, content);
+  }
+  const contents = [...contentsById.values()];
+  return {
+    ...createDraft(),
+    ...readRecord(DRAFT_PREFIX + feedId),
+    draftId: contents[0]?.draftId,
+    text: contents.flatMap(({ text }) => text || []).join("\n"),
+    files: contents.flatMap(({ files }) => files),
+    keepsOriginals: contents.length > 0 && contents.every(({ keepsOriginals }) => keepsOriginals),
+  };
 }
 
 /** @param {string} feedId Removes from the stored draft what another tab has sent, which `getDraft` only omits. */
 export async function deduplicateDraft(feedId) {
-  if (!removeSentContent(readDraft(feedId))) return;
-  // The sender's own update of the draft follows its post.
-  await waitForStorageEvents();
-  if (removeSentContent(readDraft(feedId))) updateDraft(feedId, () => {});
+  await waitForOtherTabs();
+  if (readContents(feedId).some(removeSentContent)) updateDraft(feedId, () => {});
 }
 
 /** @type {(feedId: string, change: (draft: Draft) => unknown) => void} */
 export function updateDraft(feedId, change) {
   const draft = getDraft(feedId);
   change(draft);
-  draft.draftId = draft.text || draft.files.length ? (draft.draftId ?? generateId()) : undefined;
-  writeRecord(DRAFT_PREFIX + feedId, JSON.stringify(draft) === JSON.stringify(createDraft()) ? null : draft);
+  const { draftId = generateId(), text, files, keepsOriginals, ...state } = draft;
+  const contentKey = text || files.length ? `${DRAFT_PREFIX}${feedId}/${draftId}` : undefined;
+  if (contentKey) writeRecord(contentKey, { draftId, text, files, keepsOriginals });
+  for (const key of listContentKeys(feedId)) if (key !== contentKey) writeRecord(key, null);
+  const isEmpty = JSON.stringify({ ...createDraft(), ...state }) === JSON.stringify(createDraft());
+  writeRecord(DRAFT_PREFIX + feedId, isEmpty ? null : state);
   announceChange();
 }
 
@@ -139,7 +171,6 @@ export function migrateDraft(feedId, identity) {
 
 /** Deletes all drafts and queued posts, with their files. */
 export async function deleteAllDrafts() {
-  const deletions = [deleteAllRecords(), deleteAllFiles()];
+  await Promise.all([deleteAllRecords(), deleteAllFiles()]);
   announceChange();
-  await Promise.all(deletions);
 }

@@ -1,9 +1,9 @@
-// The files of drafts and queued posts, in IndexedDB.
+// The files of drafts and queued posts.
 
-import { openDatabase } from "./database.js";
+import { BlobStore } from "./blob-store.js";
 import { runExclusively } from "./locks.js";
 
-/** @typedef {{id: string, name: string, size?: number}} StoredFile */
+/** @typedef {{id: string, name: string, size?: number, type?: string}} StoredFile */
 
 /** The device's limit for the files of one post together. */
 export const MAX_ATTACHMENT_BYTES = 100 << 20;
@@ -12,7 +12,7 @@ const MIN_ORPHAN_AGE_MS = 60_000;
 
 /** @type {Map<string, File>} This tab's files, which it can send also if the browser refuses to store them. */
 const attachedFiles = new Map();
-const runTransaction = openDatabase("tangle.attachments", "files");
+const blobs = new BlobStore("tangle.attachments");
 
 /** Returns a unique ID that starts with the time. */
 export function generateId() {
@@ -24,18 +24,21 @@ export function storeFile(file) {
   const id = generateId();
   attachedFiles.set(id, file);
   // A `File` would be stored as a reference to its path, whose content can change.
-  const storeContent = async (/** @type {ArrayBuffer} */ content) =>
-    attachedFiles.has(id) && runTransaction("readwrite", (store) => store.put({ content, type: file.type }, id));
+  const storeContent = async (/** @type {ArrayBuffer} */ content) => {
+    if (attachedFiles.has(id)) await blobs.putBlob(id, content);
+    if (!attachedFiles.has(id)) await blobs.deleteBlob(id);
+  };
   if (file.size <= MAX_ATTACHMENT_BYTES)
     void runExclusively(`file.${id}`, () => file.arrayBuffer().then(storeContent, console.warn));
-  return { id, name: file.name, size: file.size };
+  return { id, name: file.name, size: file.size, type: file.type };
 }
 
 /** @type {(file: StoredFile) => Promise<File | undefined>} Returns undefined if its tab closed before it was stored. */
-export function loadFile({ id, name }) {
+export function loadFile({ id, name, size, type }) {
   return runExclusively(`file.${id}`, async () => {
-    const record = await runTransaction("readonly", (store) => store.get(id));
-    return record ? new File([record.content], name, { type: record.type }) : attachedFiles.get(id);
+    const blob = await blobs.getBlob(id);
+    if (!blob || (size !== undefined && blob.content.byteLength !== size)) return attachedFiles.get(id);
+    return new File([blob.content], name, { type: type ?? blob.type });
   });
 }
 
@@ -43,13 +46,13 @@ export function loadFile({ id, name }) {
 export function deleteFiles(files) {
   for (const { id } of files) {
     attachedFiles.delete(id);
-    void runTransaction("readwrite", (store) => store.delete(id));
+    void blobs.deleteBlob(id);
   }
 }
 
 /** @param {() => StoredFile[]} listUsedFiles */
 export async function deleteOrphanedFiles(listUsedFiles) {
-  const ids = ((await runTransaction("readonly", (store) => store.getAllKeys())) ?? []).map(String);
+  const ids = await blobs.listNames();
   const usedIds = new Set(listUsedFiles().map(({ id }) => id));
   const isOrphaned = (/** @type {string} */ id) => !usedIds.has(id) && parseInt(id) < Date.now() - MIN_ORPHAN_AGE_MS;
   deleteFiles(ids.filter(isOrphaned).map((id) => ({ id })));
@@ -57,5 +60,5 @@ export async function deleteOrphanedFiles(listUsedFiles) {
 
 export async function deleteAllFiles() {
   attachedFiles.clear();
-  await runTransaction("readwrite", (store) => store.clear());
+  await Promise.all((await blobs.listNames()).map((name) => blobs.deleteBlob(name)));
 }

@@ -1,6 +1,6 @@
 // Locks among the tabs of an origin. A tab that stops running loses its locks, so a task must be safe to run twice.
 
-export const LOCK_PREFIX = "tangle.lock.";
+const LOCK_PREFIX = "tangle.lock.";
 const LEASE_DURATION_MS = 5000;
 const LEASE_POLL_INTERVAL_MS = 250;
 

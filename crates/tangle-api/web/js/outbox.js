@@ -4,7 +4,7 @@
 /** @import { StoredFile } from "./file-store.js" */
 import { ApiError, callApi } from "./api.js";
 import { describeError } from "./dialog.js";
-import { snapshotRestoration } from "./draft-storage.js";
+import { recordsLoaded, waitForOtherTabs } from "./draft-storage.js";
 import {
   announceChange,
   deduplicateDraft,
@@ -22,7 +22,6 @@ import { MAX_ATTACHMENT_BYTES, deleteFiles, deleteOrphanedFiles, loadFile } from
 import { messages } from "./i18n.js";
 import { runExclusively } from "./locks.js";
 import { UnreadablePhotoError, removeMetadata } from "./metadata.js";
-import { waitForStorageEvents } from "./sent-drafts.js";
 import { refreshUnsentEdits } from "./unsent-edits.js";
 
 /** The 4xx statuses after which the same request can succeed. */
@@ -39,7 +38,7 @@ export const transientErrors = new Map();
 export let isStorageLoaded = false;
 const storageWait = new Promise((resolve) => {
   setTimeout(resolve, STORAGE_TIMEOUT_MS);
-  void snapshotRestoration.then(() => {
+  void recordsLoaded.then(() => {
     isStorageLoaded = true;
     announceChange();
     resolve(undefined);
@@ -61,7 +60,7 @@ export function sendPendingPosts(identity) {
     /** @param {AbortSignal} signal */
     const sendInOrder = async (signal) => {
       for (;;) {
-        await waitForStorageEvents();
+        await waitForOtherTabs();
         signal.throwIfAborted();
         deduplicatePendingPosts(feedId);
         const post = listSendablePosts().find((post) => post.feedId === feedId);
@@ -161,4 +160,4 @@ export async function refreshOutbox(identity, feedIds) {
 }
 
 const listUsedFiles = () => [...listDraftFeedIds().map(getDraft), ...listPendingPosts()].flatMap(({ files }) => files);
-void snapshotRestoration.then(() => deleteOrphanedFiles(listUsedFiles));
+void recordsLoaded.then(() => deleteOrphanedFiles(listUsedFiles));

@@ -2,7 +2,7 @@
 // sent content. Both have the draft's ID, by which the repeated content is found.
 
 /** @import { PendingPost } from "./drafts.js" */
-import { PENDING_PREFIX } from "./draft-storage.js";
+import { PENDING_PREFIX, storageEvents } from "./draft-storage.js";
 
 /** @type {Map<string, PendingPost>} The first post of each draft, by the draft's ID. It may have left the queue. */
 const firstPosts = new Map();
@@ -14,8 +14,8 @@ export function recordSentDraft(post) {
   if (!firstPost || post.key < firstPost.key) firstPosts.set(post.draftId, post);
 }
 
-window.addEventListener("storage", ({ key, newValue }) => {
-  if (key?.startsWith(PENDING_PREFIX) && newValue) recordSentDraft(JSON.parse(newValue));
+storageEvents.addEventListener("record", (/** @type {any} */ { detail: { key, record } }) => {
+  if (key.startsWith(PENDING_PREFIX)) recordSentDraft(record);
 });
 
 /**
@@ -32,16 +32,4 @@ export function removeSentContent(content) {
   content.draftId += "+";
   removeSentContent(content);
   return true;
-}
-
-/** Resolves after the events of the writes that have reached this tab. One task applies a write, and a second reports it. */
-export async function waitForStorageEvents() {
-  // Unlike a timer, a message is not throttled in a background tab.
-  const { port1, port2 } = new MessageChannel();
-  for (let taskCount = 0; taskCount < 2; taskCount++)
-    await new Promise((resolve) => {
-      port1.onmessage = resolve;
-      port2.postMessage(null);
-    });
-  port1.close();
 }

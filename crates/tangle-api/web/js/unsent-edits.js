@@ -37,9 +37,8 @@ export async function refreshUnsentEdits(draftFeedIds) {
   for (const post of listPendingPosts()) {
     const { feedId, editedId, text } = post;
     if (!editedId || (await fetchState(editedId)) !== "deleted") continue;
-    // The removal frees the space for the retained text.
-    removePendingPost(post);
     updateDraft(feedId, (draft) => retainEdit(draft, editedId, text));
+    removePendingPost(post);
   }
   for (const feedId of draftFeedIds) {
     const { mode, changedEdits } = getDraft(feedId);
