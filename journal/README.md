@@ -39,6 +39,7 @@ code of its time; [docs/](../docs) describes the present. [bugs/](bugs) has one 
 - [A reconnect in one round trip](fast-start.md)
 - [Changing the protocol without a joint upgrade](protocol-evolution.md)
 - [Live posts beside a backlog](live-posts.md)
+- [Progress by acknowledgements, toward a fixed target](transfer-progress.md)
 - [Sharing an uplink](shared-uplink.md)
 - [Converging after a partition](partitions.md)
 - [The work of healing a long partition](healing-work.md)

@@ -8,4 +8,3 @@ Models that tested the fixes saw these. None has a short script or a traced caus
 | A restore left the outbox while its only copy was unreadable | One run |
 | With one home absent, two posts stayed unsaved for 20.5 s after healing | One of six runs |
 | An upgrade turned a `missing` post into `edited` without a `post_update` | One run |
-| `sync` finds no daemons of 0.1.1 on the local network | Seen on two commits |

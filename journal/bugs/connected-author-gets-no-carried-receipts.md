@@ -10,5 +10,7 @@
 
 **Test.** `a_courier_carries_receipts_for_a_post_from_before_the_detection_of_an_outage`.
 
-**Still open** as the case `isolated_relay_blocks_carried_receipts`: beside one isolated relay, the post stays at one receipt. A guess is that
-the carrier leaves before the author's gateway counts as stalled. The case failed in 1 of 6 runs.
+**The remainder**, the case `isolated_relay_blocks_carried_receipts`, failed in 1 of 6 runs: the carrier left before the author's gateway counted as stalled.
+A device now records every feed in which it takes a peer's posts, and requests its receipts once that peer's connection or its own relay connection
+has ended. Requesting them at once would cost each live post a request from every member. The test is
+`a_courier_carries_receipts_for_a_post_whose_author_leaves_before_its_gateway_stalls`.

@@ -2,12 +2,10 @@
 
 **Found by** a model that tested the command line and the local network.
 
-**Symptom.** On a LAN with only IPv6 addresses, default daemons do not find each other, and their peer tickets name 127.0.0.1.
+**Symptom.** On a LAN with only IPv6 addresses, default daemons did not find each other, and their peer tickets named 127.0.0.1.
 
-**Cause.** The default of `--listen` is `0.0.0.0:0`. With `[::]:0` the case passes.
+**Cause.** The default of `--listen` was `0.0.0.0:0`.
 
-**Open.** That default would open each device's port on its global IPv6 addresses, where no NAT shields it, and put those addresses in
-tickets. It would also change the documented default and the ready line. A narrower fix would add an IPv6 listener only while the
-machine has no IPv4 address, but the transport cannot add a listener while it runs.
+**Fix.** The default is `[::]:0`. A plain one would open each device's port to the internet, so the default closes IPv6 connections from outside the interfaces' networks. mDNS skips interfaces whose only IPv6 address is link-local, so an IPv4 LAN carries no more packets.
 
-**Test.** `tests/cases/local-network/ipv6_lan_finds_no_members.py`, an expected failure.
+**Test.** `tests/cases/local-network/ipv6_lan_finds_no_members.py`.

@@ -1,6 +1,6 @@
 # removed_relay_stays_trusted
 
-**Found by** a model that reviewed or tested the documented limits. It is still open.
+**Found by** a model that reviewed or tested the documented limits. What remains is a limit.
 
 **Symptom.** A new device with an old ticket trusts a removed relay, if it reaches no other.
 
@@ -19,5 +19,9 @@ not been built. A stolen provisional relay's 30 days and the irreplaceable opera
 **Narrowed since.** A device asks a random other relay for its roster a minute after it chose its gateway, and then hourly. After a failure
 it asks again after 2 minutes, then 4, and so on. The check sets no timer, so an idle device sleeps as before, and a reconnect costs nothing more.
 At 2 million connections it adds at most 560 handshakes a second, and one for each new gateway. The test is
-`a_device_in_use_leaves_a_removed_gateway_that_lacks_the_new_roster`. A command that runs for under a minute without a daemon never checks,
-nor does a device in the background.
+`a_device_in_use_leaves_a_removed_gateway_that_lacks_the_new_roster`.
+
+**Short commands.** The first check now starts with the device's first connection, and asks up to three relays in turn. A command without a daemon
+waits for it before it takes itself for current. The end of the session no longer cancels a check, which a removed relay could have used. A failover keeps
+the delay of a minute: the device has then heard two relays already, and 10,000 devices move at once. The cost is one more handshake for each start.
+The test is `a_device_that_starts_on_a_removed_gateway_leaves_it_within_seconds`.

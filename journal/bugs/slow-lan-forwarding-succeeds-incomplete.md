@@ -1,11 +1,11 @@
 # slow_lan_forwarding_succeeds_incomplete
 
-**Found by** a model that tested the fixes of `sync` on a local network.
+**Found by** a model that tested the command line and the local network.
 
-**Symptom.** At 128 kbit/s, a carrier's `sync` exits 0, and the reader gets 918 of another person's 1,000 posts.
+**Symptom.** At 128 kbit/s, a carrier's `sync` exited 0, and the reader got 918 of another person's 1,000 posts.
 
-**Cause.** By reading, the accepting end of a channel gets a confirmation only for its own posts.
+**Cause.** The accepting end of a channel got a confirmation only for its own posts.
 
-**Open.** [The fix for own posts](slow-lan-upload-succeeds-incomplete.md) raised that from 389. The rest needs another peer message.
+**Fix.** [The progress rule](../transfer-progress.md): between devices the opener acknowledges every commit too. An opener of 90e0eba8 does not, so the bug remains toward one.
 
-**Test.** `tests/cases/local-network/slow_lan_forwarding_succeeds_incomplete.py`, an expected failure.
+**Test.** `tests/cases/local-network/slow_lan_forwarding_succeeds_incomplete.py`.

@@ -1,11 +1,11 @@
 # slow_lan_upload_reports_stall
 
-**Found by** a model that tested the fixes of `sync` on a local network.
+**Found by** a model that tested the command line and the local network.
 
-**Symptom.** At 32 kbit/s, `sync` fails with "has stalled" while its posts are still arriving.
+**Symptom.** At 32 kbit/s, `sync` failed with "has stalled" while its posts were still arriving.
 
-**Cause.** By reading, its progress is `bytes_sent`, which stands still while the send buffers drain.
+**Cause.** Its progress was `bytes_sent`, which stands still while the send buffers drain.
 
-**Open.** No fix was attempted. It needs the acknowledged bytes of peer connections.
+**Fix.** [The progress rule](../transfer-progress.md) counts the peer's acknowledgements.
 
-**Test.** `tests/cases/local-network/slow_lan_upload_reports_stall.py`, an expected failure.
+**Test.** `tests/cases/local-network/slow_lan_upload_reports_stall.py`.

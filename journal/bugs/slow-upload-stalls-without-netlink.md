@@ -1,11 +1,11 @@
 # slow_upload_stalls_without_netlink
 
-**Open.** **Found by** the model that fixed [`slow_upload_fails_post_wait`](slow-upload-fails-post-wait.md), of which it is the remainder.
+**Found by** the model that fixed [`slow_upload_fails_post_wait`](slow-upload-fails-post-wait.md).
 
-**Symptom.** `post --attach FILE --wait` exits 1 near the end of a steady upload at 32 kbit/s. The post is saved seconds later.
+**Symptom.** Without `sock_diag`, `post --attach FILE --wait` exited 1 near the end of a steady upload at 32 kbit/s.
 
-**Cause.** The transport reads a socket's backlog by `sock_diag`, which only Linux has, and which a sandbox may deny.
+**Cause.** Only Linux reports a socket's backlog that way, and a sandbox may deny it.
 
-**Possible fix, untried.** The gateway reports the bytes that it has read, under a protocol feature. That would cover browsers too.
+**Fix.** [The progress rule](../transfer-progress.md): the receiver acknowledges bytes, and the netlink code is gone.
 
-**Test.** `tests/cases/transfers/slow_upload_stalls_without_netlink.py` is expected to fail.
+**Test.** `tests/cases/transfers/slow_upload_fails_post_wait.py`, which is the same upload.

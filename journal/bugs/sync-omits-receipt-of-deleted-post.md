@@ -1,13 +1,11 @@
-# sync_omits_receipt_of_deleted_post (open)
+# sync_omits_receipt_of_deleted_post
 
 **Found by** a model that tested the command line and the local network.
 
-**Symptom.** A post that is written and deleted in an outage stays unsaved after a member without a daemon has carried it. A daemon,
-or a second sync, brings its receipts.
+**Symptom.** A post that was written and deleted in an outage stayed unsaved after a member without a daemon had carried it.
 
-**Cause**, by reading. `Courier::settle_request` excuses each post whose content the device lacks, which includes an erased one. `sync`
-then exits before the receipts for its header arrive.
+**Cause.** The courier excused each post whose content the device lacks, which included an erased one. `sync` then exited before the receipts for its header arrived.
 
-**Left to try.** Excusing only posts that are not banned. No fix was attempted. The excuse must stay for absent files, which get no answer.
+**Fix.** Only a post that is not banned is excused. Absent files still are, since they get no answer.
 
-**Test.** `tests/cases/local-network/sync_omits_receipt_of_deleted_post.py`, an expected failure.
+**Test.** `tests/cases/local-network/sync_omits_receipt_of_deleted_post.py`.

@@ -107,6 +107,13 @@ impl From<view::PostSummary> for PostSummary {
     }
 }
 
+impl From<tangle_device::TransferProgress> for Transfer {
+    fn from(progress: tangle_device::TransferProgress) -> Self {
+        let tangle_device::TransferProgress { round, step_count, is_idle, extends_target } = progress;
+        Self { round, step_count, is_idle, extends_target }
+    }
+}
+
 impl From<tangle_device::Status> for Status {
     fn from(status: tangle_device::Status) -> Self {
         Self {
@@ -134,12 +141,14 @@ impl From<tangle_device::Status> for Status {
             is_uploading: false,
             is_syncing_with_peers: false,
             peer_interruption_number: 0,
+            peer_version_error: None,
             bytes_sent: status.bytes_sent,
             bytes_received: status.bytes_received,
             feed_count: status.feed_count as u64,
             current_feed_count: status.current_feed_count as u64,
             received_post_count: status.received_post_count,
             progress_count: status.progress_count,
+            transfers: Transfers::default(),
             access_warnings: Vec::new(),
             delivery_problem: status.delivery_problem.map(|problem| DeliveryProblem {
                 code: serde_json::json!(problem.cause).as_str().unwrap_or_default().to_owned(),

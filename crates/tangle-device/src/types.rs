@@ -12,6 +12,9 @@ use tangle_core::{IdentityId, KeyLevel, PublicKey, Role, TangleId};
 pub struct DeviceOptions {
     /// Where to accept direct connections from other devices; `None` accepts none.
     pub listen_address: Option<SocketAddr>,
+    /// Whether `listen_address` takes IPv6 connections only from the networks of this host's interfaces. No NAT shields
+    /// an IPv6 address.
+    pub is_ipv6_on_link_only: bool,
     /// Whether to connect to the relays.
     pub is_online: bool,
     /// Whether to announce the device on the local network and sync with those found there. Needs `listen_address`.
@@ -32,7 +35,13 @@ impl DeviceOptions {
 impl Default for DeviceOptions {
     /// Connects to the relays and accepts no connections.
     fn default() -> Self {
-        Self { listen_address: None, is_online: true, is_discovery_enabled: false, shares_runtime: false }
+        Self {
+            listen_address: None,
+            is_ipv6_on_link_only: false,
+            is_online: true,
+            is_discovery_enabled: false,
+            shares_runtime: false,
+        }
     }
 }
 
@@ -317,4 +326,17 @@ pub struct Check {
     pub cause: Option<String>,
     /// What to do about a failed check.
     pub fix: Option<String>,
+}
+
+/// How far a transfer has come. It runs in rounds, each toward a target that is fixed at its start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct TransferProgress {
+    /// The number of the round that is under way, or of the next one.
+    pub round: u64,
+    /// Grows when the receiver acknowledges a part of a round's target.
+    pub step_count: u64,
+    /// Whether the receiver has acknowledged all that there is.
+    pub is_idle: bool,
+    /// Whether a wait that began before this round includes it.
+    pub extends_target: bool,
 }

@@ -10,7 +10,6 @@ use mio::net::TcpStream;
 use tangle_sync::Keepalive;
 
 use crate::TrafficCounters;
-use crate::backlog::BacklogMonitor;
 use crate::buffer_pool::BufferPool;
 use crate::dial::Dial;
 use crate::limits::{DEFAULT_KEEPALIVE, WRITE_CHUNK_BYTES};
@@ -72,8 +71,6 @@ pub(crate) struct Connection {
     pub last_receive_time: Duration,
     pub last_write_time: Duration,
     pub stall_detector: StallDetector,
-    /// Unused if `is_inbound`.
-    pub backlog_monitor: BacklogMonitor,
     pub bytes_sent: u64,
     pub bytes_received: u64,
     /// The end of every phase but [`Phase::Open`].
@@ -106,7 +103,6 @@ impl Connection {
             last_receive_time: Duration::ZERO,
             last_write_time: Duration::ZERO,
             stall_detector: StallDetector::default(),
-            backlog_monitor: BacklogMonitor::default(),
             bytes_sent: 0,
             bytes_received: 0,
             phase_deadline,

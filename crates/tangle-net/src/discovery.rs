@@ -4,7 +4,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use mdns_sd::{IfKind, Receiver, ResolvedService, ServiceDaemon, ServiceEvent, ServiceInfo};
+use mdns_sd::{IfKind, IfPredicate, Receiver, ResolvedService, ServiceDaemon, ServiceEvent, ServiceInfo};
 
 use crate::NodeStopped;
 use crate::handle::{LoopSender, Notification};
@@ -64,7 +64,10 @@ impl Responder {
         responder.daemon.enable_interface(match ip {
             _ if !ip.is_unspecified() => IfKind::Addr(ip),
             IpAddr::V4(_) => IfKind::IPv4,
-            IpAddr::V6(_) => IfKind::All,
+            // Nearly every interface has a link-local address, which no peer uses.
+            IpAddr::V6(_) => {
+                IfKind::Predicate(IfPredicate::new(|interface| interface.ip().is_ipv4() || !interface.is_link_local()))
+            }
         })?;
         responder.daemon.disable_interface(vec![IfKind::LoopbackV4, IfKind::LoopbackV6])?;
         responder.daemon.register(service)?;
@@ -156,18 +159,27 @@ fn report_services(
     Ok(())
 }
 
-/// Returns the service's IPv4 addresses, or else its IPv6 addresses that need no interface scope. An announcement
-/// cannot direct this device to its own loopback interface.
+/// Returns the service's IPv4 addresses if this host shares their network, or else its IPv6 addresses that need no
+/// interface scope. An announcement cannot direct this device to its own loopback interface.
 fn select_addresses(service: &ResolvedService) -> Vec<SocketAddr> {
     let mut ips: Vec<IpAddr> = service.get_addresses().iter().map(|ip| ip.to_ip_addr().to_canonical()).collect();
     ips.retain(|ip| !ip.is_loopback() && !ip.is_unspecified());
-    let has_ipv4 = ips.iter().any(IpAddr::is_ipv4);
-    ips.retain(|ip| match ip {
-        IpAddr::V4(_) => true,
-        IpAddr::V6(ip) => !has_ipv4 && !ip.is_unicast_link_local(),
-    });
+    ips.retain(|ip| !matches!(ip, IpAddr::V6(ip) if ip.is_unicast_link_local()));
+    if ips.iter().any(IpAddr::is_ipv4) && ips.iter().any(IpAddr::is_ipv6) {
+        let uses_ipv4 = is_on_ipv4_network(&ips);
+        ips.retain(|ip| ip.is_ipv4() == uses_ipv4);
+    }
     ips.sort_unstable();
     ips.into_iter().take(MAX_ADDRESSES_PER_SERVICE).map(|ip| SocketAddr::new(ip, service.get_port())).collect()
+}
+
+/// Tells whether one of `ips` is in an IPv4 network of this host.
+fn is_on_ipv4_network(ips: &[IpAddr]) -> bool {
+    let has_ip = |own: &if_addrs::Ifv4Addr| {
+        ips.iter().any(|ip| matches!(ip, IpAddr::V4(ip) if *ip & own.netmask == own.ip & own.netmask))
+    };
+    let interfaces = if_addrs::get_if_addrs().unwrap_or_default();
+    interfaces.iter().any(|interface| matches!(&interface.addr, if_addrs::IfAddr::V4(own) if has_ip(own)))
 }
 
 #[cfg(test)]

@@ -7,8 +7,6 @@
 // Some internal items serve only sockets and listeners.
 #![cfg_attr(not(unix), allow(dead_code))]
 
-#[cfg(unix)]
-mod backlog;
 #[cfg(not(unix))]
 mod browser;
 mod buffer_pool;

@@ -167,5 +167,6 @@ pub const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 pub const STALL_CHECK_BYTES: u64 = 8 << 10;
 /// Its congestion control restarts after this many such checks in a row.
 pub const STALL_CHECK_COUNT: u8 = 3;
-/// Fewer unacknowledged bytes in a socket are no backlog. They take 1 s at 32 kbit/s.
-pub const MIN_BACKLOG_BYTES: u64 = 4 << 10;
+
+/// A receiver acknowledges its input this often while its reads end within frames.
+pub const ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_secs(1);

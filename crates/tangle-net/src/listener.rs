@@ -74,6 +74,17 @@ fn bind_socket(address: SocketAddr) -> io::Result<TcpListener> {
     Ok(TcpListener::from_std(socket.into()))
 }
 
+/// Tells whether `ip` is in the network of one of this host's interfaces.
+pub(crate) fn is_on_link(ip: Ipv6Addr) -> bool {
+    let has_ip = |interface: &if_addrs::Interface| matches!(&interface.addr, if_addrs::IfAddr::V6(own) if is_in_network(ip, own.ip, own.prefixlen));
+    ip.is_loopback() || ip.is_unicast_link_local() || if_addrs::get_if_addrs().unwrap_or_default().iter().any(has_ip)
+}
+
+/// DHCPv6 assigns an address of a /64 with a prefix length of 128.
+fn is_in_network(ip: Ipv6Addr, own_ip: Ipv6Addr, prefix_length: u8) -> bool {
+    (ip.to_bits() ^ own_ip.to_bits()).leading_zeros() >= prefix_length.min(64).into()
+}
+
 /// Counts inbound connections in total and by source. Clones share their counts.
 #[derive(Clone)]
 pub(crate) struct InboundLimiter {
@@ -126,6 +137,15 @@ fn get_source(ip: IpAddr) -> IpAddr {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_network_is_the_interfaces_prefix_or_its_64() {
+        let own_ip = "2001:db8:0:1::1".parse().unwrap();
+        let cases = [("2001:db8:0:1:ff::2", 128, true), ("2001:db8::2", 64, false), ("2001:db8::2", 56, true)];
+        for (ip, prefix_length, expected) in cases {
+            assert_eq!(is_in_network(ip.parse().unwrap(), own_ip, prefix_length), expected, "{ip}/{prefix_length}");
+        }
+    }
 
     #[test]
     fn limits_apply_by_address_by_prefix_and_in_total() {

@@ -21,6 +21,8 @@ pub struct TransportOptions {
     pub listen_address: Option<String>,
     /// Also listens on the UDP port of `listen_address`, for clients that send early data.
     pub accepts_quic: bool,
+    /// Whether the listener takes IPv6 connections from beyond the networks of this host's interfaces.
+    pub accepts_remote_ipv6: bool,
     /// Announces the listener by mDNS and reports other devices. A loopback listener does neither.
     pub is_discovery_enabled: bool,
     /// The limit on inbound connections. The open-file limit may lower it.
@@ -42,6 +44,7 @@ impl TransportOptions {
             select_outbound_key: None,
             listen_address: None,
             accepts_quic: false,
+            accepts_remote_ipv6: true,
             is_discovery_enabled: false,
             max_connections: limits::MAX_CONNECTIONS,
             max_connections_per_address: limits::MAX_CONNECTIONS_PER_ADDRESS,

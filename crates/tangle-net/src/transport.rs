@@ -123,6 +123,7 @@ impl Transport {
         let settings = NetworkSettings {
             session_config,
             quic: QuicSettings::new(),
+            accepts_remote_ipv6: options.accepts_remote_ipv6,
             select_outbound_key: options.select_outbound_key,
             protocol_version: options.protocol_version,
             handshake_timeout: options.handshake_timeout,

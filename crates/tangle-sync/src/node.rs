@@ -52,6 +52,17 @@ pub struct Keepalive {
     pub timeout: Duration,
 }
 
+/// Offsets in a connection's two streams of frames. They advance only while the link is what delays the frames.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LinkOffsets {
+    /// The output that the peer's transport has acknowledged. A peer of an earlier release acknowledges none.
+    pub delivered_bytes: u64,
+    /// The output that the socket has taken while more was queued.
+    pub drained_bytes: u64,
+    /// The input that this end's transport has acknowledged.
+    pub received_bytes: u64,
+}
+
 /// Why the transport ended a connection or could not establish it.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DisconnectReason {
@@ -133,10 +144,9 @@ pub trait Io {
         (0, 0)
     }
 
-    /// Returns a count that grows while a slow link delivers bytes that the operating system accepted earlier. It stays 0
-    /// for an inbound connection, and if the driver cannot observe that.
-    fn get_backlog_progress_count(&self, _connection: ConnectionId) -> u64 {
-        0
+    /// Returns how far the frames of a slow link have come, or zeros if the driver moves only whole frames.
+    fn get_link_offsets(&self, _connection: ConnectionId) -> LinkOffsets {
+        LinkOffsets::default()
     }
 
     fn set_keepalive(&mut self, connection: ConnectionId, keepalive: Keepalive);

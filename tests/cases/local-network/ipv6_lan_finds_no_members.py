@@ -1,5 +1,4 @@
 # Requires: root nft
-# Expected failure: the post did not arrive within 10 s
 """On a LAN with only IPv6 addresses, default daemons do not find each other, and their peer tickets name 127.0.0.1.
 
 Steps: two members have addresses in fd00::/64 and no IPv4 address. The relays are unreachable. Both run

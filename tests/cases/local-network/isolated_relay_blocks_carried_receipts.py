@@ -1,6 +1,4 @@
 # Requires: root nft
-# Expected failure: is_saved is False, with receipt_count 1
-# Racy: the author asks for receipts once its gateway counts as stalled
 """A carrier brings back no receipts for a post that it took while both devices counted as connected to a relay.
 
 Steps: the uplink fails, and one relay of the roster stays reachable, as one in the building does. It is cut off from the

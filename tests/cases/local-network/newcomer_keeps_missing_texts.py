@@ -1,6 +1,4 @@
 # Requires: root nft
-# Expected failure: the member lacks texts
-# Racy: the failure depends on timing
 """A newcomer who joins through an admin with evicted texts does not get them from a member on the same LAN.
 
 Steps: the admin has the lowest key and an open invite. It unfollows, and evicts 5 texts. The uplink fails.

@@ -1,5 +1,3 @@
-# Expected failure: the reader lacks posts 10 s after sync
-# Racy: it depends on the send buffers
 # Requires: root nft
 """Without a daemon, `tangle sync` exits 0 before the posts that it forwards on a slow LAN have arrived.
 

@@ -1,5 +1,3 @@
-# Expected failure: has stalled
-# Racy: it depends on the send buffers
 # Requires: root nft
 """`tangle sync` aborts a steady upload on a very slow LAN as stalled.
 

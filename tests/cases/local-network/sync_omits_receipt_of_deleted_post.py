@@ -1,6 +1,4 @@
 # Requires: root nft
-# Expected failure: unsaved_count is not 0
-# Racy: the receipts can arrive before the sync exits
 """A member without a daemon brings back no receipts for a post that was written and deleted during an outage.
 
 Steps: the uplink is cut. The author writes two posts, and deletes the second. A member without a daemon syncs with

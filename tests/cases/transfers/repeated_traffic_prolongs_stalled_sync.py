@@ -1,4 +1,3 @@
-# Expected failure: sync still runs after 30 s
 """`tangle sync` counts any traffic as progress, so it does not fail while a feed cannot become current.
 
 Steps: two of three relays stop. A member runs `sync`, while the owner publishes a post each second.

@@ -29,12 +29,19 @@ pub async fn get_status(caller: Caller, Query(query): Query<StatusQuery>) -> Api
         status.access_warnings = caller.device.call(describe).await?;
     }
     let Some(app) = caller.app else {
-        let add_transfers = move |node: &mut DeviceNode, _| {
+        let add_transfers = move |node: &mut DeviceNode, now| {
             let is_uploading = node.is_renaming() || node.is_uploading() || node.is_delivering_revocations();
+            let transfers = Transfers {
+                download: node.get_download_progress().into(),
+                upload: node.get_upload_progress().into(),
+                local: node.poll_local_progress().into(),
+            };
             Ok(Status {
                 is_uploading,
-                is_syncing_with_peers: node.is_syncing_with_peers(),
+                transfers,
+                is_syncing_with_peers: !transfers.local.is_idle,
                 peer_interruption_number: node.get_peer_interruption_number(),
+                peer_version_error: node.find_peer_version_error(now),
                 ..status
             })
         };

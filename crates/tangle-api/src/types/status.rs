@@ -66,6 +66,9 @@ pub struct Status {
     /// The sequence number of the latest such exchange that lost its connection and has not resumed, or 0.
     #[serde(default)]
     pub peer_interruption_number: u64,
+    /// Set for a minute after a connection to another device has failed for its protocol version.
+    #[serde(default)]
+    pub peer_version_error: Option<String>,
     /// The number of unsaved posts of which another device has reported a copy.
     #[serde(default)]
     pub peer_copy_count: u64,
@@ -80,11 +83,37 @@ pub struct Status {
     /// Grows when a catch-up or the saving of the oldest unsaved posts advances. Live posts and retries do not count.
     #[serde(default)]
     pub progress_count: u64,
+    #[serde(default)]
+    pub transfers: Transfers,
     /// Present while own posts do not get saved.
     pub delivery_problem: Option<DeliveryProblem>,
     /// Revocations that are not in effect yet, and their side effects.
     #[serde(default)]
     pub access_warnings: Vec<super::AccessWarning>,
+}
+
+/// The progress of the device's transfers, by which a program can tell a slow one from a stalled one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Transfers {
+    /// The catch-up with the relays.
+    pub download: Transfer,
+    /// The saving of own posts, and the upload of other people's.
+    pub upload: Transfer,
+    /// The exchange with the devices on the local network.
+    pub local: Transfer,
+}
+
+/// A transfer runs in rounds, each toward a target that is fixed at its start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Transfer {
+    /// The number of the round that is under way, or of the next one.
+    pub round: u64,
+    /// Grows when the receiver acknowledges a part of a round's target.
+    pub step_count: u64,
+    /// Whether the receiver has acknowledged all that there is.
+    pub is_idle: bool,
+    /// Whether a wait that began before this round includes it.
+    pub extends_target: bool,
 }
 
 /// Why own posts do not get saved.

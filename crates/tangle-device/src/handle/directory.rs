@@ -105,6 +105,7 @@ fn write_key_file(path: &Path, secret_key: &SecretKey) -> Result<()> {
 pub(super) fn bind_transport(secret_key: &SecretKey, options: &DeviceOptions) -> Result<(Transport, NodeOptions)> {
     let transport = Transport::bind(TransportOptions {
         listen_address: options.listen_address.map(|address| address.to_string()),
+        accepts_remote_ipv6: !options.is_ipv6_on_link_only,
         is_discovery_enabled: options.is_discovery_enabled,
         ..TransportOptions::new(secret_key.clone())
     })?;
@@ -131,7 +132,7 @@ pub(super) fn bind_previous_port(
     let (transport, node_options) = bind_transport(secret_key, options)?;
     if let Some(Err(error)) = transport
         .get_listen_address()
-        .map(|address| tangle_store::write_secret_file(&path, format!("{}\n", address.port()).as_bytes()))
+        .map(|address| write_secret_file(&path, format!("{}\n", address.port()).as_bytes()))
     {
         tracing::warn!(%error, "cannot record the listen port; this device's tickets will not outlast a restart");
     }

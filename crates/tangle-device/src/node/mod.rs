@@ -38,6 +38,7 @@ mod storage;
 mod subscriptions;
 #[cfg(test)]
 mod tests;
+mod transfer;
 pub(crate) mod values;
 
 use std::time::Duration;

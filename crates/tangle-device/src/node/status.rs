@@ -1,10 +1,12 @@
 //! The state of the device and of its feeds, as users see it.
 
+use std::time::Duration;
+
 use tangle_core::{PostId, TangleId};
-use tangle_sync::KeyStatus;
+use tangle_sync::{KeyStatus, Time};
 
 use super::DeviceNode;
-use crate::{AccessWarning, DeliveryProblem, DeliveryProblemCause, FeedStatus, Result, Status};
+use crate::{AccessWarning, DeliveryProblem, DeliveryProblemCause, FeedStatus, Result, Status, TransferProgress};
 
 impl DeviceNode {
     /// The node has no sockets, so it leaves `bytes_sent` and `bytes_received` at 0.
@@ -46,7 +48,7 @@ impl DeviceNode {
             feed_count: self.feed_list.followed.len(),
             current_feed_count: self.feed_list.followed.len().saturating_sub(stale_feed_count),
             received_post_count: self.commits.received_post_count,
-            progress_count: self.gateway.progress_count,
+            progress_count: self.gateway.progress.download_step_count + self.gateway.progress.upload_step_count,
             unsaved_count: self.outbox.get_unsaved_count(),
             peer_copy_count: self.outbox.get_peer_copy_count(),
             access_warnings,
@@ -57,12 +59,34 @@ impl DeviceNode {
         }
     }
 
-    /// Tells whether an exchange of posts with a device on the local network is unfinished.
-    pub fn is_syncing_with_peers(&self) -> bool {
-        self.peers.has_live_transfer(&self.context.engine)
+    /// Returns the progress of the catch-up with the relays. It has one round, whose target is each feed's `Synced`.
+    pub fn get_download_progress(&self) -> TransferProgress {
+        let step_count = self.gateway.progress.download_step_count;
+        TransferProgress { round: 0, step_count, is_idle: self.is_current(), extends_target: false }
     }
 
-    /// Returns the sequence number of the latest such exchange that lost its connection and has not resumed, or 0.
+    /// Returns the progress of the uploads to the relays. Later own posts extend a wait only on a current device, so that
+    /// they conceal no stalled catch-up.
+    pub fn get_upload_progress(&self) -> TransferProgress {
+        let (round, step_count) = (self.gateway.progress.upload_round, self.gateway.progress.upload_step_count);
+        let is_idle = self.outbox.get_unsaved_count() == 0 && !self.is_uploading();
+        TransferProgress { round, step_count, is_idle, extends_target: self.is_current() }
+    }
+
+    /// Returns the progress of the exchange with the devices on the local network. A round in which a channel opens or
+    /// files move extends a wait.
+    pub fn poll_local_progress(&mut self) -> TransferProgress {
+        self.peers.poll_exchange(&self.context.engine)
+    }
+
+    /// Returns the error if a connection to another device has recently failed for its protocol version.
+    pub fn find_peer_version_error(&self, now: Time) -> Option<String> {
+        const REPORT_DURATION: Duration = Duration::from_secs(60);
+        let (time, error) = self.peers.version_mismatch.as_ref()?;
+        (now.monotonic < *time + REPORT_DURATION).then(|| error.clone())
+    }
+
+    /// Returns the sequence number of the latest local transfer that lost its connection and has not resumed, or 0.
     pub fn get_peer_interruption_number(&self) -> u64 {
         self.peers.get_interruption_number()
     }

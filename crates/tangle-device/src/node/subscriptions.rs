@@ -147,6 +147,11 @@ impl Subscriptions {
         session.is_some_and(|session| session.progress == Progress::Syncing && session.refusal.is_none())
     }
 
+    /// Tells whether any tangle [`is_syncing`](Self::is_syncing). It visits every tangle.
+    pub fn is_any_syncing(&self) -> bool {
+        self.tangles.keys().any(|tangle| self.is_syncing(tangle))
+    }
+
     /// Tells whether a commit from `source` belongs to a download from the gateway that has not ended.
     pub fn is_partial_download(&self, tangle: &TangleId, source: Source) -> bool {
         self.tangles.get(tangle).is_some_and(|state| state.source == Some(source)) && !self.is_synced(tangle)

@@ -1,5 +1,7 @@
 //! What direct peers exchange while no relay saves posts.
 
+use std::time::Duration;
+
 use tangle_core::Role;
 use tangle_device::InviteOptions;
 use tangle_device::view::PostChange;
@@ -168,6 +170,27 @@ fn a_courier_carries_receipts_for_a_post_from_before_the_detection_of_an_outage(
         world.sync_directly(courier, author).unwrap();
         world.wait_until(author, |node| node.get_unsaved_count() == 0);
     }
+}
+
+#[test]
+fn a_courier_carries_receipts_for_a_post_whose_author_leaves_before_its_gateway_stalls() {
+    let (mut world, feed, hosts @ [author, courier]) = start_feed();
+    announce_to_each_other(&mut world, &hosts);
+    let relays = world.relays.clone();
+    relays[..2].iter().for_each(|&relay| drop(world.network.stop_node(relay, Stop::Kill)));
+    // Neither device has counted the remaining relay as stalled yet.
+    world.network.run_for(Duration::from_millis(500));
+    hosts.iter().for_each(|&host| _ = world.wait_until(host, |node| node.get_status().is_connected));
+    world.publish(author, feed, 1).unwrap();
+    world.wait_for_post_count(courier, feed, 1);
+    world.network.run_for(Duration::from_millis(200));
+    world.network.stop_node(author, Stop::Kill);
+    relays[..2].iter().for_each(|&relay| world.start_relay(relay, world.relay_disks[relay.0].clone()));
+    world.network.run_for(6 * TIMEOUT);
+    world.set_online(courier, false);
+    world.start_device(author, false);
+    world.sync_directly(courier, author).unwrap();
+    world.wait_until(author, |node| node.get_unsaved_count() == 0);
 }
 
 #[test]

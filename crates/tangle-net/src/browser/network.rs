@@ -7,7 +7,7 @@ use std::time::Duration;
 use tangle_core::PublicKey;
 use tangle_store::{Job, Lane};
 use tangle_sync::limits::SEND_QUEUE_BYTES;
-use tangle_sync::{ConnectionId, DisconnectReason, Event, Io, Keepalive};
+use tangle_sync::{ConnectionId, DisconnectReason, Event, Io, Keepalive, LinkOffsets};
 
 use super::Transport;
 use super::connection::{Connection, SocketEvent, SocketListener};
@@ -58,6 +58,9 @@ impl Network {
                 })
             }
         };
+        if let Some(frame) = connection.session.create_due_acknowledgement(self.now) {
+            self.send(id, &[&frame]);
+        }
         self.close_after_error(id, result);
     }
 
@@ -135,6 +138,10 @@ impl Io for Network {
 
     fn get_traffic(&self, id: ConnectionId) -> (u64, u64) {
         self.connections.get(&id).map_or((0, 0), |connection| (connection.bytes_sent, connection.bytes_received))
+    }
+
+    fn get_link_offsets(&self, id: ConnectionId) -> LinkOffsets {
+        self.connections.get(&id).map(|connection| connection.session.get_link_offsets()).unwrap_or_default()
     }
 
     fn set_keepalive(&mut self, id: ConnectionId, keepalive: Keepalive) {

@@ -1,7 +1,7 @@
 //! Establishes TCP connections: resolves, connects and accepts.
 
 use std::io::Write;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -12,6 +12,7 @@ use tangle_sync::{ConnectionId, DisconnectReason, Event};
 use super::Network;
 use crate::connection::Connection;
 use crate::dial::{Attempt, Dial, register_socket};
+use crate::listener::is_on_link;
 use crate::session::{REFUSAL_PREAMBLE, Role, Session, SessionConfig, describe_failure};
 
 impl Network {
@@ -86,6 +87,9 @@ impl Network {
 
     pub fn accept_connection(&mut self, mut socket: TcpStream, remote_address: SocketAddr) {
         let remote_ip = remote_address.ip().to_canonical();
+        if !self.settings.accepts_remote_ipv6 && matches!(remote_ip, IpAddr::V6(ip) if !is_on_link(ip)) {
+            return tracing::debug!(%remote_ip, "refused an IPv6 connection from another network");
+        }
         if !self.limiter.try_acquire(remote_ip) {
             let refused_count = self.counters.refused_count.fetch_add(1, Ordering::Relaxed) + 1;
             if refused_count.is_power_of_two() {

@@ -19,7 +19,7 @@ use mio::Registry;
 use tangle_core::PublicKey;
 use tangle_store::Job;
 use tangle_sync::limits::SEND_QUEUE_BYTES;
-use tangle_sync::{ConnectionId, DetachedConnection, DisconnectReason, Event, Io, Keepalive};
+use tangle_sync::{ConnectionId, DetachedConnection, DisconnectReason, Event, Io, Keepalive, LinkOffsets};
 
 pub(crate) use self::datagrams::QuicSettings;
 use self::datagrams::QuicSockets;
@@ -43,6 +43,7 @@ pub(crate) struct NetworkSettings {
     pub quic: QuicSettings,
     pub select_outbound_key: Option<crate::options::OutboundKeySelector>,
     pub protocol_version: u32,
+    pub accepts_remote_ipv6: bool,
     pub handshake_timeout: Duration,
 }
 
@@ -247,8 +248,8 @@ impl Io for Network {
         self.connections.get(&id).map_or((0, 0), |connection| (connection.bytes_sent, connection.bytes_received))
     }
 
-    fn get_backlog_progress_count(&self, id: ConnectionId) -> u64 {
-        self.connections.get(&id).map_or(0, |connection| connection.backlog_monitor.progress_count)
+    fn get_link_offsets(&self, id: ConnectionId) -> LinkOffsets {
+        self.connections.get(&id).map(|connection| connection.session.get_link_offsets()).unwrap_or_default()
     }
 
     fn set_keepalive(&mut self, id: ConnectionId, keepalive: Keepalive) {

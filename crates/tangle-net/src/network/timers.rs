@@ -49,7 +49,6 @@ impl Network {
             self.quic.scheduled_writes.insert(id);
         }
         connection.stall_detector.check_socket(self.now, connection.socket.as_ref(), connection.bytes_sent);
-        connection.backlog_monitor.check_socket(self.now, connection.socket.as_ref(), connection.bytes_sent);
         if get_silence_time(connection) < self.now {
             connection.is_silent = true;
             if connection.quic.is_some() && !connection.is_inbound {
@@ -76,7 +75,6 @@ fn get_timer_time(connection: &Connection) -> Duration {
         .min(dial_time)
         .min(quic_time)
         .min(connection.stall_detector.check_time.unwrap_or(Duration::MAX))
-        .min(connection.backlog_monitor.check_time.unwrap_or(Duration::MAX))
         .min(get_heartbeat_time(connection))
         .min(get_silence_time(connection))
 }

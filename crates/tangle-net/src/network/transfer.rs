@@ -5,7 +5,7 @@ use std::net::Shutdown;
 use std::sync::atomic::Ordering;
 
 use tangle_sync::limits::SEND_QUEUE_BYTES;
-use tangle_sync::{ConnectionId, ConnectionInfo, DisconnectReason, Event};
+use tangle_sync::{ConnectionId, ConnectionInfo, DisconnectReason, Event, Io};
 
 use super::datagrams::UDP_TOKEN_BIT;
 use super::fast_start::InputSource;
@@ -225,6 +225,8 @@ impl Network {
             self.register_join_token(id);
             self.schedule_write(id);
             self.arm_timer(id);
+        } else if let Some(frame) = connection.session.create_due_acknowledgement(self.now) {
+            self.send_urgent(id, &[&frame]);
         } else if connection.web_socket.as_ref().is_some_and(|web_socket| web_socket.has_output()) {
             self.schedule_write(id);
         }
@@ -286,10 +288,7 @@ impl Network {
                     WriteState::Ended
                 }
             };
-        let mut has_new_timer = connection.stall_detector.record_write(self.now, connection.bytes_sent);
-        if !connection.is_inbound {
-            has_new_timer |= connection.backlog_monitor.record_write(self.now, connection.bytes_sent);
-        }
+        let has_new_timer = connection.stall_detector.record_write(self.now, connection.bytes_sent);
         if connection.is_drained_event_due {
             self.report_empty_queue(id);
         }

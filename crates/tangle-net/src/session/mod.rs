@@ -1,5 +1,6 @@
 //! One connection's byte stream, without sockets or a clock: the version preamble, the Noise handshake and framing.
 
+mod acknowledgements;
 mod handshake;
 mod record;
 mod send_queue;
@@ -15,6 +16,7 @@ use bytes::{Bytes, BytesMut};
 use tangle_core::PublicKey;
 use tangle_sync::{DisconnectReason, Salt};
 
+use self::acknowledgements::Acknowledgements;
 use self::handshake::Noise;
 pub use self::handshake::SessionConfig;
 use self::record::{MAX_PLAINTEXT_BYTES, RecordCipher, RecordKind, append_record, get_record_length, parse_record};
@@ -124,6 +126,7 @@ pub struct Session {
     send_queue: SendQueue,
     partial_record: Vec<u8>,
     partial_frame: BytesMut,
+    acknowledgements: Acknowledgements,
 }
 
 impl Session {
@@ -216,6 +219,7 @@ impl Session {
         self.send_queue.take_bytes(length, pool, |bytes| {
             bytes.chunks(MAX_PLAINTEXT_BYTES).for_each(|plaintext| self.sending.seal_record(kind, plaintext, output));
         });
+        self.acknowledgements.record_output(length, self.count_sendable_bytes() > 0);
     }
 
     /// Appends the record that ends the connection, once all other output has been taken.
@@ -303,6 +307,7 @@ impl Session {
             }
             _ => return Err(SessionError::UnexpectedRecord),
         }
+        self.acknowledgements.record_input(self.partial_frame.len() - previous_length);
         if let Some(handshake) = self.handshake.as_mut().filter(|_| kind == RecordKind::EarlyData) {
             handshake.early_byte_count += self.partial_frame.len() - previous_length;
             if handshake.early_byte_count > MAX_EARLY_BYTES {
@@ -312,7 +317,7 @@ impl Session {
         while self.is_authenticated
             && let Some(frame) = decode_frame(&mut self.partial_frame)?
         {
-            if !frame.is_empty() {
+            if !frame.is_empty() && !self.acknowledgements.handle_frame(&frame) {
                 deliver(Received::Frame(frame));
             }
         }

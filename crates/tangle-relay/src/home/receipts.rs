@@ -20,6 +20,10 @@ use crate::replication::ContentQueries;
 /// The most requests of one client that wait at a time, so that it cannot use up the relay's share.
 const MAX_CLIENT_REQUESTS: usize = 4 * MAX_RECEIPT_REQUEST_IDS;
 
+/// The posts to sign for, by client and tangle. Only the posts of a request that names several tangles may share the group
+/// `None`, so that the answer to any other request can be shown to the readers of its tangle.
+type DuePosts = BTreeMap<(Client, Option<TangleId>), Vec<(TangleId, PostId)>>;
+
 /// The requests that arrived in one period of half the timeout. They expire together.
 #[derive(Default)]
 struct Generation {
@@ -47,13 +51,9 @@ impl Generation {
         }
     }
 
-    fn fulfill_request(
-        &mut self,
-        request: &(TangleId, PostId),
-        due_posts: &mut BTreeMap<Client, Vec<(TangleId, PostId)>>,
-    ) {
+    fn fulfill_request(&mut self, request: &(TangleId, PostId), due_posts: &mut DuePosts) {
         for client in self.requests.remove(request).into_iter().flatten() {
-            due_posts.entry(client).or_default().push(*request);
+            due_posts.entry((client, Some(request.0))).or_default().push(*request);
             self.client_counts.entry(client).and_modify(|count| *count -= 1);
             self.request_count -= 1;
         }
@@ -86,16 +86,17 @@ pub(super) struct ReceiptIssuer {
     generations: [Generation; 2],
     rotation_time: Duration,
     /// The durable posts that the next flush signs for.
-    due_posts: BTreeMap<Client, Vec<(TangleId, PostId)>>,
+    due_posts: DuePosts,
     /// The tangles whose requests are parked because former homes may still call them current, or for a content query.
     deferred_tangles: BTreeSet<TangleId>,
 }
 
 impl ReceiptIssuer {
     pub fn add_requests(&mut self, context: &mut Context, client: Client, posts: Vec<(TangleId, PostId)>) {
+        let only_tangle = posts.first().map(|post| post.0).filter(|first| posts.iter().all(|post| post.0 == *first));
         for (tangle, post) in posts {
             match check_durability(context.engine.get_store_mut(), &tangle, &post) {
-                Poll::Ready(true) => self.due_posts.entry(client).or_default().push((tangle, post)),
+                Poll::Ready(true) => self.due_posts.entry((client, only_tangle)).or_default().push((tangle, post)),
                 durability => self.generations[0].add_request(client, (tangle, post), durability.is_pending()),
             }
         }
@@ -153,9 +154,9 @@ impl ReceiptIssuer {
         }
     }
 
-    /// Signs one receipt for each client and coverage.
+    /// Signs one receipt for each group of `due_posts` and each coverage.
     pub fn send_receipts(&mut self, context: &mut Context, content_queries: &mut ContentQueries, key: &SecretKey) {
-        for (client, posts) in std::mem::take(&mut self.due_posts) {
+        for ((client, _), posts) in std::mem::take(&mut self.due_posts) {
             let mut drafts = [Coverage::CausalPast, Coverage::NamedPosts, Coverage::Headers]
                 .map(|coverage| ReceiptDraft { coverage, post_ids: Vec::new(), claim_ids: Vec::new() });
             for (tangle, post) in posts {

@@ -147,6 +147,21 @@ fn a_device_in_use_leaves_a_removed_gateway_that_lacks_the_new_roster() {
 }
 
 #[test]
+fn a_device_that_starts_on_a_removed_gateway_leaves_it_within_seconds() {
+    let mut fleet = Fleet::start(3);
+    let (removed_key, informed_host) = (fleet.keys[0], fleet.hosts[1]);
+    let others = [fleet.hosts[0], fleet.hosts[2]];
+    fleet.network.cut_links(others.into_iter().flat_map(|other| [(informed_host, other), (other, informed_host)]));
+    fleet.change_roster_on(&[1], |relays| relays.retain(|relay| relay.key != removed_key));
+    fleet.network.stop_node(fleet.hosts[2], tangle_virtual::Stop::Kill);
+    let devices = [(); 8].map(|()| fleet.start_follower(&[]));
+    fleet.network.run_for(Duration::from_secs(3));
+    for device in devices {
+        assert_eq!(fleet.get_device(device).get_status().relay_address, Some(create_relay_info(1).address));
+    }
+}
+
+#[test]
 fn feeds_are_current_while_one_zone_is_silent() {
     let mut fleet = Fleet::create_with(6, 3, Default::default());
     fleet.start_relays();

@@ -183,7 +183,7 @@ impl Engine {
         let own_features = self.connections.get_or_insert(id.connection).get_features(&options.tangle);
         let features =
             options.gateway_features.into_iter().fold(open.features.intersection(own_features), Features::intersection);
-        if features != open.features {
+        if features != open.features.difference(Features::COMMIT_ACKS) {
             send_channel_message(io, id, &ChannelMessage::Features(features));
         }
         let key = self.channels.allocate_key();

@@ -107,6 +107,16 @@ pub struct StreamOffsets {
     pub acknowledged_bytes: u64,
     /// The received bytes whose posts are committed here.
     pub committed_bytes: u64,
+    /// The bodies and parts that answers have carried, in both directions.
+    pub content_bytes: u64,
+    /// Whether the peer reports every commit, so that `acknowledged_bytes` reaches `sent_bytes`.
+    pub has_commit_acks: bool,
+    /// Whether both ends have sent their first `Synced`, and this end has committed the posts before the peer's.
+    pub is_synced: bool,
+    /// Whether the peer's last chunk did not end its stream.
+    pub is_in_stream: bool,
+    /// Whether `is_in_stream` holds, or received posts await their commit.
+    pub is_receiving_posts: bool,
     /// Whether the peer has this end's whole log once it has committed `sent_bytes`.
     pub has_sent_log: bool,
     /// No log entry below this index waits to be sent. It is 0 until the difference is known.

@@ -83,6 +83,8 @@ pub enum ChannelMessage<'a> {
     RequiredErasures(Vec<IdPrefix>),
     /// From a device that can no longer write, before its posts: its latest posts, and some earlier entries.
     FinalHeads(Vec<PostId>),
+    /// Between devices: asks for another `Synced`, after the entries that the receiver has now.
+    SyncedRequest,
     /// A message of a later release. A gateway passes it on, and the receiver skips it.
     #[serde(other)]
     Unknown,

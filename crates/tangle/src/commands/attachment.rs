@@ -90,7 +90,7 @@ async fn open_session(context: &Context, peers: &PeerOptions) -> anyhow::Result<
     let mut options = peers.get_device_options(context);
     match Session::open_with(context, options.clone(), None).await {
         Err(error) if matches!(error.downcast_ref(), Some(Error::Network(NetworkError::Transport { .. }))) => {
-            options.listen_address = Some((peers.listen.ip(), 0).into());
+            options.listen_address = Some((peers.get_listen_address().ip(), 0).into());
             Session::open_with(context, options, None).await
         }
         result => result,

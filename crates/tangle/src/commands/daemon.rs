@@ -40,7 +40,7 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     let session = Session::from_device(context, device.clone(), Some(&args.server)).await?;
     let serve = async |session: &Session| {
         let (api_url, listen_address) =
-            (&session.client.url, device.get_listen_address().unwrap_or(args.server.peers.listen));
+            (&session.client.url, device.get_listen_address().unwrap_or(args.server.peers.get_listen_address()));
         let ready = json!({ "api_url": api_url, "listen_address": listen_address });
         context
             .output

@@ -13,6 +13,7 @@ use crate::error::{create_error, has_api_cause};
 use crate::input::join_ticket;
 use crate::output::Progress;
 use crate::output::format::{format_bytes, format_count};
+use crate::session::progress::{STALL_TIMEOUT, advance_wait};
 use crate::session::{ServerOptions, Session, is_flushed};
 
 const SYNC_EXAMPLES: &str = "\
@@ -28,22 +29,13 @@ const KEY_REPAIR_TIMEOUT: Duration = Duration::from_secs(15);
 const PEER_JOIN_TIMEOUT: Duration = Duration::from_secs(8);
 /// Bounds the wait for the receipts of other people's posts, which the relays may never sign.
 const CARRIED_RECEIPT_TIMEOUT: Duration = Duration::from_secs(15);
-/// A sync on the local network ends after this long without progress. It covers discovery and the probes of 200 devices.
+/// A sync on the local network ends this long after its last new peer or long transfer. It covers discovery, the probes
+/// of 200 devices, and the channels for the feeds that a transfer has named.
 pub const LOCAL_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
-/// Transferring this much counts as progress. Heartbeats take minutes to reach it.
-const LOCAL_PROGRESS_BYTES: u64 = 16 * 1024;
-/// This much traffic per new post does not prolong a finished exchange. The excess may belong to a file.
-const LIVE_POST_BYTES: u64 = 8 * 1024;
-/// This much excess prolongs it.
-const MIN_EXCESS_BYTES: u64 = 64 * 1024;
 /// A transfer that is shorter than this may be a live post's, and does not prolong the exchange after its end.
 const LIVE_POST_DURATION: Duration = Duration::from_secs(2);
 /// A new peer has opened its channels after this long.
 const CHANNEL_OPEN_DELAY: Duration = Duration::from_secs(1);
-/// An unfinished exchange fails after this long without progress.
-const LOCAL_STALL_TIMEOUT: Duration = Duration::from_secs(15);
-/// Ends the sync in a feed whose posts never pause.
-const LOCAL_TIMEOUT: Duration = Duration::from_secs(60);
 const PROVISIONAL_NOTE: &str = "only a provisional relay is reachable; it forwards posts, and cannot save them";
 pub const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -108,7 +100,9 @@ async fn sync_with_relays(session: &Session, is_discovery_enabled: bool) -> anyh
     let is_done = async |status: &Status| {
         anyhow::Ok(status.is_current && is_flushed(status) && find_pending_revocation(status).is_none())
     };
-    let has_ended = async |status: &Status| Ok(status.is_relay_provisional || is_done(status).await?);
+    let has_ended = async |status: &Status| {
+        Ok(status.is_relay_provisional || is_done(status).await? && session.is_confirmed_current(status).await?)
+    };
     let mut status = session.get_relay_wait().wait_until(Duration::MAX, has_ended).await?;
     if status.is_relay_provisional {
         wait_for_forwarding(session).await?;
@@ -161,6 +155,9 @@ async fn sync_with_relays(session: &Session, is_discovery_enabled: bool) -> anyh
     }
     if (is_discovery_enabled || status.local_peer_count > 0) && !status.is_connected {
         status = wait_for_local_peers(session).await?;
+        if let Some(error) = &status.peer_version_error {
+            session.output.print_note(&format!("A device on the local network was left out: {error}."));
+        }
     }
     if status.local_peer_count > 0 && !status.is_connected {
         let summary = format!("On the local network: {}.", format_local_peers(&status));
@@ -215,52 +212,46 @@ async fn wait_for_forwarding(session: &Session) -> anyhow::Result<Status> {
     session.get_relay_wait().wait_until(Duration::MAX, is_exchanged).await
 }
 
-/// Waits until the exchange with discovered devices is finished and only live posts follow, and returns the status.
+/// Waits until the discovered devices have committed what this one had for them and the reverse, and returns the status.
 async fn wait_for_local_peers(session: &Session) -> anyhow::Result<Status> {
-    let fail = |cause: &str| {
-        let hint = "what was transferred is kept; run `tangle sync` again, or run `tangle daemon`";
-        Err(create_error(format!("the exchange on the local network {cause}"), hint))
-    };
-    let started_at = Instant::now();
-    let count_bytes = |status: &Status| status.bytes_sent + status.bytes_received;
-    let count_posts = |status: &Status| status.received_post_count + status.unsaved_count;
-    let get_progress = |status: &Status| (status.peer_copy_count, count_bytes(status) / LOCAL_PROGRESS_BYTES);
-    let (mut progressed_at, mut active_at, mut synced_at) = (started_at, started_at, started_at);
-    let (mut previous, mut excess_bytes, mut progress) =
-        (session.get_status().await?, 0, Progress::new(session.output));
-    let initial_interruption_number = previous.peer_interruption_number;
-    let mut max_peer_count = previous.local_peer_count;
+    let (started_at, mut progress) = (Instant::now(), Progress::new(session.output));
+    let mut previous = session.get_status().await?;
+    let (initial_interruption_number, mut max_peer_count) =
+        (previous.peer_interruption_number, previous.local_peer_count);
+    let mut wait = advance_wait(None, &previous.transfers.local, Duration::ZERO);
+    let [mut peer_time, mut active_time, mut complete_time] = [Duration::ZERO; 3];
     // The peers may disconnect after a finished exchange, as when they run `sync` too.
     let mut finished_status = None;
     loop {
-        let (status, now) = (session.get_status().await?, Instant::now());
-        let is_interrupted = status.peer_interruption_number > initial_interruption_number;
-        let is_finished = !status.is_syncing_with_peers && !is_interrupted;
+        let (status, now) = (session.get_status().await?, started_at.elapsed());
         let has_new_peer =
             status.local_peer_count > max_peer_count || status.local_peer_count > 0 && previous.local_peer_count == 0;
         max_peer_count = max_peer_count.max(status.local_peer_count);
-        let post_bytes = count_posts(&status).saturating_sub(count_posts(&previous)) * LIVE_POST_BYTES;
-        excess_bytes += count_bytes(&status).saturating_sub(count_bytes(&previous) + post_bytes);
-        if has_new_peer || excess_bytes >= MIN_EXCESS_BYTES || now - synced_at > LIVE_POST_DURATION {
-            (active_at, excess_bytes) = (now, 0);
+        if has_new_peer {
+            peer_time = now;
+        }
+        let mut sample = status.transfers.local;
+        // A peer may be about to pass on the posts of another that it has discovered at the same time.
+        sample.extends_target |= now - peer_time <= LOCAL_IDLE_TIMEOUT;
+        wait = advance_wait(Some(wait), &sample, now);
+        let is_interrupted = status.peer_interruption_number > initial_interruption_number;
+        let is_finished = wait.is_complete && !is_interrupted;
+        if has_new_peer || now - complete_time > LIVE_POST_DURATION {
+            active_time = now;
         }
         if is_finished {
-            synced_at = now;
+            complete_time = now;
         }
-        if is_finished || has_new_peer || get_progress(&status) != get_progress(&previous) {
-            progressed_at = now;
-        }
-        if is_finished && status.local_peer_count > 0 && now - active_at > CHANNEL_OPEN_DELAY {
+        if is_finished && status.local_peer_count > 0 && now - active_time > CHANNEL_OPEN_DELAY {
             finished_status = Some(status.clone());
         }
-        if is_finished && now - active_at > LOCAL_IDLE_TIMEOUT {
+        if is_finished && now - active_time > LOCAL_IDLE_TIMEOUT {
             return Ok(finished_status.unwrap_or(status));
         }
-        if now - progressed_at > LOCAL_STALL_TIMEOUT {
-            return fail(if is_interrupted { "was interrupted" } else { "has stalled" });
-        }
-        if started_at.elapsed() > LOCAL_TIMEOUT {
-            return fail(&format!("has not paused within {LOCAL_TIMEOUT:?}"));
+        if now - wait.progress_time.max(complete_time) > STALL_TIMEOUT {
+            let cause = if is_interrupted { "was interrupted" } else { "has stalled" };
+            let hint = "what was transferred is kept; run `tangle sync` again, or run `tangle daemon`";
+            return Err(create_error(format!("the exchange on the local network {cause}"), hint));
         }
         progress.update(|| format!("On the local network: {}", format_local_peers(&status)));
         previous = status;

@@ -7,6 +7,7 @@ mod api_file;
 mod client;
 mod events;
 mod page_origin;
+pub mod progress;
 mod relay_wait;
 mod server;
 
@@ -152,9 +153,16 @@ impl Session {
     /// Waits briefly until a device in this process is current. A daemon keeps itself current.
     pub async fn catch_up(&self) -> anyhow::Result<()> {
         if self.device.is_some() {
-            self.relay_wait.wait_until(BRIEF_TIMEOUT, async |status| Ok(status.is_current)).await?;
+            self.relay_wait.wait_until(BRIEF_TIMEOUT, async |status| self.is_confirmed_current(status).await).await?;
         }
         Ok(())
+    }
+
+    /// Tells whether `status` is current, and a device in this process has asked a second relay for its roster. Without
+    /// that, a removed relay could serve every short command.
+    pub async fn is_confirmed_current(&self, status: &Status) -> anyhow::Result<bool> {
+        let Some(device) = self.device.as_ref().filter(|_| status.is_current) else { return Ok(status.is_current) };
+        Ok(device.call(|node, now| Ok(node.is_current() && !node.is_checking_roster(now))).await?)
     }
 
     /// Waits briefly until a device in this process has uploaded its posts. A daemon goes on after the command.

@@ -3,9 +3,10 @@
 use std::cell::Cell;
 use std::time::{Duration, Instant};
 
-use tangle_api::types::Status;
+use tangle_api::types::{Status, Transfers};
 
 use super::Client;
+use super::progress::{STALL_TIMEOUT, advance_wait};
 use crate::output::format::{format_bytes, format_count};
 use crate::output::{Output, Progress};
 
@@ -17,10 +18,6 @@ const BRIEF_CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long it goes on while an attempt is pending. Without UDP, the slowest links take over 15 s to connect.
 const PENDING_CONNECT_TIMEOUT: Duration = Duration::from_secs(40);
-/// How long any wait goes on without progress. It covers a relay failover.
-const STALL_TIMEOUT: Duration = Duration::from_secs(15);
-/// Transferring this much counts as progress. It takes 4 s at 32 kbit/s, and heartbeats take minutes to reach it.
-const PROGRESS_STEP_BYTES: u64 = 16 * 1024;
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct RelayWait {
@@ -44,39 +41,32 @@ impl RelayWait {
         let is_brief = timeout <= BRIEF_TIMEOUT;
         let mut progress = Progress::new(self.output);
         let started_at = Instant::now();
-        let (mut progressed_at, mut previous_counts, mut last_transfer_step) = (started_at, None, None);
-        let (mut progress_count, mut was_connected) = (0, false);
+        let (mut waits, mut connect_time) = ([None; 2], None);
         loop {
             let status: Status = self.client.get("/v1/status").await?;
             if is_done(&status).await? {
                 return Ok(status);
             }
-            let transfer_step =
-                status.is_connected.then(|| (status.bytes_sent + status.bytes_received) / PROGRESS_STEP_BYTES);
-            last_transfer_step = transfer_step.or(last_transfer_step);
-            let counts =
-                Some((status.received_post_count, status.current_feed_count, status.unsaved_count, last_transfer_step));
-            // These counts also change with live posts and retries, which must not prolong a wait for a stalled upload.
-            let is_upload_stalled = status.delivery_problem.is_some() && was_connected;
-            was_connected |= status.is_connected;
-            let has_activity = std::mem::replace(&mut previous_counts, counts) != counts && !is_upload_stalled;
-            if std::mem::replace(&mut progress_count, status.progress_count) != status.progress_count || has_activity {
-                progressed_at = Instant::now();
-            }
-            if !status.is_connected && progressed_at.elapsed() > BRIEF_CONNECT_TIMEOUT {
+            let now = started_at.elapsed();
+            connect_time = connect_time.or(status.is_connected.then_some(now));
+            let Transfers { download, upload, .. } = status.transfers;
+            waits =
+                [(waits[0], download), (waits[1], upload)].map(|(wait, sample)| Some(advance_wait(wait, &sample, now)));
+            let progress_time = waits.iter().flatten().map(|wait| wait.progress_time).max().max(connect_time);
+            let idle_time = now - progress_time.unwrap_or_default();
+            if !status.is_connected && idle_time > BRIEF_CONNECT_TIMEOUT {
                 self.has_timed_out.set(true);
             }
             let may_connect = if is_brief {
                 status.is_relay_expected && !self.has_timed_out.get()
             } else {
-                status.is_relay_expected
-                    || status.network.is_some() && status.is_online && progressed_at.elapsed() < CONNECT_TIMEOUT
+                status.is_relay_expected || status.network.is_some() && status.is_online && idle_time < CONNECT_TIMEOUT
             };
             // A revoked device still uploads the posts that it signed before it learned of its revocation.
             if status.is_revoked && status.unsaved_count == 0 && !status.is_uploading
                 || !(status.is_connected || may_connect)
                 || started_at.elapsed() > timeout
-                || progressed_at.elapsed() > if status.is_connected { STALL_TIMEOUT } else { PENDING_CONNECT_TIMEOUT }
+                || idle_time > if status.is_connected { STALL_TIMEOUT } else { PENDING_CONNECT_TIMEOUT }
             {
                 return Ok(status);
             }

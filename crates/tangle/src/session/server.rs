@@ -36,9 +36,9 @@ pub struct ServerOptions {
 
 #[derive(clap::Args)]
 pub struct PeerOptions {
-    /// Address at which other devices connect directly
-    #[arg(long, env = "TANGLE_LISTEN", value_name = "ADDR", default_value = "0.0.0.0:0", value_parser = parse_address)]
-    pub listen: SocketAddr,
+    /// Address at which other devices connect directly [default: [::]:0, which takes IPv6 only from the local network]
+    #[arg(long, env = "TANGLE_LISTEN", value_name = "ADDR", value_parser = parse_address)]
+    listen: Option<SocketAddr>,
     /// Do not look for devices on the local network, nor announce this one
     #[arg(long, env = "TANGLE_NO_DISCOVERY", value_parser = FalseyValueParser::new())]
     pub no_discovery: bool,
@@ -54,9 +54,14 @@ fn parse_address(text: &str) -> Result<SocketAddr, String> {
 }
 
 impl PeerOptions {
+    pub fn get_listen_address(&self) -> SocketAddr {
+        self.listen.unwrap_or((Ipv6Addr::UNSPECIFIED, 0).into())
+    }
+
     pub fn get_device_options(&self, context: &Context) -> DeviceOptions {
         DeviceOptions {
-            listen_address: Some(self.listen),
+            listen_address: Some(self.get_listen_address()),
+            is_ipv6_on_link_only: self.listen.is_none(),
             is_discovery_enabled: !self.no_discovery,
             ..super::get_brief_options(context)
         }

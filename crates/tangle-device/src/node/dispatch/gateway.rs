@@ -15,6 +15,7 @@ impl DeviceNode {
         let is_waiting = self.subscriptions.awaits_gateway()
             || self.outbox.list_tangles().any(|tangle| self.subscriptions.expects_receipts(tangle));
         self.gateway.progress.update_awaited_posts(&self.outbox, &self.subscriptions);
+        self.gateway.record_link_progress(io, (&self.context.engine, &self.subscriptions), is_waiting);
         self.gateway.flush(&mut self.context, now, io, is_waiting);
         let connection = self.gateway.get_trusted_connection();
         let receipt_connection = connection.filter(|_| !self.gateway.is_provisional());
@@ -101,10 +102,9 @@ impl DeviceNode {
             Ok(Frame::Channel { channel, body }) => {
                 let engine = &mut context.engine;
                 let kind = engine.get_tangle(channel).and_then(|tangle| {
-                    let (message, offsets) = (ChannelMessage::decode(&body).ok()?, engine.get_stream_offsets(channel));
-                    gateway.progress.classify_message((outbox, subscriptions), (tangle, channel), offsets, &message)
+                    let message = ChannelMessage::decode(&body).ok()?;
+                    gateway.progress.classify_message((engine, outbox, subscriptions), (tangle, channel), &message)
                 });
-                gateway.record_channel_frame(body.len());
                 engine.handle_message(io, channel, &body, &mut admit_all);
                 if let Some(kind) = kind.filter(|_| engine.get_tangle(channel).is_some()) {
                     gateway.record_progress(kind);

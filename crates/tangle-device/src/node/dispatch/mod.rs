@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tangle_core::TangleId;
 use tangle_store::StoreEvent;
-use tangle_sync::{EngineEvent, Event, Frame, Io, MailboxId, Node, Time};
+use tangle_sync::{DisconnectReason, EngineEvent, Event, Frame, Io, MailboxId, Node, Time};
 
 use super::DeviceNode;
 use super::audit::Goal;
@@ -38,6 +38,9 @@ impl Node for DeviceNode {
                 // The peer may have closed right after the frames that complete a sync.
                 self.handle_engine_events(now, io);
                 if !self.gateway.handle_closed(&mut self.context, now, connection, &reason) {
+                    if matches!(reason, DisconnectReason::VersionMismatch { .. }) {
+                        self.peers.version_mismatch = Some((now.monotonic, reason.to_string()));
+                    }
                     self.call_peers(now, io, |peers, scope| {
                         peers.handle_closed(scope, connection, &reason.to_string())
                     });

@@ -37,7 +37,7 @@ impl DiskStallTimer {
 impl Session {
     /// Excludes `disk_stall` from the wait for progress. The wait for `Welcome` does not depend on the disk.
     pub(super) fn extend_wait(&mut self, now: Time, disk_stall: Duration) {
-        if let Wait::Until(time, _) = &mut self.wait
+        if let Wait::Until(time) = &mut self.wait
             && !disk_stall.is_zero()
             && self.key_status.is_some()
         {

@@ -111,10 +111,9 @@ impl Gateway {
             is_background: false,
             timeouts: Timeouts::from_round_trip(Duration::ZERO),
             expiry_time: None,
-            small_frame_bytes: 0,
-            backlog_progress_count: 0,
             probe: Probe::Due(now.monotonic),
         });
+        self.progress.handle_new_session();
         self.trust_session_if_listed();
     }
 
@@ -126,10 +125,10 @@ impl Gateway {
         } else if io.is_silent(session.connection) {
             let silence = session.timeouts.get_silence_timeout();
             self.end_session(context, now, "the relay is silent", silence);
-        } else if let Wait::Stalled(time, traffic) = session.wait {
+        } else if let Wait::Stalled(time) = session.wait {
             // A slow handshake with another relay shows that the device's own link has become slower.
             if time + timeouts.get_stall_extension() > now.monotonic {
-                (session.wait, session.timeouts) = (Wait::Until(time, traffic), timeouts);
+                (session.wait, session.timeouts) = (Wait::Until(time), timeouts);
                 return false;
             }
             // A missing `Welcome` says nothing about the homes of the feeds.

@@ -25,7 +25,7 @@ use self::disk_stall::DiskStallTimer;
 use self::probe::Probe;
 use self::progress::ProgressTracker;
 use self::roster_check::RosterCheck;
-use self::timeouts::{SMALL_FRAME_BYTES, Timeouts, Traffic};
+use self::timeouts::Timeouts;
 use super::{Context, take_due_timer};
 
 /// A gateway that leaves the device waiting for one to one and a half times this long is replaced, if another relay
@@ -79,8 +79,6 @@ pub(super) struct Gateway {
     /// While no session is established: when operations stop waiting to catch up, and whether that time has passed.
     connect_deadline: Option<Duration>,
     is_connect_overdue: bool,
-    /// See [`Status::progress_count`](crate::Status::progress_count).
-    pub progress_count: u64,
 }
 
 struct Session {
@@ -110,10 +108,6 @@ struct Session {
     is_background: bool,
     timeouts: Timeouts,
     probe: Probe,
-    /// See [`Traffic`].
-    small_frame_bytes: u64,
-    /// The last value of [`Io::get_backlog_progress_count`].
-    backlog_progress_count: u64,
     /// `None` once the session's lifetime is over, or its relay is slow.
     expiry_time: Option<Duration>,
 }
@@ -123,8 +117,8 @@ struct Session {
 enum Wait {
     None,
     /// The device looks for another gateway if there is no progress by this time and its stall extension.
-    Until(Duration, Traffic),
-    Stalled(Duration, Traffic),
+    Until(Duration),
+    Stalled(Duration),
 }
 
 impl Gateway {
@@ -188,7 +182,7 @@ impl Gateway {
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
         let session_times = self.session.iter().flat_map(|session| match session.wait {
-            Wait::Until(time, _) => [session.expiry_time, Some(time + session.timeouts.get_stall_extension())],
+            Wait::Until(time) => [session.expiry_time, Some(time + session.timeouts.get_stall_extension())],
             Wait::None | Wait::Stalled(..) => [session.expiry_time, None],
         });
         let probe_time = self.session.as_ref().and_then(Session::get_probe_time);
@@ -202,6 +196,7 @@ impl Gateway {
     pub fn set_online(&mut self, context: &mut Context, now: Time, is_online: bool) {
         if std::mem::replace(&mut self.is_online, is_online) != is_online {
             self.dialer.clear_delays();
+            self.obsolete_connections.extend(self.roster_check.connection.take());
             self.take_session(context, now.monotonic);
             context.record_change();
         }
@@ -220,7 +215,6 @@ impl Gateway {
         let is_waiting = is_waiting || !self.is_connected();
         let disk_stall = self.disk_stall_timer.measure_stall(context.get_store(), now.monotonic);
         self.update_connect_deadline(context, now);
-        self.record_backlog_progress(io, is_waiting);
         let Some(session) = self.session.as_mut().filter(|session| session.is_established) else {
             if self.uses_relays() {
                 return self.dial_relay(context, now, io);
@@ -239,21 +233,11 @@ impl Gateway {
         let needs_replacement =
             io.is_silent(session.connection) || session.expiry_time.is_none() || session.is_provisional;
         session.send_probe_if_due(now, io);
-        let (connection, small_frame_bytes) = (session.connection, session.small_frame_bytes);
-        let measure_traffic = || {
-            Traffic::measure(
-                io,
-                connection,
-                context.engine.get_statistics(connection).posts_received,
-                small_frame_bytes,
-            )
-        };
         session.extend_wait(now, disk_stall);
-        if let Wait::Until(time, traffic) = session.wait
+        if let Wait::Until(time) = session.wait
             && time + session.timeouts.get_stall_extension() <= now.monotonic
         {
-            let is_transferring = measure_traffic().is_transferring_since(&traffic);
-            session.wait = if is_transferring { Wait::None } else { Wait::Stalled(time, traffic) };
+            session.wait = Wait::Stalled(time);
         }
         session.wait = match session.wait {
             _ if !is_waiting || needs_replacement => Wait::None,
@@ -263,7 +247,7 @@ impl Gateway {
                     None => (WELCOME_TIMEOUT, self.unanswered_count),
                 };
                 let timeout = timeout * (1 << count.min(MAX_STALL_DOUBLINGS));
-                Wait::Until(now.monotonic + timeout.mul_f64(context.rng.random_range(1.0..1.5)), measure_traffic())
+                Wait::Until(now.monotonic + timeout.mul_f64(context.rng.random_range(1.0..1.5)))
             }
             wait => wait,
         };
@@ -311,10 +295,6 @@ impl Gateway {
     ) -> Option<ControlMessage> {
         let session = self.session.as_mut()?;
         session.refusal = None;
-        session.small_frame_bytes += SMALL_FRAME_BYTES;
-        if let ControlMessage::Receipt(receipt) = &message {
-            session.small_frame_bytes += size_of_val(&receipt.post_ids[..]) as u64;
-        }
         match message {
             ControlMessage::Homes(homes) if homes.is_empty() => session.handle_probe_answer(now, io),
             ControlMessage::Welcome { status, features: _ } => {
@@ -417,7 +397,6 @@ impl Gateway {
     fn take_session(&mut self, context: &mut Context, last_input_time: Duration) -> Option<Session> {
         let session = self.session.take()?;
         self.obsolete_connections.push(session.connection);
-        self.obsolete_connections.extend(self.roster_check.connection.take());
         context.engine.remove_connection(session.connection);
         if session.is_established {
             self.last_input_time = last_input_time;

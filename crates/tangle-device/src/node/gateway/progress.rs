@@ -5,12 +5,12 @@
 use std::collections::BTreeMap;
 
 use tangle_core::{IdPrefix, TangleId};
-use tangle_sync::{ChannelId, ChannelMessage, Io, StreamOffsets};
+use tangle_sync::{ChannelId, ChannelMessage, Engine, Io};
 
-use super::timeouts::SMALL_FRAME_BYTES;
 use super::{Gateway, Wait};
 use crate::node::outbox::Outbox;
 use crate::node::subscriptions::Subscriptions;
+use crate::node::transfer::{LinkProgress, UploadTarget};
 
 /// A smaller upload takes no noticeable time on any link.
 const MIN_UPLOAD_BYTES: u64 = 4096;
@@ -19,24 +19,24 @@ const MIN_UPLOAD_BYTES: u64 = 4096;
 pub(in crate::node) enum ProgressKind {
     /// A step that each new connection repeats.
     Reconciliation,
-    /// Posts, bodies or receipts have moved.
-    Transfer,
+    Download,
+    Upload,
 }
 
 #[derive(Default)]
 pub(in crate::node) struct ProgressTracker {
+    pub download_step_count: u64,
+    pub upload_step_count: u64,
+    /// The number of times that `awaited_end_indexes` has been completed.
+    pub upload_round: u64,
     /// For each tangle, the end index of the unsaved posts that are awaited. Later posts count once all of these are saved.
     awaited_end_indexes: BTreeMap<TangleId, u32>,
     /// At most one upload of each channel counts while the same posts are awaited.
-    uploads: BTreeMap<TangleId, Upload>,
-}
-
-/// The entries whose `Ack`s count. Later entries do not extend it.
-struct Upload {
-    channel: ChannelId,
-    end_index: u32,
-    /// The stream offset of `end_index`, once it has been sent.
-    end_offset: Option<u64>,
+    uploads: BTreeMap<TangleId, (ChannelId, UploadTarget)>,
+    /// The reconciliation steps of this session, and the most of any session since the last other step.
+    reconciliation_count: u64,
+    max_reconciliation_count: u64,
+    link: LinkProgress,
 }
 
 impl ProgressTracker {
@@ -54,8 +54,14 @@ impl ProgressTracker {
         let end_indexes = tangles.map(|tangle| (*tangle, outbox.get_range(tangle).end));
         self.awaited_end_indexes.extend(end_indexes.filter(|(_, end_index)| *end_index > 0));
         if had_posts || !self.awaited_end_indexes.is_empty() {
+            self.upload_round += u64::from(had_posts);
             self.uploads.clear();
+            self.link.record_step();
         }
+    }
+
+    pub(super) fn handle_new_session(&mut self) {
+        self.reconciliation_count = 0;
     }
 
     /// Tells whether saving the post at the log index `index` is progress.
@@ -63,12 +69,11 @@ impl ProgressTracker {
         self.awaited_end_indexes.get(tangle).is_some_and(|end_index| index < *end_index)
     }
 
-    /// Classifies `message` before the engine handles it. `offsets` are those of its channel.
+    /// Classifies `message` before the engine handles it.
     pub fn classify_message(
         &mut self,
-        (outbox, subscriptions): (&Outbox, &Subscriptions),
+        (engine, outbox, subscriptions): (&Engine, &Outbox, &Subscriptions),
         (tangle, channel): (TangleId, ChannelId),
-        offsets: Option<StreamOffsets>,
         message: &ChannelMessage,
     ) -> Option<ProgressKind> {
         use ChannelMessage::*;
@@ -77,76 +82,106 @@ impl ProgressTracker {
             let end_index = self.awaited_end_indexes.get(&tangle).copied().unwrap_or(0);
             !is_refused && !outbox.is_recent_post(&tangle, end_index, prefix)
         };
-        let is_transfer = match message {
-            Posts { is_last: false, .. } => !subscriptions.is_current(&tangle),
-            Posts { .. } | Bodies(_) | Parts { .. } => !subscriptions.is_synced(&tangle),
-            FetchBodies(prefixes) | FetchRetainedBodies(prefixes) => prefixes.iter().any(is_awaited),
-            FetchParts { post, .. } => is_awaited(post),
-            Ack { committed_bytes, .. } => {
-                !is_refused && self.is_upload_advanced((tangle, channel), offsets?, *committed_bytes)
+        let (kind, is_step) = match message {
+            // After `Synced`, a home that is catching up announces its backlog. Other posts are live ones.
+            Posts { .. } => {
+                let has_backlog = !subscriptions.is_current(&tangle) && engine.get_backlog_count(channel) > 0;
+                (ProgressKind::Download, !subscriptions.is_synced(&tangle) || has_backlog)
             }
-            Synced(_) if subscriptions.is_current(&tangle) => false,
+            Bodies(items) | Parts { slices: items, .. } if items.iter().any(|item| !item.is_empty()) => {
+                (ProgressKind::Download, true)
+            }
+            Bodies(_) | Parts { .. } => (ProgressKind::Reconciliation, !subscriptions.is_synced(&tangle)),
+            FetchBodies(prefixes) | FetchRetainedBodies(prefixes) => {
+                (ProgressKind::Upload, prefixes.iter().any(is_awaited))
+            }
+            FetchParts { post, .. } => (ProgressKind::Upload, is_awaited(post)),
+            Ack { committed_bytes, .. } => (
+                ProgressKind::Upload,
+                !is_refused && self.is_upload_advanced(engine, (tangle, channel), *committed_bytes),
+            ),
+            Synced(_) if subscriptions.is_current(&tangle) => return None,
             Synced(_) | Reconcile(_) | Fetch(_) | OfferLinks(_) | KnownLinks { .. } => {
-                return (!subscriptions.is_failing(&tangle)).then_some(ProgressKind::Reconciliation);
+                (ProgressKind::Reconciliation, !subscriptions.is_failing(&tangle))
             }
-            _ => false,
+            _ => return None,
         };
-        is_transfer.then_some(ProgressKind::Transfer)
+        is_step.then_some(kind)
     }
 
     fn is_upload_advanced(
         &mut self,
+        engine: &Engine,
         (tangle, channel): (TangleId, ChannelId),
-        offsets: StreamOffsets,
         committed_bytes: u64,
     ) -> bool {
-        if committed_bytes <= offsets.acknowledged_bytes {
+        let offsets = engine.get_stream_offsets(channel);
+        let Some(offsets) = offsets.filter(|offsets| committed_bytes > offsets.acknowledged_bytes) else {
             return false;
-        }
-        if self.uploads.get(&tangle).is_none_or(|upload| upload.channel != channel) {
+        };
+        if self.uploads.get(&tangle).is_none_or(|upload| upload.0 != channel) {
             let is_large = offsets.sent_bytes >= offsets.acknowledged_bytes + MIN_UPLOAD_BYTES;
             if !is_large && offsets.first_unsent_index >= offsets.log_length {
                 return false;
             }
             let end_index = offsets.log_length.max(self.awaited_end_indexes.get(&tangle).copied().unwrap_or(0));
-            self.uploads.insert(tangle, Upload { channel, end_index, end_offset: None });
+            self.uploads.insert(tangle, (channel, UploadTarget::new(end_index)));
         }
-        self.uploads.get_mut(&tangle).is_some_and(|upload| {
-            offsets.first_unsent_index < upload.end_index
-                || offsets.acknowledged_bytes < *upload.end_offset.get_or_insert(offsets.sent_bytes)
-        })
+        self.uploads.get_mut(&tangle).is_some_and(|(_, target)| !target.is_reached(&offsets))
+    }
+
+    fn record_step(&mut self, kind: ProgressKind) {
+        match kind {
+            ProgressKind::Reconciliation => {
+                self.reconciliation_count += 1;
+                if self.reconciliation_count <= self.max_reconciliation_count {
+                    return;
+                }
+                self.download_step_count += 1;
+            }
+            ProgressKind::Download => self.download_step_count += 1,
+            ProgressKind::Upload => self.upload_step_count += 1,
+        }
+        self.max_reconciliation_count = self.reconciliation_count;
+        self.link.record_step();
     }
 }
 
 impl Gateway {
-    /// Takes the size of a channel message.
-    pub fn record_channel_frame(&mut self, byte_count: usize) {
-        if let Some(session) = self.session.as_mut().filter(|_| byte_count as u64 <= SMALL_FRAME_BYTES) {
-            session.small_frame_bytes += SMALL_FRAME_BYTES;
-        }
-    }
-
-    /// Counts the delivery of the socket's backlog, since the gateway cannot answer what is still in it.
-    pub(super) fn record_backlog_progress(&mut self, io: &dyn Io, is_waiting: bool) {
+    /// Counts the bytes of incomplete frames, which no message reports. `is_waiting` is as for [`Gateway::flush`].
+    pub fn record_link_progress(
+        &mut self,
+        io: &dyn Io,
+        (engine, subscriptions): (&Engine, &Subscriptions),
+        is_waiting: bool,
+    ) {
         let Some(session) = self.session.as_mut().filter(|session| session.is_established) else { return };
-        let count = io.get_backlog_progress_count(session.connection);
-        if std::mem::replace(&mut session.backlog_progress_count, count) != count && is_waiting {
-            self.record_progress(ProgressKind::Transfer);
+        let (progress, offsets) = (&mut self.progress, io.get_link_offsets(session.connection));
+        if !is_waiting && subscriptions.are_all_current() {
+            (progress.reconciliation_count, progress.max_reconciliation_count) = (0, 0);
+        }
+        let is_awaited = || subscriptions.is_any_syncing() || engine.is_fetching_from_relay(session.connection);
+        let has_downloaded = progress.link.advance_download(offsets, is_awaited);
+        let has_uploaded = progress.link.advance_upload(offsets);
+        progress.download_step_count += u64::from(has_downloaded);
+        progress.upload_step_count += u64::from(has_uploaded);
+        if has_downloaded || has_uploaded {
+            session.wait = Wait::None;
         }
     }
 
     /// Records that an awaited post is saved. If `awaits_feeds`, that does not show that the gateway works.
     pub fn record_saved_post(&mut self, awaits_feeds: bool) {
         if awaits_feeds {
-            self.progress_count += 1;
+            self.progress.upload_step_count += 1;
         } else {
             self.replacement_count = 0;
-            self.record_progress(ProgressKind::Transfer);
+            self.record_progress(ProgressKind::Upload);
         }
     }
 
     pub fn record_progress(&mut self, kind: ProgressKind) {
-        self.progress_count += u64::from(kind == ProgressKind::Transfer);
+        self.progress.record_step(kind);
         if let Some(session) = &mut self.session {
             session.wait = Wait::None;
         }

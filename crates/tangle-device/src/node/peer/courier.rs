@@ -28,6 +28,9 @@ const MAX_REQUEST_COUNT: u32 = 8;
 const AWAITED_REQUEST_COUNT: u32 = 2;
 /// A request by name includes the log's last block of this size, so its receipts replace the earlier ones for that block.
 const BLOCK_ENTRY_COUNT: u32 = 64;
+/// No further request is sent while this many tangles, or this many posts, await their receipts.
+const MAX_OPEN_REQUESTS: usize = 128;
+const MAX_OPEN_POSTS: usize = MAX_NAMED_CARRIED_POSTS;
 
 pub(super) struct Courier {
     /// The entries of [`CARRIED_TANGLES`], in the order of their turns, each with its count of requests.
@@ -35,8 +38,12 @@ pub(super) struct Courier {
     /// The tangles whose heads have had no receipt for their causal past.
     named_tangles: BTreeSet<TangleId>,
     gateway: Option<ConnectionId>,
-    /// A relay signs simultaneous requests together, and a receipt may reveal the IDs of only one tangle.
-    request: Option<Request>,
+    /// The entries of [`CARRIED_TANGLES`] that join `queue` once the connection that brought their posts has ended.
+    postponed_tangles: BTreeMap<TangleId, ConnectionId>,
+    requests: BTreeMap<TangleId, Request>,
+    /// Whether requests are sent one at a time. A relay of an earlier release signs simultaneous ones together, and a
+    /// carried receipt may reveal the IDs of only one tangle.
+    is_serial: bool,
     content: ContentCache,
 }
 
@@ -75,13 +82,12 @@ impl ContentCache {
 }
 
 struct Request {
-    tangle: TangleId,
     entry_count: u32,
     /// With their log indexes.
     posts: BTreeMap<PostId, u32>,
     /// The posts that a receipt for causal pasts must name.
     required_posts: Vec<PostId>,
-    /// Whether only posts whose content this device lacks are unconfirmed. Another tangle's request may then replace it.
+    /// Whether only posts whose content this device lacks are unconfirmed.
     is_settled: bool,
     /// Whether `posts` are from [`list_named_posts`]. Otherwise they are from [`ContentCache::list_frontier`].
     is_by_name: bool,
@@ -89,6 +95,7 @@ struct Request {
     is_delivered: bool,
     /// By relay, those of `posts` that it has confirmed.
     answers: BTreeMap<PublicKey, BTreeSet<PostId>>,
+    send_time: Duration,
     deadline: Duration,
 }
 
@@ -99,43 +106,77 @@ impl Courier {
             queue: tangles.map(|(tangle, _)| (TangleId::from_bytes(tangle), 0)).collect(),
             named_tangles: BTreeSet::new(),
             gateway: None,
-            request: None,
+            postponed_tangles: BTreeMap::new(),
+            requests: BTreeMap::new(),
+            is_serial: false,
             content: ContentCache::default(),
         }
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
-        self.request.as_ref().map(|request| request.deadline)
+        self.requests.values().map(|request| request.deadline).min()
     }
 
     /// Makes the device request receipts for `tangle` once it is synced.
     pub fn add_tangle(&mut self, store: &mut Store, tangle: TangleId) {
-        if CARRIED_TANGLES.get(store, &tangle.0).is_none() {
-            CARRIED_TANGLES.put(store, &tangle.0, &true);
-        }
+        store_tangle(store, &tangle);
+        self.postponed_tangles.remove(&tangle);
         match self.queue.iter_mut().find(|(other, _)| *other == tangle) {
             Some((_, request_count)) => *request_count = 0,
             None => self.queue.push_back((tangle, 0)),
         }
     }
 
-    pub fn flush(&mut self, scope: &mut Scope) {
-        if let Some(request) = self.request.take_if(|request| request.deadline <= scope.now.monotonic) {
-            // A head whose content the relays lack gets no receipt.
-            self.named_tangles.extend((request.is_delivered && request.answers.is_empty()).then_some(request.tangle));
+    /// Like [`Self::add_tangle`], once the gateway connection or `source` has ended. Until then, the peer at `source`
+    /// says so if it turns out that its relay cannot save.
+    pub fn postpone_tangle(&mut self, store: &mut Store, tangle: TangleId, source: ConnectionId) {
+        store_tangle(store, &tangle);
+        self.postponed_tangles.insert(tangle, source);
+    }
+
+    pub fn handle_closed(&mut self, store: &mut Store, connection: ConnectionId) {
+        for (tangle, _) in Vec::from_iter(self.postponed_tangles.extract_if(.., |_, source| *source == connection)) {
+            self.add_tangle(store, tangle);
         }
-        self.settle_request(scope.context.get_store_mut());
-        let is_idle = self.request.as_ref().is_none_or(|request| request.is_settled);
-        let Some(gateway) = scope.gateway.get_trusted_connection().filter(|_| is_idle) else { return };
+    }
+
+    pub fn flush(&mut self, scope: &mut Scope) {
+        for (tangle, request) in self.requests.extract_if(.., |_, request| request.deadline <= scope.now.monotonic) {
+            // A head whose content the relays lack gets no receipt.
+            self.named_tangles.extend((request.is_delivered && request.answers.is_empty()).then_some(tangle));
+        }
+        self.settle_requests(scope.context.get_store_mut());
+        let Some(gateway) = scope.gateway.get_trusted_connection() else { return };
         if self.gateway != Some(gateway) {
             *self = Self { gateway: Some(gateway), ..Self::load(scope.context.get_store()) };
         }
-        let find_turn = |max_count| {
-            self.queue.iter().position(|(tangle, count)| *count < max_count && scope.subscriptions.is_synced(tangle))
+        while let Some(index) = self.find_turn(scope)
+            && self.send_request(scope, gateway, index)
+        {}
+    }
+
+    /// Returns the index in `queue` of the next tangle to request, if there is room for another request.
+    fn find_turn(&self, scope: &Scope) -> Option<usize> {
+        let open_requests = self.requests.values().filter(|request| !request.is_settled);
+        let max_request_count = if self.is_serial { 1 } else { MAX_OPEN_REQUESTS };
+        if open_requests.clone().count() >= max_request_count
+            || open_requests.map(|request| request.posts.len()).sum::<usize>() >= MAX_OPEN_POSTS
+        {
+            return None;
+        }
+        let is_due = |(tangle, count): &(TangleId, u32), is_retry: bool| {
+            scope.subscriptions.is_synced(tangle)
+                && (is_retry || *count < AWAITED_REQUEST_COUNT)
+                && self.requests.get(tangle).is_none_or(|request| request.is_settled && !is_retry)
         };
-        let find_retry = || find_turn(MAX_REQUEST_COUNT).filter(|_| self.request.is_none());
-        let Some(index) = find_turn(AWAITED_REQUEST_COUNT).or_else(find_retry) else { return };
-        let Some((tangle, request_count)) = self.queue.remove(index) else { return };
+        let may_retry = !self.is_serial || self.requests.is_empty();
+        let find_retry = || self.queue.iter().position(|entry| may_retry && is_due(entry, true));
+        self.queue.iter().position(|entry| is_due(entry, false)).or_else(find_retry)
+    }
+
+    /// Returns false if the request for the entry `index` of `queue` must wait for the disk.
+    fn send_request(&mut self, scope: &mut Scope, gateway: ConnectionId, index: usize) -> bool {
+        let Some((tangle, request_count)) = self.queue.remove(index) else { return false };
         let (store, is_by_name) = (scope.context.get_store_mut(), self.named_tangles.contains(&tangle));
         let carried = is_by_name.then(|| CarriedReceipts::load(store, &tangle));
         let result = self.content.list_frontier(store, tangle).and_then(|frontier| {
@@ -152,10 +193,11 @@ impl Courier {
         });
         if is_by_name && result.as_ref().is_ok_and(|(_, posts, _)| posts.is_empty()) {
             self.remove_tangle(store, tangle);
-            return self.flush(scope);
+            return true;
         }
         if matches!(result, Err(StoreError::Loading { .. })) {
-            return self.queue.insert(index, (tangle, request_count));
+            self.queue.insert(index, (tangle, request_count));
+            return false;
         }
         let engine = &scope.context.engine;
         let mut channels = engine.list_channels(&tangle).into_iter();
@@ -167,9 +209,8 @@ impl Courier {
             super::authentication::check_read("read a feed's heads", result).unwrap_or_default();
         let message = ControlMessage::ReceiptRequest(posts.iter().map(|&(post, _)| (tangle, post)).collect());
         send_control_message(scope.io, gateway, &message);
-        self.content = ContentCache::default();
-        self.request = Some(Request {
-            tangle,
+        self.content.0.retain(|(other, _), _| *other != tangle && self.requests.contains_key(other));
+        let request = Request {
             entry_count,
             posts: posts.into_iter().collect(),
             required_posts,
@@ -177,44 +218,64 @@ impl Courier {
             is_by_name,
             is_delivered: !is_uploading,
             answers: BTreeMap::new(),
+            send_time: scope.now.monotonic,
             deadline: scope.now.monotonic + REQUEST_TIMEOUT,
-        });
+        };
+        self.requests.insert(tangle, request);
+        true
     }
 
-    /// Ends the wait for the present request once two relays have confirmed each post whose content this device has.
-    fn settle_request(&mut self, store: &mut Store) {
-        let Some(request) = self.request.as_mut().filter(|request| !request.is_settled) else { return };
-        let Request { tangle, entry_count, ref posts, ref answers, .. } = *request;
-        request.is_settled = answers.len() >= REQUIRED_RECEIPT_COUNT
-            && store.get_committed_log(&tangle).len() == entry_count
-            && posts.iter().all(|(post, &index)| {
-                answers.values().filter(|posts| posts.contains(post)).count() >= REQUIRED_RECEIPT_COUNT
-                    || matches!(self.content.has_content(store, tangle, index), Ok(false))
-            });
-        if request.is_settled
-            && let Some((_, request_count)) = self.queue.iter_mut().find(|(other, _)| *other == tangle)
-        {
-            *request_count = AWAITED_REQUEST_COUNT.max(*request_count);
+    /// Ends the wait for each request in which two relays have confirmed every post that can get a receipt. An erased
+    /// post gets one for its header.
+    fn settle_requests(&mut self, store: &mut Store) {
+        for (&tangle, request) in self.requests.iter_mut().filter(|(_, request)| !request.is_settled) {
+            let Request { entry_count, ref posts, ref answers, .. } = *request;
+            request.is_settled = answers.len() >= REQUIRED_RECEIPT_COUNT
+                && store.get_committed_log(&tangle).len() == entry_count
+                && posts.iter().all(|(post, &index)| {
+                    answers.values().filter(|posts| posts.contains(post)).count() >= REQUIRED_RECEIPT_COUNT
+                        || matches!(self.content.has_content(store, tangle, index), Ok(false))
+                            && matches!(store.is_entry_banned(&tangle, index), Ok(false))
+                });
+            if request.is_settled
+                && let Some((_, request_count)) = self.queue.iter_mut().find(|(other, _)| *other == tangle)
+            {
+                *request_count = AWAITED_REQUEST_COUNT.max(*request_count);
+            }
         }
     }
 
-    /// Returns the tangle of the present request, if `receipt` answers it.
-    pub fn find_requested_tangle(&self, receipt: &Receipt) -> Option<TangleId> {
-        let request = self.request.as_ref()?;
-        let is_subset = receipt.get_named_posts().iter().all(|post| request.posts.contains_key(post));
-        let is_answer = is_subset
-            && (request.required_posts.iter().all(|post| receipt.get_named_posts().contains(post))
+    /// Returns the tangle of the request that `receipt` answers. A receipt for several tangles answers none.
+    pub fn match_receipt(&mut self, now: Duration, receipt: &Receipt) -> Option<TangleId> {
+        let posts = receipt.get_named_posts();
+        let mut matches =
+            self.requests.iter().filter(|(_, request)| posts.iter().any(|post| request.posts.contains_key(post)));
+        let (&tangle, request) = matches.next()?;
+        if matches.next().is_some() {
+            self.is_serial = true;
+            for (tangle, _) in std::mem::take(&mut self.requests) {
+                let entry = self.queue.iter_mut().find(|(other, _)| *other == tangle);
+                entry.into_iter().for_each(|(_, request_count)| *request_count = request_count.saturating_sub(1));
+            }
+            return None;
+        }
+        let is_answer = posts.iter().all(|post| request.posts.contains_key(post))
+            && (request.required_posts.iter().all(|post| posts.contains(post))
                 || receipt.verify_coverage() == Some(Coverage::NamedPosts));
-        is_answer.then_some(request.tangle)
+        // On a slow link, the answers to the requests that followed this one are behind it.
+        let send_time = request.send_time;
+        let later_requests =
+            self.requests.iter_mut().filter(|entry| *entry.0 != tangle && entry.1.send_time >= send_time);
+        later_requests.for_each(|(_, request)| request.deadline = now + REQUEST_TIMEOUT);
+        is_answer.then_some(tangle)
     }
 
-    /// Counts a verified `receipt` for the present request.
-    pub fn record_answer(&mut self, store: &mut Store, receipt: &Receipt, coverage: Coverage) {
-        let Some(request) = &mut self.request else { return };
-        let tangle = request.tangle;
+    /// Counts a verified `receipt` for the request of `tangle`.
+    pub fn record_answer(&mut self, store: &mut Store, tangle: TangleId, receipt: &Receipt, coverage: Coverage) {
+        let Some(request) = self.requests.get_mut(&tangle) else { return };
         if !request.is_by_name && coverage != Coverage::CausalPast {
             self.named_tangles.insert(tangle);
-            self.request = None;
+            self.requests.remove(&tangle);
             return;
         }
         request.answers.entry(receipt.relay_key).or_default().extend(receipt.get_named_posts());
@@ -231,17 +292,23 @@ impl Courier {
         CARRIED_TANGLES.delete(store, &tangle.0);
         self.queue.retain(|(other, _)| *other != tangle);
         self.named_tangles.remove(&tangle);
-        self.request = None;
+        self.postponed_tangles.remove(&tangle);
+        self.requests.remove(&tangle);
+    }
+}
+
+fn store_tangle(store: &mut Store, tangle: &TangleId) {
+    if CARRIED_TANGLES.get(store, &tangle.0).is_none() {
+        CARRIED_TANGLES.put(store, &tangle.0, &true);
     }
 }
 
 impl DeviceNode {
     /// Tells whether the relays have yet to answer the first requests for the receipts that this device carries to its peers.
     pub fn is_fetching_carried_receipts(&self) -> bool {
-        let Courier { queue, request, .. } = &self.peers.courier;
+        let Courier { queue, requests, .. } = &self.peers.courier;
         queue.iter().any(|(tangle, request_count)| {
-            let open_count =
-                u32::from(request.as_ref().is_some_and(|request| request.tangle == *tangle && !request.is_settled));
+            let open_count = u32::from(requests.get(tangle).is_some_and(|request| !request.is_settled));
             self.subscriptions.is_synced(tangle) && *request_count < AWAITED_REQUEST_COUNT + open_count
         })
     }

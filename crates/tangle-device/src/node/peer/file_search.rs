@@ -15,6 +15,7 @@ use tangle_store::{Store, StoreError};
 use tangle_sync::{ConnectionId, Time};
 
 use super::live::LivePeer;
+use super::neighbors::DeclineBackoff;
 use super::reports::Report;
 use super::selection::ChannelState;
 use super::{Mode, Peers, Scope};
@@ -45,6 +46,8 @@ pub(super) struct FileSearch {
     next_dial_time: Duration,
     /// When each neighbor's fetch ended. It is asked again after its next probe.
     answer_times: BTreeMap<PublicKey, Duration>,
+    /// The neighbors that have declined this device. They are asked again, since they may lack only its grant.
+    declines: BTreeMap<PublicKey, DeclineBackoff>,
     /// The peers whose channels the search needs.
     pub sources: Vec<PublicKey>,
 }
@@ -118,10 +121,12 @@ impl FileSearch {
     }
 }
 
-/// Tells whether the channel of `tangle` has finished its fetch, or will make none.
-fn has_answered(scope: &Scope, live: &LivePeer, tangle: &TangleId, backlog_time: Duration) -> bool {
-    let state = live.get_channel_state(scope.now.monotonic, tangle, backlog_time).0;
-    matches!(state, ChannelState::Forwarding | ChannelState::Declined) && !is_fetching(scope, live, tangle)
+/// Tells whether the peer has committed the posts that the channel of `tangle` had for it, which may include a grant.
+fn has_committed_upload(scope: &Scope, live: &LivePeer, tangle: &TangleId) -> bool {
+    let offsets = live.channels.get(tangle).and_then(|channel| scope.context.engine.get_stream_offsets(channel.id));
+    offsets
+        .filter(|offsets| offsets.has_commit_acks && offsets.has_sent_log)
+        .is_none_or(|offsets| offsets.acknowledged_bytes == offsets.sent_bytes)
 }
 
 fn is_fetching(scope: &Scope, live: &LivePeer, tangle: &TangleId) -> bool {
@@ -163,6 +168,7 @@ impl Peers {
             if search.requests.is_empty() && search.missing_text.is_none() {
                 search.sources.clear();
                 search.answer_times.clear();
+                search.declines.clear();
             } else {
                 self.select_sources(scope, tangle);
             }
@@ -178,6 +184,8 @@ impl Peers {
         }));
         let (previous_sources, mut candidates, mut is_waiting) =
             (std::mem::take(&mut search.sources), Vec::new(), false);
+        let mut retry_times = Vec::new();
+        search.declines.retain(|key, _| self.overlay.neighbors.0.contains_key(key));
         for (&key, neighbor) in &mut self.overlay.neighbors.0 {
             let is_due = now >= search.progress_time + PROGRESS_TIMEOUT * if search.is_author(&key) { 1 } else { 2 };
             let is_beyond_limit = search.requests.is_empty()
@@ -192,9 +200,27 @@ impl Peers {
             {
                 continue;
             }
+            let state =
+                live_peers.get(&key).map(|live| live.get_channel_state(now, &tangle, tree.ingest.backlog_time).0);
+            let decline = search.declines.get(&key).map(|decline| decline.retry_time);
+            if let Some(time) = decline.filter(|time| now < *time && state != Some(ChannelState::Forwarding)) {
+                retry_times.push(time);
+                continue;
+            }
             match (live_peers.get(&key), options.get(&key).filter(|option| option.return_time.is_some())) {
-                (Some(live), _) if has_answered(scope, live, &tangle, tree.ingest.backlog_time) => {
+                (Some(live), _) if state == Some(ChannelState::Forwarding) && !is_fetching(scope, live, &tangle) => {
                     search.answer_times.insert(key, now);
+                    search.declines.remove(&key);
+                    continue;
+                }
+                (Some(live), _)
+                    if state == Some(ChannelState::Declined)
+                        && !is_fetching(scope, live, &tangle)
+                        && has_committed_upload(scope, live, &tangle) =>
+                {
+                    let decline = search.declines.entry(key).or_default();
+                    decline.record_state(now, ChannelState::Declined);
+                    retry_times.push(decline.retry_time);
                     continue;
                 }
                 (Some(live), _) if is_due || previous_sources.contains(&key) || live.channels.contains_key(&tangle) => {
@@ -218,6 +244,7 @@ impl Peers {
         if is_waiting || now < search.progress_time + 2 * PROGRESS_TIMEOUT {
             self.overlay.schedule_update(now + CHECK_INTERVAL);
         }
+        retry_times.into_iter().for_each(|time| self.overlay.schedule_update(time));
         self.forward_file_requests(scope, tangle);
     }
 

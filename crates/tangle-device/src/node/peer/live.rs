@@ -10,15 +10,17 @@ use std::time::Duration;
 use rand::Rng;
 use tangle_core::{PublicKey, TangleId};
 use tangle_store::Store;
-use tangle_sync::{Access, ChannelId, CloseReason, ConnectionId, Engine, EngineEvent, Reader, Salt, Time};
+use tangle_sync::{Access, ChannelId, CloseReason, ConnectionId, Engine, EngineEvent, LinkOffsets, Reader, Salt, Time};
 
 use super::authentication::check_access;
+use super::exchange::ChannelTarget;
 use super::flooding::Flooding;
 use super::selection::{ChannelState, Purpose};
 use super::standby::Standby;
 use super::{HANDSHAKE_TIMEOUT, Mode, Peer, PeerMessage, Peers, Scope, send_peer_message};
 use crate::limits::{DORMANT_PEER_KEEPALIVE, LIVE_PEER_KEEPALIVE};
 use crate::node::take_due_timer;
+use crate::node::transfer::LinkProgress;
 
 pub(super) type Tag = [u8; 8];
 
@@ -54,8 +56,9 @@ pub(super) struct LivePeer {
     /// The feed list's generation when this end last sent its tags.
     sent_generation: Option<u64>,
     pub channels: BTreeMap<TangleId, LiveChannel>,
-    /// The channel of each tangle on which an `Unsaved` report awaits the peer's `Committed`.
-    pending_commits: BTreeMap<TangleId, ChannelId>,
+    /// The value at the last flush.
+    pub link_offsets: LinkOffsets,
+    pub link_progress: LinkProgress,
     /// Whether selected tangles lack a channel until [`Peers::resume_connection`].
     pub has_deferred_channels: bool,
     pub refresh_time: Option<Duration>,
@@ -80,17 +83,25 @@ pub(super) struct LiveChannel {
     /// False while the first read check is parked.
     is_checked: bool,
     pub flooding: Flooding,
+    /// Whether an `Unsaved` report awaits the peer's `Committed`.
+    pub is_commit_pending: bool,
+    pub target: Option<Box<ChannelTarget>>,
 }
 
 impl LiveChannel {
-    fn is_transferring(&self, engine: &Engine, is_commit_pending: bool) -> bool {
-        // Only the accepting end acknowledges every commit.
-        let offsets = engine.get_stream_offsets(self.id).filter(|_| self.id.is_opener);
-        let is_unacknowledged = offsets.is_some_and(|offsets| offsets.acknowledged_bytes < offsets.sent_bytes);
-        matches!(self.access, None | Some(Access::Full))
-            && !engine.is_refusing_uploads(self.id)
-            && (engine.is_transferring_posts(self.id)
-                || self.is_peer_reader && (is_commit_pending || is_unacknowledged))
+    /// Tells whether neither end has declined the channel's posts.
+    pub fn is_usable(&self, engine: &Engine) -> bool {
+        matches!(self.access, None | Some(Access::Full)) && !engine.is_refusing_uploads(self.id)
+    }
+
+    /// The overlay replaces a peer that leaves, so a channel may still be opening when the next one leaves.
+    fn has_long_transfer(&self, engine: &Engine) -> bool {
+        engine.get_stream_offsets(self.id).filter(|_| self.is_usable(engine)).is_some_and(|offsets| {
+            (!offsets.is_synced || offsets.is_receiving_posts)
+                && offsets.sent_bytes + offsets.committed_bytes > MAX_LIVE_TRANSFER_BYTES
+                || (offsets.has_commit_acks || self.is_commit_pending)
+                    && offsets.sent_bytes > offsets.acknowledged_bytes + MAX_LIVE_TRANSFER_BYTES
+        })
     }
 }
 
@@ -104,16 +115,8 @@ pub(super) struct Interruptions {
 
 impl Interruptions {
     pub fn record_transfers(&mut self, engine: &Engine, key: PublicKey, live: &LivePeer) {
-        // The overlay replaces a peer that leaves, so a channel may still be opening when the next one leaves.
-        let is_cut_short = |tangle: &TangleId| {
-            let id = live.channels[tangle].id;
-            engine.get_stream_offsets(id).is_some_and(|offsets| {
-                engine.is_transferring_posts(id)
-                    && offsets.sent_bytes + offsets.committed_bytes > MAX_LIVE_TRANSFER_BYTES
-                    || offsets.sent_bytes > offsets.acknowledged_bytes + MAX_LIVE_TRANSFER_BYTES
-            })
-        };
-        for tangle in live.list_transfers(engine).filter(is_cut_short) {
+        let channels = live.channels.iter().filter(|_| !live.is_peer_stalled);
+        for (&tangle, _) in channels.filter(|(_, channel)| channel.has_long_transfer(engine)) {
             self.total_count += 1;
             self.tangles.insert(tangle, (key, self.total_count));
         }
@@ -135,7 +138,15 @@ impl LivePeer {
         let (is_peer_reader, is_checked) = (result == Some(true), result.is_some());
         self.channels.insert(
             tangle,
-            LiveChannel { id, access: None, is_peer_reader, is_checked, flooding: Flooding::default() },
+            LiveChannel {
+                id,
+                access: None,
+                is_peer_reader,
+                is_checked,
+                flooding: Flooding::default(),
+                is_commit_pending: false,
+                target: None,
+            },
         );
     }
 
@@ -171,14 +182,6 @@ impl LivePeer {
         self.tree_tangles.contains(tangle) && self.channels.get(tangle).is_some_and(is_open)
     }
 
-    /// Lists the tangles with an unfinished transfer, and none if the peer has reported a stalled disk.
-    fn list_transfers(&self, engine: &Engine) -> impl Iterator<Item = TangleId> {
-        self.channels.iter().filter_map(move |(tangle, channel)| {
-            let is_commit_pending = self.pending_commits.get(tangle) == Some(&channel.id);
-            (!self.is_peer_stalled && channel.is_transferring(engine, is_commit_pending)).then_some(*tangle)
-        })
-    }
-
     pub fn has_tree_edge(&self) -> bool {
         !self.tree_tangles.is_empty()
     }
@@ -193,6 +196,7 @@ impl LivePeer {
         };
         let Some(channel) = self.channels.get_mut(&tangle).filter(|channel| channel.id == id) else { return false };
         channel.access = access;
+        channel.target.iter_mut().for_each(|target| target.is_downloading = false);
         if access.is_none() {
             self.channels.remove(&tangle);
             self.refresh_time.get_or_insert(now.monotonic + REOPEN_DELAY);
@@ -218,24 +222,15 @@ impl LivePeer {
 }
 
 impl Peers {
-    /// Tells whether a live connection has an unfinished transfer, except to a peer that has reported a stalled disk.
-    pub fn has_live_transfer(&self, engine: &Engine) -> bool {
-        self.connections.values().any(|peer| match &peer.mode {
-            Mode::Live(live) => live.list_transfers(engine).next().is_some(),
-            _ => false,
-        })
-    }
-
     pub fn get_interruption_number(&self) -> u64 {
         self.interruptions.tangles.values().map(|(_, number)| *number).max().unwrap_or(0)
     }
 
     pub(super) fn set_commit_pending(&mut self, id: ChannelId, tangle: &TangleId, is_pending: bool) {
-        if let Some(Peer { mode: Mode::Live(live), .. }) = self.connections.get_mut(&id.connection) {
-            match is_pending {
-                true => live.pending_commits.insert(*tangle, id),
-                false => live.pending_commits.remove(tangle),
-            };
+        if let Some(Peer { mode: Mode::Live(live), .. }) = self.connections.get_mut(&id.connection)
+            && let Some(channel) = live.channels.get_mut(tangle).filter(|channel| channel.id == id)
+        {
+            channel.is_commit_pending = is_pending;
         }
     }
 
@@ -315,6 +310,7 @@ impl Peers {
         let Some(Mode::Live(live)) = self.connections.get_mut(&connection).map(|peer| &mut peer.mode) else {
             return;
         };
+        live.link_offsets = scope.io.get_link_offsets(connection);
         if live.sent_generation != Some(scope.feed_list.generation) {
             live.refresh_time.get_or_insert(scope.now.monotonic + CHANGE_DELAY);
         }

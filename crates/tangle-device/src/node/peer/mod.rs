@@ -14,6 +14,7 @@ mod connection_limit;
 mod courier;
 mod direct;
 mod dormancy;
+mod exchange;
 mod feed_search;
 mod file_search;
 mod flooding;
@@ -163,6 +164,9 @@ pub(super) struct Peers {
     syncs: direct::DirectSyncs,
     write_monitor: write_stalls::WriteMonitor,
     interruptions: live::Interruptions,
+    exchange: exchange::Exchange,
+    /// When a connection last failed for its protocol version, and the error.
+    pub version_mismatch: Option<(Duration, String)>,
     token: Token,
     is_dormant: bool,
     pub listen_addresses: Vec<String>,
@@ -212,7 +216,9 @@ impl Peers {
             syncs: Default::default(),
             write_monitor: Default::default(),
             interruptions: Default::default(),
+            exchange: Default::default(),
             token: std::array::from_fn(|index| hash[index]),
+            version_mismatch: None,
             is_dormant: false,
             listen_addresses,
         }
@@ -295,6 +301,7 @@ impl Peers {
             self.interruptions.record_transfers(&scope.context.engine, *key, live);
         }
         scope.context.engine.remove_connection(connection);
+        self.courier.handle_closed(scope.context.get_store_mut(), connection);
         let peer = self.connections.remove(&connection);
         self.events.extend(peer.as_ref().and_then(Peer::get_checked_identity).map(PeerEvent::KeyCheckChanged));
         self.addresses.handle_closed(scope.now, connection, peer.as_ref().map(|peer| peer.key));
@@ -335,6 +342,9 @@ impl Peers {
         self.report_committed_files(scope);
         self.report_write_stall(scope);
         self.report_relay_loss(scope);
+        for channel in self.exchange.due_requests.drain(..) {
+            tangle_sync::send_channel_message(scope.io, channel, &ChannelMessage::SyncedRequest);
+        }
         for connection in self.connections.keys().copied().collect::<Vec<_>>() {
             self.advance_key_check(scope, connection);
             let Some(peer) = self.connections.get_mut(&connection) else { continue };

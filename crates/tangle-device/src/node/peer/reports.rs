@@ -134,14 +134,16 @@ impl Peers {
         }
     }
 
-    /// Carries receipts for the posts that `source` has committed to `tangle`, if it is a peer that may have no relay.
-    /// Such a peer reports only its own posts as unsaved, and not those that it passes on.
+    /// Carries receipts for the posts that `source` has committed to `tangle`, if it is a peer.
+    /// A peer reports only its own posts as unsaved, and not those that it passes on.
     pub fn carry_forwarded_posts(&mut self, store: &mut Store, tangle: TangleId, source: ChannelId) {
         let Some(peer) = self.connections.get(&source.connection) else { return };
         let tree = self.overlay.trees.get(&tangle);
         let advertisement = tree.and_then(|tree| tree.topology.find_advertisement(peer.key.into()));
         if advertisement.is_none_or(|advertisement| advertisement.uplink == Uplink::Absent) {
             self.courier.add_tangle(store, tangle);
+        } else {
+            self.courier.postpone_tangle(store, tangle, source.connection);
         }
     }
 
@@ -192,6 +194,8 @@ impl Peers {
                 self.send_report(scope, channel, &tangle, Report::Committed(post));
                 if needs_receipts {
                     self.courier.add_tangle(scope.context.get_store_mut(), tangle);
+                } else if scope.gateway.network.is_some() {
+                    self.courier.postpone_tangle(scope.context.get_store_mut(), tangle, channel.connection);
                 }
             }
             Report::Committed(post) => {
@@ -210,10 +214,10 @@ impl Peers {
 
     /// Takes any receipt from the gateway.
     pub fn handle_gateway_receipt(&mut self, scope: &mut Scope, receipt: &Receipt) {
-        if let Some(tangle) = self.courier.find_requested_tangle(receipt)
+        if let Some(tangle) = self.courier.match_receipt(scope.now.monotonic, receipt)
             && let Some(coverage) = self.forward_receipt(scope, tangle, receipt, None)
         {
-            self.courier.record_answer(scope.context.get_store_mut(), receipt, coverage);
+            self.courier.record_answer(scope.context.get_store_mut(), tangle, receipt, coverage);
         }
     }
 

@@ -158,6 +158,11 @@ impl Store {
         Ok(state.is_some_and(|state| !state.is_withheld && state.list_missing_slices(None).is_empty()))
     }
 
+    /// Tells whether a deletion or a removal has erased entry `index`.
+    pub fn is_entry_banned(&mut self, tangle: &TangleId, index: u32) -> Result<bool> {
+        Ok(self.read_state(tangle, index)?.is_some_and(|state| state.is_banned()))
+    }
+
     /// Lists, ascending, the slices of entry `index` that are yet to be fetched.
     pub fn list_missing_slices(&mut self, tangle: &TangleId, index: u32) -> Result<Vec<SliceId>> {
         let state = self.read_state(tangle, index)?;

@@ -84,11 +84,11 @@ impl Channel {
     /// Sends one notice and the oldest answer. The caller has repeated the read check.
     pub(super) fn send_body_output(&mut self, context: &mut Context) -> Result {
         self.send_notice(context)?;
-        match self.bodies.answers.requests.front() {
-            None => {}
+        let byte_count = match self.bodies.answers.requests.front() {
+            None => 0,
             Some((PeerRequest::Bodies { posts, includes_retained }, erasures)) => {
                 let entries = self.find_readable_entries(context, posts, erasures)?;
-                self.send_bodies(context, entries, self.get_principal().filter(|_| *includes_retained))?;
+                self.send_bodies(context, entries, self.get_principal().filter(|_| *includes_retained))?
             }
             Some((PeerRequest::Slices { post, slices, includes_retained }, erasures)) => {
                 let reader = (self.get_audience(), self.get_principal().filter(|_| *includes_retained));
@@ -109,11 +109,19 @@ impl Channel {
                         )?,
                         None => SliceAnswer::default(),
                     };
-                let slices = slices.iter().map(|slice| &slice.encoded()[..]).collect();
+                let slices = Vec::from_iter(slices.iter().map(|slice| &slice.encoded()[..]));
+                let byte_count = slices.iter().map(|slice| slice.len()).sum();
                 self.send_message(context, &ChannelMessage::Parts { next_available, slices });
+                byte_count
             }
-        }
+        };
         self.bodies.answers.requests.pop_front();
+        self.bodies.content_bytes += byte_count as u64;
+        let is_between_devices = self.delivery == Delivery::Direct && self.reader != Reader::Relay;
+        if byte_count > 0 && self.bodies.answers.requests.is_empty() && is_between_devices {
+            // No message acknowledges an answer, and the transfer has not ended before the peer has it.
+            self.await_peer_reaction(context);
+        }
         Ok(())
     }
 
@@ -136,12 +144,13 @@ impl Channel {
         Ok(())
     }
 
+    /// Returns the size of the bodies.
     fn send_bodies(
         &self,
         context: &mut Context,
         entries: Vec<Option<u32>>,
         retained_for: Option<&Principal>,
-    ) -> Result {
+    ) -> Result<usize> {
         let mut indexes = Vec::from_iter(entries.iter().flatten().copied());
         indexes.sort_unstable();
         indexes.dedup();
@@ -156,7 +165,7 @@ impl Channel {
         let answer =
             Vec::from_iter(entries.into_iter().map(|index| bodies.remove(&index?)).map(Option::unwrap_or_default));
         self.send_message(context, &ChannelMessage::Bodies(answer.iter().map(|body| &body[..]).collect()));
-        Ok(())
+        Ok(answer.iter().map(|body| body.len()).sum())
     }
 
     pub(super) fn get_principal(&self) -> Option<&Principal> {

@@ -26,6 +26,8 @@ pub(super) struct Bodies {
     pub answers: Answers,
     /// At both ends: whether the acceptor has announced a fetch, and not yet its end.
     pub is_fetch_announced: bool,
+    /// See [`StreamOffsets::content_bytes`](crate::StreamOffsets::content_bytes).
+    pub content_bytes: u64,
 }
 
 impl Bodies {
@@ -231,7 +233,8 @@ impl Channel {
             context.connection.answered_request_time = Some(send_time);
         }
         let answer = StoredAnswer { round, urgency, byte_count: supply.count_bytes(), is_release: supply.is_release() };
-        if answer.byte_count > 0 {
+        let byte_count = answer.byte_count;
+        if byte_count > 0 {
             let (store, tangle, uploader, posts) = (&mut *context.store, &self.tangle, &self.reader, &mut Vec::new());
             let mut upload = Upload {
                 channel: self.id,
@@ -249,6 +252,7 @@ impl Channel {
                 Err(refusal) => self.refuse_uploads(context, refusal),
             }
         }
+        self.bodies.content_bytes += byte_count;
         self.record_progress(context);
         Ok(())
     }

@@ -187,6 +187,10 @@ impl Channel {
                 return Err(Violation::MalformedMessage.into());
             }
             ChannelMessage::FinalHeads(ids) => self.final_heads = Some(ids.into()),
+            ChannelMessage::SyncedRequest => {
+                self.sender.postpone_announcement();
+                self.sender.require_announcement();
+            }
             ChannelMessage::Unknown => {}
             ChannelMessage::Open(_)
             | ChannelMessage::ProxiedOpen { .. }

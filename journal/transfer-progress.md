@@ -1,0 +1,40 @@
+# Progress by acknowledgements, toward a fixed target
+
+## The problem
+
+Commands guessed from traffic whether a transfer was advancing and whether it had ended. Each guess had a bug on either side:
+
+| Guess | Too eager | Too reluctant |
+| --- | --- | --- |
+| Bytes written to the socket are progress | | The kernel accepts 128 kB at once, so the last 30 s at 32 kbit/s were a stall |
+| Received posts and every 16 KiB are progress | Live posts kept a stalled `sync` running for ever | |
+| A LAN exchange has ended when traffic beyond 8 KiB a post pauses | `sync` exited 0 with 918 of 1,000 posts delivered | Large live posts made it fail after 60 s |
+
+Four of these bugs were open, and the fixes of the earlier ones had added a netlink client and six thresholds.
+
+## The design
+
+[docs/protocol.md](../docs/protocol.md#progress) has the rule. The device counts rounds and steps, and `advance_wait` in the command line turns
+samples of those into "complete" or "last progress at". Its property test models a log that may grow faster than the receiver takes it, and a receiver that
+may stop. It checks that a wait completes only with everything from its start, stalls only without acknowledgements, and always ends.
+
+## Options
+
+None of the rejected ones was built.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Who acknowledges the bytes of a large frame | The transport, in a frame that earlier releases skip. It serves relays, shards, devices and browsers alike | A control message from the gateway: its node sees only whole frames, and its connections live on other threads. Smaller frames: parts are verified in whole slices |
+| When | Once a second while reads end within frames. It needs no timer, and live posts cause none | Every 4 KiB: each of a relay's 10,000 devices would send more packets |
+| The target of those bytes | 1.25 MiB after each step | The exact offset of the last awaited frame: the engine queues lazily, so that offset is not known when the wait starts |
+| How a command gets its own target | It waits for the present round and the next | A target for each caller: the daemon would keep state for commands that may have died |
+| When LAN rounds advance | When the status is read | At each flush: that visits every channel for each live post |
+| How the accepting device learns of commits | The opener sends `Ack`s too, under a feature bit | A report that names the heads: there can be 2,000 |
+
+## What it costs
+
+- A live post to a channel's opener on a LAN causes one more `Ack`.
+- Unrelated traffic that saturates a slow link delays the report of a stall by up to 1.25 MiB, which is 5.5 minutes at 32 kbit/s.
+- The netlink code saw selective acknowledgements, and this does not. A loss that blocks the stream for 15 s is a stall.
+- A relay of 90e0eba8 acknowledges no bytes. Toward one, only a draining send queue shows progress within a frame.
+- `sync` with the relays still ends only when no own post is unsaved, so a program that publishes without a pause can keep it running.
