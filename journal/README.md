@@ -29,6 +29,7 @@ code of its time; [docs/](../docs) describes the present. [bugs/](bugs) has one 
 - [Large stores: a new device, and what grew with the store](large-stores.md)
 - [Posts without their bodies](detached-bodies.md)
 - [Parts and erasure](parts-and-erasure.md)
+- [A restore fetches before it signs](restore-fetches-first.md)
 - [The cost of ingest on a relay](ingest.md)
 
 ## Sync and transport

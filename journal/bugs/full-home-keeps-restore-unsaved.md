@@ -6,7 +6,6 @@
 
 **Cause.** That home answers the content query, which 7edd28b does not have. It cannot commit the deletion, so it offers no retained copy.
 
-**Open.** If it denied the content, the restore would leave the outbox although the text can still return, and only through this device.
-A fix needs a retained copy to be offered without a commit, as for `full_disk_handoff_drops_unseen_deletion`. None was attempted.
+**Fix.** A restore [fetches before it signs](../restore-fetches-first.md). Its home requests the copy on its channels, and the full home serves that without a commit.
 
-**Test.** `tests/cases/erasure/full_home_keeps_restore_unsaved.py`, an expected failure.
+**Test.** `tests/cases/erasure/full_home_keeps_restore_unsaved.py`.

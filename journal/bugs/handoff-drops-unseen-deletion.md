@@ -16,7 +16,7 @@ on, and its drain might never end. An offer from the recipient has the same loop
 
 **Cost.** The handoff of a tangle with changes opens three rounds of channels instead of one, and the sender stores the posts that it
 had missed before it drops them. Not measured. A sender that cannot write skips the fetch, since its drain would otherwise never end.
-That is the known issue `full_disk_handoff_drops_unseen_deletion`, and
-`a_handoff_from_full_disks_keeps_a_post_whose_deletion_only_the_recipients_have` is expected to fail.
+That was `full_disk_handoff_drops_unseen_deletion`. Such a sender now has its recipients request the banned bytes as retained copies, which
+`a_handoff_from_full_disks_keeps_a_post_whose_deletion_only_the_recipients_have` checks.
 
 **Test.** `a_handoff_keeps_a_post_whose_deletion_only_the_recipients_have`, which shows `Missing` without the fix.

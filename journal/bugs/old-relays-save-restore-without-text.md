@@ -15,9 +15,9 @@ two or three real relays of 7edd28b, 8 of 20 restores stayed missing before, and
 **Cost.** Such a restore is saved by a repeated request, up to 1 s after the transfers end. That includes new relays that lack an
 earlier body of the feed.
 
-**Still open,** as `old_relays_save_restore_with_one_copy`. The end of the upload shows only that the serving home has the text. Ignoring
-all such receipts would leave a restore unsaved for good in any feed with a missing body. Marking a new relay's receipt with a claim would
-make older couriers drop it. Receipts that a direct peer carries are applied as before.
+**What stayed open,** as `old_relays_save_restore_with_one_copy`: the end of the upload shows only that the serving home has the text. Ignoring
+all such receipts would leave a restore unsaved for good in any feed with a missing body. Marking a new relay's receipt would make older
+couriers drop it.
 
-**Tests.** `a_saved_restore_has_its_text_with_two_old_relays` imitates the old relays by signing their receipts for `Headers` again for
-`NamedPosts`, and stops the device once the restore counts as saved. `a_saved_restore_has_two_copies_with_two_slow_old_relays` is expected to fail.
+**Now.** Relays from before 90e0eba8 are not supported, and [the status fails](old-relay-counts-without-retained-copy.md) while one is connected. The
+wait and its tests are gone. A network that keeps such relays has the first symptom again.

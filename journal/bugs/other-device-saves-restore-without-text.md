@@ -6,6 +6,7 @@
 
 **Cause.** [The first fix](restored-post-is-saved-without-text.md) relies on the demand for the retained copy, which only the restoring device has.
 
-**Open.** On other devices, the view cannot yet tell such a text from a restored one that is evicted or has not arrived. No fix was attempted.
+**Fix.** A restore [fetches before it signs](../restore-fetches-first.md), so this release signs none without a text. After one by 90e0eba8, a post counts as
+unsaved on each device that still withholds it.
 
-**Test.** `tests/cases/erasure/other_device_saves_restore_without_text.py`, an expected failure.
+**Test.** `tests/cases/erasure/other_device_saves_restore_without_text.py`.

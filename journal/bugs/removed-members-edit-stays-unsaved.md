@@ -1,4 +1,4 @@
-# removed_members_edit_stays_unsaved (open)
+# removed_members_edit_stays_unsaved
 
 **Found by** the simulator, seed 13007857 at 5972cb8.
 
@@ -18,5 +18,7 @@ ignores receipts for `Headers`.
 Accepting the receipts for `Headers` was not tried. It would call an edit saved whose text no relay has, as in
 [an earlier bug](restore-loses-concurrent-edit.md).
 
-**Tests.** `a_removed_members_late_edit_is_saved_after_a_restore_that_it_cannot_read` is the expected failure.
+**Fix.** The home checks the signer, since it can read the restore. It asks for the edit as a retained copy unless that signer is revoked.
+
+**Tests.** `a_removed_members_late_edit_is_saved_after_a_restore_that_it_cannot_read`.
 `a_revoked_keys_restore_releases_no_late_edit_of_a_removed_member` is what the second attempt broke.

@@ -6,6 +6,6 @@
 
 **Cause.** The content query asks only connected relays.
 
-**Open.** Awaiting the others would keep each post that was deleted before its upload unsaved while any relay is down. No fix was attempted.
+**Fix.** A restore [fetches before it signs](../restore-fetches-first.md), so it fails until a holder is reachable. Content queries are gone.
 
-**Test.** `tests/cases/erasure/restore_ignores_unreachable_former_homes.py`, an expected failure.
+**Test.** `tests/cases/erasure/restore_ignores_unreachable_former_homes.py`.

@@ -26,7 +26,8 @@ The feed list now carries each record, at the cost of one more post. Earlier rel
 A revoked key's record is ignored, since it could name honest changes as undone.
 `an_undo_finds_the_change_that_another_device_has_repeated` is the former expected failure.
 
-## Still open: other_admin_misses_repeated_change
+## other_admin_misses_repeated_change
 
-Another person does not read that list, and can undo hidings and removals too. A record in the feed itself was not attempted. The Rust test
-of this name is an expected failure.
+Another person does not read that list, and can undo hidings and removals too. So the record is now in the feed, as a post directly before the
+repeating change. It could not go into the change, which 90e0eba8 would then ignore. The feed list's records are still read.
+`an_undo_finds_the_change_that_another_admin_has_repeated` is the former expected failure.

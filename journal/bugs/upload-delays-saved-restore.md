@@ -1,4 +1,4 @@
-# upload_delays_saved_restore (open)
+# upload_delays_saved_restore
 
 **Found by** a model that tested the fixes of repairs and restores.
 
@@ -6,7 +6,6 @@
 
 **Cause.** [The fix for older relays](old-relays-save-restore-without-text.md) waits for all transfers of the channel, not only for the restore's bytes.
 
-**Open.** That fix stays, since without it restored texts were lost. No narrower wait was attempted. It needs the channel to tell whether the
-relay may still request a given entry.
+**Fix.** That wait is gone, with the support for relays from before 90e0eba8. A restore's receipt counts like any other.
 
-**Test.** `tests/cases/erasure/upload_delays_saved_restore.py`, an expected failure.
+**Test.** `tests/cases/erasure/upload_delays_saved_restore.py`.

@@ -197,6 +197,6 @@ test("deleting a post that no relay has promises no restore", async (context) =>
   await page.getByText("no copy will remain").waitFor();
   await page.getByRole("dialog").getByRole("button", { name: "Delete" }).click();
   await clickPostAction(page, "Deleted by its author", "Restore");
-  await findPost(page, "no copy of it remains").waitFor();
-  assert.equal(await page.locator(".delivery").count(), 0);
+  await page.getByText("so it is not restored").waitFor();
+  await findPost(page, "Deleted by its author").waitFor();
 });

@@ -146,7 +146,7 @@ test("an undo reports the edits that stay and the texts that are missing", async
   await page.locator(".banners").getByRole("button", { name: "Undo them" }).click();
   await clickButton(page, "Undo them");
   const report = await page.getByRole("dialog", { name: "Not everything was undone" }).innerText();
-  assert.match(report, /Edits that stay in effect.*: 1\.[^]*Restored posts.*: 2\./);
+  assert.match(report, /Changes that stay in effect.*: 1\.[^]*Posts that stay erased.*: 2\./);
 });
 
 test("every member's details warn of what a device wrote or edited before its revocation", async (context) => {

@@ -28,7 +28,8 @@ pub use attachment::{
 pub use authorization::{Action, Rejection};
 pub use base32::ParseError;
 pub use change::{
-    Change, ChangeBody, ChangeDenial, ChangeKind, ChangeOutcome, ChangeSigner, ChangedValue, encode_edit, select_winner,
+    Change, ChangeBody, ChangeDenial, ChangeKind, ChangeOutcome, ChangeSigner, ChangedValue, RepetitionBody,
+    encode_edit, select_winner,
 };
 pub use codec::{
     DecodeError, Dictionary, PostDecoder, PostEncoder, UnsupportedPost, decode_posts, encode_posts, encode_slices,
@@ -46,7 +47,7 @@ pub use post::{
     sign_consent, sign_post, verify_consent, verify_post_signature,
 };
 pub use provisional_relay::{PROVISIONAL_ROSTER_VERSION, ProvisionalCertificate};
-pub use receipt::{ContentClaim, Coverage, Receipt};
+pub use receipt::{Coverage, Receipt};
 pub use roster::{NetworkTicket, RelayInfo, Roster, RosterError, SignedRoster};
 pub use serialize::append_serialized;
 pub use ticket::{TicketError, decode_ticket, encode_ticket};

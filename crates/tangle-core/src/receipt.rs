@@ -11,31 +11,9 @@ pub enum Coverage {
     CausalPast,
     /// Only those of the named posts. A relay signs this if it lacks an earlier body, so that a withheld one blocks nobody.
     NamedPosts,
-    /// Only what its [`ContentClaim`]s name. A relay signs this while it lacks bytes that an erasure may have destroyed.
-    /// It counts only on a device that lacks them too.
+    /// None. A relay signs this while it lacks bytes that an erasure may have destroyed. It counts only on a device that
+    /// lacks them too.
     Headers,
-}
-
-/// The number of zero bytes that start the ID of a [`ContentClaim`], and no post's.
-const CLAIM_PREFIX_BYTES: usize = 12;
-
-/// States that a store has bytes of a message or an edit. A receipt for [`Coverage::Headers`] lists it among its IDs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ContentClaim {
-    pub post: PostId,
-    /// Whether it concerns the text and all files, or else only the text.
-    pub includes_files: bool,
-    /// Whether the store withholds any of those bytes, or else serves all of them.
-    pub is_withheld: bool,
-}
-
-impl ContentClaim {
-    pub fn compute_id(&self) -> PostId {
-        let material = [&self.post.0[..], &[self.includes_files.into(), self.is_withheld.into()]].concat();
-        let mut id = blake3::derive_key("tangle v1 content claim", &material);
-        id[..CLAIM_PREFIX_BYTES].fill(0);
-        PostId(id)
-    }
 }
 
 /// States that the relay has durably stored the headers of `post_ids` and their ancestors, and the bodies of its [`Coverage`].
@@ -54,12 +32,6 @@ impl Receipt {
     pub fn sign_with_coverage(post_ids: Vec<PostId>, coverage: Coverage, relay_key: &SecretKey) -> Self {
         let signature = relay_key.sign(&build_message(&post_ids, coverage));
         Self { relay_key: relay_key.public_key(), post_ids, signature }
-    }
-
-    /// Returns `post_ids` without the IDs of [`ContentClaim`]s, which come last.
-    pub fn get_named_posts(&self) -> &[PostId] {
-        let is_claim = |id: &PostId| id.0.starts_with(&[0; CLAIM_PREFIX_BYTES]);
-        &self.post_ids[..self.post_ids.iter().position(is_claim).unwrap_or(self.post_ids.len())]
     }
 
     /// Returns whether `relay_key` signed this receipt. The caller checks that the roster lists it.

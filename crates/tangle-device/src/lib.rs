@@ -28,7 +28,8 @@ pub use handle::{FilePool, mount_file_pool};
 pub use handle::{RepairRequest, create_export_file};
 pub use node::{
     AccessChange, AccessChangeId, AccessReport, AccessWarning, DeviceNode, Enrollment, EnrollmentNode, ImportId,
-    Membership, NodeOptions, PairingGrant, Plaintext, RecoveryRequest, Subjects, SyncId, get_invite_network,
+    Membership, NodeOptions, PairingGrant, Plaintext, RecoveryRequest, RestoreProgress, Subjects, SyncId,
+    get_invite_network,
 };
 pub use node::{Draft, LostAction, RepairReport};
 pub use phrase::RecoveryPhrase;

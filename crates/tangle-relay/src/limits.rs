@@ -251,9 +251,10 @@ pub const ROSTER_SYNC_TIMEOUT: Duration = Duration::from_secs(1);
 pub const STALLED_COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A receipt for headers waits for the transfers of its tangle, but not for a peer that leaves a request unanswered this long.
 pub const RECEIPT_TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long the result of a content query is cached if another relay may have the content, and if none has it.
-pub const CONTENT_FOUND_TTL: Duration = Duration::from_millis(500);
-pub const CONTENT_NOT_FOUND_TTL: Duration = Duration::from_secs(30);
+/// The messages that other relays have requested for restores, and whose reads wait for the disk.
+pub const MAX_PARKED_RETAINED_REQUESTS: usize = 4096;
+/// How long a handoff from a full disk waits for the answer to a `TakeOver`, and how long that answer holds.
+pub const TAKEOVER_TTL: Duration = Duration::from_secs(5);
 /// The status counts no copy whose relay has yet to acknowledge a post that was committed this long ago.
 pub const MAX_COUNTED_COPY_LAG: Duration = Duration::from_millis(500);
 /// A home asks the other homes for their votes on a read if they have not come after this long.

@@ -42,8 +42,6 @@ pub enum StoreEvent {
     BodiesNeeded { tangle: TangleId, indexes: Vec<u32> },
     /// Damage may have destroyed retained bytes of `tangle`. No demand names those, so their holders must offer them again.
     RetainedBytesLost { tangle: TangleId },
-    /// `list_unsaved_restores` has a new restore of `tangle`.
-    RestoreUnsaved { tangle: TangleId },
     /// Everything that was inserted, put or deleted before the barrier was requested is durable.
     BarrierReached { barrier: BarrierId },
     /// The calls on `tangle` that failed with [`StoreError::Loading`](crate::StoreError::Loading) can be repeated.

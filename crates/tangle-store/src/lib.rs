@@ -47,8 +47,8 @@ pub use rows::RowReader;
 pub use salvage::IncompletePost;
 pub use store::Store;
 pub use store::content::{
-    AbsentContent, Audience, ClockReading, MissingBody, PostWithParts, RetainedAnswer, RetainedEntry, SliceAnswer,
-    Supply,
+    Audience, ClockReading, MissingBody, PostWithParts, RetainedAnswer, RetainedEntry, RetainedProgress,
+    RetainedReader, SliceAnswer, Supply,
 };
 pub use store::log_check::{LogCheck, LogReport};
 pub use tree::RowKey;

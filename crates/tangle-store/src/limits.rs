@@ -41,8 +41,3 @@ pub const MAX_UNWRITTEN_GRAPH_BYTES: usize = 1 << 20;
 pub const MAX_CARRIED_SLICE_BYTES: usize = 400 << 10;
 /// How long homes and the author's devices keep the bytes of a deleted or removed post by default.
 pub const DEFAULT_RETENTION: std::time::Duration = std::time::Duration::from_hours(7 * 24);
-
-/// A relay's receipt for a restore has claims for the message and for this many of its newest edits.
-pub const MAX_CLAIMED_EDITS: usize = 1024;
-/// A device checks fewer, since its log may order concurrent edits differently.
-pub const MAX_CHECKED_EDIT_CLAIMS: usize = MAX_CLAIMED_EDITS / 4;

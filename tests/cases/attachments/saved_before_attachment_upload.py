@@ -1,3 +1,4 @@
+# Requires: TANGLE_PREVIOUS_BINARY
 # Racy: the failure depends on timing
 """A post that was once removed is reported as saved although no relay has its file.
 
@@ -17,6 +18,7 @@ import time
 import urllib.parse
 
 from harness import Device, Network, wait_until
+from restores import use_previous_release
 
 
 def send_request(device: Device, method: str, path: str, body: bytes | None = None, headers: dict | None = None):
@@ -31,7 +33,10 @@ def send_request(device: Device, method: str, path: str, body: bytes | None = No
 
 
 with Network(3) as network:
-    owner, author = network.create_person("Owner"), network.create_person("Author")
+    # This release undoes no removal without the file.
+    with use_previous_release():
+        owner = network.create_person("Owner")
+    author = network.create_person("Author")
     feed = owner.create_feed("Garden")
     owner.add_members(feed, [author])
     author.set_online(False)
@@ -45,7 +50,8 @@ with Network(3) as network:
         owner.call("POST", f"/posts/{post_id}/removals")
         wait_until(lambda: not owner.get_status()["unsaved_count"], "the removal is saved")
         owner.call("PUT", f"/posts/{post_id}/visibility", {"is_hidden": False})
-        wait_until(lambda: not owner.get_status()["unsaved_count"], "its undoing is saved")
+        # Its undoing stays unsaved without the file. The text comes from a relay that has the undoing.
+        wait_until(lambda: owner.call("GET", f"/posts/{post_id}")["state"] == "original", "the text is back")
 
     def is_saved() -> bool:
         return author.call("GET", f"/posts/{post_id}")["is_saved"] and not author.get_status()["unsaved_count"]

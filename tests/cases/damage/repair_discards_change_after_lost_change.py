@@ -1,11 +1,11 @@
 # Variants: --visibility
 """`doctor --repair` discards the last restore of a post, although no change is concurrent.
 
-Steps: one device deletes a saved post. Offline, it restores it, deletes it and restores it. Damage destroys both copies of
-the first restore. Run `doctor --repair`.
+Steps: the owner removes an own saved post, which the device retains. Offline, it shows, removes and shows it. Damage
+destroys both copies of the first restore. Run `doctor --repair`.
 Expected: the last change is listed, and repeating it restores the post.
 With the bug: they are discarded without a report, and the post stays deleted.
---visibility hides a member's post, and offline removes it (destroyed) and shows it.
+--visibility hides the post, and offline removes it (destroyed) and shows it.
 --control destroys an unrelated earlier post instead.
 """
 
@@ -23,12 +23,11 @@ with Network(3) as network:
     feed = phone.create_feed("Garden", is_public=True)
     phone.add_members(feed, [member])
     is_visibility = "--visibility" in sys.argv
-    path = "/posts/" + (member if is_visibility else phone).publish_post(feed, "text", wait_saved=True)
+    path = "/posts/" + phone.publish_post(feed, "text", wait_saved=True)
     wait_for_convergence(feed, [phone, member])
-    requests = [("DELETE", path), ("POST", f"{path}/restorations")] * 2
-    if is_visibility:
-        hide, show = (("PUT", f"{path}/visibility", {"is_hidden": is_hidden}) for is_hidden in (True, False))
-        requests = [hide, ("POST", f"{path}/removals"), show]
+    hide, show = (("PUT", f"{path}/visibility", {"is_hidden": is_hidden}) for is_hidden in (True, False))
+    remove = ("POST", f"{path}/removals")
+    requests = [hide, remove, show] if is_visibility else [remove, show] * 2
     phone.call(*requests[0])
     wait_until(lambda: phone.get_status()["unsaved_count"] == 0, "setup: the first change is saved")
     time.sleep(2)
@@ -57,7 +56,7 @@ with Network(3) as network:
     require(member.call("GET", path)["state"] != "original", "setup: no change is destroyed")
     output = run_repair(phone.data_directory)
     kinds = [action["kind"] for action in output["lost_actions"]]
-    require(kinds == ["show" if is_visibility else "restore"], f"the repair reported {output}")
+    require(kinds == ["show"], f"the repair reported {output}")
     phone.call(*requests[-1])
     time.sleep(4)
     states = [device.call("GET", path)["state"] for device in (phone, member)]

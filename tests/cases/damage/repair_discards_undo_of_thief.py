@@ -1,3 +1,4 @@
+# Requires: TANGLE_PREVIOUS_BINARY
 """`doctor --repair` discards the changes that override a revoked device's, so the thief's changes take effect.
 
 Steps: a stolen laptop deletes one post, and is revoked. Offline, the phone publishes a post, restores the deleted one,
@@ -14,6 +15,7 @@ import time
 
 from bad_sector import find_sector, zero_sector
 from harness import Network, require, run_command, wait_for_convergence, wait_until
+from restores import use_previous_release
 
 os.environ.update(TANGLE_LISTEN="127.0.0.1:0", TANGLE_NO_DISCOVERY="true")
 EXPECTED_TEXTS = ["first", "owner's edit"]
@@ -22,7 +24,9 @@ with Network(3) as network:
     phone, member = network.create_person("Owner"), network.create_person("Member")
     feed = phone.create_feed("Garden", is_public=True)
     phone.add_members(feed, [member])
-    laptop = network.link_device(phone)
+    # This release signs no restore offline on a device that has erased the text.
+    with use_previous_release():
+        laptop = network.link_device(phone)
     deleted_id, edited_id = (phone.publish_post(feed, text, wait_saved=True) for text in ("first", "second"))
 
     def read_texts(device):
@@ -50,7 +54,8 @@ with Network(3) as network:
     laptop.call("DELETE", f"/posts/{deleted_id}")
     laptop.call("PATCH", f"/posts/{edited_id}", {"text": "thief's edit"})
     export_path = network.directory / "laptop.tangle"
-    run_command("tangle", "export", export_path, "--data-dir", laptop.data_directory)
+    with use_previous_release():
+        run_command("tangle", "export", export_path, "--data-dir", laptop.data_directory)
     run_command("tangle", "import", export_path, "--data-dir", member.data_directory)
     wait_until(lambda: read_texts(member) == ["", "thief's edit"], "setup: the member has the laptop's changes")
     time.sleep(2)

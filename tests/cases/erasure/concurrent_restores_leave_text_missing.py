@@ -1,7 +1,8 @@
+# Requires: TANGLE_PREVIOUS_BINARY
 """Two concurrent restores leave a saved post without its text on every device.
 
-Steps: Wu's post is saved. Offline, Wu deletes it and undoes that. Meanwhile the owner removes it, undoes that, and
-shows its text again. Wu connects.
+Steps: Wu's post is saved. Offline, Wu's device of the previous release deletes it and undoes that. Meanwhile the
+owner removes it, undoes that, and shows its text again. Wu connects.
 Expected: the post is neither deleted nor removed, so both devices show its text.
 With the bug: both show `missing`, and are current with no unsaved post, until someone repeats a restore.
 --control leaves out the owner's removal and restore.
@@ -12,6 +13,7 @@ import sys
 import time
 
 from harness import Device, Network, require, wait_for_convergence, wait_until
+from restores import use_previous_release
 
 os.environ.update(TANGLE_NO_DISCOVERY="1", TANGLE_LISTEN="127.0.0.1:0")
 
@@ -29,7 +31,9 @@ def wait_until_saved(*devices: Device) -> None:
 
 
 with Network(3) as network:
-    owner, author = (network.create_person(name) for name in ("Owner", "Wu"))
+    owner = network.create_person("Owner")
+    with use_previous_release():
+        author = network.create_person("Wu")
     feed = owner.create_feed("Garden")
     owner.add_members(feed, [author])
     post_id = author.publish_post(feed, "Tomatoes are in", wait_saved=True)

@@ -1,11 +1,10 @@
-# Expected failure: the restore leaves the outbox
 """One home with a full disk keeps a restore in the outbox, and so fails every `tangle sync`, although two homes work.
 
 Steps: 3 relays with `retention_seconds = 2` save a post. The third can then write no more. The author deletes the post,
 and restores it after the other two have erased it.
-Expected: within 20 s, either the third home's text returns, or the restore leaves the outbox as one without a copy.
+Expected: the third home's text returns, and the restore is saved within 20 s.
 With the bug: the post stays `missing` with `unsaved_count` 1, for as long as the disk is full.
---control fills no disk.
+--control fills no disk, so that no copy is left and the restore fails.
 """
 
 import os
@@ -15,6 +14,7 @@ import sys
 import time
 
 from harness import Network, require, wait_until
+from restores import try_restore
 
 
 def has_text(relay, text):
@@ -40,5 +40,7 @@ with Network(3) as network:
     author.call("DELETE", f"/posts/{post_id}")
     time.sleep(15)
     require(not any(has_text(relay, text) for relay in network.relays[:2]), "setup: the text is not erased")
-    author.call("POST", f"/posts/{post_id}/restorations")
+    is_restored = try_restore(author, post_id)
+    require(is_restored != ("--control" in sys.argv), f"is_restored is {is_restored}")
+    require(not is_restored or author.call("GET", f"/posts/{post_id}")["text"] == text, "the text has not returned")
     wait_until(lambda: author.get_status()["unsaved_count"] == 0, "the restore leaves the outbox", 20)

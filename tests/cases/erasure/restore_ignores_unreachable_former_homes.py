@@ -1,10 +1,9 @@
-# Expected failure: the restore had left the outbox
 """A restore leaves the outbox while only unreachable former homes have its text, so the text does not return.
 
 Steps: 3 relays retain a deleted post in each of 40 feeds. The operator adds 4 relays. The old relays stop before the
 new ones start, and the author uploads the logs to the new homes. The author restores the post of a feed with at least two
 new homes, and stops once that feed has no unsaved posts. The old relays start again, and `network status --wait` passes.
-Expected: a new reader gets the text, since the restore stays unsaved until two homes serve it.
+Expected: a new reader gets the text, since the restore fails without it, and succeeds once an old relay runs.
 With the bug: the post is `missing` until the author's device runs again, and for ever after the retention period.
 --control keeps the old relays running.
 """
@@ -15,6 +14,7 @@ import sys
 import time
 
 from harness import Network, require, run_command, wait_until
+from restores import try_restore
 from roster_forks import add_relay, require_success, run_only
 
 with Network(3) as network:
@@ -41,7 +41,10 @@ with Network(3) as network:
     time.sleep(2)
     run_only(network, network.relays if "--control" in sys.argv else new_relays)
     time.sleep(8)
-    author.call("POST", f"{post_path}/restorations")
+    if not try_restore(author, post_ids[feed]):
+        run_only(network, network.relays)
+        require_success(config_directory, "status", "--wait", "30s")
+        require(try_restore(author, post_ids[feed]), "the restore fails although all relays run")
     deadline = time.monotonic() + 15
     while author.get_status()["unsaved_count"] and time.monotonic() < deadline:
         time.sleep(0.05)

@@ -10,6 +10,7 @@ With the bug: the answer has the state `missing`.
 import json
 import os
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import Network, require, run_command, wait_until
@@ -29,7 +30,8 @@ with Network(3) as network, ThreadPoolExecutor() as executor:
     if not IS_CONTROL:
         gateway.pause()
     restoration = executor.submit(author.call, "POST", f"/posts/{post_id}/restorations")
-    wait_until(lambda: author.call("GET", f"/posts/{post_id}")["state"] != "deleted", "setup: the restore is shown")
+    time.sleep(0.5)
+    require(IS_CONTROL or not restoration.done(), "setup: the restore has not waited for the paused relay")
     if not IS_CONTROL:
         gateway.kill()
     post = restoration.result()

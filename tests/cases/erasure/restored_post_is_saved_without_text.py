@@ -1,4 +1,4 @@
-"""A restored post is not called saved while no device or relay has its text or its file.
+"""A post is not restored, and so not called saved, while no device or relay has its text or its file.
 
 Steps: an offline device publishes a post with a file, deletes it, goes online and restores it.
 `--control` publishes online and waits until the post is saved, so the homes retain its bytes.
@@ -9,6 +9,7 @@ import sys
 import time
 
 from harness import Network, require, run_command, wait_until
+from restores import try_restore
 
 is_control = "--control" in sys.argv
 with Network(3) as network:
@@ -23,9 +24,9 @@ with Network(3) as network:
     author.call("DELETE", f"/posts/{post_id}")
     author.set_online(True)
     wait_until(lambda: author.get_status()["unsaved_count"] == 0, "the deletion is saved")
-    author.call("POST", f"/posts/{post_id}/restorations")
+    require(try_restore(author, post_id) == is_control, "the restore must succeed exactly if a copy is left")
     time.sleep(5)
     post = author.call("GET", f"/posts/{post_id}")
     summary = {field: post.get(field) for field in ("state", "is_saved", "receipt_count")}
     require(not is_control or post["is_saved"], f"the control's post is not saved: {summary}")
-    require(post["state"] == "original" or not post["is_saved"], f"a post without any copy is saved: {summary}")
+    require(post["state"] == ("original" if is_control else "deleted"), f"the post has a wrong state: {summary}")

@@ -1,4 +1,3 @@
-# Expected failure: retains the text of 2 restored posts
 """A stolen device destroys every copy of saved posts if nobody revokes it within the retention period.
 
 Steps, with 3 relays and a retention period of 4 s instead of 7 days on relays and devices:

@@ -1,3 +1,4 @@
+# Requires: TANGLE_PREVIOUS_BINARY
 # Variants: --file
 """A revoked device's restore publishes a deleted text and file that this device does not have.
 
@@ -20,6 +21,7 @@ import time
 import urllib.parse
 
 from harness import Device, Network, wait_for_convergence, wait_until
+from restores import use_previous_release
 
 os.environ.update(TANGLE_NO_DISCOVERY="true", TANGLE_LISTEN="127.0.0.1:0")
 
@@ -37,7 +39,9 @@ is_file_case = "--file" in sys.argv and not is_control
 
 with Network(3) as network:
     owner, phone, member = (network.create_person(name) for name in ("Owner", "Author", "Member"))
-    laptop = network.link_device(phone)
+    # This release signs no restore without the bytes.
+    with use_previous_release():
+        laptop = network.link_device(phone)
     feed = owner.create_feed("Garden")
     owner.add_members(feed, [phone, member])
     content = os.urandom(100_000)

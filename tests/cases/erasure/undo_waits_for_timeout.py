@@ -5,18 +5,19 @@ Steps:
 1. A device without a network publishes a post, deletes it, and runs `delete --undo`.
 2. A device in the background, whose 3 relays have stopped, does the same.
 
-Expected: each command returns within 1 s, since no transfer is in progress.
+Expected: each command fails within 1 s, since no transfer is in progress.
 With the bug: 2.0 s and 30.0 s, which are LOCAL_RESTORE_TIMEOUT and RESTORE_TIMEOUT.
 --control publishes in another feed 0.3 s into each wait. That unrelated change ends the wait, which shows a lost
 wake-up.
 """
 
 import os
+import subprocess
 import sys
 import threading
 import time
 
-from harness import Device, Network, require, run_command
+from harness import Device, Network, find_binary, require, run_command
 
 os.environ.update(TANGLE_LISTEN="127.0.0.1:0", TANGLE_NO_DISCOVERY="true")
 
@@ -29,8 +30,10 @@ def measure_undo(device: Device) -> float:
     if "--control" in sys.argv:
         threading.Timer(0.3, device.publish_post, (other_feed, "unrelated")).start()
     start = time.monotonic()
-    run_command("tangle", "delete", post_id, "--undo", "--data-dir", device.data_directory)
+    command = [find_binary("tangle"), "delete", post_id, "--undo", "--data-dir", device.data_directory]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=60)
     elapsed_s = time.monotonic() - start
+    require(result.returncode != 0 and "is not restored" in result.stderr, f"unexpected result: {result}")
     time.sleep(0.5)
     return round(elapsed_s, 2)
 

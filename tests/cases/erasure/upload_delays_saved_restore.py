@@ -1,5 +1,4 @@
 # Requires: root
-# Expected failure: the restore is saved
 """A restore stays unsaved during the whole upload of an unrelated file, although the homes serve its text.
 
 Steps: delete a saved post. Over a link of 5 Mbit/s, post a file of 25 MiB, and restore the first post.
@@ -35,7 +34,6 @@ with Network(3, host=RELAY_HOST) as network, link.enter_device_namespace():
         path.write_bytes(os.urandom(25 << 20))
         run_command("tangle", "post", feed, "video", "--attach", path, "--data-dir", author.data_directory)
         time.sleep(1)
-    # The call waits up to 30 s for the transfers of the feed.
     ThreadPoolExecutor().submit(author.call, "POST", f"{route}/restorations")
     wait_until(lambda: reader.call("GET", route)["text"] == "text", "setup: the reader has the restored text")
     print(f"saved after {wait_until(lambda: author.call('GET', route)['is_saved'], 'the restore is saved'):.1f} s")

@@ -1,4 +1,4 @@
-# Requires: strace
+# Requires: strace TANGLE_PREVIOUS_BINARY
 """After a crash, a text that an event showed as `missing` arrives without a `post_update`.
 
 Steps: Zhao's device gets the restore of a deleted post before its text. Its disk writes take 200 ms (strace). Its
@@ -19,6 +19,7 @@ import time
 import urllib.parse
 
 from harness import Device, Network, require, wait_for_convergence
+from restores import use_previous_release
 
 IS_CONTROL = "--control" in sys.argv
 os.environ.update(TANGLE_NO_DISCOVERY="1", TANGLE_LISTEN="127.0.0.1:0")
@@ -45,7 +46,10 @@ def read_events(device: Device, query: str, idle_timeout: float = 2) -> list[dic
 
 def main() -> None:
     with Network(3) as network:
-        author, reader = network.create_person("Wu"), network.create_person("Zhao")
+        # This release signs no restore without the text.
+        with use_previous_release():
+            author = network.create_person("Wu")
+        reader = network.create_person("Zhao")
         feed = author.create_feed("Garden")
         author.add_members(feed, [reader])
         post_id = author.publish_post(feed, "x" * 300, wait_saved=True)

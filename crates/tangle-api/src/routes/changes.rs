@@ -45,21 +45,15 @@ pub async fn list_revoked_changes(
     Ok(Json(RevokedChangeList { changes: convert_all(changes), earlier_change_count, unsynced_feeds }))
 }
 
-/// Undoes changes by signing new ones: all of them or none, except the edits whose earlier texts are gone.
+/// Undoes changes by signing new ones: all of them or none, except those whose earlier texts or files are unreachable.
 #[utoipa::path(post, path = "/v1/reversals", request_body = ReversalRequest, responses((status = 200, body = Reversal)))]
 pub async fn undo_changes(caller: Caller, JsonBody(request): JsonBody<ReversalRequest>) -> ApiResult<Json<Reversal>> {
     let ids = request.ids.iter().map(|id| parse_id("ids", id)).collect::<ApiResult<Vec<_>>>()?;
     let report = caller.device.undo_changes(ids).await?;
-    let restored_posts = report.restored_posts;
-    let count_missing = move |node: &mut tangle_device::DeviceNode| {
-        let is_missing = |&(feed, id): &_| Ok(u64::from(node.get_signed_text(feed, id)?.is_none()));
-        restored_posts.iter().map(is_missing).sum()
-    };
-    let missing_text_count = caller.device.read_committed(count_missing).await?;
     Ok(Json(Reversal {
         change_count: report.value_count as u64,
-        missing_text_count,
-        has_remaining_edits: !report.deferred_ids.is_empty(),
+        missing_text_count: report.absent_posts.len() as u64,
+        has_remaining_edits: !report.absent_texts.is_empty(),
         remaining_ids: format_ids(&report.deferred_ids),
     }))
 }

@@ -141,7 +141,7 @@ pub async fn remove_post(caller: Caller, Path(id): Path<String>) -> ApiResult<Js
     erase_post(&caller, id, PostChange::Remove).await
 }
 
-/// Undoes the deletion of an own post. Its `state` is `missing` while no retained copy of its text is reachable.
+/// Undoes the deletion of an own post. It first fetches the text and the files, and fails if no retained copy is reachable.
 #[utoipa::path(post, path = "/v1/posts/{id}/restorations", params(("id" = String, Path)), responses((status = 200, body = Post)))]
 pub async fn restore_post(caller: Caller, Path(id): Path<String>) -> ApiResult<Json<Post>> {
     change_post(&caller, id, PostChange::Restore).await

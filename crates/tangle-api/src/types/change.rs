@@ -70,11 +70,11 @@ pub struct ReversalRequest {
 pub struct Reversal {
     /// The new changes that were signed: one for each text, deletion or visibility that was set back.
     pub change_count: u64,
-    /// The restored posts of whose texts no retained copy was reachable. The device keeps asking for them.
+    /// The posts that stay deleted or removed, because no retained copy was reachable.
     pub missing_text_count: u64,
     /// Whether some of the edits stay in effect, because the device lacks the earlier texts.
     pub has_remaining_edits: bool,
-    /// The IDs of those edits.
+    /// The IDs of those edits, deletions and removals.
     #[serde(default)]
     pub remaining_ids: Vec<String>,
 }

@@ -87,6 +87,7 @@ export const chineseErrors = {
   text_too_large: ({ limit }) => `文字超过了 ${limit} 字节的上限。请分成几条发送。`,
   post_deleted: () => "这条帖子已被删除。请先恢复它。",
   post_removed: () => "管理员已移除该帖子。",
+  no_retained_copy: () => "当前可连接的中继和设备都没有保留该帖子的完整正文和附件，因此未能恢复。",
   attachments_too_large: ({ count_limit }) => `一条帖子最多有 ${count_limit} 个附件，总计不超过 100 MB。`,
   invalid_attachment: () => "附件的文件名或类型无效。",
   unknown_attachment: () => "该帖子没有这个附件。",

@@ -271,9 +271,9 @@ export const english = {
   undoChanges: "Undo them",
   undoIncomplete: "Not everything was undone",
   remainingEdits: (/** @type {number} */ count) =>
-    `Edits that stay in effect, because this device lacks the earlier text: ${count}. Undo them again when the relays are reachable.`,
+    `Changes that stay in effect, because this device lacks the earlier text: ${count}. Undo them again when the relays are reachable.`,
   missingRestoredTexts: (/** @type {number} */ count) =>
-    `Restored posts whose text no reachable relay or device has: ${count}. This device keeps asking for it.`,
+    `Posts that stay erased, because no reachable relay or device has a copy of them: ${count}.`,
   undoWarning: "Undoing also shows the posts again that you deleted there yourself.",
   revocationSigned: "Revocation signed",
   revocationPending: "The device still works until the relays have the revocation. Keep this device online.",

@@ -228,9 +228,9 @@ export const chinese = {
   keepWarning: "其中被删除或移除的帖子将在 7 天后永久清除，除非另有设置。",
   undoChanges: "全部还原",
   undoIncomplete: "未能全部还原",
-  remainingEdits: (count) => `有 ${count} 次编辑仍然有效，因为此设备没有之前的正文。请在能连上中继时再次还原。`,
+  remainingEdits: (count) => `有 ${count} 项更改仍然有效，因为此设备没有之前的正文。请在能连上中继时再次还原。`,
   missingRestoredTexts: (count) =>
-    `有 ${count} 条已恢复的帖子缺少正文，目前能连上的中继和设备都没有副本。此设备会继续请求。`,
+    `有 ${count} 条帖子未能恢复，因为目前能连上的中继和设备都没有它们的副本。请在能连上中继时再次还原。`,
   undoWarning: "你自己在该设备上删除的帖子也会重新显示。",
   revocationSigned: "已签署撤销记录",
   revocationPending: "在中继收到撤销记录之前，该设备仍然可用。请保持此设备在线。",

@@ -4,12 +4,14 @@
 //! and receiving a revocation changes nothing but labels.
 
 mod body;
+mod repetition;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
 pub use self::body::{ChangeBody, ChangeKind, ChangedValue, encode_edit};
+pub use self::repetition::RepetitionBody;
 use crate::{Graph, IdentityId, KeyLevel, PostId, PublicKey, Role};
 
 /// Why a key may not make a change.

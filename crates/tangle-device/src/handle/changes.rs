@@ -1,4 +1,4 @@
-//! Edits, deletions and removals, and the waiting for the texts that undoing one brings back.
+//! Edits, deletions and removals, and the fetching of the texts that undoing one needs.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -8,13 +8,16 @@ use tangle_core::{Graph, PostId, PublicKey, TangleId};
 use super::{Device, check_writes};
 use crate::limits::CATCH_UP_TIMEOUT;
 use crate::view::{PostChange, UndoReport};
-use crate::{DeviceNode, Result};
+use crate::{DeviceNode, RestoreProgress, Result};
 
-/// How long a restore waits for its texts to come from the homes and to go back to them. The transfer continues after it.
-const RESTORE_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a restore waits for bytes that its home lacks, while that home asks the other holders.
+const HOLDER_TIMEOUT: Duration = Duration::from_secs(5);
+/// The number of those timeouts in a row after which it also abandons an unanswered request.
+const MAX_HOLDER_TIMEOUT_COUNT: u32 = 6;
 
 impl Device {
-    /// Makes and commits a change to the message `target`, with `app_key` or else the device's key.
+    /// Makes and commits a change to the message `target`, with `app_key` or else the device's key. A restore first
+    /// fetches the message's text and files, and fails without them.
     pub async fn change_post(
         &self,
         feed: TangleId,
@@ -22,9 +25,14 @@ impl Device {
         change: PostChange,
         app_key: Option<PublicKey>,
     ) -> Result<()> {
-        let may_restore = matches!(change, PostChange::Restore | PostChange::SetHidden { is_hidden: false });
-        self.call_and_commit(move |node, now| node.change_post(now, feed, target, change, app_key)).await?;
-        self.wait_for_restored_texts(may_restore.then_some(feed).into_iter().collect()).await
+        let mut restored_posts = Vec::new();
+        if matches!(change, PostChange::Restore | PostChange::SetHidden { is_hidden: false }) {
+            let change = change.clone();
+            let is_restore = self.call(move |node, _| node.prepare_change(feed, target, &change, app_key)).await?;
+            restored_posts.extend(is_restore.then_some((feed, target)));
+        }
+        let sign = self.call_and_commit(move |node, now| node.change_post(now, feed, target, change, app_key));
+        self.run_after_fetch(restored_posts, sign).await
     }
 
     /// Makes and commits the edit of [`DeviceNode::edit_post_once`].
@@ -56,14 +64,15 @@ impl Device {
         self.call(move |node, _| Ok(list_remaining(node))).await
     }
 
-    /// Like [`DeviceNode::undo_changes`], and then undoes the edits whose earlier texts the restores have brought back, or
-    /// that it fetches because they were evicted.
+    /// Like [`DeviceNode::undo_changes`], but fetches the erased posts and the evicted texts that it needs.
     pub async fn undo_changes(&self, ids: Vec<PostId>) -> Result<UndoReport> {
         // The texts of an unfollowed feed travel only while it is synced.
         self.call(|node, now| node.look_up_unfollowed_feeds(now, None)).await?;
-        let report = self.call_and_commit(move |node, now| node.undo_changes(now, &ids)).await?;
-        self.wait_for_restored_texts(report.restored_posts.iter().map(|(feed, _)| *feed).collect()).await?;
-        if report.deferred_ids.is_empty() {
+        let prepared_ids = ids.clone();
+        let erased_posts = self.call(move |node, now| node.prepare_undo(now, &prepared_ids)).await?;
+        let sign = self.call_and_commit(move |node, now| node.undo_changes(now, &ids));
+        let report = self.run_after_fetch(erased_posts, sign).await?;
+        if report.absent_texts.is_empty() {
             return Ok(report);
         }
         for texts in report.absent_texts.chunk_by(|first, second| first.0 == second.0) {
@@ -76,15 +85,52 @@ impl Device {
             self.wait_for_texts(feed, self.call(request_texts).await?).await?;
         }
         let ids = report.deferred_ids.clone();
-        let UndoReport { value_count, deferred_ids, absent_texts, .. } =
-            self.call_and_commit(move |node, now| node.undo_changes(now, &ids)).await?;
-        Ok(UndoReport { value_count: report.value_count + value_count, deferred_ids, absent_texts, ..report })
+        let repetition = self.call_and_commit(move |node, now| node.undo_changes(now, &ids)).await?;
+        let restored_posts = [report.restored_posts, repetition.restored_posts].concat();
+        Ok(UndoReport { value_count: report.value_count + repetition.value_count, restored_posts, ..repetition })
     }
 
-    async fn wait_for_restored_texts(&self, feeds: BTreeSet<TangleId>) -> Result<()> {
-        let check_transfers = move |node: &mut DeviceNode| {
-            check_writes(node).map(|()| (!feeds.iter().any(|feed| node.is_restoring_texts(feed))).then_some(()))
+    /// Runs `sign` once the requested `posts`, which ascend, have arrived or no more of them does. It then erases what was
+    /// fetched of those that `sign` has not restored.
+    async fn run_after_fetch<T>(
+        &self,
+        posts: Vec<(TangleId, PostId)>,
+        sign: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        if posts.is_empty() {
+            return sign.await;
+        }
+        self.wait_for_retained_copies(posts.iter().map(|(feed, _)| *feed).collect()).await?;
+        let result = sign.await;
+        let cancel_requests = move |node: &mut DeviceNode, _| {
+            for posts in posts.chunk_by(|first, second| first.0 == second.0) {
+                node.get_store_mut().cancel_retained_requests(&posts[0].0, &posts.iter().map(|(_, id)| *id).collect());
+            }
+            Ok(())
         };
-        self.wait_until(RESTORE_TIMEOUT, check_transfers).await.map(drop)
+        self.call(cancel_requests).await.and(result)
+    }
+
+    async fn wait_for_retained_copies(&self, feeds: BTreeSet<TangleId>) -> Result<()> {
+        let read_progress = move |node: &mut DeviceNode| check_writes(node).map(|()| node.get_restore_progress(&feeds));
+        let (mut supply_count, mut timeout_count, mut was_transferring) = (0, 0, false);
+        while timeout_count < MAX_HOLDER_TIMEOUT_COUNT {
+            let (read_next, read_last) = (read_progress.clone(), read_progress.clone());
+            let is_changed =
+                move |progress: &RestoreProgress| progress.supply_count != supply_count || !progress.is_pending;
+            match self.wait_until(HOLDER_TIMEOUT, move |node| Ok(Some(read_next(node)?).filter(is_changed))).await? {
+                Some(progress) if !progress.is_pending => break,
+                Some(progress) => (supply_count, timeout_count) = (progress.supply_count, 0),
+                None => {
+                    // A home that has only just got the request has yet to ask the other holders.
+                    let is_transferring = self.call(move |node, _| read_last(node)).await?.is_transferring;
+                    if !std::mem::replace(&mut was_transferring, is_transferring) && !is_transferring {
+                        break;
+                    }
+                    timeout_count += 1;
+                }
+            }
+        }
+        Ok(())
     }
 }

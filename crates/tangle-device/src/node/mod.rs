@@ -57,6 +57,7 @@ pub use self::keyring::Plaintext;
 pub(crate) use self::outbox::Outbox;
 pub use self::peer::SyncId;
 pub use self::repair::{Draft, LostAction, RepairReport};
+pub use self::retention::RestoreProgress;
 
 /// Posts that a key on this device signed.
 const LOCAL_SOURCE: Source = Source(0);
@@ -100,6 +101,7 @@ pub struct DeviceNode {
     pub(crate) deferred_events: crate::view::DeferredEvents,
     pub(crate) announced: crate::view::AnnouncedMessages,
     pub(crate) concealed_counts: crate::view::ConcealedCounts,
+    pub(crate) shown_erasures: crate::view::ShownErasures,
     pub(crate) view: crate::view::OutcomeCache,
 }
 

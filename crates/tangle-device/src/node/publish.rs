@@ -68,7 +68,13 @@ impl DeviceNode {
                 (!graph.is_public()).then(|| Vec::from_iter(graph.get_index(&target)))
             })?
         {
-            let draft = ChangeDraft { kind, target, content: crate::body::Body::from_text(text).encode(), parents };
+            let draft = ChangeDraft {
+                kind,
+                target,
+                content: crate::body::Body::from_text(text).encode(),
+                parents,
+                records: Vec::new(),
+            };
             let composition = self.compose_changes(now, feed, vec![draft], signer)?;
             self.context.insert_composition(composition)
         } else if body.is_empty() || change.is_some() || ClearBody::decode(&body).is_some() {
@@ -124,7 +130,9 @@ impl DeviceNode {
         signer: Option<&SecretKey>,
     ) -> Result<Composition> {
         let (mut bodies, mut post_parents, mut parts, mut epoch) = (Vec::new(), Vec::new(), Vec::new(), None);
-        for ChangeDraft { kind, target, mut content, parents } in drafts {
+        for ChangeDraft { kind, target, mut content, parents, records } in drafts {
+            post_parents.extend(records.iter().map(|_| Vec::new()));
+            bodies.extend(records.into_iter().map(|record| (Kind::Merge, record)));
             post_parents.push(parents);
             if kind == ChangeKind::Edit {
                 epoch =

@@ -1,5 +1,6 @@
 //! How long this device keeps the text of its person's deleted and removed posts.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tangle_core::TangleId;
@@ -12,6 +13,17 @@ use super::values::Setting;
 use crate::view::CopyHolder;
 
 const RETENTION: Setting<Duration> = Setting::new("retention/1");
+
+/// The state of the fetches that precede a restore.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RestoreProgress {
+    /// Whether bytes are missing, and a relay or another device may be able to send them.
+    pub is_pending: bool,
+    /// Whether a request for them may be unanswered.
+    pub is_transferring: bool,
+    /// Changes whenever some arrive.
+    pub supply_count: u64,
+}
 
 pub(super) fn load_retention(store: &mut Store) {
     if let Some(retention) = RETENTION.get(store) {
@@ -47,6 +59,22 @@ impl DeviceNode {
         let is_transferring = self.context.engine.is_transferring_bodies(feed);
         self.commits.awaited_transfers.extend(is_transferring.then_some(*feed));
         is_transferring
+    }
+
+    /// Returns the state of the fetches that [`prepare_change`](Self::prepare_change) and
+    /// [`prepare_undo`](Self::prepare_undo) have started in `feeds`.
+    pub fn get_restore_progress(&mut self, feeds: &BTreeSet<TangleId>) -> RestoreProgress {
+        let mut result = RestoreProgress::default();
+        for feed in feeds {
+            let progress = self.get_store().get_retained_progress(feed);
+            result.supply_count += progress.supply_count;
+            if progress.pending_count > 0 {
+                let is_syncing = self.is_relay_expected() && self.subscriptions.is_syncing(feed);
+                result.is_pending |= self.is_relay_expected() || self.has_feed_channel(feed);
+                result.is_transferring |= is_syncing || self.is_transferring_bodies(feed);
+            }
+        }
+        result
     }
 
     /// The time for which the device was off counts only once it is current, and so knows of any revocation that

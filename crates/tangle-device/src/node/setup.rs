@@ -171,6 +171,7 @@ impl DeviceNode {
             deferred_events: crate::view::DeferredEvents::load(context.get_store_mut()),
             concealed_counts: Default::default(),
             announced: crate::view::AnnouncedMessages::load(context.get_store_mut()),
+            shown_erasures: Default::default(),
             view: Default::default(),
             context,
         };

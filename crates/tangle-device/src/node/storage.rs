@@ -61,15 +61,6 @@ impl DeviceNode {
             || (self.is_relay_expected() && self.is_feed_followed(feed) && !self.is_tangle_synced(feed))
     }
 
-    /// Tells whether restored texts of `feed` are being transferred, or may come once its channel has synced. Unlike
-    /// [`is_fetching_texts`](Self::is_fetching_texts), it covers an unfollowed feed that is being looked up.
-    pub(crate) fn is_restoring_texts(&mut self, feed: &TangleId) -> bool {
-        self.is_transferring_bodies(feed)
-            || (self.is_relay_expected()
-                && self.subscriptions.is_syncing(feed)
-                && matches!(self.get_store().find_newest_missing_body(feed, u32::MAX), Ok(Some(_))))
-    }
-
     pub(crate) fn record_fetch(&mut self, now: Time, post: (TangleId, PostId), indexes: Vec<u32>) {
         self.eviction.record_fetch(self.context.get_store_mut(), now, post, indexes);
     }

@@ -203,13 +203,6 @@ impl Subscriptions {
             .is_some_and(|channel| engine.is_delivered(channel))
     }
 
-    /// Like [`Engine::is_transferring_bodies`], without the channels of direct peers.
-    pub fn is_transferring_bodies(&self, engine: &Engine, tangle: &TangleId) -> bool {
-        self.tangles.get(tangle).and_then(|state| state.session.channel).is_some_and(|channel| {
-            engine.get_store().has_pending_content(tangle) || engine.is_channel_transferring_bodies(channel)
-        })
-    }
-
     /// Closes the channel of `tangle`, or with `None` of every feed, or lets it open again.
     pub fn set_deferred(&mut self, tangle: Option<TangleId>, is_deferred: bool) {
         match tangle {

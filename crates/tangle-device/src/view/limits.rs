@@ -30,3 +30,5 @@ pub(super) const NEIGHBOR_COUNT: usize = 6;
 pub(super) const NEIGHBOR_SEARCH_LENGTH: u32 = 100_000;
 /// The most deletions of feeds that an event cursor remembers. It records only those that happened while it was behind.
 pub const MAX_CURSOR_DELETION_COUNT: usize = 64;
+/// The own deleted or removed posts of which a device remembers that a page has listed them.
+pub const MAX_SHOWN_ERASURE_COUNT: usize = 16_384;

@@ -16,6 +16,7 @@ mod names;
 mod overview;
 mod page;
 mod reader;
+mod shown_erasures;
 mod stream;
 #[cfg(test)]
 mod tests;
@@ -37,6 +38,7 @@ pub(crate) use self::announced::AnnouncedMessages;
 pub(crate) use self::deferred::DeferredEvents;
 pub(crate) use self::index::OutcomeCache;
 use self::reader::FeedReader;
+pub(crate) use self::shown_erasures::ShownErasures;
 pub(crate) use self::undo::store_shared_repetition;
 pub(crate) use self::unread::ConcealedCounts;
 pub(crate) use self::write::ChangeDraft;

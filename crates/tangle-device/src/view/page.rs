@@ -21,7 +21,7 @@ impl DeviceNode {
         let indexes =
             self.read_feed(feed, |reader| reader.read_graph(|graph| list_page_indexes(graph, cursor, limit + 1))?)?;
         self.fetch_missing_bodies(&feed, &indexes[..limit.min(indexes.len())])?;
-        self.read_feed(feed, |reader| {
+        let page = self.read_feed(feed, |reader| {
             let mut posts = Vec::new();
             let mut text_bytes = 0;
             for chunk in indexes[..limit.min(indexes.len())].chunks(READ_CHUNK_POST_COUNT) {
@@ -37,7 +37,9 @@ impl DeviceNode {
             }
             let last_arrived_id = reader.read_graph(|graph| Some(graph.get_id(graph.len().checked_sub(1)?)))?;
             Ok(Page { has_more: indexes.len() > posts.len(), posts, sequence, last_arrived_id })
-        })
+        })?;
+        self.record_shown_erasures(&page.posts);
+        Ok(page)
     }
 
     /// Counts the messages of `feed` whose text has not arrived. A large count assumes that they arrive newest first.

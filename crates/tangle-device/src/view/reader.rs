@@ -4,6 +4,7 @@ use bytes::Bytes;
 use tangle_core::{
     AttachmentManifest, COMMON_PART, ChangeBody, ClearBody, Graph, Post, PostId, TangleId, select_winner,
 };
+use tangle_store::RetainedReader;
 
 use super::limits::MAX_EARLIER_EDIT_COUNT;
 use super::{ChangeHistory, OutcomeCache, RenderedPost, TextState};
@@ -50,7 +51,9 @@ impl FeedReader<'_> {
     /// or its key. The text is empty if this version cannot decode it.
     pub fn read_text(&mut self, index: u32) -> Result<Option<String>> {
         let store = self.context.get_store_mut();
-        let Some((_, mut content)) = store.read_retained_bodies(&self.feed, &[index], usize::MAX, None)?.pop() else {
+        let Some((_, mut content)) =
+            store.read_retained_bodies(&self.feed, &[index], usize::MAX, RetainedReader::Local)?.pop()
+        else {
             return Ok(None);
         };
         if ClearBody::decode(&content).is_some_and(|body| body.parts.is_some()) {
@@ -177,8 +180,8 @@ impl FeedReader<'_> {
         }
         let store = self.context.get_store_mut();
         if let Some(state) = &mut rendered.own_state
-            && (!rendered.attachments.is_empty() && store.lacks_restored_parts(&self.feed, index)?
-                || rendered.state == TextState::Missing && store.awaits_retained_bytes(&self.feed, index)?)
+            && (!rendered.attachments.is_empty() || rendered.state == TextState::Missing)
+            && store.lacks_restored_bytes(&self.feed, index)?
         {
             (state.receipt_count, state.is_saved) = (0, false);
         }

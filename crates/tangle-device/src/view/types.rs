@@ -131,6 +131,19 @@ pub enum PostChange {
     },
 }
 
+impl PostChange {
+    pub fn get_kind(&self) -> ChangeKind {
+        match self {
+            Self::Edit { .. } => ChangeKind::Edit,
+            Self::Delete => ChangeKind::Delete,
+            Self::Restore => ChangeKind::Restore,
+            Self::Remove => ChangeKind::Remove,
+            Self::SetHidden { is_hidden: true } => ChangeKind::Hide,
+            Self::SetHidden { is_hidden: false } => ChangeKind::Show,
+        }
+    }
+}
+
 /// The changes that count for one message, and their effect.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ChangeHistory {
@@ -174,12 +187,14 @@ pub struct RevokedChange {
 pub struct UndoReport {
     /// The texts, deletions and visibilities that were set back.
     pub value_count: usize,
-    /// The edits that stay in effect, because the device lacks the earlier text. Restoring their posts may fetch it.
+    /// The changes that stay in effect, because the device lacks the earlier text or the erased post.
     pub deferred_ids: Vec<PostId>,
     /// The posts and edits that have those earlier texts, with their feeds.
     pub absent_texts: Vec<(TangleId, PostId)>,
     /// The posts whose deletions or removals were undone, with their feeds.
     pub restored_posts: Vec<(TangleId, PostId)>,
+    /// The posts that stay erased, because the device lacks their texts or files. `deferred_ids` has their changes.
+    pub absent_posts: Vec<(TangleId, PostId)>,
 }
 
 /// Where the text of a deleted or removed post can still be.

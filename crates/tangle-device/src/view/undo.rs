@@ -9,7 +9,7 @@ use tangle_core::{Change, Graph, IdentityId, Kind, PostId, TangleId, VerifiedPos
 use tangle_sync::Time;
 
 use self::late_changes::LateArrivals;
-use self::repetitions::Repetition;
+use self::repetitions::encode_repetition;
 pub(crate) use self::repetitions::store_shared_repetition;
 use super::ChangeDraft;
 use super::limits::CHANGE_REVIEW_PERIOD;
@@ -26,10 +26,9 @@ struct Replacement<'a> {
     /// The target's changes that are not selected, and the IDs of the selected ones of the winner's value.
     other_changes: &'a [Change],
     selected_ids: &'a [PostId],
+    /// Whether a change that is not selected keeps the target deleted or removed.
+    stays_erased: bool,
 }
-
-/// A new change, and what it repeats.
-type ReplacementDraft = (ChangeDraft, Option<Repetition>);
 
 /// Selects the changes of one feed to list.
 struct Review<'a> {
@@ -92,12 +91,12 @@ impl DeviceNode {
     }
 
     /// Gives each value whose winning change is among `ids` the state that it would have without them. It signs nothing
-    /// unless it may change all of those. [`Device::undo_changes`](crate::Device::undo_changes) also undoes the edits
-    /// that this defers.
+    /// unless it may change all of those. [`Device::undo_changes`](crate::Device::undo_changes) also fetches the texts
+    /// for which this defers a change.
     pub fn undo_changes(&mut self, now: Time, ids: &[PostId]) -> Result<UndoReport> {
         let mut report = UndoReport::default();
         report.value_count = self.replace_changes(now, ids, |reader, replacement| {
-            let Replacement { target_index, winner, other_changes, selected_ids } = replacement;
+            let Replacement { target_index, winner, other_changes, selected_ids, stays_erased } = replacement;
             let value = winner.kind.get_value();
             let previous = reader.select_previous_change(winner, other_changes)?;
             let kind = previous.map_or(value.get_initial_kind(), |change| change.kind);
@@ -111,23 +110,47 @@ impl DeviceNode {
                 report.absent_texts.push((reader.feed, reader.read_graph(|graph| graph.get_id(text_index))?));
                 return Ok(None);
             };
-            let draft = reader.draft_change(target_index, kind, text)?;
-            report
-                .restored_posts
-                .extend((winner.kind.is_erasing() && !kind.is_erasing()).then_some((reader.feed, draft.target)));
-            let original_id = previous.map(|change| reader.get_original_id(change)).transpose()?;
-            let undone_ids = selected_ids.to_vec();
-            Ok(Some((draft, original_id.map(|original_id| Repetition { original_id, undone_ids }))))
+            let mut draft = reader.draft_change(target_index, kind, text)?;
+            if winner.kind.is_erasing() && !kind.is_erasing() && !stays_erased {
+                if !reader.context.get_store_mut().has_all_bytes(&reader.feed, target_index)? {
+                    report.deferred_ids.extend(selected_ids);
+                    report.absent_posts.push((reader.feed, draft.target));
+                    return Ok(None);
+                }
+                report.restored_posts.push((reader.feed, draft.target));
+            }
+            if let Some(previous) = previous {
+                draft.records = encode_repetition(reader.get_original_id(previous)?, selected_ids);
+            }
+            Ok(Some(draft))
         })?;
+        report.absent_posts.dedup();
+        for posts in report.restored_posts.chunk_by(|first, second| first.0 == second.0) {
+            self.get_store_mut().finish_retained_requests(&posts[0].0, &posts.iter().map(|(_, id)| *id).collect());
+        }
         Ok(report)
+    }
+
+    /// Starts to fetch the posts that [`undo_changes`](Self::undo_changes) would restore, and returns them with their feeds.
+    pub fn prepare_undo(&mut self, now: Time, ids: &[PostId]) -> Result<Vec<(TangleId, PostId)>> {
+        let mut targets = BTreeSet::new();
+        self.replace_changes(now, ids, |reader, Replacement { target_index, winner, stays_erased, .. }| {
+            if winner.kind.is_erasing() && !stays_erased {
+                targets.insert((reader.feed, reader.read_graph(|graph| graph.get_id(target_index))?, target_index));
+            }
+            Ok(None)
+        })?;
+        for &(feed, _, index) in &targets {
+            self.get_store_mut().request_retained_copy(&feed, index)?;
+        }
+        Ok(targets.into_iter().map(|(feed, id, _)| (feed, id)).collect())
     }
 
     /// Repeats the deletions and removals among `ids` that are in effect, so that their retention periods run again.
     /// Returns their number.
     pub fn confirm_changes(&mut self, now: Time, ids: &[PostId]) -> Result<usize> {
         self.replace_changes(now, ids, |reader, Replacement { target_index, winner, .. }| {
-            let draft = winner.kind.is_erasing().then(|| reader.draft_change(target_index, winner.kind, String::new()));
-            Ok(draft.transpose()?.map(|draft| (draft, None)))
+            winner.kind.is_erasing().then(|| reader.draft_change(target_index, winner.kind, String::new())).transpose()
         })
     }
 
@@ -136,26 +159,18 @@ impl DeviceNode {
         &mut self,
         now: Time,
         ids: &[PostId],
-        mut draft: impl FnMut(&mut FeedReader, Replacement) -> Result<Option<ReplacementDraft>>,
+        mut draft: impl FnMut(&mut FeedReader, Replacement) -> Result<Option<ChangeDraft>>,
     ) -> Result<usize> {
         let (mut unmatched_ids, mut drafts_by_feed) = (BTreeSet::from_iter(ids.iter().copied()), Vec::new());
-        let mut repetitions = Vec::new();
         for feed in self.list_feeds_with_posts() {
             let drafts = self.read_feed(feed, |reader| reader.draft_replacements(&mut unmatched_ids, &mut draft))?;
-            let (drafts, feed_repetitions): (Vec<_>, Vec<_>) = drafts.into_iter().unzip();
-            repetitions.extend(feed_repetitions);
             drafts_by_feed.extend((!drafts.is_empty()).then_some((feed, drafts)));
         }
         if let Some(id) = unmatched_ids.pop_first() {
             return Err(ViewError::UnknownChange { id }.into());
         }
-        let new_ids = self.publish_changes(now, drafts_by_feed, None)?;
-        let mut records = Vec::new();
-        for (id, repetition) in new_ids.iter().zip(repetitions) {
-            records.extend(repetition.map(|repetition| repetition.save_record(self.get_store_mut(), id)));
-        }
-        self.share_records(now, records);
-        Ok(new_ids.len())
+        let change_count = drafts_by_feed.iter().map(|(_, drafts)| drafts.len()).sum();
+        self.publish_changes(now, drafts_by_feed, None).map(|_| change_count)
     }
 
     /// A thief can unfollow a feed, so it includes the unfollowed ones.
@@ -243,19 +258,21 @@ impl FeedReader<'_> {
     fn draft_replacements(
         &mut self,
         unmatched_ids: &mut BTreeSet<PostId>,
-        draft: &mut impl FnMut(&mut FeedReader, Replacement) -> Result<Option<ReplacementDraft>>,
-    ) -> Result<Vec<ReplacementDraft>> {
+        draft: &mut impl FnMut(&mut FeedReader, Replacement) -> Result<Option<ChangeDraft>>,
+    ) -> Result<Vec<ChangeDraft>> {
         let mut drafts = Vec::new();
         for target_index in self.list_changed_messages()? {
             let (changes, mut other_changes, mut selected) = (self.list_changes(target_index)?, Vec::new(), Vec::new());
             let ids =
                 self.read_graph(|graph| Vec::from_iter(changes.iter().map(|change| graph.get_id(change.index))))?;
             let mut matched_ids = BTreeSet::from_iter(ids.iter().copied().filter(|id| unmatched_ids.remove(id)));
-            for (change, id) in changes.iter().zip(&ids) {
+            let is_selected = !matched_ids.is_empty();
+            for (change, id) in changes.iter().zip(&ids).filter(|_| is_selected) {
                 if let Some(repetition) = self.find_repetition(*change)?
                     && matched_ids.contains(&repetition.original_id)
                 {
-                    matched_ids.extend(repetition.undone_ids.into_iter().chain([*id]));
+                    let is_undone = |other: &&PostId| repetition.undone_prefixes.contains(&other.get_prefix());
+                    matched_ids.extend(ids.iter().filter(is_undone).chain([id]));
                 }
             }
             for (change, id) in changes.into_iter().zip(ids) {
@@ -266,12 +283,17 @@ impl FeedReader<'_> {
                 }
             }
             let winners = self.get_outcome(target_index)?.winners.into_iter().flatten();
+            let stays_erased =
+                winners.clone().any(|winner| winner.kind.is_erasing() && other_changes.contains(&winner));
             for winner in winners.filter(|winner| !other_changes.contains(winner)) {
                 self.check_change(target_index, winner.kind.get_value(), None)?;
                 let same_value = selected.iter().filter(|(value, _)| *value == winner.kind.get_value());
                 let selected_ids = Vec::from_iter(same_value.map(|(_, id)| *id));
                 let (other_changes, selected_ids) = (&other_changes[..], &selected_ids[..]);
-                drafts.extend(draft(self, Replacement { target_index, winner, other_changes, selected_ids })?);
+                drafts.extend(draft(
+                    self,
+                    Replacement { target_index, winner, other_changes, selected_ids, stays_erased },
+                )?);
             }
         }
         Ok(drafts)

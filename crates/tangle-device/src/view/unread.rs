@@ -82,6 +82,7 @@ impl DeviceNode {
 
     /// Writes nothing unless the marker passes a message by someone else.
     fn advance_read_marker(&mut self, feed: TangleId, read_count: u32) -> Result<()> {
+        self.mark_shown_erasures_seen(feed)?;
         let (range, identity) = (self.get_read_marker(&feed).min(read_count)..read_count, self.get_identity());
         if self.get_store_mut().read_graph(&feed, |graph| graph.count_content_by_others(&identity, range))? > 0 {
             self.get_store_mut().put_value(&build_marker_key(&feed), read_count.to_le_bytes().to_vec());

@@ -41,6 +41,8 @@ pub(crate) struct ChangeDraft {
     pub content: Bytes,
     /// The target and its latest changes.
     pub parents: Vec<u32>,
+    /// The bodies of the `merge` posts that directly precede it.
+    pub records: Vec<Bytes>,
 }
 
 impl FeedReader<'_> {
@@ -53,11 +55,25 @@ impl FeedReader<'_> {
         })??)
     }
 
-    /// Tells whether the message at `index` has had a ban, and its text or a part of its files has not come back.
-    fn is_content_missing(&mut self, index: u32) -> Result<bool> {
-        Ok(self.get_outcome(index)?.winners[1..].iter().any(Option::is_some)
-            && (self.render_posts(&[index])?[0].get_newest_state() == super::TextState::Missing
-                || !self.context.get_store_mut().has_all_parts(&self.feed, index)?))
+    /// Tells whether a change of `kind` makes the message at `index` readable again, so that the device must have its bytes.
+    /// That includes the repetition of a restore whose text or files have not come back.
+    fn is_restore(&mut self, index: u32, kind: ChangeKind) -> Result<bool> {
+        let outcome = self.get_outcome(index)?;
+        let (is_deleted, visibility) = (outcome.is_deleted(), outcome.get_kind(ChangedValue::Visibility));
+        let target = self.read_graph(|graph| graph.get_id(index))?;
+        let store = self.context.get_store_mut();
+        Ok(match kind {
+            ChangeKind::Restore if visibility == ChangeKind::Remove => false,
+            ChangeKind::Restore if is_deleted => true,
+            ChangeKind::Show if is_deleted || visibility == ChangeKind::Hide => false,
+            ChangeKind::Show if visibility == ChangeKind::Remove => true,
+            ChangeKind::Restore | ChangeKind::Show if outcome.get_winner(kind.get_value()).is_some() => {
+                store.has_retained_request(&self.feed, &target)
+                    || store.lacks_restored_bytes(&self.feed, index)?
+                    || (kind == ChangeKind::Restore && !store.has_all_parts(&self.feed, index)?)
+            }
+            _ => false,
+        })
     }
 
     pub fn draft_change(&mut self, target_index: u32, kind: ChangeKind, text: String) -> Result<ChangeDraft> {
@@ -71,13 +87,35 @@ impl FeedReader<'_> {
             let parents = ChangedValue::ALL.into_iter().flat_map(list_latest).chain([target_index]);
             (graph.get_id(target_index), parents.collect())
         })?;
-        Ok(ChangeDraft { kind, target, content: Body::from_text(text).encode(), parents })
+        Ok(ChangeDraft { kind, target, content: Body::from_text(text).encode(), parents, records: Vec::new() })
     }
 }
 
 impl DeviceNode {
+    /// Starts to fetch the bytes that `change` needs, if it restores the message `target`, and returns whether it does.
+    /// [`get_restore_progress`](Self::get_restore_progress) follows the fetch.
+    pub fn prepare_change(
+        &mut self,
+        feed: TangleId,
+        target: PostId,
+        change: &PostChange,
+        app_key: Option<PublicKey>,
+    ) -> Result<bool> {
+        let kind = change.get_kind();
+        let index = self.read_feed(feed, |reader| {
+            let index = reader.find_message(&target)?;
+            reader.check_change(index, kind.get_value(), app_key)?;
+            Ok(reader.is_restore(index, kind)?.then_some(index))
+        })?;
+        let Some(index) = index else { return Ok(false) };
+        self.check_followed(&feed)?;
+        self.get_store_mut().request_retained_copy(&feed, index)?;
+        Ok(true)
+    }
+
     /// Signs a change to the message `target`, with `app_key` or else the device's key. It refuses a change that peers
-    /// would ignore. The change is shown after the next commit.
+    /// would ignore, and a restore while the device lacks the message's text or files. The change is shown after the next
+    /// commit.
     pub fn change_post(
         &mut self,
         now: Time,
@@ -86,14 +124,8 @@ impl DeviceNode {
         change: PostChange,
         app_key: Option<PublicKey>,
     ) -> Result<()> {
-        let (kind, text) = match change {
-            PostChange::Edit { text } => (ChangeKind::Edit, text),
-            PostChange::Delete => (ChangeKind::Delete, String::new()),
-            PostChange::Restore => (ChangeKind::Restore, String::new()),
-            PostChange::Remove => (ChangeKind::Remove, String::new()),
-            PostChange::SetHidden { is_hidden: true } => (ChangeKind::Hide, String::new()),
-            PostChange::SetHidden { is_hidden: false } => (ChangeKind::Show, String::new()),
-        };
+        let kind = change.get_kind();
+        let text = if let PostChange::Edit { text } = change { text } else { String::new() };
         check_text_size(&text)?;
         let draft = self.read_feed(feed, |reader| {
             let index = reader.find_message(&target)?;
@@ -103,10 +135,17 @@ impl DeviceNode {
                 outcome.get_winner(kind.get_value()),
                 outcome.get_kind(ChangedValue::Visibility) == ChangeKind::Remove,
             );
+            let is_restore = reader.is_restore(index, kind)?;
+            if is_restore && !reader.context.get_store_mut().has_all_bytes(&feed, index)? {
+                return Err(ViewError::NoRetainedCopy { id: target }.into());
+            }
             let is_needed = match (kind, winner.filter(|winner| winner.kind == kind)) {
-                (ChangeKind::Delete | ChangeKind::Remove, Some(winner)) => reader.is_signer_revoked(winner)?,
+                (ChangeKind::Delete | ChangeKind::Remove, Some(winner)) => {
+                    reader.context.get_store_mut().mark_erasure_seen(&feed, index)?;
+                    reader.is_signer_revoked(winner)?
+                }
                 (ChangeKind::Delete, None) => true,
-                (ChangeKind::Restore, _) => outcome.is_deleted() || reader.is_content_missing(index)?,
+                (ChangeKind::Restore, _) => outcome.is_deleted() || is_restore,
                 _ if outcome.is_deleted() => return Err(ViewError::PostDeleted { id: target }.into()),
                 (ChangeKind::Edit, _) if is_removed => return Err(ViewError::PostRemoved { id: target }.into()),
                 // It would lift the removal's ban.
@@ -117,6 +156,10 @@ impl DeviceNode {
         })?;
         let Some(draft) = draft else { return Ok(()) };
         self.check_followed(&feed)?;
-        self.publish_changes(now, vec![(feed, vec![draft])], app_key).map(drop)
+        self.publish_changes(now, vec![(feed, vec![draft])], app_key)?;
+        if kind != ChangeKind::Edit {
+            self.get_store_mut().finish_retained_requests(&feed, &[target].into());
+        }
+        Ok(())
     }
 }

@@ -129,7 +129,7 @@ fn a_file_outlasts_an_edit_is_erased_with_its_post_and_returns_with_a_restore() 
     let id = publish_file(&mut world, author, feed);
     let change_post = |world: &mut World, change| {
         world.wait_until_settled(author);
-        world.call(author, |node, now| node.change_post(now, feed, id.post, change, None)).unwrap();
+        crate::restores::try_change_post(world, author, (feed, id.post), change).unwrap();
         world.network.run_for(TIMEOUT);
     };
     change_post(&mut world, PostChange::Edit { text: "beans".into() });

@@ -54,6 +54,8 @@ fn restores_without_their_texts_delay_no_carried_receipt() {
     for &feed in &feeds[1..] {
         world.publish(author, feed, 1).unwrap();
     }
-    posts.into_iter().for_each(|post| change_post(&mut world, author, post, PostChange::Restore));
+    posts.into_iter().for_each(|post| {
+        crate::restores::sign_unprepared_change(&mut world, author, post, tangle_core::ChangeKind::Restore)
+    });
     assert_receipts_are_carried(&mut world, author, courier, 6);
 }

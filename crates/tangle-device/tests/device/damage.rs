@@ -345,7 +345,7 @@ fn a_repair_lists_a_restore_and_overrides_no_concurrent_deletion() {
         world.network.run_for(5 * SECOND);
         let id = publish_texts(&mut world, laptop, feed, &["original"])[0];
         let change_post = |world: &mut World, device, change| {
-            world.call(device, |node, now| node.change_post(now, feed, id, change, None)).unwrap();
+            crate::restores::try_change_post(world, device, (feed, id), change).unwrap();
             world.network.run_for(5 * SECOND);
         };
         change_post(&mut world, phone, PostChange::Delete);
@@ -360,6 +360,7 @@ fn a_repair_lists_a_restore_and_overrides_no_concurrent_deletion() {
         destroy_record(&mut world, laptop, lost_id);
 
         world.start_device(laptop, true);
+        world.call(laptop, |node, _| node.get_store_mut().continue_scrub());
         world.network.run_for(5 * SECOND);
         let report = world.call(laptop, |node, now| node.repair_posts(now)).unwrap();
         let ([draft], [action]) = (&report.drafts[..], &report.lost_actions[..]) else {

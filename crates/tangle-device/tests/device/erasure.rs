@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use tangle_core::{ChangeBody, ChangeKind, PostId, Role, TangleId};
 use tangle_device::PublishRequest;
-use tangle_device::view::{ChangeFilter, EventKind, PostChange, TextState, encode_message};
+use tangle_device::error::ViewError;
+use tangle_device::view::{ChangeFilter, EventKind, PageCursor, PostChange, TextState, encode_message};
 use tangle_store::Disk;
 use tangle_virtual::{HostId, Stop};
 
+use crate::restores::{get_post, try_change_post};
 use crate::support::*;
 
 const TEXT: &str = "ID number 420102199001011234";
@@ -41,8 +43,18 @@ impl Fixture {
     }
 
     pub fn change_post(&mut self, host: HostId, change: PostChange) {
-        self.world.call(host, |node, now| node.change_post(now, self.feed, self.post, change, None)).unwrap();
-        self.world.network.run_for(Duration::from_secs(2));
+        crate::restores::change_post(&mut self.world, host, (self.feed, self.post), change);
+    }
+
+    pub fn sign_unprepared_change(&mut self, host: HostId, kind: ChangeKind) {
+        crate::restores::sign_unprepared_change(&mut self.world, host, (self.feed, self.post), kind);
+    }
+
+    /// Lists the feed on `host` and marks it as read, so that its user has seen the post's state.
+    pub fn read_feed(&mut self, host: HostId) {
+        self.world.call(host, |node, _| node.list_posts(self.feed, PageCursor::After(None), 10)).unwrap();
+        self.world.call(host, |node, _| node.mark_read(self.feed)).unwrap();
+        self.world.network.run_for(Duration::from_secs(1));
     }
 
     pub fn skip_days(&mut self, day_count: u32) {
@@ -87,6 +99,7 @@ fn members_erase_a_deleted_post_at_once_and_homes_and_other_own_devices_after_se
     let mut fixture @ Fixture { phone, laptop, .. } = Fixture::start();
     fixture.change_post(phone, PostChange::Delete);
     fixture.assert_holders(true, &[laptop]);
+    fixture.read_feed(laptop);
     let tablet = fixture.world.link_device(phone);
     fixture.skip_days(6);
     fixture.assert_state(&[tablet], TextState::Deleted);
@@ -94,9 +107,57 @@ fn members_erase_a_deleted_post_at_once_and_homes_and_other_own_devices_after_se
     fixture.skip_days(2);
     fixture.assert_holders(false, &[]);
 
-    fixture.change_post(phone, PostChange::Restore);
+    let result = try_change_post(&mut fixture.world, phone, (fixture.feed, fixture.post), PostChange::Restore);
+    assert_eq!(result, Err(ViewError::NoRetainedCopy { id: fixture.post }.into()));
+    fixture.world.wait_until_settled(phone);
+    fixture.assert_state(&[phone, laptop], TextState::Deleted);
+
+    fixture.sign_unprepared_change(phone, ChangeKind::Restore);
     fixture.world.wait_until_settled(phone);
     fixture.assert_state(&[phone, laptop], TextState::Missing);
+    assert!(!get_post(&mut fixture.world, phone, (fixture.feed, fixture.post)).own_state.unwrap().is_saved);
+}
+
+#[test]
+fn another_own_device_retains_a_deleted_post_until_a_period_after_its_user_has_seen_that() {
+    let mut fixture @ Fixture { admin, phone, laptop, feed, .. } = Fixture::start();
+    fixture.change_post(phone, PostChange::Delete);
+    // Neither a program's read nor a read marker alone shows the deletion to the user.
+    fixture.world.call(laptop, |node, _| node.mark_read(feed)).unwrap();
+    fixture.world.call(laptop, |node, _| node.list_posts(feed, PageCursor::After(None), 10)).unwrap();
+    fixture.skip_days(30);
+    fixture.assert_holders(false, &[laptop]);
+
+    // The homes fetch the copy from the laptop.
+    fixture.change_post(phone, PostChange::Restore);
+    fixture.assert_state(&[admin, phone, laptop], TextState::Edited);
+    fixture.change_post(phone, PostChange::Delete);
+    fixture.skip_days(5);
+    fixture.read_feed(laptop);
+    fixture.world.restart_device(laptop, true);
+    fixture.skip_days(6);
+    fixture.read_feed(laptop);
+    fixture.assert_holders(false, &[laptop]);
+    fixture.skip_days(2);
+    fixture.assert_holders(false, &[]);
+}
+
+#[test]
+fn an_admins_device_erases_what_it_fetched_for_an_abandoned_restore() {
+    for is_cancelled in [true, false] {
+        let mut fixture @ Fixture { admin, phone, laptop, feed, post, .. } = Fixture::start();
+        fixture.change_post(admin, PostChange::Remove);
+        let change = PostChange::SetHidden { is_hidden: false };
+        assert_eq!(fixture.world.call(admin, |node, _| node.prepare_change(feed, post, &change, None)), Ok(true));
+        fixture.world.network.run_for(Duration::from_secs(2));
+        fixture.assert_holders(true, &[admin, phone, laptop]);
+        fixture.assert_state(&[admin], TextState::Removed);
+        if is_cancelled {
+            fixture.world.call(admin, |node, _| node.get_store_mut().cancel_retained_requests(&feed, &[post].into()));
+        }
+        fixture.world.network.run_for(Duration::from_secs(if is_cancelled { 2 } else { 62 }));
+        fixture.assert_holders(true, &[phone, laptop]);
+    }
 }
 
 #[test]
@@ -104,6 +165,7 @@ fn the_time_for_which_a_device_was_off_counts_and_no_single_wrong_clock_does() {
     let mut fixture @ Fixture { phone, laptop, .. } = Fixture::start();
     fixture.skip_days(1);
     fixture.change_post(phone, PostChange::Delete);
+    fixture.read_feed(laptop);
     for host in [laptop, fixture.world.relays[0]] {
         fixture.world.network.set_clock_offset(host, 365 * DAY.as_millis() as i64);
         fixture.world.restart_device(laptop, true);
@@ -123,10 +185,7 @@ fn a_restore_fetches_the_retained_texts_and_readers_get_an_event_with_them() {
     let mut fixture @ Fixture { admin, phone, laptop, feed, .. } = Fixture::start();
     fixture.change_post(phone, PostChange::Delete);
     let mut sequence = fixture.world.get_node(admin).get_store().get_last_sequence();
-    fixture
-        .world
-        .call(phone, |node, now| node.change_post(now, feed, fixture.post, PostChange::Restore, None))
-        .unwrap();
+    try_change_post(&mut fixture.world, phone, (feed, fixture.post), PostChange::Restore).unwrap();
     let mut events = Vec::new();
     fixture.world.wait_until(admin, |node| {
         let batch = node.list_events(sequence, None).unwrap();
@@ -153,7 +212,7 @@ fn all_of_the_authors_devices_retain_a_removed_post_and_an_admin_fetches_it_unle
 
     fixture.change_post(admin, PostChange::Remove);
     fixture.world.set_online(admin, false);
-    fixture.change_post(admin, PostChange::SetHidden { is_hidden: false });
+    fixture.sign_unprepared_change(admin, ChangeKind::Show);
     fixture.change_post(phone, PostChange::Delete);
     for (host, expected_count) in [(admin, 0), (phone, 1)] {
         let node = fixture.world.get_node(host);
@@ -161,7 +220,9 @@ fn all_of_the_authors_devices_retain_a_removed_post_and_an_admin_fetches_it_unle
         let principal = node.get_store_mut().read_graph(&identity, |log| log.get_principal(&key)).unwrap().unwrap();
         let store = fixture.world.network.get_node::<tangle_relay::RelayNode>(fixture.world.relays[0]).get_store_mut();
         let index = store.read_graph(&fixture.feed, |graph| graph.get_index(&fixture.post)).unwrap().unwrap();
-        let bodies = store.read_retained_bodies(&fixture.feed, &[index], usize::MAX, Some(&principal)).unwrap();
+        let bodies = store
+            .read_retained_bodies(&fixture.feed, &[index], usize::MAX, tangle_store::RetainedReader::Key(&principal))
+            .unwrap();
         assert_eq!(bodies.len(), expected_count);
     }
     fixture.world.set_online(admin, true);
@@ -201,7 +262,7 @@ fn a_revoked_keys_restore_releases_no_retained_copy_and_the_authors_own_does() {
     fixture.world.network.run_for(TIMEOUT);
     [tablet, admin].into_iter().for_each(|host| fixture.world.set_online(host, false));
     fixture.world.revoke_device(phone, tablet);
-    fixture.change_post(tablet, PostChange::Restore);
+    fixture.sign_unprepared_change(tablet, ChangeKind::Restore);
     fixture.world.sync_directly(tablet, admin).unwrap();
     [tablet, admin].into_iter().for_each(|host| fixture.world.set_online(host, true));
     fixture.world.network.run_for(TIMEOUT);
@@ -217,6 +278,7 @@ fn a_wiped_home_serves_no_erased_text_keeps_none_past_the_period_and_still_signs
     let mut fixture @ Fixture { admin, phone, laptop, feed, .. } = Fixture::start();
     fixture.world.set_online(admin, false);
     fixture.change_post(phone, PostChange::Delete);
+    fixture.read_feed(laptop);
     fixture.skip_days(6);
     let relays = fixture.world.relays.clone();
     relays[1..].iter().for_each(|&relay| fixture.world.wipe_relay(relay));

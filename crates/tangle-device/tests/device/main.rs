@@ -21,7 +21,6 @@ mod grace_periods;
 mod invites;
 mod keys;
 mod long_identity_log;
-mod old_relays;
 mod outages;
 mod outbox;
 mod overlay;

@@ -1,9 +1,10 @@
-//! Which bytes a restore releases, and when a restored post or a late edit is saved.
+//! Which bytes a restore needs and publishes, and when a restored post or a late edit is saved.
 
 use std::time::Duration;
 
 use tangle_core::{ChangeBody, ChangeKind, PostId, TangleId};
 use tangle_device::PublishRequest;
+use tangle_device::error::ViewError;
 use tangle_device::view::{PostChange, RenderedPost, TextState};
 use tangle_store::Disk;
 use tangle_virtual::{HostId, Stop};
@@ -14,8 +15,42 @@ use crate::support::*;
 
 const LATE_TEXT: &str = "a late edit";
 
-pub fn change_post(world: &mut World, host: HostId, (feed, post): (TangleId, PostId), change: PostChange) {
-    world.call(host, |node, now| node.change_post(now, feed, post, change, None)).unwrap();
+pub fn change_post(world: &mut World, host: HostId, post: (TangleId, PostId), change: PostChange) {
+    try_change_post(world, host, post, change).unwrap();
+    world.network.run_for(Duration::from_secs(2));
+}
+
+/// Fetches what `change` needs, as `Device::change_post` does, and signs it.
+pub fn try_change_post(
+    world: &mut World,
+    host: HostId,
+    (feed, post): (TangleId, PostId),
+    change: PostChange,
+) -> tangle_device::Result<()> {
+    if world.call(host, |node, _| node.prepare_change(feed, post, &change, None))? {
+        wait_for_retained_copies(world, host, feed);
+    }
+    world.call(host, |node, now| node.change_post(now, feed, post, change, None))
+}
+
+/// Runs until nothing is pending, or nothing has arrived for 5 s.
+pub fn wait_for_retained_copies(world: &mut World, host: HostId, feed: TangleId) {
+    let (mut supply_count, mut idle_count) = (0, 0);
+    while idle_count < 100
+        && let progress = world.get_node(host).get_restore_progress(&[feed].into())
+        && progress.is_pending
+    {
+        let is_idle = std::mem::replace(&mut supply_count, progress.supply_count) == supply_count;
+        idle_count = if is_idle { idle_count + 1 } else { 0 };
+        world.network.run_for(Duration::from_millis(50));
+    }
+}
+
+/// Signs a change without fetching anything first, as release 90e0eba8 or a modified client does.
+pub fn sign_unprepared_change(world: &mut World, host: HostId, (feed, target): (TangleId, PostId), kind: ChangeKind) {
+    let body = ChangeBody { kind, target, legacy_text: None }.encode();
+    let request = PublishRequest { bodies: vec![body], is_merge: true, ..Default::default() };
+    world.call(host, |node, now| node.publish(now, feed, request)).unwrap();
     world.network.run_for(Duration::from_secs(2));
 }
 
@@ -36,13 +71,13 @@ fn count_relays_with_late_text(fixture: &Fixture) -> usize {
     fixture.world.relays.iter().filter(|&&relay| fixture.has_text(relay, LATE_TEXT)).count()
 }
 
-/// The phone edits offline, and learns of the removal from the laptop, which uploads the edit's header.
+/// The phone edits offline, and learns of the removal from the admin's device, which uploads the edit's header.
 fn start_with_late_edit() -> Fixture {
-    let mut fixture @ Fixture { admin, phone, laptop, .. } = Fixture::start();
+    let mut fixture @ Fixture { admin, phone, .. } = Fixture::start();
     fixture.world.set_online(phone, false);
     fixture.change_post(phone, PostChange::Edit { text: LATE_TEXT.into() });
     fixture.change_post(admin, PostChange::Remove);
-    fixture.world.sync_directly(laptop, phone).unwrap();
+    fixture.world.sync_directly(admin, phone).unwrap();
     fixture.world.network.run_for(Duration::from_secs(2));
     assert_eq!(count_relays_with_late_text(&fixture), 0);
     fixture
@@ -91,7 +126,7 @@ fn the_device_that_signed_an_edit_uploads_it_after_anothers_restore() {
 }
 
 #[test]
-fn a_post_that_was_saved_as_a_header_is_unsaved_again_until_two_homes_have_its_file() {
+fn an_admins_restore_fetches_a_file_that_only_its_author_has_and_is_saved_with_two_copies() {
     let (mut world, feed, [admin, author]) = start_feed();
     world.network.set_bandwidth(author, 125_000);
     let id = publish_file(&mut world, author, feed);
@@ -99,33 +134,62 @@ fn a_post_that_was_saved_as_a_header_is_unsaved_again_until_two_homes_have_its_f
     world.wait_for_post_count(admin, feed, 1);
     change_post(&mut world, admin, post, PostChange::Remove);
     world.wait_until_settled(author);
-    change_post(&mut world, admin, post, PostChange::SetHidden { is_hidden: false });
-    world.restart_device(author, true);
-    let mut step_count = 0;
-    while !get_post(&mut world, author, post).own_state.unwrap().is_saved {
-        step_count += 1;
-        assert!(step_count < 1000 && world.get_node(author).get_unsaved_count() == 1);
-        world.network.run_for(Duration::from_millis(100));
-    }
-    assert!(step_count > 0 && count_relays_that_serve_all_parts(&mut world, post) >= 2);
-    world.network.run_for(Duration::from_secs(1));
-    world.restart_device(author, false);
-    assert_eq!(world.get_node(author).get_unsaved_count(), 0);
+    try_change_post(&mut world, admin, post, PostChange::SetHidden { is_hidden: false }).unwrap();
+    world.network.stop_node(author, Stop::Kill);
+    world.wait_until(admin, |node| node.get_unsaved_count() == 0);
+    assert!(count_relays_that_serve_all_parts(&mut world, post) >= 2);
+    world.set_online(admin, false);
     assert_downloads(&mut world, admin, id);
 }
 
 #[test]
-fn a_restored_post_whose_file_is_lost_is_not_saved_and_leaves_the_outbox() {
+fn a_post_whose_file_is_lost_is_not_restored_and_is_not_saved_after_an_earlier_releases_restore() {
     let (mut world, feed, [reader, author]) = start_feed();
     world.network.set_bandwidth(author, 125_000);
     let post = (feed, publish_file(&mut world, author, feed).post);
     world.wait_for_post_count(reader, feed, 1);
     change_post(&mut world, author, post, PostChange::Delete);
-    change_post(&mut world, author, post, PostChange::Restore);
+    let result = try_change_post(&mut world, author, post, PostChange::Restore);
+    assert_eq!(result, Err(ViewError::NoRetainedCopy { id: post.1 }.into()));
+    assert_eq!(get_post(&mut world, author, post).state, TextState::Deleted);
+
+    sign_unprepared_change(&mut world, author, post, ChangeKind::Restore);
     world.network.run_for(TIMEOUT);
     world.wait_until_settled(author);
     let rendered = get_post(&mut world, author, post);
     assert_eq!((rendered.state, rendered.own_state.unwrap().is_saved), (TextState::Original, false));
+}
+
+#[test]
+fn an_offline_device_without_the_text_signs_no_restore() {
+    let mut fixture @ Fixture { phone, feed, post, .. } = Fixture::start();
+    fixture.change_post(phone, PostChange::Delete);
+    fixture.world.set_online(phone, false);
+    let result = try_change_post(&mut fixture.world, phone, (feed, post), PostChange::Restore);
+    assert_eq!(result, Err(ViewError::NoRetainedCopy { id: post }.into()));
+    assert_eq!(fixture.world.get_node(phone).get_unsaved_count(), 0);
+}
+
+/// The laptop's restore is honest, and its key is revoked before the absent home learns of the restore.
+#[test]
+fn a_home_serves_the_file_of_a_revoked_keys_restore_once_all_of_it_is_supplied_again() {
+    let (mut world, feed, [author, _]) = start_feed();
+    let laptop = world.link_device(author);
+    let post = (feed, publish_file(&mut world, author, feed).post);
+    world.wait_until_settled(author);
+    change_post(&mut world, author, post, PostChange::Delete);
+    let gateways = [author, laptop].map(|host| world.find_gateway(host));
+    let absent_relay = *world.relays.iter().find(|relay| !gateways.contains(relay)).unwrap();
+    world.network.partition_hosts(&[absent_relay]);
+    world.network.run_for(TIMEOUT);
+    change_post(&mut world, laptop, post, PostChange::Restore);
+    world.wait_until_settled(laptop);
+    world.revoke_device(author, laptop);
+    world.network.run_for(TIMEOUT);
+    assert_eq!(count_relays_that_serve_all_parts(&mut world, post), 2);
+    world.network.heal_links();
+    world.network.run_for(3 * TIMEOUT);
+    assert_eq!(count_relays_that_serve_all_parts(&mut world, post), 3);
 }
 
 /// ```text
@@ -144,12 +208,12 @@ fn a_revoked_keys_restore_releases_no_file_that_it_lacks_and_the_authors_own_doe
     change_post(&mut world, author, post, PostChange::Delete);
     world.set_online(laptop, false);
     world.revoke_device(author, laptop);
-    change_post(&mut world, laptop, post, PostChange::Restore);
+    sign_unprepared_change(&mut world, laptop, post, ChangeKind::Restore);
     for host in [laptop, reader] {
         world.set_online(host, true);
         world.network.run_for(TIMEOUT);
     }
-    assert_eq!(get_post(&mut world, reader, post).state, TextState::Original);
+    assert_eq!(get_post(&mut world, reader, post).state, TextState::Missing);
     assert_eq!(count_relays_that_serve_all_parts(&mut world, post), 0);
 
     change_post(&mut world, author, post, PostChange::Restore);
@@ -208,7 +272,7 @@ fn concurrent_restores_of_a_deletion_and_a_removal_release_the_text() {
     let mut fixture @ Fixture { admin, phone, laptop, .. } = Fixture::start();
     fixture.world.set_online(phone, false);
     fixture.change_post(phone, PostChange::Delete);
-    fixture.change_post(phone, PostChange::Restore);
+    fixture.sign_unprepared_change(phone, ChangeKind::Restore);
     fixture.change_post(admin, PostChange::Remove);
     fixture.change_post(admin, PostChange::SetHidden { is_hidden: false });
     fixture.assert_state(&[admin], TextState::Edited);
@@ -226,7 +290,7 @@ fn a_concurrent_restore_releases_nothing_after_a_revoked_keys_restore() {
     let mut fixture @ Fixture { admin, phone, laptop, .. } = Fixture::start();
     fixture.world.set_online(laptop, false);
     fixture.change_post(laptop, PostChange::Delete);
-    fixture.change_post(laptop, PostChange::Restore);
+    fixture.sign_unprepared_change(laptop, ChangeKind::Restore);
     fixture.world.revoke_device(phone, laptop);
     fixture.change_post(admin, PostChange::Remove);
     fixture.change_post(admin, PostChange::SetHidden { is_hidden: false });
@@ -254,20 +318,19 @@ fn a_removed_members_restore_is_saved_without_an_edit_that_its_device_cannot_rea
     world.call(admin, |node, now| node.revoke_members(now, feed, vec![identity])).unwrap();
     world.set_online(admin, true);
     change_post(&mut world, phone, (feed, post), PostChange::Delete);
-    change_post(&mut world, phone, (feed, post), PostChange::Restore);
+    sign_unprepared_change(&mut world, phone, (feed, post), ChangeKind::Restore);
     world.set_online(admin, false);
     world.set_online(phone, true);
     world.wait_until(phone, |node| node.get_unsaved_count() == 0);
 }
 
-/// The known issue `removed_members_edit_stays_unsaved`. The phone may read the post's removal, but not its undoing.
+/// The phone may read the post's removal, but not its undoing.
 ///
 /// ```text
 /// post ─┬─ edit (phone)
 ///       └─ removal (admin) ── revoke (admin) ── the removal's undoing
 /// ```
 #[test]
-#[should_panic(expected = "the edit is unsaved with is_restored true")]
 fn a_removed_members_late_edit_is_saved_after_a_restore_that_it_cannot_read() {
     for is_restored in [false, true] {
         let mut world = World::start();
@@ -307,7 +370,7 @@ fn a_revoked_keys_restore_releases_no_late_edit_of_a_removed_member() {
     world.set_online(laptop, false);
     let identity = world.get_node(phone).get_identity();
     world.call(admin, |node, now| node.revoke_members(now, feed, vec![identity])).unwrap();
-    change_post(&mut world, laptop, post, PostChange::Restore);
+    sign_unprepared_change(&mut world, laptop, post, ChangeKind::Restore);
     world.revoke_device(phone, laptop);
     for host in [laptop, phone] {
         world.set_online(host, true);

@@ -26,6 +26,8 @@ fn undo_changes(fixture: &mut Fixture, host: HostId, signer: HostId) -> usize {
     let filter = ChangeFilter { key: Some(fixture.world.get_node(signer).get_key()), ..Default::default() };
     let changes = fixture.world.call(host, |node, now| node.list_revoked_changes(now, &filter)).unwrap();
     let ids = Vec::from_iter(changes.iter().map(|change| change.id));
+    fixture.world.call(host, |node, now| node.prepare_undo(now, &ids)).unwrap();
+    crate::restores::wait_for_retained_copies(&mut fixture.world, host, fixture.feed);
     fixture.world.call(host, |node, now| node.undo_changes(now, &ids)).unwrap();
     fixture.world.network.run_for(TIMEOUT);
     ids.len()
@@ -72,10 +74,8 @@ fn a_thiefs_own_undo_does_not_keep_an_honest_edit_undone() {
     fixture.assert_state(&[admin, phone], TextState::Edited);
 }
 
-/// An expected failure: journal/bugs/undo-adopts-thiefs-edit.md.
 #[test]
-#[should_panic(expected = "the repeated hiding is not listed")]
-fn other_admin_misses_repeated_change() {
+fn an_undo_finds_the_change_that_another_admin_has_repeated() {
     let mut fixture @ Fixture { admin, phone, feed, .. } = Fixture::start();
     fixture.world.add_member(admin, feed, phone, tangle_core::Role::Admin);
     let stolen = [(); 2].map(|()| fixture.world.link_device(admin));

@@ -180,7 +180,7 @@ impl Home {
             context.engine.close_channel(context.io, channel, CloseReason::Resync);
             replication.handle_closed(context, &tangle, channel, &CloseReason::Resync);
         }
-        self.receipts.send_receipts(context, &mut replication.content_queries, key);
+        self.receipts.send_receipts(context, key);
     }
 
     pub fn release_deferred_receipts(&mut self, context: &mut Context) {

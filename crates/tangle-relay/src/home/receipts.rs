@@ -7,15 +7,14 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use smallvec::SmallVec;
-use tangle_core::{ContentClaim, Coverage, Graph, PostId, Receipt, SecretKey, TangleId};
-use tangle_store::{AbsentContent, Store};
+use tangle_core::{Coverage, Graph, PostId, Receipt, SecretKey, TangleId};
+use tangle_store::Store;
 use tangle_sync::limits::MAX_RECEIPT_REQUEST_IDS;
 
 use super::Client;
 use crate::context::Context;
 use crate::limits::{MAX_PENDING_RECEIPT_REQUESTS, RECEIPT_REQUEST_TIMEOUT, RECEIPT_TRANSFER_TIMEOUT};
 use crate::message::SessionResponse;
-use crate::replication::ContentQueries;
 
 /// The most requests of one client that wait at a time, so that it cannot use up the relay's share.
 const MAX_CLIENT_REQUESTS: usize = 4 * MAX_RECEIPT_REQUEST_IDS;
@@ -60,19 +59,15 @@ impl Generation {
     }
 }
 
-type CoverageWithClaims = (Coverage, Vec<PostId>, Vec<AbsentContent>);
-
 struct ReceiptDraft {
     coverage: Coverage,
     post_ids: Vec<PostId>,
-    claim_ids: Vec<PostId>,
 }
 
 impl ReceiptDraft {
     /// Signs the draft unless it is empty, and empties it.
     fn send_receipt(&mut self, context: &mut Context, client: Client, key: &SecretKey) {
         if !self.post_ids.is_empty() {
-            self.post_ids.append(&mut self.claim_ids);
             context.counters.receipt_count += 1;
             let receipt = Receipt::sign_with_coverage(std::mem::take(&mut self.post_ids), self.coverage, key);
             client.send_response(context, SessionResponse::Receipt(receipt));
@@ -87,7 +82,7 @@ pub(super) struct ReceiptIssuer {
     rotation_time: Duration,
     /// The durable posts that the next flush signs for.
     due_posts: DuePosts,
-    /// The tangles whose requests are parked because former homes may still call them current, or for a content query.
+    /// The tangles whose requests are parked because former homes may still call them current.
     deferred_tangles: BTreeSet<TangleId>,
 }
 
@@ -155,17 +150,17 @@ impl ReceiptIssuer {
     }
 
     /// Signs one receipt for each group of `due_posts` and each coverage.
-    pub fn send_receipts(&mut self, context: &mut Context, content_queries: &mut ContentQueries, key: &SecretKey) {
+    pub fn send_receipts(&mut self, context: &mut Context, key: &SecretKey) {
         for ((client, _), posts) in std::mem::take(&mut self.due_posts) {
             let mut drafts = [Coverage::CausalPast, Coverage::NamedPosts, Coverage::Headers]
-                .map(|coverage| ReceiptDraft { coverage, post_ids: Vec::new(), claim_ids: Vec::new() });
+                .map(|coverage| ReceiptDraft { coverage, post_ids: Vec::new() });
             for (tangle, post) in posts {
                 if context.mesh.may_have_former_quorum(&tangle.0) {
                     self.deferred_tangles.insert(tangle);
                     self.generations[0].add_request(client, (tangle, post), true);
                     continue;
                 }
-                let (coverage, claim_ids, absent_contents) = match read_coverage_and_claims(context, &tangle, &post) {
+                let coverage = match poll_coverage(context, &tangle, &post) {
                     Poll::Ready(Ok(Some(result))) => result,
                     // The author asks again.
                     Poll::Ready(Err(error)) => {
@@ -180,22 +175,12 @@ impl ReceiptIssuer {
                 if coverage == Coverage::Headers {
                     // The bytes may still arrive, and then get a receipt of their own.
                     self.generations[0].add_request(client, (tangle, post), true);
-                    match content_queries.poll_query(context, (tangle, post), absent_contents) {
-                        Poll::Ready(false) => {}
-                        // The author asks again.
-                        Poll::Ready(true) => continue,
-                        Poll::Pending => {
-                            self.deferred_tangles.insert(tangle);
-                            continue;
-                        }
-                    }
                 }
                 let draft = &mut drafts[coverage as usize];
-                if draft.post_ids.len() + draft.claim_ids.len() + claim_ids.len() >= MAX_RECEIPT_REQUEST_IDS {
+                if draft.post_ids.len() >= MAX_RECEIPT_REQUEST_IDS {
                     draft.send_receipt(context, client, key);
                 }
                 draft.post_ids.push(post);
-                draft.claim_ids.extend(claim_ids);
             }
             drafts.iter_mut().for_each(|draft| draft.send_receipt(context, client, key));
         }
@@ -209,38 +194,34 @@ impl ReceiptIssuer {
     }
 }
 
-/// Adds the IDs of the claims, and the absent contents, to the result of `find_coverage`. Both wait until no bytes are in
-/// transfer or uncommitted.
-fn read_coverage_and_claims(
+/// Returns what a receipt for the durable `post` may cover, or `None` if it must wait for a body or a part.
+fn poll_coverage(
     context: &mut Context,
     tangle: &TangleId,
     post: &PostId,
-) -> Poll<tangle_store::Result<Option<CoverageWithClaims>>> {
+) -> Poll<tangle_store::Result<Option<Coverage>>> {
     let min_request_time = context.now.monotonic.saturating_sub(RECEIPT_TRANSFER_TIMEOUT);
-    match ready!(context.engine.get_store_mut().try_read(|store| find_coverage(store, tangle, post)))? {
-        Some(Coverage::Headers) if context.engine.is_transferring_bodies_since(tangle, min_request_time) => {
-            Poll::Ready(Ok(None))
-        }
-        Some(Coverage::Headers) => context.engine.get_store_mut().try_read(|store| {
-            let Some(index) = store.read_graph(tangle, |graph| graph.get_index(post))? else { return Ok(None) };
-            let claims = store.list_content_claims(tangle, index)?;
-            let absent_contents = store.list_absent_contents(tangle, index)?;
-            Ok(Some((Coverage::Headers, claims.iter().map(ContentClaim::compute_id).collect(), absent_contents)))
-        }),
-        coverage => Poll::Ready(Ok(coverage.map(|coverage| (coverage, Vec::new(), Vec::new())))),
-    }
+    let found = ready!(context.engine.get_store_mut().try_read(|store| find_coverage(store, tangle, post)))?;
+    let is_final = |&(_, lacks_erased_bytes): &(Coverage, bool)| {
+        !lacks_erased_bytes || !context.engine.is_transferring_bodies_since(tangle, min_request_time)
+    };
+    Poll::Ready(Ok(found.filter(is_final).map(|(coverage, _)| coverage)))
 }
 
-/// Returns what a receipt for the durable `post` may cover, or `None` if it or its epoch lacks a body or a part.
-fn find_coverage(store: &mut Store, tangle: &TangleId, post: &PostId) -> tangle_store::Result<Option<Coverage>> {
+/// Like [`poll_coverage`], and also tells whether the relay lacks bytes that an erasure may have destroyed.
+fn find_coverage(
+    store: &mut Store,
+    tangle: &TangleId,
+    post: &PostId,
+) -> tangle_store::Result<Option<(Coverage, bool)>> {
     // A restore makes its message missing.
     store.apply_changes(tangle)?;
     if !store.may_lack_bodies(tangle) || store.load_newest_missing_body(tangle, u32::MAX)?.is_none() {
-        return Ok(Some(Coverage::CausalPast));
+        return Ok(Some((Coverage::CausalPast, false)));
     }
     let Some(index) = store.read_graph(tangle, |graph| graph.get_index(post))? else { return Ok(None) };
     if store.load_newest_missing_body(tangle, index + 1)?.is_none() {
-        return Ok(Some(Coverage::CausalPast));
+        return Ok(Some((Coverage::CausalPast, false)));
     }
     let epoch_position =
         store.read_payloads(tangle, index..index + 1, 1)?.pop().and_then(|(_, body)| body.get_epoch_position());
@@ -252,10 +233,15 @@ fn find_coverage(store: &mut Store, tangle: &TangleId, post: &PostId) -> tangle_
     for entry_index in epoch_index.into_iter().chain([index]).chain(erasable_indexes.iter().copied()) {
         if store.load_newest_missing_body(tangle, entry_index + 1)? == Some(entry_index) {
             // After an erasure, nobody may have the bytes any more.
-            return Ok(erasable_indexes.contains(&entry_index).then_some(Coverage::Headers));
+            return Ok(match erasable_indexes.iter().position(|&erasable_index| erasable_index == entry_index) {
+                None => None,
+                Some(0) => Some((Coverage::Headers, true)),
+                // A restore needs only its message, and those of the edits that still exist.
+                Some(_) => Some((Coverage::NamedPosts, true)),
+            });
         }
     }
-    Ok(Some(Coverage::NamedPosts))
+    Ok(Some((Coverage::NamedPosts, false)))
 }
 
 /// A post that cannot be looked up counts as not durable. Its author asks again.

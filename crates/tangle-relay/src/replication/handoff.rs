@@ -83,6 +83,10 @@ impl Replication {
             state.change_fetch = Some(ChangeFetch::Running);
             return self.close_all_channels(context, tangle);
         }
+        let lacks_changes = !is_writable && state.change_fetch.is_some();
+        if lacks_changes && !self.retained.requests.poll_recipients(context, tangle, &recipients) {
+            return;
+        }
         if !self.retained.hand_off(context, tangle, &recipients) {
             return;
         }

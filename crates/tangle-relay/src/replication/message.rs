@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tangle_core::{PostId, PublicKey, RelayInfo, Signature, SignedRoster, TangleId};
 
-use super::content_queries::ContentQueryMessage;
 use super::coverage::EncodedCoverage;
 use super::retained::RetainedMessage;
 use crate::mesh::CopyReason;
@@ -63,7 +62,8 @@ pub(crate) enum RepairMessage {
     ForkedRoster(SignedRoster),
     /// Precedes the first `InventoryRequest` of a connection, and follows the end of each absence.
     Run(RunReport),
-    ContentQuery(ContentQueryMessage),
+    /// Reserves the discriminant of a message that no relay sends without protocol feature 19.
+    RetiredContentQuery,
     #[serde(other)]
     Unknown,
 }

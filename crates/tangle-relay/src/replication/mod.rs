@@ -11,7 +11,6 @@
 mod absences;
 mod channels;
 mod content;
-mod content_queries;
 mod coverage;
 mod currentness;
 mod disk;
@@ -30,6 +29,7 @@ mod reads;
 mod reconcile;
 mod retained;
 mod retained_answers;
+mod retained_requests;
 mod roster_quorum;
 mod scan;
 mod schedule;
@@ -37,7 +37,6 @@ mod status;
 mod tangles;
 mod targets;
 mod transfers;
-mod upgrade;
 mod witness;
 
 use std::collections::BTreeMap;
@@ -48,7 +47,6 @@ use tangle_store::{Source, Store, StoreEvent, SubmissionId};
 use tangle_sync::{ConnectionId, Readiness};
 
 use self::absences::Absences;
-pub(crate) use self::content_queries::ContentQueries;
 use self::disk::LocalClaim;
 pub(crate) use self::disk::{describe_lost_roster, mark_disk_as_replaced, require_roster_version};
 use self::epoch::Epoch;
@@ -66,7 +64,6 @@ use self::scan::{Scan, Scope};
 use self::schedule::Schedule;
 use self::tangles::{LocalCopy, TangleTable};
 use self::transfers::{TransferKind, Transfers};
-use self::upgrade::UpgradeBaseline;
 use self::witness::Observations;
 use crate::context::Context;
 use crate::home::HOME_SOURCE;
@@ -87,8 +84,6 @@ pub(crate) struct Replication {
     return_count: u64,
     reads: ReadTable,
     retained: RetainedCopies,
-    pub content_queries: ContentQueries,
-    upgrade_baseline: UpgradeBaseline,
     /// The tangles whose posts from a lost relay await their commit. No other reachable home may have those.
     ingest_barriers: BTreeMap<TangleId, SubmissionId>,
     scan: Scan,
@@ -120,8 +115,6 @@ impl Replication {
             return_count: 0,
             reads: ReadTable::default(),
             retained: RetainedCopies::load(store),
-            content_queries: ContentQueries::default(),
-            upgrade_baseline: UpgradeBaseline::load(store, mesh),
             ingest_barriers: BTreeMap::new(),
             scan: Scan::default(),
             schedule: Schedule::default(),
@@ -176,7 +169,6 @@ impl Replication {
         }
         self.outbox.remove_relay(relay);
         self.retained.handle_disconnected(relay);
-        self.content_queries.remove_relay(relay);
         self.scan.cancel_request(relay);
         self.history.remove_recipient(relay);
         self.handle_joint_loss(context, relay);
@@ -237,7 +229,6 @@ impl Replication {
                     self.former_homes.merge_removed_relays(context.engine.get_store_mut(), mesh, removed_relays);
                 }
                 self.record_claim(mesh, relay, &claim);
-                self.detect_refill(context.engine.get_store_mut(), relay);
             }
             RepairMessage::Claim { roster_version, claim } => {
                 if roster_version == local_version && self.peers[relay.to_index()].has_inventory() {
@@ -282,8 +273,7 @@ impl Replication {
                 self.compare_roster_signature(context, relay, (version, signature));
             }
             RepairMessage::ForkedRoster(roster) => self.record_forked_roster(context, roster),
-            RepairMessage::ContentQuery(message) => self.content_queries.handle_message(context, relay, message),
-            RepairMessage::Unknown => {}
+            RepairMessage::RetiredContentQuery | RepairMessage::Unknown => {}
         }
     }
 
@@ -310,7 +300,6 @@ impl Replication {
                 self.count_pending_votes(context, tangle);
             }
             StoreEvent::Loaded { tangle } => {
-                self.content_queries.retry_parked_requests(context, Some(tangle));
                 self.count_pending_votes(context, tangle);
                 if self.transfers.is_waiting(tangle) {
                     self.resolve_offers(context, tangle);
@@ -345,8 +334,6 @@ impl Replication {
         self.end_voucher_delay(context);
         self.reads.expire_early_votes();
         self.retained.handle_tick();
-        self.content_queries.retry_parked_requests(context, None);
-        self.content_queries.remove_expired_queries(context.now.monotonic);
         self.local.announce_claim(context);
         self.report_absences(context);
         self.update_covered_pairs(context);

@@ -11,12 +11,13 @@ use std::time::Duration;
 
 use indexmap::IndexSet;
 use serde::{Deserialize, Serialize};
-use tangle_core::{SliceId, TangleId};
+use tangle_core::{PostId, SliceId, TangleId};
 use tangle_store::{RetainedAnswer, RetainedEntry, Store, StoreEvent};
 use tangle_sync::Features;
 
 use super::message::RepairMessage;
 use super::retained_answers::RetainedAnswers;
+use super::retained_requests::RetainedRequests;
 use super::tangles::TangleTable;
 use crate::context::Context;
 use crate::limits::{
@@ -42,6 +43,15 @@ pub(crate) enum RetainedMessage {
     Lost(TangleId),
     /// The sender takes the tangle in a handoff, and has changes of its posts. It requests no bytes that those ban.
     HasChanges(TangleId),
+    /// The sender hands the tangle off, and cannot commit those changes. The receiver is to request the banned bytes.
+    TakeOver(TangleId),
+    /// Answers `TakeOver`, once those requests are under way.
+    TakingOver(TangleId),
+    /// A device is about to restore these messages, which the sender lacks. The receiver is to ask its own devices.
+    Request {
+        tangle: TangleId,
+        messages: Vec<PostId>,
+    },
     #[serde(other)]
     Unknown,
 }
@@ -109,6 +119,7 @@ pub(super) struct RetainedCopies {
     /// The last tangle that a tick has visited.
     sweep_cursor: Option<TangleId>,
     answers: RetainedAnswers,
+    pub requests: RetainedRequests,
 }
 
 /// Tells whether `relay` is connected and of a release that takes retained copies.
@@ -124,7 +135,7 @@ impl RetainedCopies {
     }
 
     /// Tells whether `relay` has stored or refused what is retained here, apart from the latest deletions. A relay of an
-    /// earlier release refuses all of it, and `upgrade` decides whether it counts.
+    /// earlier release refuses all of it, and fails the status by itself.
     pub fn is_counted(&self, (mesh, now): (&Mesh, Duration), tangle: &TangleId, relay: RelayId) -> bool {
         let is_counted = |transfer: &Transfer| transfer.is_confirmed() || now < transfer.counted_end_time;
         self.tangles.get(tangle).is_none_or(|retained| {
@@ -169,6 +180,7 @@ impl RetainedCopies {
         self.offers.retain(|(receiver, _), _| *receiver != relay);
         self.blocked_tangles.retain(|(receiver, _)| *receiver != relay);
         self.answers.remove_relay(relay);
+        self.requests.remove_relay(relay);
     }
 
     /// Offers everything again, since a relay may have lost a damaged slice.
@@ -195,6 +207,12 @@ impl RetainedCopies {
             RetainedMessage::Lost(tangle) => {
                 let transfer = self.tangles.get_mut(&tangle).and_then(|retained| retained.transfers.remove(&relay));
                 self.due_tangles.extend(transfer.map(|_| tangle));
+            }
+            RetainedMessage::Request { tangle, messages } => self.requests.handle_request(context, tangle, messages),
+            RetainedMessage::TakeOver(tangle) => self.requests.handle_takeover(context, relay, tangle),
+            RetainedMessage::TakingOver(tangle) => {
+                self.requests.handle_answer(context.now.monotonic, relay, tangle);
+                return Some(tangle);
             }
             RetainedMessage::HasChanges(_) | RetainedMessage::Unknown => {}
         }
@@ -245,6 +263,7 @@ impl RetainedCopies {
 
     pub fn handle_store_event(&mut self, context: &mut Context, event: &StoreEvent) {
         self.answers.handle_store_event(context, event);
+        self.requests.handle_store_event(context, event);
         let (tangle, indexes) = match event {
             StoreEvent::Loaded { tangle } => return self.due_tangles.extend(self.loading_tangles.take(tangle)),
             StoreEvent::RetainedBytesLost { tangle } => {
@@ -295,6 +314,7 @@ impl RetainedCopies {
     }
 
     pub fn send_due_offers(&mut self, context: &mut Context, table: &TangleTable) {
+        self.requests.flush(context);
         for _ in 0..RETAINED_BATCH_TANGLES {
             let Some(tangle) = self.due_tangles.pop() else { break };
             if self.advance_tangle(context, table, &tangle).is_pending() {

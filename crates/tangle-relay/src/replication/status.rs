@@ -113,7 +113,9 @@ impl Replication {
         let compared: Vec<bool> = (0..).map(RelayId).zip(&self.peers).map(is_compared).collect();
         let is_outdated =
             |&relay: &RelayId| mesh.get_connection(relay).is_some() && !accepts_retained_copies(mesh, relay);
-        let outdated_relays = Vec::from_iter(mesh.list_peers().filter(is_outdated));
+        // A relay from before 90e0eba8 passes on no retained copy, and cannot say which ones it has.
+        let needs_upgrade = mesh.list_peers().any(|relay| is_outdated(&relay));
+        status.details.has_unverified_retained_copies = needs_upgrade;
         let is_lagging = |replica: &Replica| {
             let channel = replica.channel.filter(|&channel| !engine.is_delivered(channel));
             let offsets = channel.and_then(|channel| engine.get_stream_offsets(channel));
@@ -134,13 +136,6 @@ impl Replication {
             }
             let homes = mesh.get_homes(&tangle.0, &mut state.homes);
             status.substitute_count += u64::from(!homes.contains(&RelayId::LOCAL));
-            let is_outdated = |relay: &&RelayId| outdated_relays.contains(relay);
-            let mut outdated_targets = state.targets.relays.iter().filter(is_outdated).peekable();
-            let has_unverified_copies =
-                outdated_targets.peek().is_some() && engine.get_store().may_have_withheld_entries(tangle);
-            let needs_upgrade = has_unverified_copies
-                && !(self.upgrade_baseline.is_unchanged(mesh) && outdated_targets.all(|relay| homes.contains(relay)));
-            status.details.has_unverified_retained_copies |= has_unverified_copies;
             if status.substitute_count == 1 && !mesh.is_in_service(RelayId::LOCAL) {
                 tracing::debug!(%tangle, ?state, channels = ?engine.list_channels(tangle), "the drain awaits a handoff");
             }

@@ -12,8 +12,7 @@ use crate::retained_copies::{EDITED_TEXT, Fixture};
 
 impl Fixture {
     fn start_restore(&mut self) {
-        let (feed, post, change) = (self.feed, self.post, PostChange::Restore);
-        self.fleet.call_device(self.author, |node, now| node.change_post(now, feed, post, change, None)).unwrap();
+        self.try_change_post(self.author, PostChange::Restore).unwrap();
     }
 
     /// Stops the author's device in the first step in which it has no unsaved post.
@@ -77,15 +76,13 @@ impl Fixture {
         self.restrict_gateway(restorer, 0);
     }
 
-    /// Asserts that `restore` stays unsaved while relay 0 is the gateway, and brings the text back through another one.
+    /// Asserts that `restore` brings the text back through relay 0, which must fetch it from the other homes.
     #[track_caller]
-    fn assert_restore_awaits_other_home(&mut self, restorer: HostId, restore: PostChange) {
+    fn assert_restore_uses_other_home(&mut self, restorer: HostId, restore: PostChange) {
         [self.owner, self.author].into_iter().for_each(|host| self.fleet.set_online(host, false));
-        self.change_post(restorer, restore);
         self.fleet.set_online(restorer, true);
-        self.fleet.assert_during(CONVERGENCE_TIMEOUT, |fleet| fleet.get_device(restorer).get_unsaved_count() == 1);
-        self.fleet.network.heal_links();
-        self.fleet.kill_relay(0);
+        self.fleet.network.run_for(Duration::from_secs(1));
+        self.try_change_post(restorer, restore).unwrap();
         self.fleet.wait_until_saved(restorer);
         self.fleet.network.stop_node(self.author, Stop::Kill);
         self.assert_owner_has_text_when_current();
@@ -93,41 +90,21 @@ impl Fixture {
 }
 
 #[test]
-fn a_restore_is_not_saved_while_only_other_homes_than_the_serving_one_retain_its_text() {
-    let mut fixture @ Fixture { owner, author, .. } = Fixture::start(3, true);
-    fixture.set_retention(0, Duration::from_secs(1));
-    fixture.change_post(author, PostChange::Delete);
-    fixture.skip_time(Duration::from_hours(3));
+fn a_restore_fetches_a_text_that_only_other_homes_than_the_serving_one_retain() {
+    let mut fixture @ Fixture { author, .. } = Fixture::start(3, true);
+    fixture.expire_gateway_copy(author, PostChange::Delete);
     assert_eq!(fixture.list_holders(), [1, 2]);
-    fixture.fleet.set_online(owner, false);
-    fixture.restrict_gateway(author, 0);
-    fixture.fleet.set_online(author, true);
-    fixture.change_post(author, PostChange::Restore);
-    fixture.fleet.assert_during(CONVERGENCE_TIMEOUT, |fleet| fleet.get_device(author).get_unsaved_count() == 1);
-    fixture.fleet.network.heal_links();
-    fixture.fleet.kill_relay(0);
-    fixture.stop_author_when_saved();
-    fixture.assert_owner_has_text_when_current();
+    fixture.assert_restore_uses_other_home(author, PostChange::Restore);
 }
 
 #[test]
-fn an_admins_restore_awaits_the_retained_text_of_a_post_that_its_author_once_restored() {
+fn an_admins_restore_fetches_the_retained_text_of_a_post_that_its_author_once_restored() {
     let mut fixture @ Fixture { owner, author, .. } = Fixture::start(3, false);
     fixture.change_post(author, PostChange::Delete);
     fixture.change_post(author, PostChange::Restore);
     fixture.expire_gateway_copy(owner, PostChange::Remove);
     assert_eq!(fixture.list_holders(), [1, 2]);
-    fixture.assert_restore_awaits_other_home(owner, PostChange::SetHidden { is_hidden: false });
-}
-
-#[test]
-fn a_removed_members_restore_awaits_the_retained_text() {
-    let mut fixture @ Fixture { owner, author, feed, .. } = Fixture::start_with(Fleet::start(3), false, false);
-    fixture.expire_gateway_copy(author, PostChange::Delete);
-    let identities = vec![fixture.fleet.get_device(author).get_identity()];
-    fixture.fleet.call_device(owner, |node, now| node.revoke_members(now, feed, identities)).unwrap();
-    fixture.fleet.wait_until_saved(owner);
-    fixture.assert_restore_awaits_other_home(author, PostChange::Restore);
+    fixture.assert_restore_uses_other_home(owner, PostChange::SetHidden { is_hidden: false });
 }
 
 /// ```text
@@ -200,11 +177,10 @@ fn silent_former_members_do_not_block_the_receipts_of_a_restore_with_a_lost_edit
     let removal = AccessChange::Remove { feed, identities, is_cascading: false };
     fixture.fleet.call_device(owner, |node, now| node.start_access_change(now, removal)).unwrap();
     fixture.fleet.set_online(author, false);
-    for change in
-        [PostChange::Edit { text: "an edit that no relay gets".into() }, PostChange::Delete, PostChange::Restore]
-    {
+    for change in [PostChange::Edit { text: "an edit that no relay gets".into() }, PostChange::Delete] {
         fixture.change_post(author, change);
     }
+    fixture.sign_unprepared_restore(author);
     members.into_iter().for_each(|member| fixture.fleet.network.set_paused(member, true));
     fixture.fleet.set_online(author, true);
     fixture.stop_author_when_saved();
@@ -269,9 +245,7 @@ fn a_handoff_keeps_a_post_whose_deletion_only_the_recipients_have() {
     assert_restorable_after_handoff_without_deletion(false);
 }
 
-/// The known issue `full_disk_handoff_drops_unseen_deletion`.
 #[test]
-#[should_panic(expected = "left: (Missing, \"\")")]
 fn a_handoff_from_full_disks_keeps_a_post_whose_deletion_only_the_recipients_have() {
     assert_restorable_after_handoff_without_deletion(true);
 }

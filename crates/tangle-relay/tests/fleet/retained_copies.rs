@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rand::SeedableRng;
-use tangle_core::{EncryptedAttachments, KeyLevel, NewAttachment, PostId, Role, SecretKey, TangleId};
+use tangle_core::{
+    ChangeBody, ChangeKind, EncryptedAttachments, KeyLevel, NewAttachment, PostId, Role, SecretKey, TangleId,
+};
 use tangle_device::view::{AttachmentId, PostChange, TextState, encode_message};
 use tangle_device::{AccessChange, DeviceNode, NodeOptions, PublishRequest};
 use tangle_relay::{RelayNode, RelayOptions, RelayStatus};
@@ -62,7 +64,31 @@ impl Fixture {
     }
 
     pub fn change_post(&mut self, host: HostId, change: PostChange) {
-        self.fleet.call_device(host, |node, now| node.change_post(now, self.feed, self.post, change, None)).unwrap();
+        self.try_change_post(host, change).unwrap();
+        self.fleet.network.run_for(Duration::from_secs(2));
+    }
+
+    /// Fetches what `change` needs, until nothing has arrived for 5 s, and signs it.
+    pub fn try_change_post(&mut self, host: HostId, change: PostChange) -> tangle_device::Result<()> {
+        let Self { feed, post, ref mut fleet, .. } = *self;
+        fleet.call_device(host, |node, _| node.prepare_change(feed, post, &change, None))?;
+        let (mut supply_count, mut idle_count) = (0, 0);
+        while idle_count < 500
+            && let progress = fleet.get_device(host).get_restore_progress(&[feed].into())
+            && progress.is_pending
+        {
+            let is_idle = std::mem::replace(&mut supply_count, progress.supply_count) == supply_count;
+            idle_count = if is_idle { idle_count + 1 } else { 0 };
+            fleet.network.run_for(Duration::from_millis(10));
+        }
+        fleet.call_device(host, |node, now| node.change_post(now, feed, post, change, None))
+    }
+
+    /// Signs a restore without fetching anything first, as release 90e0eba8 or a modified client does.
+    pub fn sign_unprepared_restore(&mut self, host: HostId) {
+        let body = ChangeBody { kind: ChangeKind::Restore, target: self.post, legacy_text: None }.encode();
+        let request = PublishRequest { bodies: vec![body], is_merge: true, ..Default::default() };
+        self.fleet.call_device(host, |node, now| node.publish(now, self.feed, request)).unwrap();
         self.fleet.network.run_for(Duration::from_secs(2));
     }
 
@@ -327,7 +353,7 @@ fn a_copy_stays_withheld_on_a_new_disk_after_a_restore_that_supplied_nothing() {
     fixture.change_post(author, PostChange::Delete);
     let laptop = fixture.link_device();
     fixture.fleet.set_online(laptop, false);
-    fixture.change_post(laptop, PostChange::Restore);
+    fixture.sign_unprepared_restore(laptop);
     let posts = fixture.fleet.get_device(laptop).get_store_mut().read_posts(&feed, 0..u32::MAX, usize::MAX).unwrap();
     fixture.fleet.network.call_node(fixture.fleet.hosts[0], |node: &mut RelayNode, _, _| {
         node.get_store_mut().submit(feed, posts, tangle_store::Source(0)).unwrap();
@@ -395,7 +421,7 @@ fn a_relay_of_an_earlier_release_with_a_new_disk_counts_only_with_the_retained_c
     fixture.fleet.start_wrapped_relay(0, UpgradedRelay);
     (1..3).for_each(|index| fixture.fleet.start_relay(index));
     fixture.assert_counted_copies_exist();
-    assert_eq!(fixture.restart_upgraded_relay().details.awaiting_upgrade_count, 1);
+    assert!(fixture.restart_upgraded_relay().details.awaiting_upgrade_count > 0);
 
     fixture.fleet.kill_relay(0);
     fixture.fleet.start_relay(0);
@@ -403,41 +429,11 @@ fn a_relay_of_an_earlier_release_with_a_new_disk_counts_only_with_the_retained_c
     assert_eq!(fixture.list_holders(), [0, 1, 2]);
 }
 
+/// No upgraded relay can tell which disks were replaced before, or which feeds have only outdated homes.
 #[test]
-fn relays_of_an_earlier_release_count_until_a_disk_or_the_roster_changes() {
-    for is_roster_changed in [false, true] {
-        let mut fixture = Fixture::start(3, false);
-        fixture.change_post(fixture.author, PostChange::Delete);
-        let status = fixture.restart_upgraded_relay();
-        assert_eq!((status.under_replicated_count, status.details.has_unverified_retained_copies), (0, true));
-        if is_roster_changed {
-            fixture.fleet.kill_relay(0);
-            fixture.fleet.start_relay(0);
-            fixture.fleet.drain_relay(2);
-            fixture.fleet.network.run_for(CONVERGENCE_TIMEOUT);
-        } else {
-            fixture.fleet.wipe_relay(0);
-        }
-        let status = fixture.restart_upgraded_relay();
-        assert_eq!((status.under_replicated_count, status.details.awaiting_upgrade_count), (1, 1));
-    }
-}
-
-/// The known issue `old_relay_counts_without_retained_copy`.
-#[test]
-#[should_panic(expected = "three copies are counted, and only the relays [0] have the retained text")]
-fn a_disk_that_was_replaced_before_the_first_upgrade_counts_only_with_the_retained_copy() {
+fn the_status_fails_while_any_relay_cannot_pass_on_retained_copies() {
     let mut fixture = Fixture::start(3, false);
-    fixture.change_post(fixture.author, PostChange::Delete);
-    fixture.restart_upgraded_relay();
-    (1..3).for_each(|index| fixture.fleet.wipe_relay(index));
-    (1..3).for_each(|index| fixture.fleet.start_relay(index));
-    fixture.fleet.network.run_for(2 * CONVERGENCE_TIMEOUT);
-    // Up to here, relay 0 stands for the earlier release too, which stores no such value.
-    fixture.fleet.network.call_node(fixture.fleet.hosts[0], |node: &mut UpgradedRelay, _, _| {
-        node.0.get_store_mut().delete_value(b"relay/upgrade_baseline");
-    });
-    fixture.fleet.network.run_for(CONVERGENCE_TIMEOUT);
-    fixture.restart_upgraded_relay();
-    fixture.assert_counted_copies_exist();
+    let status = fixture.restart_upgraded_relay();
+    assert!(status.under_replicated_count > 0 && status.details.has_unverified_retained_copies);
+    assert_eq!(status.details.awaiting_upgrade_count, status.under_replicated_count);
 }

@@ -3,8 +3,7 @@
 use std::sync::Arc;
 
 use tangle_store::{
-    Arrival, Audience, Disk, FileDisk, FileName, MemoryDisk, Store, StoreError, StoreOptions, back_up_store,
-    check_store,
+    Arrival, Disk, FileDisk, FileName, MemoryDisk, Store, StoreError, StoreOptions, back_up_store, check_store,
 };
 
 use crate::support::*;
@@ -139,24 +138,17 @@ fn store_of_format_2_is_not_migrated_when_its_format_file_names_version_1() {
 
 /// The fixture's device has restored two posts offline, and has neither post's file. It had retained the second one's text.
 #[test]
-fn a_restore_of_format_2_fetches_the_retained_file() {
+fn a_restore_of_format_2_fetches_or_serves_the_text_that_makes_the_homes_serve_the_file() {
     let mut store = open_store(&load_named_fixture("version-2-restores"));
     let tangles = store.list_tangles();
     let feed = tangles.into_iter().find(|tangle| store.may_have_withheld_entries(tangle)).unwrap();
-    let mut requests_retained_file = Vec::new();
+    let mut states = Vec::new();
     for (index, post) in (0..).zip(read_all_posts(&mut store, feed)) {
-        let root = post.body().get_parts_root();
-        let Some(file_id) = root.and_then(|root| Some(root.get_group(root.get_on_demand_indexes().next()?))) else {
-            continue;
-        };
-        let home = (Audience::Carrier(None), None);
-        assert!(store.read_slices(&feed, (index, vec![file_id]), usize::MAX, home).unwrap().slices.is_empty());
-        store.run_until_idle().unwrap();
-        let missing = store.list_missing_bodies(&feed, u32::MAX, 100).unwrap();
-        requests_retained_file.push(
-            missing.iter().any(|body| body.index == index && body.is_restored_here)
-                && store.list_missing_slices(&feed, index).unwrap().contains(&file_id),
-        );
+        if post.body().get_parts_root().is_some_and(|root| !root.get_on_demand_indexes().is_empty()) {
+            let missing = store.list_missing_bodies(&feed, u32::MAX, 100).unwrap();
+            let is_requested = missing.iter().any(|body| body.index == index && body.includes_retained);
+            states.push((is_requested, store.read_part(&feed, index, tangle_core::COMMON_PART).unwrap().is_some()));
+        }
     }
-    assert_eq!(requests_retained_file, [true, true]);
+    assert_eq!(states, [(true, false), (false, true)]);
 }

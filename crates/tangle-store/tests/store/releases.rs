@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tangle_core::{ChangeBody, ChangeKind, Header, Kind};
-use tangle_store::{FileName, Store, StoreOptions};
+use tangle_store::{FileName, RetainedReader, Store, StoreOptions};
 
 use crate::support::*;
 
@@ -95,7 +95,7 @@ fn damage_to_the_records_of_a_ban_neither_releases_the_body_nor_stops_its_expiry
             store.advance_retention(Duration::from_hours(24 * day_count));
             store.run_until_idle().unwrap();
         }
-        let bodies = store.read_retained_bodies(&feed.id, &[INDEX], usize::MAX, None).unwrap();
+        let bodies = store.read_retained_bodies(&feed.id, &[INDEX], usize::MAX, RetainedReader::Local).unwrap();
         assert!(bodies.is_empty(), "damage at offset {offset} stops the expiry");
         damaged_count += usize::from(store.get_open_report().is_damaged);
     }

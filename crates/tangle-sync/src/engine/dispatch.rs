@@ -230,7 +230,8 @@ impl Engine {
     /// Asks the peers for what the entries `range` lack. An idle reader has uploaded nothing, and tells of what it gets.
     fn forward_demand(&mut self, io: &mut dyn Io, tangle: &TangleId, range: Range<u32>) {
         for key in self.subscribers.list_all(tangle) {
-            if self.channels.get_active(key).is_some() {
+            let idle = self.channels.get_idle(key);
+            if idle.is_none_or(|idle| self.store.is_requested_author(tangle, &idle.principal.identity)) {
                 self.update_channel(io, key, |channel, context| channel.handle_new_demand(context, range.clone()));
             }
         }

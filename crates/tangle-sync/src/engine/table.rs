@@ -109,6 +109,10 @@ impl ChannelTable {
         if let Form::Active(channel) = &self.slots[self.find_index(key)?].form { Some(channel) } else { None }
     }
 
+    pub fn get_idle(&self, key: ChannelKey) -> Option<&IdleChannel> {
+        if let Form::Idle(channel) = &self.slots[self.find_index(key)?].form { Some(channel) } else { None }
+    }
+
     /// Returns the channel in its full form.
     pub fn expand(&mut self, key: ChannelKey) -> Option<&mut Channel> {
         let index = self.find_index(key)?;

@@ -14,7 +14,7 @@ impl Features {
     pub const REFERENCES: Self = Self(1);
     /// A home may send a long backlog without its older bodies, which the device then fetches.
     pub const HEADERS_FIRST: Self = Self(1 << 1);
-    /// A device that restores a post uploads each of its parts. Without this, its common part releases the others.
+    /// A device that restores a post uploads each of its parts. Only the homes of release 90e0eba8 read it.
     pub const RESTORED_PARTS: Self = Self(1 << 2);
     /// The opener names its final heads when a home asks for them, so no upload without them starts its grace period.
     pub const FINAL_HEADS: Self = Self(1 << 3);
@@ -34,8 +34,6 @@ impl Features {
     pub const ROSTER_SIGNATURES: Self = Self(1 << 13);
     /// A relay takes reports of another one's run and lost store. It is set in `PeerHello` alone.
     pub const RUN_REPORTS: Self = Self(1 << 17);
-    /// A relay answers whether it has bytes of an erased post. It is set in `PeerHello` alone.
-    pub const CONTENT_QUERIES: Self = Self(1 << 19);
     /// The features of this release.
     pub const SUPPORTED: Self =
         Self::REFERENCES.union(Self::HEADERS_FIRST).union(Self::RESTORED_PARTS).union(Self::FINAL_HEADS);
@@ -45,7 +43,6 @@ impl Features {
         .union(Self::RETAINED_COPIES)
         .union(Self::WITNESS_REPORTS)
         .union(Self::RUN_REPORTS)
-        .union(Self::CONTENT_QUERIES)
         .union(Self::ROSTER_SIGNATURES);
 
     pub const fn contains(self, other: Self) -> bool {

@@ -180,7 +180,9 @@ fn format_remaining_copy(copy: &RemainingCopy, author_devices: &str) -> String {
         CopyHolder::Relays => {
             format!("The relays keep a copy for --undo for {period}, unless their operators set another period.")
         }
-        CopyHolder::AuthorDevices => format!("{author_devices} keep a copy for --undo for {period}."),
+        CopyHolder::AuthorDevices => {
+            format!("{author_devices} keep a copy for --undo for {period} after they have shown this change.")
+        }
         CopyHolder::OfflineDevices => {
             "Members' devices erase it as soon as they receive this change. Former members keep their copies."
                 .to_owned()

@@ -124,14 +124,14 @@ fn format_changes(list: &RevokedChangeList, outcome: &str) -> String {
     text
 }
 
-/// Fails if a change of the period is still in effect or may be, or if a restored post lacks its text.
+/// Fails if a change of the period is still in effect or may be, or if a post could not be restored.
 fn check_completion(UndoResult { list, reversal }: &UndoResult) -> anyhow::Result<()> {
     let mut problems = Vec::new();
     if let Some(reversal) = reversal {
         if reversal.missing_text_count > 0 {
-            let posts = format_count(reversal.missing_text_count, "restored post");
+            let posts = format_count(reversal.missing_text_count, "post");
             problems.push(format!(
-                "no reachable relay or device retains the text of {posts}, which this device keeps asking for"
+                "no reachable relay or device retains the text of {posts}, whose erasure stays in effect"
             ));
         }
         if reversal.has_remaining_edits {

@@ -75,6 +75,8 @@ fn erased_text_leaves_every_file_and_returns_from_no_relay_export_or_absent_devi
     assert!(has_text_on_disk(&fixture.laptop.data_directory, SECRET) && !has_text_on_disk(&new_export, SECRET));
 
     fixture.laptop.run_json(&["storage", "--retention", "1s"])?;
+    // The laptop's period starts once its user has seen the deletion.
+    fixture.laptop.run_command(&["log", "Notices"])?.into_stdout()?;
     for relay in &mut fixture.network.relays {
         assert!(has_text_on_disk(&relay.data_directory, SECRET));
         relay.configure("[limits]\nretention_seconds = 1")?;

@@ -14,6 +14,10 @@ use crate::node::{DeviceNode, IMPORT_SOURCE, LOCAL_SOURCE};
 impl DeviceNode {
     pub(in crate::node) fn handle_store_event(&mut self, now: Time, event: StoreEvent) {
         self.handle_key_posts(now, &event);
+        if matches!(event, StoreEvent::BodiesCommitted { .. }) {
+            // The body of an edit of version 0.1 changes an outcome without extending the log.
+            self.view = Default::default();
+        }
         match event {
             StoreEvent::Committed { tangle, range, source, first_sequence } => {
                 self.subscriptions.record_activity(now, tangle, first_sequence, source == LOCAL_SOURCE);
@@ -52,9 +56,6 @@ impl DeviceNode {
                 self.outbox.handle_repair(&mut self.context, tangle);
                 self.refresh_feed_list(now, tangle);
             }
-            StoreEvent::RestoreUnsaved { tangle } => self.run_step(now, tangle, "track a restore", move |node, _| {
-                node.outbox.add_restores(&mut node.context, tangle)
-            }),
             StoreEvent::Loaded { tangle } => {
                 self.outbox.handle_load(&mut self.context, tangle);
                 self.feed_list.handle_load();

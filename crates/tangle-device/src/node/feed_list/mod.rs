@@ -384,21 +384,6 @@ impl DeviceNode {
         result
     }
 
-    /// Posts `records`, which are no entries, to the feed list for the person's other devices.
-    pub(crate) fn share_records(&mut self, now: Time, records: Vec<bytes::Bytes>) {
-        let mut lists = self.feed_list.lists.iter().copied();
-        let Some(list) = lists.find(|list| self.get_store().contains_tangle(list)) else { return };
-        for records in records.chunks(crate::limits::MAX_PUBLISH_POSTS).map(<[_]>::to_vec) {
-            self.run_step(now, list, "share records", move |node, now| {
-                match node.context.publish_bodies(now, list, None, Kind::Content, records.clone()) {
-                    Err(error) if error.get_kind() != ErrorKind::Forbidden => Err(error),
-                    _ => Ok(()),
-                }
-            });
-        }
-        self.propagate_changes(now);
-    }
-
     /// Fails if following all of `feeds` would exceed the limit.
     pub fn check_follow_capacity(&mut self, feeds: &BTreeSet<TangleId>) -> Result<()> {
         self.feed_list.check_capacity(&mut self.context, feeds.difference(&self.feed_list.followed).count())

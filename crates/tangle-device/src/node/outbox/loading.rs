@@ -32,12 +32,6 @@ impl Outbox {
                 context.get_store_mut().set_unsaved_posts(tangle, &BTreeSet::new());
             }
         }
-        for tangle in BTreeSet::from_iter(context.get_store().list_unsaved_restores(None).into_iter().map(|key| key.0))
-        {
-            if let Err(error) = outbox.add_restores(context, tangle) {
-                outbox.mark_unread(tangle, context.get_store().get_uncommitted_count(&tangle), error);
-            }
-        }
         outbox
     }
 
@@ -104,7 +98,6 @@ impl Outbox {
                 self.apply_receipt(context, tangle, id, &receipt, coverage)?;
             }
         }
-        self.add_restores(context, tangle)?;
         self.load_peer_copies(context, tangle)
     }
 

@@ -9,7 +9,6 @@ mod loading;
 mod peers;
 mod posts;
 mod record;
-mod restores;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -223,16 +222,11 @@ impl Outbox {
         let mut has_progressed = false;
         for id in &receipt.post_ids {
             let Some(&(tangle, index)) = self.locations.get(id) else { continue };
-            let is_ignored = match coverage {
-                Coverage::CausalPast => false,
-                Coverage::NamedPosts => restores::may_await_upload(context, (&tangle, index), subscriptions)?,
-                Coverage::Headers => !restores::is_upload_exhausted(context, (&tangle, index), receipt, subscriptions)?,
-            };
-            if is_ignored {
+            if coverage == Coverage::Headers && may_upload_bytes(context, (&tangle, index), subscriptions)? {
                 continue;
             }
-            // A start could not apply either kind again.
-            let is_kept = coverage != Coverage::Headers && !self.tangles[&tangle].restores.contains(&index);
+            // A start could not apply a receipt for headers again.
+            let is_kept = coverage != Coverage::Headers;
             if self.apply_receipt(context, tangle, id, receipt, coverage)? {
                 has_progressed = true;
                 let count = context.get_store().get_committed_log(&tangle).len();
@@ -356,9 +350,6 @@ impl Outbox {
             if let Some(saved) = outbox.add_receipt(index, receipt.relay_key) {
                 self.locations.remove(&saved);
                 context.get_store_mut().release_saved_post(&tangle, saved);
-                if outbox.restores.remove(&index) {
-                    context.get_store_mut().remove_unsaved_restore(&tangle, &saved);
-                }
             }
         }
         if outbox.get_count() == 0 {
@@ -411,6 +402,17 @@ impl Outbox {
         BOUNDS.put(context.get_store_mut(), &tangle.0, &bounds);
         self.bounds.insert(tangle, bounds);
     }
+}
+
+/// Tells whether the device has, or may yet get, the bytes that a receipt for entry `index` covers.
+fn may_upload_bytes(
+    context: &mut Context,
+    (tangle, index): (&TangleId, u32),
+    subscriptions: &Subscriptions,
+) -> Result<bool> {
+    Ok(!subscriptions.is_synced(tangle)
+        || context.engine.is_transferring_bodies(tangle)
+        || context.get_store_mut().has_erasable_coverage(tangle, index)?)
 }
 
 pub(super) fn send_receipt_requests(io: &mut dyn Io, gateway: ConnectionId, posts: &[(TangleId, PostId)]) {

@@ -48,8 +48,6 @@ pub(super) struct TangleOutbox {
     /// `peer_copies`, and below `file_scan_index`.
     pub uncopied_files: BTreeSet<u32>,
     pub file_scan_index: u32,
-    /// The indexes of those `posts` that the store lists as unsaved restores. Another device may have signed them.
-    pub restores: BTreeSet<u32>,
     /// The own posts that are outside the log, because damage has taken an ancestor, with their timestamps if known.
     pub held_posts: BTreeMap<PostId, Option<u64>>,
     /// Asked for again until it is saved, so that a long upload under constant publishing still yields receipts.

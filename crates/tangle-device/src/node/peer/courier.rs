@@ -48,7 +48,7 @@ pub(super) struct Courier {
 }
 
 /// Whether this device has all content of an entry, by tangle and log index. It lets a parked check keep its progress.
-/// The content of a restore includes its message and the edits.
+/// The content of a restore includes its message.
 #[derive(Default)]
 struct ContentCache(BTreeMap<(TangleId, u32), bool>);
 
@@ -247,7 +247,7 @@ impl Courier {
 
     /// Returns the tangle of the request that `receipt` answers. A receipt for several tangles answers none.
     pub fn match_receipt(&mut self, now: Duration, receipt: &Receipt) -> Option<TangleId> {
-        let posts = receipt.get_named_posts();
+        let posts = &receipt.post_ids;
         let mut matches =
             self.requests.iter().filter(|(_, request)| posts.iter().any(|post| request.posts.contains_key(post)));
         let (&tangle, request) = matches.next()?;
@@ -278,7 +278,7 @@ impl Courier {
             self.requests.remove(&tangle);
             return;
         }
-        request.answers.entry(receipt.relay_key).or_default().extend(receipt.get_named_posts());
+        request.answers.entry(receipt.relay_key).or_default().extend(&receipt.post_ids);
         let complete_answers = request.answers.values().filter(|posts| posts.len() == request.posts.len());
         // A tangle that has grown meanwhile is requested again after the deadline.
         if complete_answers.count() >= REQUIRED_RECEIPT_COUNT

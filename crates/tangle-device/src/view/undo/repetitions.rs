@@ -1,39 +1,37 @@
-//! The changes with which an undo has repeated another change. A later undo of the original must replace such
-//! a change too, although a live key has signed it. The feed list carries the records to the person's other devices.
+//! The changes with which an undo has repeated another change. A later undo of the original must replace such a change too,
+//! although a live key has signed it. Records in the feed, directly before the change, tell every member of that.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tangle_core::{Change, PostId, PublicKey};
+use tangle_core::{Change, Graph, IdPrefix, PostId, PublicKey, RepetitionBody};
 use tangle_store::Store;
 
 use crate::Result;
-use crate::node::values::{Table, encode_record};
+use crate::node::values::Table;
 use crate::view::reader::FeedReader;
 
-/// By the ID of the undo's change.
-const REPETITIONS: Table<Repetition> = Table::new("repeated-change/1/");
-/// Those of other devices, by [`derive_shared_name`].
-const SHARED_REPETITIONS: Table<Repetition> = Table::new("shared-repeated-change/1/");
-/// The first byte of a record in the feed list. Lower values start that list's own entries.
+/// The records of release 90e0eba8, which kept them outside the feed. By the ID of the undo's change.
+const LOCAL_RECORDS: Table<LegacyRecord> = Table::new("repeated-change/1/");
+/// Those of the person's other devices, by [`derive_shared_name`].
+const SHARED_RECORDS: Table<LegacyRecord> = Table::new("shared-repeated-change/1/");
+/// The first byte of such a record in the feed list. Lower values start that list's own entries.
 const RECORD_TAG: u8 = 4;
-/// Beyond this number of `undone_ids`, a later undo can repeat an undone change, which is then listed again.
-const MAX_UNDONE_ID_COUNT: usize = 256;
+/// Beyond this number of undone changes, a later undo can repeat an undone change, which is then listed again.
+const MAX_UNDONE_COUNT: usize = 256;
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Repetition {
-    /// The repeated change, which is no repetition itself.
-    pub original_id: PostId,
-    /// The changes of the same value that have been undone.
-    pub undone_ids: Vec<PostId>,
+struct LegacyRecord {
+    original_id: PostId,
+    undone_ids: Vec<PostId>,
 }
 
-impl Repetition {
-    /// Returns the body that shares the record through the feed list.
-    pub fn save_record(mut self, store: &mut Store, id: &PostId) -> Bytes {
-        self.undone_ids.truncate(MAX_UNDONE_ID_COUNT);
-        REPETITIONS.put(store, &id.0, &self);
-        encode_record(&(RECORD_TAG, id, self)).into()
-    }
+/// Returns the bodies of the records for a change that repeats `original_id` in place of `undone_ids`.
+pub(super) fn encode_repetition(original_id: PostId, undone_ids: &[PostId]) -> Vec<Bytes> {
+    let encode_record = |ids: &[PostId]| {
+        RepetitionBody { original_id, undone_prefixes: ids.iter().map(|id| id.get_prefix()).collect() }.encode()
+    };
+    let ids = &undone_ids[undone_ids.len().saturating_sub(MAX_UNDONE_COUNT)..];
+    ids.chunks(RepetitionBody::MAX_UNDONE_COUNT).map(encode_record).collect()
 }
 
 /// The name covers `signer`, so that no key can describe another key's change `id`.
@@ -43,21 +41,47 @@ fn derive_shared_name(id: &PostId, signer: &PublicKey) -> [u8; 32] {
 
 /// Stores the record in `body`, which `signer` has posted to the feed list, if it is one.
 pub(crate) fn store_shared_repetition(store: &mut Store, signer: &PublicKey, body: &[u8]) {
-    let Ok((RECORD_TAG, id, repetition)) = postcard::from_bytes::<(u8, PostId, Repetition)>(body) else { return };
+    let Ok((RECORD_TAG, id, record)) = postcard::from_bytes::<(u8, PostId, LegacyRecord)>(body) else { return };
     let name = derive_shared_name(&id, signer);
-    if repetition.undone_ids.len() <= MAX_UNDONE_ID_COUNT && SHARED_REPETITIONS.get(store, &name).is_none() {
-        SHARED_REPETITIONS.put(store, &name, &repetition);
+    if record.undone_ids.len() <= MAX_UNDONE_COUNT && SHARED_RECORDS.get(store, &name).is_none() {
+        SHARED_RECORDS.put(store, &name, &record);
     }
 }
 
+/// Returns the newest parent of entry `index` that its key signed, if that is a `merge` post.
+fn find_previous_merge(graph: &Graph, index: u32) -> Option<u32> {
+    let is_same_key = |&parent: &u32| graph.get_author(parent) == graph.get_author(index);
+    let previous = graph.get_parents(index).iter().copied().filter(is_same_key).max();
+    previous.filter(|&parent| !graph.is_content(parent) && !graph.is_control(parent))
+}
+
 impl FeedReader<'_> {
-    /// Ignores a revoked key's shared record, whose `undone_ids` could name honest changes.
-    pub(super) fn find_repetition(&mut self, change: Change) -> Result<Option<Repetition>> {
+    /// Ignores a revoked signer's records, which could name honest changes as undone.
+    pub(super) fn find_repetition(&mut self, change: Change) -> Result<Option<RepetitionBody>> {
+        if let Some(LegacyRecord { original_id, undone_ids }) = self.find_legacy_record(change)? {
+            let undone_prefixes: Vec<IdPrefix> = undone_ids.iter().map(|id| id.get_prefix()).collect();
+            return Ok(Some(RepetitionBody { original_id, undone_prefixes }));
+        }
+        if self.is_signer_revoked(change)? {
+            return Ok(None);
+        }
+        let (mut repetition, mut index) = (None::<RepetitionBody>, change.index);
+        for _ in 0..MAX_UNDONE_COUNT.div_ceil(RepetitionBody::MAX_UNDONE_COUNT) {
+            let Some(previous) = self.read_graph(|graph| find_previous_merge(graph, index))? else { break };
+            let post = self.read_posts(&[previous])?.remove(0);
+            let Some(mut record) = RepetitionBody::decode(post.body().bytes_or_empty()) else { break };
+            record.undone_prefixes.extend(repetition.into_iter().flat_map(|later| later.undone_prefixes));
+            (repetition, index) = (Some(record), previous);
+        }
+        Ok(repetition)
+    }
+
+    fn find_legacy_record(&mut self, change: Change) -> Result<Option<LegacyRecord>> {
         let (id, signer) = self.read_graph(|graph| (graph.get_id(change.index), graph.get_author(change.index).1))?;
         let (store, log) = (self.context.get_store(), &self.context.identity.log);
-        Ok(REPETITIONS.get(store, &id.0).or_else(|| {
+        Ok(LOCAL_RECORDS.get(store, &id.0).or_else(|| {
             log.get_principal(&signer).ok()?;
-            SHARED_REPETITIONS.get(store, &derive_shared_name(&id, &signer))
+            SHARED_RECORDS.get(store, &derive_shared_name(&id, &signer))
         }))
     }
 

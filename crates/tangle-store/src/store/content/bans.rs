@@ -9,12 +9,13 @@ use std::task::Poll;
 
 use foldhash::HashMap;
 use tangle_core::{
-    Change, ChangeKind, ChangeOutcome, ChangedValue, Graph, IdentityId, KeyLevel, Principal, PublicKey, Role, TangleId,
+    Change, ChangeKind, ChangeOutcome, ChangedValue, Graph, IdentityId, KeyLevel, PostId, Principal, PublicKey, Role,
+    TangleId,
 };
 
+use super::lifts::{Lift, ResuppliedSlices};
 use super::markers::Cause;
 use super::orphaned_bans::BanCheck;
-use super::releases::Lift;
 use super::state::EntryState;
 use crate::index::schema::{OWN_KEY_KEY, Table};
 use crate::job::Task;
@@ -33,6 +34,7 @@ pub(in crate::store) struct Bans {
     progress: HashMap<TangleNumber, ChangeProgress>,
     /// Where the changes ended when the tangle's work last started again.
     reapplied_end_indexes: HashMap<TangleNumber, u32>,
+    pub(super) resupplied_slices: ResuppliedSlices,
     pub(super) checks: HashMap<TangleNumber, BanCheck>,
     /// The tangles with changes to apply, periods to end or bans to check. Those with new commits come first.
     pub(super) due_tangles: VecDeque<TangleId>,
@@ -44,6 +46,7 @@ pub(in crate::store) struct Bans {
 
 /// What a message's changes mean for its bytes.
 pub(super) struct MessageState {
+    pub id: PostId,
     /// The message, and then its author's edits.
     pub indexes: Vec<u32>,
     pub author: IdentityId,
@@ -53,7 +56,7 @@ pub(super) struct MessageState {
     pub restores: Vec<Change>,
     /// The last deletion or removal in the log.
     pub last_erasing_change: Option<Change>,
-    erasure_count: u32,
+    pub erasure_count: u32,
     pub has_legacy_deletion: bool,
 }
 
@@ -73,16 +76,15 @@ impl MessageState {
         let mut restores = Vec::from_iter(winners.iter().copied().filter(is_restore));
         restores.sort_unstable_by_key(|restore| restore.index);
         let (last_erasing_change, erasure_count) = (changes.last().copied(), changes.len() as u32);
-        Self { indexes, author, winners, restores, last_erasing_change, erasure_count, has_legacy_deletion }
+        let id = graph.get_id(index);
+        Self { id, indexes, author, winners, restores, last_erasing_change, erasure_count, has_legacy_deletion }
     }
 
     pub fn get_lift(&self, graph: &Graph) -> Lift {
         Lift {
             erasure_count: self.erasure_count,
             erasure: self.last_erasing_change.map(|change| graph.get_id(change.index)),
-            restore: self.restores.last().map(|restore| graph.get_id(restore.index)),
-            restore_key: self.restores.last().map(|restore| get_device_key(graph, restore.index)),
-            releases_all_parts: false,
+            ..Lift::default()
         }
     }
 
@@ -128,6 +130,17 @@ impl MessageState {
             self.restores.iter().filter(has_lifted).any(|winner| owner.has_signed(graph, winner.index))
         })
     }
+}
+
+/// Who asks for withheld bytes.
+#[derive(Clone, Copy)]
+pub enum RetainedReader<'a> {
+    /// The store's own user.
+    Local,
+    /// A live key.
+    Key(&'a Principal),
+    /// A home that is to retain them. Only the author's devices answer it, since relays offer their copies to each other.
+    Relay,
 }
 
 /// The device that a store belongs to.
@@ -200,6 +213,7 @@ impl Store {
             let Some(&tangle) = self.bans.due_tangles.front().filter(|_| !self.bans.is_paused) else { return };
             let step = |store: &mut Self| {
                 Ok(store.apply_next_changes(&tangle)?
+                    && store.clean_next_requests(&tangle)?
                     && store.erase_next_expired(&tangle)?
                     && store.check_next_bans(&tangle)?)
             };
@@ -227,21 +241,29 @@ impl Store {
         Ok(())
     }
 
-    /// Tells whether `reader`, or else this store's own user, may fetch the bytes of an entry.
-    pub(super) fn may_fetch(
+    /// Tells whether `reader` may fetch the bytes of an entry. A relay that lacks bytes which a key may fetch requests them.
+    pub(super) fn check_retained_fetch(
         &mut self,
         tangle: &TangleId,
         state: &EntryState,
-        reader: Option<&Principal>,
+        reader: RetainedReader,
     ) -> Result<bool> {
-        let is_withheld = state.is_withheld || !state.withheld_slice_ids.is_empty();
-        let Some(reader) = reader.filter(|_| is_withheld) else { return Ok(true) };
+        if !state.is_withheld || matches!(reader, RetainedReader::Local) {
+            return Ok(true);
+        }
         let Some(message_index) = self.find_withheld_message(tangle, state.index, state.is_merge)? else {
             return Ok(false);
         };
         self.index_changes(tangle)?;
         let message = self.read_message_state(tangle, message_index)?;
-        self.read_graph(tangle, |graph| message.is_fetchable_by(graph, reader))
+        let RetainedReader::Key(principal) = reader else {
+            return Ok(state.is_banned() && self.own_identity == Some(message.author));
+        };
+        let may_fetch = self.read_graph(tangle, |graph| message.is_fetchable_by(graph, principal))?;
+        if may_fetch && self.own_identity.is_none() && state.is_banned() && !state.has_all_bytes() {
+            self.request_for_device(tangle, &message)?;
+        }
+        Ok(may_fetch)
     }
 
     /// Returns the log index of the message to which the withheld bytes of `state` belong.

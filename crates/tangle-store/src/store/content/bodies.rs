@@ -3,8 +3,10 @@
 use std::io;
 
 use bytes::Bytes;
-use tangle_core::{BodyDigest, ChangeBody, PartSlice, PartsRoot, PostBody, PostId, Principal, TangleId};
+use tangle_core::{BodyDigest, ChangeBody, PartSlice, PartsRoot, PostBody, PostId, TangleId};
 
+use super::bans::RetainedReader;
+use super::expiry::Suspension;
 use super::state::{Demand, EntryState};
 use crate::index::schema::Table;
 use crate::reader::TangleReader;
@@ -19,9 +21,8 @@ pub struct MissingBody {
     /// Present if parts are missing, and not the body.
     pub parts: Option<PartsRoot>,
     pub lacks_only_on_demand_parts: bool,
-    /// Whether the store asks for the copies that others retain: a device that lifted the entry's ban does, and a relay
-    /// that lacks the text of a late edit.
-    pub is_restored_here: bool,
+    /// Whether the store asks for the copies that others retain.
+    pub includes_retained: bool,
     /// For an entry that another device has restored: the last deletion or removal. A peer that lacks that change must not
     /// supply the bytes, since it has never withheld them.
     pub erasure: Option<PostId>,
@@ -50,8 +51,8 @@ impl Supply {
     /// Tells whether it ends the withholding of an entry. Its source may then still withhold its own copy.
     pub fn is_release(&self) -> bool {
         match &self.content {
-            SuppliedContent::Bodies(bodies) => bodies.iter().any(|(state, _)| state.awaits_release()),
-            SuppliedContent::Slices(state, _) => state.awaits_release(),
+            SuppliedContent::Bodies(bodies) => bodies.iter().any(|(state, _)| state.awaits_lift()),
+            SuppliedContent::Slices(state, _) => state.awaits_lift(),
         }
     }
 }
@@ -122,23 +123,24 @@ impl Store {
                 if first_slice.is_none() && !state.needs_body() {
                     // A repair or a rebuilt index has brought back a fulfilled demand.
                     complete_indexes
-                        .extend((state.demand.is_some() || state.has_late_edit_demand).then_some(state.index));
+                        .extend((state.demand.is_some() || state.has_retained_demand).then_some(state.index));
                     continue;
                 }
                 let is_on_demand = |(root, id): (PartsRoot, tangle_core::SliceId)| {
                     root.get_on_demand_indexes().contains(&id.get_first_index())
                 };
+                let includes_retained =
+                    state.is_restored_here() || state.has_retained_demand || self.is_restored_edit(tangle, &state)?;
                 missing.push(MissingBody {
                     index: state.index,
                     id: state.id,
                     digest: state.body.compute_digest(),
                     parts: state.root,
                     lacks_only_on_demand_parts: state.root.zip(first_slice).is_some_and(is_on_demand),
-                    is_restored_here: state.is_restored_here() || state.has_late_edit_demand,
-                    erasure: if state.is_restored_here() || state.is_banned() {
-                        None
-                    } else {
-                        self.read_lift(tangle, &state)?.erasure
+                    includes_retained,
+                    erasure: match includes_retained || state.is_banned() {
+                        true => None,
+                        false => self.read_lift(tangle, &state)?.erasure,
                     },
                 });
             }
@@ -146,6 +148,20 @@ impl Store {
             end_index = oldest_index;
         }
         Ok(missing)
+    }
+
+    /// Tells whether this relay lacks an edit of a message that live keys have restored. Its signer may have lost its role
+    /// before that restore, and then sends the text only as a retained copy.
+    fn is_restored_edit(&mut self, tangle: &TangleId, state: &EntryState) -> Result<bool> {
+        let edit = ChangeBody::decode(state.body.bytes_or_empty()).filter(|_| state.is_merge && !state.has_all_bytes());
+        if let Some(edit) = edit.filter(|_| self.own_identity.is_none())
+            && let Some(message_index) = self.find_messages(tangle, &[edit.target])?.pop_first()
+        {
+            self.index_changes(tangle)?;
+            let message = self.read_message_state(tangle, message_index)?;
+            return Ok(!message.restores.is_empty() && self.check_suspension(tangle, &message)? == Suspension::None);
+        }
+        Ok(false)
     }
 
     /// Returns the newest entry below `end_index` that lacks bytes and is not banned, without reading that entry.
@@ -201,19 +217,18 @@ impl Store {
     }
 
     /// Reads the bodies of the entries `indexes`, up to `max_bytes`, including the withheld ones that `reader` may fetch.
-    /// `None` stands for this store's own user.
     pub fn read_retained_bodies(
         &mut self,
         tangle: &TangleId,
         indexes: &[u32],
         max_bytes: usize,
-        reader: Option<&Principal>,
+        reader: RetainedReader,
     ) -> Result<Vec<(u32, Bytes)>> {
         self.apply_changes(tangle)?;
         let mut bodies = Vec::new();
         for state in self.read_states(tangle, indexes.iter().copied(), max_bytes)? {
-            if let Some(body) = state.body.bytes()
-                && self.may_fetch(tangle, &state, reader)?
+            if self.check_retained_fetch(tangle, &state, reader)?
+                && let Some(body) = state.body.bytes()
             {
                 bodies.push((state.index, body.clone()));
             }
@@ -239,17 +254,6 @@ impl Store {
             state.lift = self.read_lift(tangle, state)?;
         }
         Ok(Supply { tangle: *tangle, content: SuppliedContent::Bodies(bodies) })
-    }
-
-    /// Makes `supply`, if it ends the withholding of a message that `uploader` restored, release all stored parts. The
-    /// uploader may fetch those anyway.
-    pub fn release_all_parts(&mut self, supply: &mut Supply, uploader: &Principal) -> Result<()> {
-        if let SuppliedContent::Slices(state, _) = &mut supply.content
-            && state.lift.restore_key == Some(uploader.key)
-        {
-            state.lift.releases_all_parts = self.may_fetch(&supply.tangle, state, Some(uploader))?;
-        }
-        Ok(())
     }
 
     /// Prepares and stores `bodies`, and returns whether any was needed.
@@ -282,12 +286,20 @@ impl Store {
         };
         let absent = bodies.iter().filter(|(state, _)| state.body.is_detached());
         self.put_blobs(tangle, Table::Bodies, absent.map(|(state, body)| (state.index, body.clone())).collect());
-        for (state, _) in bodies.iter().filter(|(state, _)| state.is_withheld) {
-            self.release_supplied_bytes(tangle, &mut state.clone(), &[]);
+        for (state, _) in &bodies {
+            self.retention.requests.record_supply(tangle, state.index, true);
+            if state.is_withheld && !state.is_banned() {
+                self.lift_supplied_entry(tangle, &mut state.clone(), &[]);
+            }
         }
-        self.delete_blobs(tangle, Table::Demands, list_indexes(|state, _| state.demand.is_some()));
+        self.delete_blobs(
+            tangle,
+            Table::Demands,
+            list_indexes(|state, _| state.demand.is_some() || state.has_retained_demand),
+        );
         // Only a dishonest peer has passed on a clear body's header alone.
-        let with_parts = list_indexes(|_, body| PostBody::from(body.clone()).get_parts_root().is_some());
+        let with_parts =
+            list_indexes(|state, body| !state.is_banned() && PostBody::from(body.clone()).get_parts_root().is_some());
         self.put_demands(tangle, with_parts.iter().map(|&index| (index, Demand::default())));
         if !list_indexes(|state, body| state.is_merge && state.body.is_detached() && ChangeBody::decode(body).is_some())
             .is_empty()

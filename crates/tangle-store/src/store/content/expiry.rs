@@ -6,6 +6,8 @@ use tangle_core::{Change, Graph, IdentityId, PrincipalError, PublicKey, TangleId
 
 use super::bans::MessageState;
 use super::retention::PeriodState;
+use super::state::EntryState;
+use crate::index::schema::Table;
 use crate::log::record::TangleNumber;
 use crate::{Result, Store, StoreError};
 
@@ -94,12 +96,15 @@ impl Store {
                 continue;
             }
             match self.check_suspension(tangle, &message)? {
-                Suspension::None => expired.extend(message.indexes),
+                Suspension::None if self.retention.requests.contains(tangle, &message) => is_undecided = true,
+                Suspension::None if self.is_erasure_unseen(tangle, &message)? => is_undecided = true,
+                Suspension::None => expired.push(message),
                 Suspension::Undecided => is_undecided = true,
                 Suspension::Suspended => suspended.extend(message.indexes),
             }
         }
-        let states = self.read_states(tangle, expired, usize::MAX)?;
+        let states = self.read_states(tangle, expired.iter().flat_map(|it| it.indexes.clone()), usize::MAX)?;
+        expired.iter().for_each(|message| self.forget_seen_erasure(number, message));
         self.erase_withheld_bytes(tangle, states);
         // A relay that has erased its copy before the revocation accepts one again.
         self.retention.changed_entries.add_entries(tangle, &suspended);
@@ -110,6 +115,16 @@ impl Store {
         record.periods.retain(|(range, _)| !range.is_empty());
         self.write_periods(number, &record);
         Ok(false)
+    }
+
+    fn erase_withheld_bytes(&mut self, tangle: &TangleId, mut states: Vec<EntryState>) {
+        let requested = states.iter().filter(|state| state.has_retained_demand).map(|state| state.index);
+        self.delete_blobs(tangle, Table::Demands, requested.collect());
+        states.retain(EntryState::has_withheld_bytes);
+        states.iter().for_each(|state| _ = self.bans.resupplied_slices.remove(&state.id));
+        self.erase_entries(tangle, &states);
+        // Erasing an entry ends its listing as missing, which one without a ban keeps.
+        self.put_demands(tangle, states.into_iter().filter_map(|state| Some((state.index, state.demand?))));
     }
 
     /// Tells whether this relay's own periods for `message` have ended and nothing suspends that, so that it retains

@@ -5,8 +5,9 @@ use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
-use tangle_core::{IdentityId, PartSlice, PartsRoot, Post, PostId, Principal, SliceId, TangleId};
+use tangle_core::{IdentityId, PartSlice, PartsRoot, Post, PostId, SliceId, TangleId};
 
+use super::bans::RetainedReader;
 use super::bodies::{SuppliedContent, Supply};
 use super::state::{Demand, EntryState, contains_slice, list_needed_slices};
 use crate::index::schema::Table;
@@ -240,18 +241,16 @@ impl Store {
         tangle: &TangleId,
         (index, mut ids): (u32, Vec<SliceId>),
         max_bytes: usize,
-        (audience, retained_for): (Audience, Option<&Principal>),
+        (audience, retained_for): (Audience, Option<RetainedReader>),
     ) -> Result<SliceAnswer> {
-        let Some(mut state @ EntryState { id, root: Some(root), .. }) = self.read_state(tangle, index)? else {
+        let Some(state @ EntryState { id, root: Some(root), .. }) = self.read_state(tangle, index)? else {
             return Ok(SliceAnswer::default());
         };
         let is_incomplete_epoch =
             root.is_addressed && state.demand.is_some() && matches!(audience, Audience::Reader(_));
-        let includes_retained = retained_for.is_some() && self.may_fetch(tangle, &state, retained_for)?;
+        let includes_retained =
+            retained_for.map_or(Ok(false), |reader| self.check_retained_fetch(tangle, &state, reader))?;
         let is_denied = state.is_withheld && !includes_retained;
-        if includes_retained {
-            state.slice_ids.extend(&state.withheld_slice_ids);
-        }
         let Some(&last_id) = ids.last().filter(|_| !is_incomplete_epoch && !is_denied) else {
             return Ok(SliceAnswer::default());
         };
@@ -260,8 +259,6 @@ impl Store {
         ids.retain(|&id| contains_slice(&state.slice_ids, &root, id));
         if root.is_addressed && self.own_identity.is_some() && ids.len() < requested_count {
             self.events.push_back(StoreEvent::PartsRequested { tangle: *tangle, index });
-        } else if audience == Audience::Carrier(None) && ids.len() < requested_count {
-            self.resume_legacy_restore(tangle, &mut state)?;
         }
         let (post, stored_ids) = (PostWithParts { index, id, root }, ids.clone());
         let found = self.read_content(tangle, move |reader| reader.read_slices(&post, &stored_ids, max_bytes))?;
@@ -274,16 +271,19 @@ impl Store {
     /// Selects those of the `encoded_slices` that belong to the durable entry `index`, and that the store lacks.
     pub fn prepare_slices(&mut self, tangle: &TangleId, index: u32, encoded_slices: Vec<Bytes>) -> Result<Supply> {
         self.check_supply(tangle)?;
-        let state = self.read_state(tangle, index)?.filter(|state| !state.is_banned() || state.awaits_late_edit());
+        let state = self.read_state(tangle, index)?.filter(|state| !state.is_banned() || state.awaits_retained_bytes());
         let Some(mut state @ EntryState { root: Some(root), .. }) = state else {
             return Ok(Supply { tangle: *tangle, content: SuppliedContent::Bodies(Vec::new()) });
         };
         self.check_not_erasing(tangle, &state)?;
         let mut slices = Vec::from_iter(encoded_slices.into_iter().filter_map(|encoded| root.verify_slice(encoded)));
-        match state.get_releasing_slice() {
-            Some(id) if slices.iter().any(|slice| slice.id() == id) => state.lift = self.read_lift(tangle, &state)?,
-            Some(_) => slices.clear(),
-            None => slices.retain(|slice| !contains_slice(&state.slice_ids, &root, slice.id())),
+        match state.get_first_needed_slice() {
+            Some(id) if !slices.iter().any(|slice| slice.id() == id) => slices.clear(),
+            _ if state.is_withheld && !state.is_banned() => {
+                slices.retain(|slice| !state.resupplied_ids.contains(&slice.id().0));
+                state.lift = self.read_lift(tangle, &state)?;
+            }
+            _ => slices.retain(|slice| !contains_slice(&state.slice_ids, &root, slice.id())),
         }
         Ok(Supply { tangle: *tangle, content: SuppliedContent::Slices(Box::new(state), slices) })
     }
@@ -333,21 +333,25 @@ impl Store {
         source: Source,
     ) {
         let (index, has_common_part) = (state.index, slices.iter().any(|slice| slice.id() == SliceId::COMMON));
-        let had_marker = state.is_withheld;
-        state.slice_ids.append(&mut state.withheld_slice_ids);
+        let is_first_supply = state.get_first_needed_slice().is_some();
         self.put_new_slices(tangle, state.id, &slices, &mut state.slice_ids);
         if !state.is_banned() {
-            self.release_supplied_bytes(tangle, &mut state, &Vec::from_iter(slices.iter().map(PartSlice::id)));
+            self.lift_supplied_entry(tangle, &mut state, &Vec::from_iter(slices.iter().map(PartSlice::id)));
         }
         let is_complete = state.list_missing_slices(self.own_identity).is_empty();
-        if is_complete && (state.demand.is_some() || state.has_late_edit_demand) {
+        if is_complete && (state.demand.is_some() || state.has_retained_demand) {
             self.delete_blobs(tangle, Table::Demands, vec![index]);
         }
-        if had_marker && !state.withheld_slice_ids.is_empty() {
-            // These slices did not count as missing under the marker, so no fetch has asked for them.
+        if is_first_supply && !is_complete {
+            // The other slices were refused until now, or did not count as missing.
             self.events.push_back(StoreEvent::BodiesNeeded { tangle: *tangle, indexes: vec![index] });
         }
-        let concerns_readers = !state.is_banned() && (is_complete || has_common_part);
+        let concerns_readers = match state.is_banned() {
+            // A restoring device awaits each step.
+            true => self.own_identity.is_none() && self.retention.requests.is_pending(tangle, index),
+            false => !state.is_withheld && (is_complete || has_common_part),
+        };
+        self.retention.requests.record_supply(tangle, index, state.has_all_bytes());
         self.emit_after_commit(StoreEvent::PartsCommitted { tangle: *tangle, index, source, concerns_readers });
     }
 
@@ -370,12 +374,7 @@ impl Store {
         let range = range.start..range.end.min(1 + root.extra_count);
         let (post, ids) = (
             PostWithParts { index, id, root },
-            Vec::from_iter(
-                range
-                    .clone()
-                    .map(|index| root.get_smallest_slice(index))
-                    .filter(|id| !state.withheld_slice_ids.contains(&id.0)),
-            ),
+            Vec::from_iter(range.clone().map(|index| root.get_smallest_slice(index))),
         );
         let found = self.read_content(tangle, move |reader| reader.read_slices(&post, &ids, usize::MAX))?;
         let lacks_needed_slice = found.is_any_absent

@@ -74,23 +74,22 @@ impl ChangedEntries {
 impl EntryState {
     fn list_retained_slices(&self) -> Vec<SliceId> {
         match self.root {
-            _ if !self.is_withheld => self.withheld_slice_ids.iter().copied().map(SliceId).collect(),
-            _ if !self.has_erasable_bytes() => Vec::new(),
+            _ if !self.has_withheld_bytes() => Vec::new(),
             Some(_) => self.slice_ids.iter().copied().map(SliceId).collect(),
             None => vec![SliceId::COMMON],
         }
     }
 
     /// Tells whether the entry has bytes that are served, so that it can get no marker.
-    fn is_released(&self) -> bool {
+    fn is_served(&self) -> bool {
         !self.is_withheld && self.has_erasable_bytes()
     }
 
     /// Tells whether the slice `id` is absent, and would be withheld if it were stored.
     fn lacks_slice(&self, id: SliceId) -> bool {
         match self.root {
-            _ if self.is_released() && self.release.as_ref().is_none_or(|release| release.is_released(id)) => false,
-            Some(root) => !contains_slice(&self.slice_ids, &root, id) && !self.withheld_slice_ids.contains(&id.0),
+            _ if self.is_served() => false,
+            Some(root) => !contains_slice(&self.slice_ids, &root, id),
             None => id == SliceId::COMMON && self.body.is_detached(),
         }
     }
@@ -135,7 +134,7 @@ impl Store {
         self.apply_changes(tangle)?;
         let end_index = self.get_indexed(tangle).map_or(0, |indexed| indexed.withheld_end_index);
         self.read_content(tangle, move |reader| {
-            // An entry that is released in part has only a demand.
+            // An entry that release 90e0eba8 withheld in part has only a demand.
             let mut indexes = reader.list_latest_blobs(Table::Demands, 0..=end_index)?;
             indexes.append(&mut reader.list_latest_blobs(Table::Withheld, 0..=u32::MAX)?);
             Ok(indexes)
@@ -248,7 +247,10 @@ impl Store {
             return Ok(RetainedAnswer::Complete);
         }
         let period = self.localize_period(entry.period);
-        if period.is_none() || self.have_periods_ended(number, &message) {
+        // A restore needs the copy even if this relay's setting would end its period.
+        let is_exempt =
+            period.is_none() && entry.period.is_some() && self.retention.requests.contains(tangle, &message);
+        if !is_exempt && (period.is_none() || self.have_periods_ended(number, &message)) {
             match self.check_suspension(tangle, &message)? {
                 Suspension::None => return Ok(RetainedAnswer::Complete),
                 Suspension::Undecided => return Ok(RetainedAnswer::Deferred),
@@ -259,7 +261,9 @@ impl Store {
         let blobs = verify_contents(&state, &entry.contents);
         lacking_ids.retain(|id| !blobs.contains_key(&id.0));
         if !blobs.is_empty() {
-            self.limit_periods((tangle, number), &message, sender_changes, period);
+            if !is_exempt {
+                self.limit_periods((tangle, number), &message, sender_changes, period);
+            }
             state.demand = (!message.is_banned()).then(|| state.demand.unwrap_or_default());
             self.put_retained_blobs(tangle, state, message_index, blobs);
             if is_unlinked {
@@ -288,24 +292,32 @@ impl Store {
     fn put_retained_blobs(
         &mut self,
         tangle: &TangleId,
-        state: EntryState,
+        mut state: EntryState,
         message_index: u32,
         blobs: BTreeMap<u32, Bytes>,
     ) {
         let (index, source) = (state.index, Source::NONE);
-        if !state.is_withheld && !state.is_released() {
+        if !state.is_withheld && !state.is_served() {
             self.put_blobs(tangle, Table::Withheld, vec![(index, encode_value(&message_index).into())]);
         }
+        state.slice_ids.extend(blobs.keys());
+        let is_complete = state.root.is_none() || state.has_all_bytes();
+        let is_requested = self.retention.requests.is_pending(tangle, index);
+        self.retention.requests.record_supply(tangle, index, is_complete);
         match state.root {
             Some(_) => self.put_blobs(tangle, Table::Parts(state.id), blobs.into_iter().collect()),
             None => self.put_blobs(tangle, Table::Bodies, blobs.into_values().map(|body| (index, body)).collect()),
         }
-        self.delete_blobs(tangle, Table::Demands, Vec::from_iter(state.has_late_edit_demand.then_some(index)));
+        self.delete_blobs(
+            tangle,
+            Table::Demands,
+            Vec::from_iter((state.has_retained_demand && is_complete).then_some(index)),
+        );
         self.retention.changed_entries.add_entries(tangle, &[index]);
         // A restored entry stays missing. Its restorer can fetch the bytes now, and a late edit can get its receipt.
-        let concerns_readers = state.demand.is_some();
+        let concerns_readers = state.demand.is_some() || is_requested;
         self.put_demands(tangle, state.demand.map(|demand| (index, demand)));
-        if concerns_readers || state.has_late_edit_demand {
+        if concerns_readers || state.has_retained_demand {
             self.emit_after_commit(match state.root {
                 Some(_) => StoreEvent::PartsCommitted { tangle: *tangle, index, source, concerns_readers },
                 None => StoreEvent::BodiesCommitted { tangle: *tangle, indexes: vec![index], source },

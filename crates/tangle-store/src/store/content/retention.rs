@@ -12,6 +12,7 @@ use tangle_core::TangleId;
 
 use super::expiry::KeyChecks;
 use super::retained_copies::ChangedEntries;
+use super::retained_requests::RetainedRequests;
 use crate::Store;
 use crate::index::schema::{EXPIRED_END_PREFIX, RETENTION_PREFIX, RUNNING_TIME_KEY};
 use crate::log::record::TangleNumber;
@@ -55,7 +56,8 @@ pub(super) enum PeriodState {
     New,
     Running(Instant),
     Ended,
-    /// It has ended, but a signer may be revoked. The next check makes it `Ended` again.
+    /// It has ended, but a signer may be revoked, a restore needs the bytes or the user has not seen the erasure. The next
+    /// check makes it `Ended` again.
     AwaitingKeyCheck,
 }
 
@@ -90,6 +92,7 @@ pub(in crate::store) struct Retention {
     tangles_with_new_periods: BTreeSet<TangleNumber>,
     pub(super) key_checks: KeyChecks,
     pub(super) changed_entries: ChangedEntries,
+    pub(super) requests: RetainedRequests,
 }
 
 impl Retention {
@@ -135,7 +138,10 @@ impl Store {
         let has_new_failure = self.needs_retry() && retention.retry_time.is_none();
         let now =
             retention.monotonic_time.filter(|_| has_new_failure || !retention.tangles_with_new_periods.is_empty());
-        [now, retention.check_time, retention.retry_time].into_iter().flatten().min()
+        [now, retention.check_time, retention.retry_time, retention.requests.get_next_timeout()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Starts new retention periods and ends those that are over. `now` is a monotonic time.
@@ -148,6 +154,7 @@ impl Store {
                     (stored_time.unwrap_or_default(), Some(now));
             }
         }
+        self.expire_requests(now);
         if self.retention.retry_time.take_if(|time| *time <= now).is_some() {
             self.bans.due_tangles.extend(std::mem::take(&mut self.bans.failed_tangles));
             // An idle store has no commits that would end the pause after a failed maintenance task.
@@ -175,10 +182,19 @@ impl Store {
 
     /// Makes each of the changes at `indexes` part of a period.
     pub(super) fn start_retention(&mut self, tangle: &TangleId, indexes: &BTreeSet<u32>) {
+        self.add_periods(tangle, indexes, false);
+    }
+
+    /// Gives each of the changes at `indexes` a whole period from now on.
+    pub(super) fn restart_retention(&mut self, tangle: &TangleId, indexes: &BTreeSet<u32>) {
+        self.add_periods(tangle, indexes, true);
+    }
+
+    fn add_periods(&mut self, tangle: &TangleId, indexes: &BTreeSet<u32>, is_restart: bool) {
         let Some(number) = self.tangles[tangle].number.filter(|_| !indexes.is_empty()) else { return };
         let mut record = self.read_periods(number);
         for &index in indexes {
-            let is_covered = record.is_running(index);
+            let is_covered = !is_restart && record.is_running(index);
             match record.periods.last_mut() {
                 _ if is_covered => {}
                 Some((range, PeriodState::New)) => *range = range.start.min(index)..range.end.max(index + 1),
@@ -199,6 +215,7 @@ impl Store {
     pub(in crate::store) fn forget_periods(&mut self, tangle: TangleNumber) {
         self.delete_value(&build_periods_key(tangle));
         self.delete_value(&build_expired_end_key(tangle));
+        self.forget_seen_erasures(tangle);
         self.update_inherited_periods(tangle, &TanglePeriods::default());
     }
 

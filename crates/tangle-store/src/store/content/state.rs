@@ -7,7 +7,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use tangle_core::{COMMON_PART, IdentityId, PartSlice, PartsRoot, PostBody, PostId, Signature, SliceId, TangleId};
 
-use super::releases::{Lift, Release};
+use super::lifts::{Lift, LiftRecord};
 use crate::entry::{Entry, decode_control_post};
 use crate::index::schema::Table;
 use crate::reader::TangleReader;
@@ -27,8 +27,8 @@ pub(super) struct Demand {
 }
 
 impl Demand {
-    /// Returns a relay's demand for the text of an edit that stays banned. No other demand names the common part.
-    pub fn for_late_edit() -> Self {
+    /// Returns the demand for all bytes of an entry that stays banned. No other demand names the common part.
+    pub fn for_retained_copy() -> Self {
         Self { requested_parts: Vec::from_iter([COMMON_PART].map(|part| part..part + 1)), is_restored_here: false }
     }
 }
@@ -43,16 +43,15 @@ pub(super) struct EntryState {
     pub body: PostBody,
     /// `None` also for a linked identity post, whose parts belong to its own tangle.
     pub root: Option<PartsRoot>,
-    /// The stored slices, except `withheld_slice_ids`.
     pub slice_ids: BTreeSet<u32>,
-    /// The stored slices that are still withheld although the entry has no marker. They count as missing.
-    pub withheld_slice_ids: BTreeSet<u32>,
+    /// Those of `slice_ids` that have been supplied again while the entry is still withheld.
+    pub resupplied_ids: BTreeSet<u32>,
     pub is_withheld: bool,
     pub demand: Option<Demand>,
-    /// Whether the stored demand is [`Demand::for_late_edit`]. `demand` is then `None`, since the ban holds.
-    pub has_late_edit_demand: bool,
+    /// Whether the stored demand is [`Demand::for_retained_copy`]. `demand` is then `None`, since the ban holds.
+    pub has_retained_demand: bool,
     /// Read only if the entry has a demand, and a marker or on-demand parts.
-    pub release: Option<Release>,
+    pub lift_record: Option<LiftRecord>,
     /// Read only for a supply that deletes the marker.
     pub lift: Lift,
 }
@@ -63,9 +62,7 @@ impl EntryState {
     }
 
     pub fn has_erasable_bytes(&self) -> bool {
-        !self.slice_ids.is_empty()
-            || !self.withheld_slice_ids.is_empty()
-            || (self.root.is_none() && !self.body.is_detached() && self.is_body_detachable())
+        !self.slice_ids.is_empty() || (self.root.is_none() && !self.body.is_detached() && self.is_body_detachable())
     }
 
     pub fn is_body_detachable(&self) -> bool {
@@ -73,12 +70,27 @@ impl EntryState {
     }
 
     pub fn needs_body(&self) -> bool {
-        !self.is_banned() && (self.body.is_detached() || (self.is_withheld && self.is_body_detachable()))
+        match self.is_banned() {
+            true => self.has_retained_demand && self.body.is_detached(),
+            false => self.body.is_detached() || (self.is_withheld && self.is_body_detachable()),
+        }
     }
 
-    /// Tells whether the entry is a banned edit whose text this relay is to fetch and retain.
-    pub fn awaits_late_edit(&self) -> bool {
-        self.has_late_edit_demand && self.slice_ids.is_empty()
+    /// Tells whether the body and all parts are stored, whether or not they are withheld.
+    pub fn has_all_bytes(&self) -> bool {
+        !self.body.is_detached() && self.list_absent_slices().is_empty()
+    }
+
+    fn list_absent_slices(&self) -> Vec<SliceId> {
+        let Some(root) = self.root else { return Vec::new() };
+        let mut ids = list_needed_slices(&root, None, None);
+        ids.retain(|&id| !contains_slice(&self.slice_ids, &root, id));
+        ids
+    }
+
+    /// Tells whether the entry is banned, and lacks bytes that this store is to fetch and retain.
+    pub fn awaits_retained_bytes(&self) -> bool {
+        self.has_retained_demand && !self.has_all_bytes()
     }
 
     /// Tells whether the store serves the entry's body and all of its parts.
@@ -86,21 +98,23 @@ impl EntryState {
         !self.is_withheld && !self.body.is_detached() && self.list_missing_slices(None).is_empty()
     }
 
-    /// Returns the slice whose arrival deletes the entry's marker. No other is accepted before it.
-    pub fn get_releasing_slice(&self) -> Option<SliceId> {
-        let root = self.root.filter(|_| self.is_withheld)?;
+    /// Returns the slice of a restored and withheld entry before which no other is accepted, unless it has been supplied.
+    pub fn get_first_needed_slice(&self) -> Option<SliceId> {
+        let root = self.root.filter(|_| self.is_withheld && !self.is_banned() && self.resupplied_ids.is_empty())?;
         Some(root.get_group((root.common_bytes == 0).into()))
     }
 
     /// Lists, ascending, the slices that a store of `own_identity`, or else a relay's, has yet to get.
     pub fn list_missing_slices(&self, own_identity: Option<IdentityId>) -> Vec<SliceId> {
         let Some(root) = self.root.filter(|_| !self.is_banned()) else {
-            return Vec::from_iter(self.awaits_late_edit().then_some(SliceId::COMMON));
+            return if self.has_retained_demand { self.list_absent_slices() } else { Vec::new() };
         };
         let mut ids = list_needed_slices(&root, own_identity, self.demand.as_ref());
         ids.retain(|&id| !contains_slice(&self.slice_ids, &root, id));
-        ids.extend(self.get_releasing_slice());
-        ids.extend(self.withheld_slice_ids.iter().copied().map(SliceId));
+        ids.extend(self.get_first_needed_slice());
+        if !self.resupplied_ids.is_empty() {
+            ids.extend(self.slice_ids.difference(&self.resupplied_ids).copied().map(SliceId));
+        }
         ids.sort_unstable();
         ids.dedup();
         ids
@@ -139,7 +153,7 @@ impl TangleReader {
             let body = self.get_pending_body(index).map_or(body, |bytes| bytes.clone().into());
             byte_count += body.bytes_or_empty().len();
             let (root, is_withheld) = (body.get_parts_root().filter(|_| !is_linked), withheld.contains(&index));
-            let (slice_ids, withheld_slice_ids, demand, has_late_edit_demand, release, lift) = Default::default();
+            let (slice_ids, resupplied_ids, demand, has_retained_demand, lift_record, lift) = Default::default();
             states.push(EntryState {
                 index,
                 id,
@@ -148,11 +162,11 @@ impl TangleReader {
                 body,
                 root,
                 slice_ids,
-                withheld_slice_ids,
+                resupplied_ids,
                 is_withheld,
                 demand,
-                has_late_edit_demand,
-                release,
+                has_retained_demand,
+                lift_record,
                 lift,
             });
             Some(byte_count < max_bytes)
@@ -164,16 +178,15 @@ impl TangleReader {
             // A damaged demand still stands for the bytes that every reader needs.
             let demand = self.read_latest_blob(Table::Demands, state.index)?;
             state.demand = demand.map(|blob| postcard::from_bytes(&blob.unwrap_or_default()).unwrap_or_default());
-            state.has_late_edit_demand =
-                state.demand.take_if(|demand| state.is_withheld && *demand == Demand::for_late_edit()).is_some();
-            state.upgrade_restore_demand();
+            state.has_retained_demand =
+                state.demand.take_if(|demand| state.is_withheld && *demand == Demand::for_retained_copy()).is_some();
             let has_files = state.root.is_some_and(|root| !root.get_on_demand_indexes().is_empty());
             if state.demand.is_some() && (state.is_withheld || has_files) {
-                state.release = self.read_release(state)?;
+                state.lift_record = self.read_lift_record(state)?;
             }
             if state.root.is_some() {
                 state.slice_ids = self.list_slices(&state.id)?;
-                state.separate_withheld_slices();
+                state.is_withheld |= state.is_withheld_in_part();
             } else if self.find_blob(Table::Erased, state.index)?.is_some()
                 && self.find_blob(Table::Bodies, state.index)?.is_none()
                 && self.get_pending_body(state.index).is_none()
@@ -250,18 +263,21 @@ impl Store {
             return Ok(Vec::new());
         }
         let states = self.read_content(tangle, move |reader| reader.read_states(&indexes, max_bytes))?;
-        states.ok_or_else(|| self.report_damage(tangle))
+        let mut states = states.ok_or_else(|| self.report_damage(tangle))?;
+        for state in states.iter_mut().filter(|state| state.is_withheld) {
+            state.resupplied_ids = self.bans.resupplied_slices.get(&state.id).cloned().unwrap_or_default();
+        }
+        Ok(states)
     }
 
     /// Reads one durable entry, with all committed changes applied.
     pub(super) fn read_state(&mut self, tangle: &TangleId, index: u32) -> Result<Option<EntryState>> {
         self.apply_changes(tangle)?;
         let state = self.read_states(tangle, [index], usize::MAX)?.pop();
-        let is_large =
-            |state: &&EntryState| state.slice_ids.len() + state.withheld_slice_ids.len() >= MIN_CACHED_SLICES;
-        if let Some(EntryState { id, release, .. }) = state.as_ref().filter(is_large) {
+        let is_large = |state: &&EntryState| state.slice_ids.len() >= MIN_CACHED_SLICES;
+        if let Some(EntryState { id, lift_record, .. }) = state.as_ref().filter(is_large) {
             self.cache_blob_listing(tangle, Table::Parts(*id))?;
-            release.iter().try_for_each(|_| self.cache_blob_listing(tangle, Table::Releases(*id)))?;
+            lift_record.iter().try_for_each(|_| self.cache_blob_listing(tangle, Table::Releases(*id)))?;
         }
         Ok(state)
     }

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tangle_core::{Graph, IdPrefix, Principal, SliceId};
-use tangle_store::{Audience, SliceAnswer};
+use tangle_core::{Graph, IdPrefix, SliceId};
+use tangle_store::{Audience, RetainedReader, SliceAnswer};
 
 use super::ranges::RangeQueue;
 use super::sender::{AccessCheck, Announcement};
@@ -88,19 +88,12 @@ impl Channel {
             None => 0,
             Some((PeerRequest::Bodies { posts, includes_retained }, erasures)) => {
                 let entries = self.find_readable_entries(context, posts, erasures)?;
-                self.send_bodies(context, entries, self.get_principal().filter(|_| *includes_retained))?
+                self.send_bodies(context, entries, self.get_retained_reader().filter(|_| *includes_retained))?
             }
             Some((PeerRequest::Slices { post, slices, includes_retained }, erasures)) => {
-                let reader = (self.get_audience(), self.get_principal().filter(|_| *includes_retained));
+                let reader = (self.get_audience(), self.get_retained_reader().filter(|_| *includes_retained));
                 let SliceAnswer { slices, next_available } =
                     match self.find_readable_entries(context, &[*post], erasures)?[0] {
-                        Some(index)
-                            if *includes_retained
-                                && self.reader == Reader::Relay
-                                && let Some(text) = context.store.read_own_retained_edit(&self.tangle, index)? =>
-                        {
-                            SliceAnswer { slices: vec![text], next_available: None }
-                        }
                         Some(index) => context.store.read_slices(
                             &self.tangle,
                             (index, slices.clone()),
@@ -149,14 +142,14 @@ impl Channel {
         &self,
         context: &mut Context,
         entries: Vec<Option<u32>>,
-        retained_for: Option<&Principal>,
+        retained_for: Option<RetainedReader>,
     ) -> Result<usize> {
         let mut indexes = Vec::from_iter(entries.iter().flatten().copied());
         indexes.sort_unstable();
         indexes.dedup();
         let (store, max_bytes) = (&mut *context.store, MAX_BODY_ANSWER_BYTES);
-        let mut bodies: BTreeMap<_, _> = if retained_for.is_some() {
-            store.read_retained_bodies(&self.tangle, &indexes, max_bytes, retained_for)?.into_iter().collect()
+        let mut bodies: BTreeMap<_, _> = if let Some(reader) = retained_for {
+            store.read_retained_bodies(&self.tangle, &indexes, max_bytes, reader)?.into_iter().collect()
         } else {
             let payloads = store.read_payloads(&self.tangle, indexes.iter().copied(), max_bytes)?;
             indexes.into_iter().zip(payloads.iter().map(|(_, body)| body.bytes_or_empty().clone())).collect()
@@ -168,8 +161,12 @@ impl Channel {
         Ok(answer.iter().map(|body| body.len()).sum())
     }
 
-    pub(super) fn get_principal(&self) -> Option<&Principal> {
-        if let Reader::Key(principal) = &self.reader { Some(principal) } else { None }
+    fn get_retained_reader(&self) -> Option<RetainedReader<'_>> {
+        match &self.reader {
+            Reader::Key(principal) => Some(RetainedReader::Key(principal)),
+            Reader::Relay => Some(RetainedReader::Relay),
+            Reader::UnconfirmedKey(_) | Reader::RevokedKey { .. } => None,
+        }
     }
 
     /// A post counts as absent unless the committed log has the change at the same position of `erasures`.

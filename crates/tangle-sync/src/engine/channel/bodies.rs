@@ -15,7 +15,7 @@ use super::{Channel, Context, Result, Scope, check_store_capacity};
 use crate::engine::connections::Connection;
 use crate::engine::{Admission, Upload};
 use crate::limits::{MAX_BODY_REQUESTS, MAX_FETCH_QUEUE_RANGES, MAX_UNCOMMITTED_BODY_BYTES, get_chunk_bytes};
-use crate::message::{ChannelMessage, Features, Violation};
+use crate::message::{ChannelMessage, Violation};
 
 /// Each range costs a request, so more than these are fetched as the one range that covers them.
 const MAX_SEPARATE_RANGES: usize = 16;
@@ -213,10 +213,7 @@ impl Channel {
             _ => return Err(Violation::UnexpectedMessage.into()),
         };
         check_store_capacity(context.store)?;
-        let mut supply = context.store.prepare_slices(&self.tangle, index, slices)?;
-        if let Some(uploader) = self.get_principal().filter(|_| !self.features.contains(Features::RESTORED_PARTS)) {
-            context.store.release_all_parts(&mut supply, uploader)?;
-        }
+        let supply = context.store.prepare_slices(&self.tangle, index, slices)?;
         let cursors =
             self.bodies.fetch.iter_mut().flat_map(|fetch| &mut fetch.queues).flat_map(|queue| &mut queue.cursor);
         for cursor in cursors.filter(|cursor| cursor.post.index == index && cursor.next_id > last_id) {

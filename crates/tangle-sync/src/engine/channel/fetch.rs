@@ -160,7 +160,7 @@ impl BodyFetch {
         let (mut indexes, mut prefixes, mut erasures, mut byte_count) = (Vec::new(), Vec::new(), Vec::new(), 0);
         for body in store.list_missing_bodies(tangle, newest.index + 1, max_count)? {
             let is_alike = body.parts.is_none()
-                && body.is_restored_here == newest.is_restored_here
+                && body.includes_retained == newest.includes_retained
                 && body.erasure.is_some() == newest.erasure.is_some();
             if !is_alike || body.index < range.start || byte_count >= max_bytes {
                 break;
@@ -172,7 +172,7 @@ impl BodyFetch {
         }
         range.end = indexes.last().copied().unwrap_or(newest.index);
         let create_message =
-            if newest.is_restored_here { ChannelMessage::FetchRetainedBodies } else { ChannelMessage::FetchBodies };
+            if newest.includes_retained { ChannelMessage::FetchRetainedBodies } else { ChannelMessage::FetchBodies };
         Ok(Some((Requested::Bodies(indexes), create_message(prefixes), erasures, byte_count)))
     }
 
@@ -207,8 +207,11 @@ impl BodyFetch {
         };
         *next_id = SliceId(last_id.0 + 1);
         let content = Requested::Slices(post.index, slices.clone());
-        let message =
-            ChannelMessage::FetchParts { post: post.id.get_prefix(), slices, includes_retained: post.is_restored_here };
+        let message = ChannelMessage::FetchParts {
+            post: post.id.get_prefix(),
+            slices,
+            includes_retained: post.includes_retained,
+        };
         Ok(Some((content, message, Vec::from_iter(post.erasure.map(|id| id.get_prefix())), byte_count)))
     }
 }

@@ -125,10 +125,6 @@ fn describe_verdict(status: &NetworkStatus) -> &'static str {
             "Deleted posts may lack their retained copies until all relays are upgraded. Upgrade the next relay, and \
              replace no disk."
         }
-        (true, _) if status.has_unverified_retained_copies => {
-            "One relay may restart. Replace no disk and remove no relay until all are upgraded: the earlier release \
-             cannot confirm its copies of deleted posts."
-        }
         (true, _) if has_absent_relay => {
             "One more relay may go down; the feeds that it shares with an unreachable one are then saved, but may not be current."
         }

@@ -2,14 +2,15 @@
 //! that the reference rules give for its posts.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use tangle_core::{Kind, Post, PostId, TangleId};
-use tangle_device::DeviceNode;
+use tangle_core::{ChangeBody, Kind, Post, PostId, TangleId};
 use tangle_device::body::Body;
 use tangle_device::view::{ChangeFilter, PageCursor, PostChange, RenderedPost, TextState};
+use tangle_device::{DeviceNode, PublishRequest};
 use tangle_virtual::HostId;
 
 use super::{Workload, app_keys, shown_texts};
@@ -21,6 +22,8 @@ use crate::correctness::simulate::world::World;
 
 /// Few targets, so that their changes compete.
 const TARGET_COUNT: usize = 3;
+/// How long a restore waits for its bytes during the faults.
+const FETCH_TIMEOUT: Duration = Duration::from_millis(500);
 pub const PAGE_POST_COUNT: usize = 100;
 
 pub const WORKLOAD: Workload = Workload {
@@ -83,6 +86,20 @@ fn change_post(world: &mut World) -> Result<()> {
     if let PostChange::Edit { text } = &change {
         world.state.changes.requested_texts.insert(text.clone());
     }
+    let may_restore = matches!(change, PostChange::Restore | PostChange::SetHidden { is_hidden: false });
+    if may_restore && world.rng.random_ratio(1, 3) {
+        // Release 90e0eba8 and a modified client sign a restore without its bytes.
+        let body = ChangeBody { kind: change.get_kind(), target, legacy_text: None }.encode();
+        let request = PublishRequest { bodies: vec![body], is_merge: true, app_key, ..Default::default() };
+        world.call_device("unprepared_restore", host, |node, now| node.publish(now, feed, request));
+        return Ok(());
+    }
+    let prepare = |node: &mut DeviceNode, _| node.prepare_change(feed, target, &change, app_key);
+    let is_restore = may_restore && world.call_device("prepare_restore", host, prepare) == Some(true);
+    let requested_posts = Vec::from_iter(is_restore.then_some((feed, target)));
+    if !wait_for_retained_copies(world, host, &requested_posts, FETCH_TIMEOUT)? {
+        return Ok(());
+    }
     let edit = std::cell::Cell::new(None);
     world.call_device(name, host, |node, now| {
         node.change_post(now, feed, target, change.clone(), app_key)?;
@@ -96,15 +113,47 @@ fn change_post(world: &mut World) -> Result<()> {
         Ok(target)
     });
     world.state.changes.edit_texts.extend(edit.take());
+    cancel_requests(world, host, &requested_posts);
     Ok(())
 }
 
-fn undo_revoked_changes(world: &mut World) -> Result<()> {
-    if let Some(host) = world.choose_host(Machine::is_awake_device) {
-        world.call_device("undo", host, |node, now| {
-            let changes = node.list_revoked_changes(now, &ChangeFilter::default())?;
-            node.undo_changes(now, &changes.iter().map(|change| change.id).collect::<Vec<_>>())
+/// Runs until `host` has fetched `posts`, or for `timeout`. Returns whether the device is still running.
+pub fn wait_for_retained_copies(
+    world: &mut World,
+    host: HostId,
+    posts: &[(TangleId, PostId)],
+    timeout: Duration,
+) -> Result<bool> {
+    let feeds = BTreeSet::from_iter(posts.iter().map(|(feed, _)| *feed));
+    let is_awake = |world: &World| world.machines[host.0].is_awake_device(&world.network);
+    if !feeds.is_empty() {
+        world.wait_until(timeout, |world| {
+            !is_awake(world) || !world.network.get_node::<DeviceNode>(host).get_restore_progress(&feeds).is_pending
+        })?;
+    }
+    Ok(is_awake(world))
+}
+
+fn cancel_requests(world: &mut World, host: HostId, posts: &[(TangleId, PostId)]) {
+    for (feed, id) in posts {
+        world.network.call_node(host, |node: &mut DeviceNode, _, _| {
+            node.get_store_mut().cancel_retained_requests(feed, &[*id].into())
         });
+    }
+}
+
+fn undo_revoked_changes(world: &mut World) -> Result<()> {
+    let Some(host) = world.choose_host(Machine::is_awake_device) else { return Ok(()) };
+    let prepared = world.call_device("prepare_undo", host, |node, now| {
+        let changes = node.list_revoked_changes(now, &ChangeFilter::default())?;
+        let ids = Vec::from_iter(changes.iter().map(|change| change.id));
+        Ok((node.prepare_undo(now, &ids)?, ids))
+    });
+    if let Some((posts, ids)) = prepared
+        && wait_for_retained_copies(world, host, &posts, FETCH_TIMEOUT)?
+    {
+        world.call_device("undo", host, |node, now| node.undo_changes(now, &ids));
+        cancel_requests(world, host, &posts);
     }
     Ok(())
 }

@@ -132,10 +132,25 @@ fn check_parts(world: &mut World) -> Result<()> {
 fn check_disks(world: &mut World) -> Result<()> {
     world.run_until(ERASURE_TIMEOUT, |world| search_disks(world, false))??;
     set_retention(world, Duration::ZERO);
+    mark_erasures_seen(world);
     world.run_until(ERASURE_TIMEOUT, |world| search_disks(world, true))??;
     set_retention(world, DEFAULT_RETENTION);
     // A relay applies the setting at its next tick. Until then, a new deletion would have no retention period.
     world.run_for(tangle_relay::limits::TICK_INTERVAL)
+}
+
+/// An author's device keeps its copy until its user has seen the erasure.
+fn mark_erasures_seen(world: &mut World) {
+    for host in world.list_hosts(Machine::is_awake_device) {
+        for ban in list_bans(world, host) {
+            let (feed, id) = (ban.message.tangle(), ban.message.id());
+            world.call_device("mark_erasure_seen", host, |node, _| {
+                let store = node.get_store_mut();
+                let index = store.read_graph(&feed, |graph| graph.get_index(&id))?;
+                Ok(index.map(|index| store.mark_erasure_seen(&feed, index)).transpose()?)
+            });
+        }
+    }
 }
 
 fn set_retention(world: &mut World, retention: Duration) {

@@ -5,12 +5,13 @@ use anyhow::{Context, Result, ensure};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use tangle_core::{PostId, TangleId};
+use tangle_device::error::ViewError;
 use tangle_device::view::{PostChange, encode_message};
 use tangle_device::{DeviceNode, PublishRequest};
 use tangle_store::limits::DEFAULT_RETENTION;
 use tangle_virtual::HostId;
 
-use super::{Workload, files};
+use super::{Workload, changes, files};
 use crate::correctness::reference::changes::ChangeType;
 use crate::correctness::simulate::convergence::CONVERGENCE_TIMEOUT;
 use crate::correctness::simulate::machine::Machine;
@@ -101,7 +102,7 @@ fn restore_targets(world: &mut World) -> Result<()> {
             let mut hosts = world.list_readers(target.feed, target.id);
             hosts.retain(|host| !may_have_expired && world.machines[host.0].person == target.person);
             let (host, key) = (hosts.into_iter().choose(&mut world.rng), (target.feed, target.id));
-            if !host.is_some_and(|host| change_post(world, host, key, ("restore", PostChange::Restore))) {
+            if !host.map_or(Ok(false), |host| restore_post(world, host, key))? {
                 continue;
             }
             restored.push(target.clone());
@@ -121,6 +122,24 @@ fn restore_targets(world: &mut World) -> Result<()> {
     })??;
     // The next round may lose two copies again.
     world.wait_until_replicated(HANDOFF_TIMEOUT)
+}
+
+/// Returns false if `host` may not restore the post. Fails if it cannot fetch the retained copy.
+fn restore_post(world: &mut World, host: HostId, (feed, id): (TangleId, PostId)) -> Result<bool> {
+    let prepare = |node: &mut DeviceNode, _| node.prepare_change(feed, id, &PostChange::Restore, None);
+    if world.call_device("prepare_restore", host, prepare).is_none()
+        || !changes::wait_for_retained_copies(world, host, &[(feed, id)], CONVERGENCE_TIMEOUT)?
+    {
+        return Ok(false);
+    }
+    let lacks_copy = std::cell::Cell::new(false);
+    let result = world.call_device("restore", host, |node, now| {
+        let result = node.change_post(now, feed, id, PostChange::Restore, None);
+        lacks_copy.set(result == Err(ViewError::NoRetainedCopy { id }.into()));
+        result
+    });
+    ensure!(!lacks_copy.get(), "{} cannot fetch the deleted post {id} of feed {feed}", world.machines[host.0].address);
+    Ok(result.is_some())
 }
 
 fn check_restore(world: &mut World, host: HostId, target: &Target) -> Result<()> {

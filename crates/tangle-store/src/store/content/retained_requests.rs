@@ -1,0 +1,218 @@
+//! Fetches the bytes of a banned message without lifting its ban.
+//!
+//! A device does that before it signs a restore. A home does it when such a device asks for bytes that it lacks, and when it
+//! takes over a tangle from a relay that cannot commit the deletion. The fetched bytes stay withheld.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tangle_core::{IdentityId, PostId, TangleId};
+
+use super::bans::MessageState;
+use super::markers::Cause;
+use super::state::{Demand, EntryState};
+use crate::{Result, Store, StoreEvent};
+
+/// The requests of a tangle end once nothing has been supplied or requested in it for this long.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+/// The messages whose requests one background step ends.
+const MAX_STEP_MESSAGES: usize = 64;
+
+/// How far the requests of one tangle have come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RetainedProgress {
+    /// The requested messages and edits that still lack bytes.
+    pub pending_count: usize,
+    /// Increases whenever bytes of one of those arrive.
+    pub supply_count: u64,
+}
+
+#[derive(Default)]
+struct TangleRequests {
+    /// Each message with its `erasure_count` at the request. A further deletion or removal voids the request.
+    messages: BTreeMap<PostId, u32>,
+    /// The log index of each entry that lacks bytes, with its message.
+    pending_entries: BTreeMap<u32, PostId>,
+    /// The authors of `messages`, whose devices may retain them.
+    authors: BTreeSet<IdentityId>,
+    supply_count: u64,
+    /// `None` until the next `expire_requests`, which restarts the timeout.
+    deadline: Option<Duration>,
+}
+
+/// It is not stored. After a restart, the end of the retention period removes what a request has left.
+#[derive(Default)]
+pub(super) struct RetainedRequests {
+    tangles: BTreeMap<TangleId, TangleRequests>,
+    /// The messages whose demands, and whose bytes unless they are retained, are yet to be removed.
+    cancelled_messages: BTreeSet<(TangleId, PostId)>,
+    /// What a relay has newly requested for a device, until it has told the other relays.
+    device_requests: BTreeMap<TangleId, Vec<PostId>>,
+}
+
+impl RetainedRequests {
+    pub fn contains(&self, tangle: &TangleId, message: &MessageState) -> bool {
+        self.tangles.get(tangle).and_then(|requests| requests.messages.get(&message.id)) == Some(&message.erasure_count)
+    }
+
+    pub fn is_pending(&self, tangle: &TangleId, index: u32) -> bool {
+        self.tangles.get(tangle).is_some_and(|requests| requests.pending_entries.contains_key(&index))
+    }
+
+    pub fn record_supply(&mut self, tangle: &TangleId, index: u32, is_complete: bool) {
+        let Some(requests) = self.tangles.get_mut(tangle) else { return };
+        requests.deadline = None;
+        requests.supply_count += u64::from(requests.pending_entries.contains_key(&index));
+        if is_complete {
+            requests.pending_entries.remove(&index);
+        }
+    }
+
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        self.tangles.values().map(|requests| requests.deadline.unwrap_or_default()).min()
+    }
+
+    fn remove_messages(&mut self, tangle: &TangleId, ids: &BTreeSet<PostId>) {
+        let Some(requests) = self.tangles.get_mut(tangle) else { return };
+        requests.messages.retain(|id, _| !ids.contains(id));
+        requests.pending_entries.retain(|_, id| !ids.contains(id));
+        if requests.messages.is_empty() {
+            self.tangles.remove(tangle);
+        }
+    }
+}
+
+impl Store {
+    /// Tells whether the store has the body and all parts of entry `index`, served or withheld.
+    pub fn has_all_bytes(&mut self, tangle: &TangleId, index: u32) -> Result<bool> {
+        Ok(self.read_state(tangle, index)?.is_some_and(|state| state.has_all_bytes()))
+    }
+
+    /// Requests what the store lacks of the message at `index` and of its edits, including the copies that others retain.
+    pub fn request_retained_copy(&mut self, tangle: &TangleId, index: u32) -> Result<()> {
+        self.apply_changes(tangle)?;
+        self.index_changes(tangle)?;
+        let message = self.read_message_state(tangle, index)?;
+        let mut states = self.read_states(tangle, message.indexes.iter().copied(), usize::MAX)?;
+        states.retain(|state| !state.has_all_bytes());
+
+        let is_new = !self.retention.requests.contains(tangle, &message);
+        let requests = self.retention.requests.tangles.entry(*tangle).or_default();
+        requests.messages.insert(message.id, message.erasure_count);
+        requests.authors.insert(message.author);
+        requests.deadline = None;
+        if !is_new || states.is_empty() {
+            return Ok(());
+        }
+        requests.pending_entries.extend(states.iter().map(|state| (state.index, message.id)));
+        let create_demand = |state: &EntryState| match state.is_banned() {
+            true => Demand::for_retained_copy(),
+            false => Demand {
+                requested_parts: Vec::from_iter(state.root.map(|root| root.get_on_demand_indexes())),
+                is_restored_here: true,
+            },
+        };
+        self.put_demands(tangle, states.iter().map(|state| (state.index, create_demand(state))));
+        self.start_retention(tangle, &message.iterate_deciding_changes().map(|change| change.index).collect());
+        let indexes = BTreeSet::from_iter(states.iter().map(|state| state.index));
+        self.events.push_back(StoreEvent::BodiesNeeded { tangle: *tangle, indexes: Vec::from_iter(indexes) });
+        // The other relays then offer their retained copies again.
+        let is_same = |event: &StoreEvent| *event == StoreEvent::RetainedBytesLost { tangle: *tangle };
+        if self.own_identity.is_none() && !self.events.iter().any(is_same) {
+            self.events.push_back(StoreEvent::RetainedBytesLost { tangle: *tangle });
+        }
+        Ok(())
+    }
+
+    /// Requests `message` for a device that has asked this relay for bytes that it lacks.
+    pub(super) fn request_for_device(&mut self, tangle: &TangleId, message: &MessageState) -> Result<()> {
+        let is_new = !self.retention.requests.contains(tangle, message);
+        self.request_retained_copy(tangle, message.indexes[0])?;
+        if is_new {
+            self.retention.requests.device_requests.entry(*tangle).or_default().push(message.id);
+        }
+        Ok(())
+    }
+
+    /// Returns the messages that this relay has requested for its devices since the last call.
+    pub fn take_device_requests(&mut self) -> BTreeMap<TangleId, Vec<PostId>> {
+        std::mem::take(&mut self.retention.requests.device_requests)
+    }
+
+    /// Requests the message `id` if this store has its header, and bans it.
+    pub fn request_banned_message(&mut self, tangle: &TangleId, id: &PostId) -> Result<()> {
+        if self.may_have_changes(tangle)
+            && let Some(index) = self.find_messages(tangle, &[*id])?.pop_first()
+            && self.read_state(tangle, index)?.is_some_and(|state| state.is_banned())
+        {
+            self.request_retained_copy(tangle, index)?;
+        }
+        Ok(())
+    }
+
+    /// Requests each banned message of `tangle` that lacks bytes, unless this relay's retention period for it has ended.
+    pub fn request_all_retained_copies(&mut self, tangle: &TangleId) -> Result<()> {
+        self.apply_changes(tangle)?;
+        for index in self.list_changed_messages(tangle)? {
+            let message = self.read_message_state(tangle, index)?;
+            if message.is_banned() && !self.has_retention_ended(tangle, &message)? {
+                self.request_retained_copy(tangle, index)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Tells whether `request_retained_copy` has been called for `message`, and that request has not ended.
+    pub fn has_retained_request(&self, tangle: &TangleId, message: &PostId) -> bool {
+        self.retention.requests.tangles.get(tangle).is_some_and(|requests| requests.messages.contains_key(message))
+    }
+
+    /// Tells whether a message by `identity` is requested, so that even the idle channels of its devices are to be asked.
+    pub fn is_requested_author(&self, tangle: &TangleId, identity: &IdentityId) -> bool {
+        self.retention.requests.tangles.get(tangle).is_some_and(|requests| requests.authors.contains(identity))
+    }
+
+    pub fn get_retained_progress(&self, tangle: &TangleId) -> RetainedProgress {
+        self.retention.requests.tangles.get(tangle).map_or_else(Default::default, |requests| RetainedProgress {
+            pending_count: requests.pending_entries.len(),
+            supply_count: requests.supply_count,
+        })
+    }
+
+    /// Ends the requests for `messages` and keeps their bytes. The caller has just signed their restores.
+    pub fn finish_retained_requests(&mut self, tangle: &TangleId, messages: &BTreeSet<PostId>) {
+        self.retention.requests.remove_messages(tangle, messages);
+    }
+
+    /// Ends the open requests among `messages`, and erases the fetched bytes that this store would not have retained.
+    pub fn cancel_retained_requests(&mut self, tangle: &TangleId, messages: &BTreeSet<PostId>) {
+        let open = Vec::from_iter(messages.iter().filter(|id| self.has_retained_request(tangle, id)));
+        self.bans.due_tangles.extend((!open.is_empty()).then_some(*tangle));
+        self.retention.requests.cancelled_messages.extend(open.into_iter().map(|id| (*tangle, *id)));
+        self.retention.requests.remove_messages(tangle, messages);
+    }
+
+    /// `now` is a monotonic time.
+    pub(super) fn expire_requests(&mut self, now: Duration) {
+        let mut expired = Vec::new();
+        for (tangle, requests) in &mut self.retention.requests.tangles {
+            if *requests.deadline.get_or_insert(now + REQUEST_TIMEOUT) <= now {
+                expired.push((*tangle, BTreeSet::from_iter(requests.messages.keys().copied())));
+            }
+        }
+        expired.iter().for_each(|(tangle, messages)| self.cancel_retained_requests(tangle, messages));
+    }
+
+    /// Takes one step in the tangle's cancelled requests, after all changes are applied. Returns true if none was left.
+    pub(super) fn clean_next_requests(&mut self, tangle: &TangleId) -> Result<bool> {
+        let range = (*tangle, PostId([0; 32]))..=(*tangle, PostId([u8::MAX; 32]));
+        let cancelled = self.retention.requests.cancelled_messages.range(range);
+        let ids = Vec::from_iter(cancelled.take(MAX_STEP_MESSAGES).map(|(_, id)| *id));
+        if !ids.is_empty() && self.contains_tangle(tangle) {
+            let indexes = Vec::from_iter(self.find_messages(tangle, &ids)?);
+            self.update_markers(tangle, &indexes, &Cause::NONE)?;
+        }
+        ids.iter().for_each(|id| _ = self.retention.requests.cancelled_messages.remove(&(*tangle, *id)));
+        Ok(ids.is_empty())
+    }
+}

@@ -1,0 +1,66 @@
+//! Keeps a device's retained copy until its user has seen that the post is erased.
+//!
+//! Nothing tells a thief's deletion from the owner's, so a period that began with the change alone could end unnoticed.
+
+use tangle_core::TangleId;
+
+use super::bans::MessageState;
+use crate::index::schema::SEEN_ERASURE_PREFIX;
+use crate::log::record::TangleNumber;
+use crate::serialization::encode_value;
+use crate::{Result, Store};
+
+fn build_tangle_prefix(tangle: TangleNumber) -> Vec<u8> {
+    [SEEN_ERASURE_PREFIX, &encode_value(&tangle)].concat()
+}
+
+/// The value is the message's `erasure_count` when it was seen.
+fn build_seen_key(tangle: TangleNumber, message: &MessageState) -> Vec<u8> {
+    [&build_tangle_prefix(tangle)[..], &message.id.0].concat()
+}
+
+impl Store {
+    /// Records that the user has seen the message at `index` as deleted or removed. That starts its retention period on
+    /// this device, if the device retains it.
+    pub fn mark_erasure_seen(&mut self, tangle: &TangleId, index: u32) -> Result<()> {
+        self.apply_changes(tangle)?;
+        self.index_changes(tangle)?;
+        let message = self.read_message_state(tangle, index)?;
+        let Some(number) = self.tangles[tangle].number else { return Ok(()) };
+        if self.is_erasure_unseen(tangle, &message)?
+            && self.read_states(tangle, message.indexes.clone(), usize::MAX)?.iter().any(|it| it.has_withheld_bytes())
+        {
+            self.put_value(&build_seen_key(number, &message), encode_value(&message.erasure_count));
+            self.restart_retention(tangle, &message.iterate_deciding_changes().map(|change| change.index).collect());
+        }
+        Ok(())
+    }
+
+    /// Tells whether this is a device that retains `message`, and whose user has neither made nor seen its erasure.
+    /// A former member's device no longer waits for that, since it may never show the feed again.
+    pub(super) fn is_erasure_unseen(&mut self, tangle: &TangleId, message: &MessageState) -> Result<bool> {
+        let Some((owner, number)) = self.get_owner().zip(self.tangles[tangle].number) else { return Ok(false) };
+        if self.get_value(&build_seen_key(number, message)) == Some(&encode_value(&message.erasure_count)[..]) {
+            return Ok(false);
+        }
+        self.read_graph(tangle, |graph| {
+            message.is_retained_by(graph, Some(owner))
+                && graph.get_role(&owner.identity).is_some()
+                && !message.iterate_deciding_changes().any(|change| owner.has_signed(graph, change.index))
+        })
+    }
+
+    /// Deletes the record of `message`, whose bytes have expired.
+    pub(super) fn forget_seen_erasure(&mut self, tangle: TangleNumber, message: &MessageState) {
+        let key = build_seen_key(tangle, message);
+        if self.get_value(&key).is_some() {
+            self.delete_value(&key);
+        }
+    }
+
+    /// Deletes the records of a dropped tangle.
+    pub(super) fn forget_seen_erasures(&mut self, tangle: TangleNumber) {
+        let keys = Vec::from_iter(self.list_values(&build_tangle_prefix(tangle)).iter().map(|(key, _)| key.to_vec()));
+        keys.iter().for_each(|key| self.delete_value(key));
+    }
+}
