@@ -1,67 +1,79 @@
-"""Conversion of a feed of format 1: the owner grants the roles again, and admins mirror later removals."""
+"""Conversion: a feed of format 1 names a successor of format 2, which is a tangle of its own."""
 
-from posts import ADMIN, OWNER, RANKS, Post
-from replica import Replica
+from dataclasses import replace
 
+from authority import is_same_removal
+from citation import View
+from posts import ADMIN, APP, OWNER, RANKS, Post
+from timeline import list_in_display_order
 
-def list_converted_roles(replica: Replica, feed: str) -> dict[str, str]:
-    """Returns the role that the owner grants to each member in format 2."""
-    authority, history = replica.authority, replica.get_feed_history(feed, 1)
-    members = [subject for tangle, subject in authority.grants if tangle == feed]
-    ranks = {member: authority.get_rank(feed, member, history) for member in members}
-    return {member: ("reader", "writer", "admin")[rank - 1] for member, rank in ranks.items() if 0 < rank < OWNER}
+ROLE_NAMES = (None, "reader", "writer", "admin")
 
 
-def list_unmirrored_removals(replica: Replica, feed: str, source_version: int) -> list[tuple[Post, str]]:
-    """Returns each removal in source_version, with a subject, that the other format has yet to take over.
+def find_conversion(old: View) -> Post | None:
+    """Returns the post of the old feed that names the successor which devices follow."""
+    authority, owner = old.authority, old.replica.posts[old.feed].identity
 
-    A mirror references its source, and a converted grant references the heads of format 1 that the owner held.
-    A post of format 1 has its references in its body.
-    """
-    authority = replica.authority
-    source, other = (replica.get_feed_history(feed, version) for version in (source_version, 3 - source_version))
+    def is_effective(post: Post) -> bool:
+        root = authority.posts.get(str(post.successor))
+        if root is None or (root.identity, root.predecessor) != (owner, old.feed):
+            return False
+        key_grant = authority.get_key_grant(post)
+        return post.identity == owner and key_grant.rank > APP and not authority.is_cancelled(key_grant, old.held)
+
+    posts = [post for post in list_in_display_order(old.replica, old.feed) if post.id in old.held]
+    return next((post for post in reversed(posts) if is_effective(post)), None)
+
+
+def list_converted_roles(old: View) -> dict[str, str | None]:
+    """Returns the role that the owner grants to each member in the successor."""
+    ranks = {name: old.authority.get_rank(old.feed, name, old.held) for name in old.list_members()}
+    return {name: ROLE_NAMES[rank] for name, rank in ranks.items() if 0 < rank < OWNER}
+
+
+def list_pending_removals(old: View, new: View) -> list[tuple[Post, str]]:
+    """Returns each revoke of the old feed, with a subject, that an admin's device must copy into the successor."""
+    authority = old.authority
+    converted = authority.get_history([str(new.replica.posts[new.feed].base)])
     removals = []
-    for removal in authority.list_revocations(feed, source):
-        if not other.isdisjoint(removal.references):  # It is a mirror itself.
+    for removal in old.list_posts(old.feed):
+        if removal.kind != "revoke" or removal.is_mirror or removal.id in converted:
             continue
-        is_live_key = not authority.is_cancelled(authority.get_key_grant(removal), source | other)
-        is_admin = min(authority.get_rank(feed, removal.identity, history) for history in (source, other)) >= ADMIN
-        for subject in removal.subjects if is_live_key and (is_admin or removal.identity in removal.subjects) else ():
-            kept_rank = max(RANKS[removal.level], authority.get_rank(feed, subject, source))
-            stale_grants = [
-                grant for grant in authority.list_live_grants(feed, subject, other) if grant.rank > kept_rank
-            ]
-            source_grants = authority.list_grants(feed, subject, source)
-            was_senior = any(grant.rank == ADMIN and authority.cancels_grant(removal, grant) for grant in source_grants)
-            is_permitted = was_senior or all(authority.has_seniority(removal, grant) for grant in stale_grants)
-            if is_permitted and any(not has_seen_removal(replica, grant.post, removal) for grant in stale_grants):
-                removals.append((removal, subject))
+        is_live_key = not authority.is_cancelled(authority.get_key_grant(removal), old.held)
+        is_admin = authority.get_rank(new.feed, removal.identity, new.held) >= ADMIN
+        if (
+            is_live_key
+            and not authority.is_late(removal, old.held)
+            and (is_admin or removal.identity in removal.subjects)
+        ):
+            removals += [(removal, subject) for subject in removal.subjects if needs_copy(old, new, removal, subject)]
     return removals
 
 
-def list_unmirrored_key_revocations(replica: Replica, feed: str, source_version: int) -> list[Post]:
-    """Returns each revoke_key in the history of source_version that needs a key_notice in the other format.
-
-    Before a conversion these are the owner's, whose role proof is the root in both formats.
-    """
-    authority, graph = replica.authority, replica.graph
-    source = replica.get_feed_history(feed, source_version)
-    other = replica.get_feed_history(feed, 3 - source_version) | {feed}
-    notices = [post for post in authority.list_revocations(feed, other) if post.kind == "key_notice"]
-    return [
-        post
-        for post in replica.posts.values()
-        if post.kind == "revoke_key"
-        and post.id in source
-        and replica.is_valid(post)
-        and any(
-            post.id not in graph.get_past(grant.post) for grant in authority.list_live_grants(feed, post.tangle, other)
-        )
-        and not any(notice.identity == post.tangle and post.id in graph.get_past(notice) for notice in notices)
+def needs_copy(old: View, new: View, removal: Post, subject: str) -> bool:
+    authority = old.authority
+    copy = replace(removal, operation=removal.id, subjects=(subject,))
+    copies = {
+        post.id for post in authority.list_revocations(new.feed, subject, new.held) if is_same_removal(copy, post)
+    }
+    stale_grants = [
+        grant
+        for grant in authority.list_live_grants(new.feed, subject, new.held)
+        if grant.rank > RANKS[removal.level] and copies.isdisjoint(authority.get_past(grant.post))
     ]
+    old_grants = authority.list_grants(old.feed, subject, old.held)
+    was_senior = any(grant.rank == ADMIN and authority.cancels_grant(removal, grant) for grant in old_grants)
+    is_permitted = was_senior or all(authority.has_seniority(removal, grant) for grant in stale_grants)
+    is_member = bool(authority.list_grants(new.feed, subject, new.held))
+    return is_member and is_permitted and (bool(stale_grants) or not copies)
 
 
-def has_seen_removal(replica: Replica, grant: Post, removal: Post) -> bool:
-    history = (replica.posts[post_id] for post_id in replica.graph.get_history([grant]))
-    references = (replica.posts[other] for post in history for other in post.references if other in replica.posts)
-    return removal.id in replica.graph.get_history(references)
+def list_mirror_posts(old: View, new: View) -> list[tuple[str, str, str | None]]:
+    """Returns the kind, subject and level of each post that gives the old feed the roles of the successor."""
+    authority, pending = old.authority, {subject for _, subject in list_pending_removals(old, new)}
+    posts: list[tuple[str, str, str | None]] = []
+    for name in (name for name in new.list_members() if name not in pending):
+        old_rank, new_rank = (authority.get_rank(view.feed, name, view.held) for view in (old, new))
+        if old_rank != new_rank:
+            posts.append(("grant" if old_rank < new_rank else "revoke", name, ROLE_NAMES[new_rank]))
+    return posts

@@ -1,25 +1,27 @@
-"""Which epoch a writer with partial evidence may use, and to whom it seals a new one."""
+"""Epochs. An announcement is a dense control_merge, which content names by a reference and not as a parent."""
 
-from posts import CONTENT_KINDS, Post
+from citation import View
+from posts import REVOCATION_KINDS, Post
 from replica import Replica
 
 
-def is_epoch_usable(replica: Replica, epoch: Post, post: Post) -> bool:
-    """Whether post may be encrypted under epoch. An unverified skeleton counts as if it were a valid revocation."""
-    unseen = (replica.posts[other] for other in replica.graph.get_past(post) - replica.graph.get_past(epoch))
-    kinds = ("revoke", "key_notice", "key_link", "revoke_key")
-    return replica.is_valid(epoch) and not any(other.kind in kinds for other in unseen)
+def list_held_revocations(view: View) -> list[Post]:
+    """Returns the held revocations of the feed and of its members' keys."""
+    posts = (post for tangle in (view.feed, *view.list_members()) for post in view.list_posts(tangle))
+    return [post for post in posts if post.kind in REVOCATION_KINDS]
+
+
+def is_epoch_usable(view: View, epoch: Post) -> bool:
+    """Whether the device may encrypt under epoch. What it holds decides, and not the past of its post."""
+    if epoch.id not in view.held:
+        return False
+    past = view.authority.get_past(epoch)
+    return all(revocation.id in past for revocation in list_held_revocations(view))
 
 
 def list_recipient_keys(replica: Replica, epoch: Post) -> set[str]:
-    """Returns the live keys of those members whose evidence the rotator holds. The other members have a gap."""
-    assert epoch.kind in CONTENT_KINDS, f"epoch {epoch.id} has kind {epoch.kind}, expected merge"
-    authority, past = replica.authority, replica.graph.get_past(epoch)
-    keys = set()
-    for member in [subject for tangle, subject in authority.grants if tangle == epoch.tangle]:
-        evidence = replica.graph.find_evidence(epoch, [member])
-        is_decided = not evidence.is_incomplete and evidence.signatures <= replica.signed_ids
-        if is_decided and authority.get_rank(epoch.tangle, member, past):
-            known_keys = [key for tangle, key in authority.grants if tangle == member]
-            keys |= {key for key in known_keys if authority.get_rank(member, key, past)}
-    return keys
+    """Returns the live keys of the members in the past of epoch, as in format 1."""
+    authority, past = replica.authority, replica.authority.get_past(epoch)
+    members = {name for tangle, name in authority.grants if tangle == epoch.tangle}
+    members = {name for name in members if authority.get_rank(epoch.tangle, name, past)}
+    return {key for name, key in authority.grants if name in members and authority.get_rank(name, key, past)}

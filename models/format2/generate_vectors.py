@@ -1,7 +1,7 @@
 """Prints test vectors of format 2, one JSON object a line: generate_vectors.py FIRST_SEED [COUNT].
 
-Posts are in topological order, and an absent field has its default. A peer has only the header of an `unsigned` post.
-An era can exceed 64 bits. Ties in the display order compare the symbolic IDs.
+Posts are in topological order, and an absent field has its default. An ID that names no post is missing.
+A span is [head, first_sequence]. An order can exceed 2**53. Ties in the display order compare the symbolic IDs.
 """
 
 import argparse
@@ -17,23 +17,21 @@ from timeline import get_outcome, is_labelled, list_content, list_in_display_ord
 
 def serialize_vector(name: str, replica: Replica) -> dict[str, Any]:
     posts, content = list(replica.posts.values()), list_content(replica, FEED)
-    evidence = {post.id: replica.graph.find_evidence(post) for post in content}
+    members = [name for tangle, name in replica.authority.grants if tangle == FEED]
     return {
         "name": name,
         "feed": FEED,
-        "max_content_ancestor_count": replica.graph.max_content_ancestor_count,
         "posts": [
             {f.name: getattr(post, f.name) for f in fields(post) if getattr(post, f.name) != f.default}
             for post in posts
         ],
-        "unsigned": [post.id for post in posts if post.id not in replica.signed_ids],
         "expected": {
-            "rejected": [post.id for post in posts if replica.get_verdict(post) == Verdict.REJECTED],
-            "held": [post.id for post in posts if replica.get_verdict(post) == Verdict.HELD],
+            "rejected": [post.id for post in posts if replica.verdicts[post.id] == Verdict.REJECTED],
+            "held": [post.id for post in posts if replica.verdicts[post.id] == Verdict.HELD],
             "order": [post.id for post in list_in_display_order(replica, FEED)],
             "labelled": [post.id for post in content if is_labelled(replica, post)],
             "outcomes": {post.id: get_outcome(replica, post) for post in content},
-            "required_signatures": {post_id: sorted(value.signatures) for post_id, value in evidence.items()},
+            "roles": {name: replica.authority.get_rank(FEED, name, replica.valid_ids) for name in members},
         },
     }
 

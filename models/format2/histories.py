@@ -4,156 +4,192 @@ import random
 from dataclasses import replace
 from typing import Any
 
-from posts import CONTENT_KINDS, IDENTITY_KINDS, ROOT_KINDS, Post
+from citation import SeenList, View
+from posts import CONTENT_KINDS, IDENTITY_KINDS, ROOT_KINDS, History, Post
 from replica import Replica
-from timeline import CHANGE_TYPES, MAX_TIME, compute_next_order, get_order
+from timeline import CHANGE_TYPES, MAX_ORDER, compute_next_order, list_changes
 
 FEED = "feed"
 OWNER_KEY = "owner.phone"
-RANDOM_CONTENT_ANCESTOR_LIMIT = 6  # Low enough for a short history to reach it.
+MAX_LIST_LENGTH = 4096
+KIND_WEIGHTS = {"content": 25, "merge": 12, "grant": 22, "revoke": 14, "key_notice": 10, "add_key": 6, "revoke_key": 5}
 
 
 class Builder:
-    """A key is named IDENTITY.DEVICE. Each field of a post defaults to what an honest, current device would sign."""
+    """A key is named IDENTITY.DEVICE. Each field of a post defaults to what an honest device would sign."""
 
     def __init__(self, roles: dict[str, str], seed: int = 0, version: int = 2) -> None:
         self.random = random.Random(seed)
-        self.version = version
-        self.replica = Replica(RANDOM_CONTENT_ANCESTOR_LIMIT)
-        self.identities = ["owner", *roles]
+        self.replica = Replica()
+        self.authority = self.replica.authority
+        self.feed = FEED
+        self.max_list_length = MAX_LIST_LENGTH
+        self.hidden_ids: History = set()  # posts that the default view lacks
+        self.identities: list[str] = []
         self.keys: list[str] = []
-        self.chains: dict[str, list[str]] = {}
-        for name in self.identities:
-            self.add_post("identity_root", f"{name}.recovery", id=name, version=1)
-            self.add_post("add_key", f"{name}.recovery", subjects=(f"{name}.phone",), level="manage", version=1)
-            self.add_post("add_key", f"{name}.phone", subjects=(f"{name}.laptop",), level="standard", version=1)
-        self.add_post("feed_root", OWNER_KEY, id=FEED)
+        self.chains: dict[tuple[str, str], list[str]] = {}
+        for name in ("owner", *roles):
+            self.add_identity(name)
+        self.add_post("feed_root", OWNER_KEY, id=FEED, version=version)
         for name, role in roles.items():
-            self.add_post("grant", OWNER_KEY, subjects=(name,), level=role)
+            self.add_grant(OWNER_KEY, name, role)
 
-    def list_heads(self, tangle: str, version: int | None = None) -> tuple[str, ...]:
-        """Returns the heads of an identity log, of a feed's format 1, or of the clean control posts of format 2."""
-        posts = self.replica.list_valid_posts(tangle)
-        if tangle == FEED:
-            posts = [post for post in posts if post.version == (version or self.version) or post.id == FEED]
-            posts = [p for p in posts if p.version == 1 or (p.kind not in CONTENT_KINDS and self.replica.is_clean(p))]
-        parent_ids = {parent for post in posts for parent in post.parents}
-        return tuple(post.id for post in posts if post.id not in parent_ids)
+    def get_view(self, held: History | None = None) -> View:
+        default = self.replica.valid_ids - self.hidden_ids if self.hidden_ids else self.replica.valid_ids
+        return View(self.replica, self.feed, default if held is None else held)
 
-    def select_proof(self, tangle: str, subject: str, post: Post) -> str:
-        authority = self.replica.authority
-        past = self.replica.graph.get_history(edge for edge in self.replica.graph.list_edges(post) if edge)
-        grants = authority.list_live_grants(tangle, subject, past) or authority.list_grants(tangle, subject, past)
-        best = max(reversed(grants), key=lambda grant: (grant.rank, grant.post.identity == "owner"), default=None)
-        return best.post.id if best else tangle
+    def create_snapshot(self) -> View:
+        """Returns the view of a device that receives nothing from now on."""
+        return self.get_view(frozenset(self.replica.valid_ids))
 
-    def add_post(self, kind: str, key: str, has_signature: bool = True, **fields: Any) -> Post:
-        posts, identity = self.replica.posts, key.split(".")[0]
-        tangle = identity if kind in IDENTITY_KINDS else FEED
-        clock_ms = 1_800_000_000_000 + 1000 * len(posts)
-        defaults: dict[str, Any] = {"id": f"p{len(posts)}", "version": self.version, "timestamp": clock_ms}
-        fields = defaults | fields
-        if kind not in ROOT_KINDS and "parents" not in fields:
-            fields["parents"] = self.list_heads(tangle, fields["version"])
-        if tangle == FEED and "links" not in fields:
-            linked = [identity, *(fields["subjects"] if kind == "grant" else ())]
-            fields["links"] = tuple(head for name in dict.fromkeys(linked) for head in self.list_heads(name))
-        if fields["version"] == 2:
-            seen = max((post.order for post in self.replica.list_valid_posts(tangle)), default=(0, 0))
-            fields.setdefault("order", compute_next_order(seen, fields["timestamp"]))
-            if "link_identities" not in fields:
-                fields["link_identities"] = tuple(posts[link].tangle for link in fields.get("links", ()))
-            if kind in CONTENT_KINDS:
-                chain = self.chains.setdefault(key, [])
-                chain.append(fields["id"])
-                ids = [None, *chain]
-                fields |= {"sequence": len(chain), "previous": ids[-2], "skip": ids[len(chain) & (len(chain) - 1)]}
-            if kind in ("revoke", "key_notice"):
-                names = fields.get("subjects", (identity,))
-                heads = (chain[-1] for name, chain in self.chains.items() if chain and name.split(".")[0] in names)
-                fields.setdefault("seen_heads", tuple(heads))
-        post = Post(kind=kind, tangle=tangle, identity=identity, key=key, **fields)
-        if kind != "identity_root":
-            post = replace(post, key_proof=post.key_proof or self.select_proof(identity, key, post))
-        if kind not in IDENTITY_KINDS | ROOT_KINDS:
-            post = replace(post, role_proof=post.role_proof or self.select_proof(FEED, identity, post))
-        self.replica.add_post(post, has_signature)
+    def add_identity(self, name: str) -> None:
+        self.identities.append(name)
+        self.add_post("identity_root", f"{name}.recovery", id=name)
+        self.add_post("add_key", f"{name}.recovery", subjects=(f"{name}.phone",), level="manage")
+        self.add_post("add_key", f"{name}.phone", subjects=(f"{name}.laptop",), level="standard")
+
+    def add_post(self, kind: str, key: str, view: View | None = None, **fields: Any) -> Post:
+        """Signs with the knowledge of view, even if the result is rejected. fields override the defaults."""
+        view, identity, post_count = view or self.get_view(), key.split(".")[0], len(self.replica.posts)
+        post = Post(f"p{post_count}", kind, identity, identity, key=key, timestamp=1_800_000_000_000 + post_count)
+        post = replace(post, **fields)
+        if kind != "identity_root" and post.key_proof is None:
+            grants = self.authority.list_grants(identity, key, view.held)
+            post = replace(post, key_proof=grants[0].post.id if grants else identity)
+        if kind == "feed_root":
+            post = replace(post, tangle=post.id, links=view.list_tangle_heads(identity))
+        elif kind not in IDENTITY_KINDS:
+            post = self.complete_feed_post(post, view, fields)
+        elif kind not in ROOT_KINDS and "parents" not in fields:
+            post = replace(post, parents=view.list_tangle_heads(identity))
+        self.replica.add_post(post)
         if self.replica.is_valid(post) and kind == "add_key":
             self.keys += post.subjects
         return post
 
-    def add_change(self, key: str, change: str, target: Post, **fields: Any) -> Post:
-        earlier = tuple(post.id for post in self.replica.posts.values() if post.target == target.id)
-        fields = {"references": earlier, "target_order": get_order(target)} | fields
-        return self.add_post("merge", key, change=change, target=target.id, **fields)
+    def complete_feed_post(self, post: Post, view: View, fields: dict[str, Any]) -> Post:
+        post = replace(post, tangle=view.feed, version=fields.get("version", self.replica.posts[view.feed].version))
+        if post.role_proof is None:
+            grants = self.authority.list_grants(view.feed, post.identity, view.held)
+            proof = view.select_role_proof(post.identity) or (grants[-1] if grants else None)
+            post = replace(post, role_proof=proof.post.id if proof else view.feed)
+        linked = dict.fromkeys([post.identity, *(post.subjects if post.kind == "grant" else ())])
+        post = replace(post, links=tuple(head for name in linked for head in view.list_tangle_heads(name)))
+        if post.version == 1:
+            return replace(replace(post, parents=view.list_tangle_heads(view.feed)), **fields)
+        if post.kind in ("revoke", "key_notice") and "kept" not in fields:
+            seen = view.create_seen_list((*post.subjects, post.identity)[0], post.kind == "key_notice")
+            post = replace(post, **self.split_seen_list(post, seen)._asdict())
+        if post.kind in CONTENT_KINDS:
+            chain = self.chains.setdefault((view.feed, post.key), [])
+            chain.append(post.id)
+            ids = [None, *chain]
+            post = replace(post, sequence=len(chain), previous=ids[-2], skip=ids[len(chain) & (len(chain) - 1)])
+        if "order" not in fields:
+            orders = (other.order for other in view.list_posts(view.feed))
+            post = replace(post, order=compute_next_order(orders, post.timestamp, 0))
+        if "parents" not in fields:
+            post = replace(post, parents=view.select_parents(post))
+            if post.target:
+                changes = (other.id for other in list_changes(self.replica, self.replica.posts[post.target]))
+                earlier = view.list_heads(change for change in changes if change in view.held)
+                post = replace(post, parents=(post.target, *earlier, *post.parents))
+            if post.kind in ("grant", *CONTENT_KINDS):
+                links = view.list_admin_key_revocations(post.parents + post.links)
+                post = replace(post, links=post.links + links)
+        return replace(post, **fields)
 
-    def sample_posts(self, tangle: str, is_content: bool = False) -> tuple[str, ...]:
-        """Returns heads, recent posts or old posts. A few of them are rejected or held."""
-        draw = self.random.random()
-        if draw < 0.35 and not is_content:
-            return self.list_heads(tangle)
-        posts = [
-            p for p in self.replica.posts.values() if p.tangle == tangle and (p.kind in CONTENT_KINDS) == is_content
-        ]
-        posts = [post for post in posts if self.replica.is_valid(post) or self.random.random() < 0.15]
-        candidates = posts[-5:] if draw < 0.85 else posts
-        return tuple(post.id for post in self.random.sample(candidates, min(2, len(candidates))))
+    def split_seen_list(self, post: Post, seen: SeenList) -> SeenList:
+        """Moves the entries beyond max_list_length into a chain of control_merge posts."""
+        while len(seen.kept) > self.max_list_length:
+            kept, rest = seen.kept[: self.max_list_length], seen.kept[self.max_list_length :]
+            parents = (str(post.role_proof), *([seen.adopted] if seen.adopted else []))
+            fields: dict[str, Any] = {"id": f"{post.id}/{len(rest)}", "parents": parents, "adopted": seen.adopted}
+            seen = SeenList(rest, seen.spans, self.add_post("control_merge", post.key, kept=kept, **fields).id)
+        return seen
 
-    def add_random_post(self, key: str, fault_rate: float = 0.02) -> Post:
-        """fault_rate is the probability of each of a withheld signature, a false link and a forbidden parent."""
+    def add_grant(self, key: str, subject: str, role: str, view: View | None = None, **fields: Any) -> Post:
+        return self.add_post("grant", key, view, subjects=(subject,), level=role, **fields)
+
+    def add_removal(self, key: str, subject: str, view: View | None = None, **fields: Any) -> Post:
+        return self.add_post("revoke", key, view, subjects=(subject,), **fields)
+
+    def add_change(self, key: str, change: str, target: Post, view: View | None = None, **fields: Any) -> Post:
+        return self.add_post("merge", key, view, change=change, target=target.id, **fields)
+
+    def add_dense_post(self, kind: str, key: str, view: View | None = None, **fields: Any) -> Post:
+        """Adds a post whose past has every held control post and identity log, such as an epoch's announcement."""
+        view = view or self.get_view()
+        links = tuple(head for name in view.list_members() for head in view.list_tangle_heads(name))
+        return self.add_post(kind, key, view, parents=view.list_control_heads(), links=links, **fields)
+
+    def restore_member(self, key: str, subject: str, role: str) -> None:
+        """The dense grant is out of every removed member's reach. The sparse one keeps the subject's posts cheap."""
+        self.add_dense_post("grant", key, subjects=(subject,), level=role)
+        self.add_grant(key, subject, role)
+
+    def recover_identity(self, name: str) -> None:
+        keys = tuple(post.subjects[0] for post in self.get_view().list_posts(name) if post.kind == "add_key")
+        self.add_post("revoke_key", f"{name}.recovery", subjects=keys)
+        self.add_post("add_key", f"{name}.recovery", subjects=(f"{name}.new",), level="manage", version=2)
+
+    def sample_view(self, key: str) -> View:
+        """Returns everything, or the history of random posts. It has the grants of key and of its identity."""
+        rng, identity, posts = self.random, key.split(".")[0], list(self.replica.valid_ids)
+        if rng.random() < 0.4:
+            return self.get_view()
+        grants = self.authority.grants[identity, key] + self.authority.grants[self.feed, identity][:1]
+        ids = posts[: rng.randrange(len(posts))] + rng.sample(posts, 3) + [grant.post.id for grant in grants]
+        return self.get_view(self.authority.get_history(ids))
+
+    def draw_fields(self, key: str, view: View) -> tuple[str, dict[str, Any]]:
+        """Returns the kind and the fields of a random action."""
         rng, identity = self.random, key.split(".")[0]
-        weights = {
-            "content": 30,
-            "merge": 12,
-            "grant": 20,
-            "revoke": 12,
-            "key_notice": 6,
-            "add_key": 6,
-            "revoke_key": 5,
-        }
-        kind = rng.choices(list(weights), list(weights.values()))[0]
-        fields: dict[str, Any] = {"has_signature": rng.random() >= fault_rate}
-        if kind in IDENTITY_KINDS:
-            fields["parents"] = self.sample_posts(identity)
+        kind = rng.choices(list(KIND_WEIGHTS), list(KIND_WEIGHTS.values()))[0]
+        targets = [post for post in view.list_posts(view.feed) if post.kind == "content"]
+        match kind:
+            case "add_key":
+                level = rng.choice(["app", "standard", "manage", "manage"])
+                subjects = (f"{identity}.key{len(self.replica.posts)}",)
+                return kind, {"subjects": subjects, "level": level, "scope": (FEED,) if level == "app" else ()}
+            case "revoke_key":
+                return kind, {"subjects": (rng.choice([k for k in self.keys if k.startswith(f"{identity}.")]),)}
+            case "grant" | "revoke":
+                levels = ["admin", "admin", "writer"] if kind == "grant" else [None, None, None, "writer"]
+                return kind, {"subjects": (rng.choice(self.identities[1:]),), "level": rng.choice([*levels, "reader"])}
+            case "merge" if targets:
+                own_targets = [post for post in targets if post.identity == identity]
+                change = rng.choice([change for types in CHANGE_TYPES.values() for change in types])
+                return kind, {"change": change, "target": rng.choice(own_targets[:2] + targets[-1:]).id}
+        return kind, {}
+
+    def add_random_post(self, key: str, fault_rate: float = 0.15) -> Post:
+        """fault_rate is the probability of each of arbitrary parents, an arbitrary list, and a hostile order."""
+        rng, view = self.random, self.sample_view(key)
+        kind, fields = self.draw_fields(key, view)
+        posts = [post.id for post in self.replica.posts.values() if post.tangle == self.feed]
+        if kind not in IDENTITY_KINDS:
             if rng.random() < fault_rate:
-                fields["parents"] += self.sample_posts(rng.choice(self.identities))
-            if kind == "revoke_key":
-                revoked = rng.choice([other for other in self.keys if other.startswith(f"{identity}.")])
-                return self.add_post(kind, key, subjects=(revoked,), **fields)
-            level = rng.choice(["app", "standard", "manage"])
-            fields["subjects"] = (f"{identity}.key{len(self.replica.posts)}",)
-            return self.add_post(kind, key, level=level, scope=(FEED,) if level == "app" else (), **fields)
-        fields["parents"] = self.sample_posts(FEED)
-        if kind in CONTENT_KINDS or rng.random() < fault_rate:
-            fields["parents"] += self.sample_posts(FEED, is_content=True)
-        names = dict.fromkeys([identity, rng.choice(self.identities) if rng.random() < 0.3 else identity])
-        fields["links"] = tuple(link for name in names for link in self.sample_posts(name))
-        if rng.random() < fault_rate:
-            fields["link_identities"] = tuple(rng.choice(self.identities) for _ in fields["links"])
-        if rng.random() < 0.1:
-            fields["order"] = (rng.choice([0, 1, 2**70]), rng.choice([0, MAX_TIME]))
-        if kind in ("grant", "revoke"):
-            fields["subjects"] = tuple(rng.sample(self.identities[1:], rng.choice([1, 1, 2])))
-            levels = ["admin", "admin", "writer"] if kind == "grant" else [None, None, None, "writer"]
-            fields["level"] = rng.choice([*levels, "reader"])
-            fields["operation"] = rng.choice([None, "first", "second"]) if kind == "revoke" else None
-        targets = [post for post in self.replica.list_valid_posts(FEED) if post.kind == "content"]
-        if kind == "merge" and targets:
-            own_targets = [post for post in targets if post.identity == identity]
-            change = rng.choice([change for types in CHANGE_TYPES.values() for change in types])
-            return self.add_change(key, change, rng.choice(own_targets[:2] + targets[:1]), **fields)
-        return self.add_post(kind, key, **fields)
+                proof = rng.choice(self.authority.grants[self.feed, key.split(".")[0]]).post.id
+                parents = [fields.get("target", proof), proof, *rng.sample([*posts, "missing"], 2)]
+                fields |= {"role_proof": proof, "parents": tuple(dict.fromkeys(parents))}
+            if kind in ("revoke", "key_notice") and rng.random() < fault_rate:
+                future_ids = [f"p{len(self.replica.posts) + offset}" for offset in range(1, 60)]
+                fields["kept"] = tuple(rng.sample(posts + future_ids, 40))
+            if rng.random() < fault_rate:
+                fields["order"] = rng.choice([0, MAX_ORDER])
+            if kind == "revoke":
+                earlier = [post.operation for post in view.list_posts(self.feed) if post.operation]
+                fields["operation"] = rng.choice([*earlier[-2:], f"operation{len(self.replica.posts)}"])
+        return self.add_post(kind, key, view, **fields)
 
 
-def generate_history(seed: int, post_count: int = 130, fault_rate: float = 0.02) -> Builder:
-    roles = {f"member{index}": "admin" if index < 3 else "writer" for index in range(7)}
-    builder = Builder(roles, seed)
+def create_roles(member_count: int = 7) -> dict[str, str]:
+    return {f"member{index}": "admin" if index < 3 else "writer" for index in range(member_count)}
+
+
+def generate_history(seed: int, post_count: int = 130) -> Builder:
+    builder = Builder(create_roles(), seed)
     while len(builder.replica.posts) < post_count:
-        is_recovery = builder.random.random() < 0.05
-        key = (
-            f"{builder.random.choice(builder.identities)}.recovery"
-            if is_recovery
-            else builder.random.choice(builder.keys)
-        )
-        builder.add_random_post(key, fault_rate)
+        builder.add_random_post(builder.random.choice(builder.keys))
     return builder

@@ -1,224 +1,218 @@
-"""Prints the bytes before the first page of a generated, encrypted feed of 2,000 members, for each evidence rule.
+"""Prints the bytes before the first page of generated, encrypted feeds, with sparse and with dense control parents.
 
-It generates every control post and identity post, and the last 1,024 content posts: no page has older ancestors.
-Sizes are computed from the fields, in a stream with back-references like that of format 1.
+The model's own policy signs the posts of the admins and of the page's authors. Every other member gets only its grant,
+which the admins' lists keep. Sizes are computed from the fields, in a stream with back-references as in format 1.
+The dense size is extrapolated: the mean size of each kind of post, times its count among all members.
 """
 
 import argparse
 import random
-from dataclasses import dataclass
-from typing import Any
+from collections import Counter
+from dataclasses import dataclass, replace
+from functools import cache
+from statistics import mean
+from typing import NamedTuple
 
-from graph import Evidence, Graph
-from parents import INITIAL_NOTICE_ALLOWANCE
-from posts import CONTENT_KINDS, IDENTITY_KINDS, Post
+from histories import FEED, Builder
+from posts import CONTENT_KINDS, IDENTITY_KINDS, History, Post
+from windows import collect_bundle
 
-FEED = "feed"
-PAGE_POST_COUNT = 50
 HASH_BYTES, SIGNATURE_BYTES, BACK_REFERENCE_BYTES = 32, 64, 2
-BODY_BYTES, NAME_BYTES, ENVELOPE_BYTES = 232, 200, 80
-YEARLY_KEY_REPLACEMENT_COUNT, YEARLY_REMOVAL_COUNT = 3742, 483
+BODY_BYTES, NAME_BYTES, ENVELOPE_BYTES, ANNOUNCEMENT_BYTES = 232, 200, 84, 250
+PAGE_EPOCH_BYTES = 2 * 1026  # A page spans two epochs. docs/encryption.md has a follower's download for one.
+IDENTITY_BODY_BYTES = {"identity_merge": 64 + 5 * ENVELOPE_BYTES, "add_key": ENVELOPE_BYTES}
+KEY_REPLACEMENT_RATE, REMOVAL_RATE = 3742 / 2000, 483 / 2000  # for each member and year
+MAX_PAGE_POST_COUNT = 50
 LINK_BYTES_PER_SECOND = 5e6 / 8
 
 
 @dataclass(frozen=True)
 class Workload:
-    post_count: int = 1_000_000
-    years: float = 1
     member_count: int = 2000
-    max_content_ancestor_count: int = 128
-    absence_weeks: int = 0  # If positive, the device holds all control posts and identity logs from before.
-    flood_count: int = 0  # key_notice posts of one member
-    has_key_links: bool = False  # A key_link precedes each key_notice.
-    page_post_count: int = PAGE_POST_COUNT
-    has_sparse_parents: bool = False  # A post cites only control posts about its author and the admins.
+    years: int = 1
+    admin_count: int = 10
+    yearly_admin_turnover: int = 3
+    seed: int = 0
+
+
+class Event(NamedTuple):
+    kind: str
+    subject: str
+    admin: str = "owner"
+
+
+def generate_events(workload: Workload) -> tuple[list[Event], list[str]]:
+    """Returns the membership events, and the authors of the newest posts, who are all different."""
+    rng, names = random.Random(workload.seed), [f"member{index}" for index in range(workload.member_count - 1)]
+    admins, writers = names[: workload.admin_count], names[workload.admin_count :]
+    events = [Event(kind, name) for name in admins for kind in ("join", "promote")]
+    events += [Event("join", name, rng.choice(admins)) for name in writers]
+    member_years = workload.member_count * workload.years
+    kinds = ["key"] * int(KEY_REPLACEMENT_RATE * member_years) + ["leave"] * int(REMOVAL_RATE * member_years)
+    kinds += ["turnover"] * (workload.yearly_admin_turnover * workload.years)
+    rng.shuffle(kinds)
+    for index, kind in enumerate(kinds):
+        if kind == "key":
+            events.append(Event(kind, rng.choice(["owner", *admins, *writers])))
+            continue
+        name = writers.pop(rng.randrange(len(writers)))
+        if kind == "turnover":
+            events += [Event("dismiss", admins.pop(rng.randrange(workload.admin_count))), Event("promote", name)]
+            admins.append(name)
+        else:
+            events.append(Event("leave", name))
+        writers.append(f"joiner{index}")
+        events.append(Event("join", writers[-1], rng.choice(admins)))
+    return events, rng.sample(writers, MAX_PAGE_POST_COUNT)
 
 
 class Feed:
-    def __init__(self, workload: Workload, seed: int) -> None:
-        self.workload = workload
-        self.member_heads: dict[str, str] = {}
-        self.random = rng = random.Random(seed)
-        self.graph = Graph(workload.max_content_ancestor_count)
-        self.log_heads: dict[str, str] = {}
-        self.keys: dict[str, tuple[str, str]] = {}
-        self.role_proofs: dict[str, str] = {}
-        self.control_head = FEED
-        self.create_identity("member0")
-        self.add_feed_post("feed_root", "member0", (), id=FEED)
-        self.members = ["member0"]
-        for _ in range(workload.member_count - 1):
-            self.add_member()
-        events = ["key"] * int(YEARLY_KEY_REPLACEMENT_COUNT * workload.years * workload.member_count / 2000)
-        events += ["removal"] * int(YEARLY_REMOVAL_COUNT * workload.years * workload.member_count / 2000)
-        rng.shuffle(events)
-        self.held_ids: set[str] = set()
+    def __init__(self, workload: Workload) -> None:
+        self.builder = builder = Builder({})
+        events, authors = generate_events(workload)
+        self.event_counts = Counter(event.kind for event in events)
+        self.admins = {"owner", *(event.subject for event in events if event.kind == "promote")}
+        self.signed_names = self.admins | set(authors)
+        self.keys = {"owner": "owner.phone"}
+        self.absence_ids: History = set()
+        absence_index = len(events) - (len(events) - workload.member_count) * 3 // (52 * workload.years)
+        self.missed_event_counts = Counter(event.kind for event in events[absence_index:])
         for index, event in enumerate(events):
-            if index == int(len(events) * (1 - workload.absence_weeks / 52 / workload.years)):
-                self.held_ids = set(self.graph.posts)
-            self.replace_key(rng.choice(self.members)) if event == "key" else self.replace_member()
-        for _ in range(workload.flood_count):
-            self.add_control_post("key_notice", self.members[-1])
-        self.epoch = self.add_feed_post("merge", self.members[-1], (self.control_head,))
-        self.content: list[Post] = []
-        for index in range(workload.post_count - 1024, workload.post_count):
-            is_first = index % (workload.max_content_ancestor_count + 1) == 0 or not self.content
-            parent = self.control_head if is_first else self.content[-1].id
-            fields: dict[str, Any] = {"previous": f"previous{index}", "references": (self.epoch.id,)}
-            fields["skip"] = f"skip{index}" if index % 2 else None  # At an odd sequence it equals previous.
-            self.content.append(self.add_feed_post("content", rng.choice(self.members), (parent,), **fields))
+            if index == absence_index:
+                self.absence_ids = set(builder.replica.posts)
+            self.apply_event(event)
+        self.page = [builder.add_post("content", self.keys[name]) for name in authors]
+        assert len(builder.replica.valid_ids) == len(builder.replica.posts), "the workload has an invalid post"
 
-    def add_identity_post(self, kind: str, name: str) -> None:
-        post_id = name if kind == "identity_root" else f"p{len(self.graph.posts)}"
-        key, proof = self.keys.get(name, (f"{name}.recovery", name))
-        subjects = (f"key of {post_id}",) if kind in ("add_key", "revoke_key") else ()
-        parents = () if post_id == name else (self.log_heads[name],)
-        self.graph.posts[post_id] = Post(post_id, kind, name, name, 1, parents, subjects, key=key, key_proof=proof)
-        self.log_heads[name] = post_id
-        if kind == "add_key":
-            self.keys[name] = (f"key of {post_id}", post_id)
-
-    def create_identity(self, name: str) -> None:
-        for kind in ["identity_root", *["add_key"] * 4, "identity_merge"]:
-            self.add_identity_post(kind, name)
-
-    def add_feed_post(self, kind: str, author: str, parents: tuple[str, ...], **fields: Any) -> Post:
-        linked: tuple[str, ...] = (author, *fields["subjects"]) if kind == "grant" else (author,)
-        fields = {"id": f"p{len(self.graph.posts)}", "links": tuple(self.log_heads[name] for name in linked)} | fields
-        fields |= {"key": self.keys[author][0], "key_proof": self.keys[author][1], "link_identities": linked}
-        if self.workload.has_sparse_parents and parents:
-            names = self.members[:11] if kind == "grant" else []
-            parents = tuple(dict.fromkeys(self.member_heads.get(name, FEED) for name in [author, *names]))
-        if kind in ("grant", "key_notice"):
-            self.member_heads[linked[-1]] = fields["id"]
-        post = Post(
-            kind=kind,
-            tangle=FEED,
-            identity=author,
-            version=2,
-            parents=parents,
-            role_proof=self.role_proofs.get(author, FEED),
-            **fields,
+    def add_unrelated_post(self, kind: str, author: str, subjects: tuple[str, ...] = ()) -> None:
+        """Adds a post that is in no page's past, so that only its ID matters."""
+        builder, level = self.builder, "writer" if subjects else None
+        proof = builder.authority.grants[FEED, author][-1].post.id
+        builder.add_post(
+            kind, self.keys[author], subjects=subjects, level=level, parents=(proof,), role_proof=proof, order=0
         )
-        self.graph.posts[post.id] = post
-        return post
 
-    def add_control_post(self, kind: str, author: str, **fields: Any) -> None:
-        self.control_head = self.add_feed_post(kind, author, (self.control_head,), **fields).id
-
-    def add_member(self) -> None:
-        """The owner adds the first ten members, who are the admins and add and remove all others."""
-        name = f"member{len(self.log_heads)}"
-        self.create_identity(name)
-        admin = self.random.choice(self.members[:11]) if len(self.members) > 10 else "member0"
-        self.add_control_post("grant", admin, subjects=(name,))
-        self.role_proofs[name] = self.control_head
-        self.members.append(name)
-
-    def replace_member(self) -> None:
-        name = self.members.pop(self.random.randrange(11, len(self.members)))
-        self.add_control_post(
-            "revoke", self.random.choice(self.members[:11]), subjects=(name,), seen_heads=(f"head of {name}",)
-        )
-        self.add_member()
+    def apply_event(self, event: Event) -> None:
+        builder, name, admin_key = self.builder, event.subject, self.keys[event.admin]
+        if name not in self.signed_names:
+            if event.kind == "join":
+                self.add_unrelated_post("grant", event.admin, (name,))
+        elif event.kind == "join":
+            builder.add_identity(name)
+            key = self.keys[name] = f"{name}.phone"
+            for device in ("tablet", "desktop"):
+                builder.add_post("add_key", key, subjects=(f"{name}.{device}",), level="standard")
+            builder.add_post("identity_merge", key)
+            builder.add_grant(admin_key, name, "writer")
+        elif event.kind == "promote":
+            builder.add_grant(admin_key, name, "admin")
+        elif event.kind == "dismiss":
+            builder.add_removal(admin_key, name, operation=name)
+            builder.add_post("control_merge", admin_key)
+        else:
+            self.replace_key(name)
 
     def replace_key(self, name: str) -> None:
-        for kind in ("revoke_key", "add_key", "identity_merge"):
-            self.add_identity_post(kind, name)
-        if self.workload.has_key_links:
-            self.add_control_post("key_link", name)
-        self.add_control_post("key_notice", name, seen_heads=(f"head after {self.log_heads[name]}",))
+        """Replaces the key that signs the person's posts, which is the worst case for the lists."""
+        builder, old_key, new_key = self.builder, self.keys[name], f"{name}.key{len(self.builder.replica.posts)}"
+        self.add_unrelated_post("content", name)
+        builder.add_post("add_key", old_key, subjects=(new_key,), level="manage")
+        builder.add_post("revoke_key", new_key, subjects=(old_key,))
+        builder.add_post("identity_merge", new_key)
+        builder.add_post("key_notice", new_key)
+        self.keys[name] = new_key
+        if builder.authority.grants[FEED, name][-1].post.level != "writer":
+            builder.add_post("control_merge", new_key)
 
-    def find_page_evidence(self) -> Evidence:
-        evidence = Evidence()
-        for post in [self.epoch, *self.content[-self.workload.page_post_count :]]:
-            evidence.extend(self.graph.find_evidence(post))
-            if self.workload.has_sparse_parents:  # The whole past, signed. It has every admin's notices.
-                heads = (self.graph.posts[self.member_heads.get(name, FEED)] for name in self.members[:11])
-                evidence.add_signed_posts(self.graph.get_history([post, *heads]))
-        return evidence
-
-    def count_bytes(self, evidence: Evidence, has_identity_bodies: bool = True) -> int:
+    def list_sizes(self, post_ids: History, has_identity_bodies: bool = False) -> list[tuple[Post, int]]:
         known: set[str] = set()
-        sent_ids = evidence.skeletons - self.held_ids
 
         def count_values(*values: str | None) -> int:
-            present = [value for value in values if value]
-            byte_count = sum(BACK_REFERENCE_BYTES if value in known else 1 + HASH_BYTES for value in present)
-            known.update(present)
+            byte_count = 0
+            for value in filter(None, values):
+                byte_count += BACK_REFERENCE_BYTES if value in known else 1 + HASH_BYTES
+                known.add(value)
             return byte_count
 
-        total = self.workload.page_post_count * (BODY_BYTES + NAME_BYTES) + ENVELOPE_BYTES
-        if self.workload.has_sparse_parents:  # An upper bound: some notice of its admin lists each grant as kept.
-            total += HASH_BYTES * len(self.role_proofs)
-        for post in (post for post in self.graph.posts.values() if post.id in sent_ids):
-            total += 4 + count_values(post.identity, *post.parents, *post.subjects)
-            if post.id not in evidence.details:
-                total += HASH_BYTES
-            else:
-                total += 9 + count_values(post.key, post.key_proof, post.role_proof, post.previous, post.skip)
-                total += count_values(*post.links, *post.references, *post.seen_heads)
-                total += HASH_BYTES * (post.kind in CONTENT_KINDS) + 16 * (post.kind == "revoke")
-                total += SIGNATURE_BYTES * ((post.id in evidence.signatures) + (post.kind == "add_key"))
-                if not has_identity_bodies:
-                    total += HASH_BYTES * (post.kind in ("identity_merge", "add_key"))
-                elif post.kind in IDENTITY_KINDS:  # An identity epoch has up to five envelopes, and an add_key one.
-                    total += {"identity_merge": 64 + 5 * ENVELOPE_BYTES, "add_key": ENVELOPE_BYTES}.get(post.kind, 0)
+        sizes = []
+        for post in (post for post in self.builder.replica.posts.values() if post.id in post_ids):
+            size = 14 + SIGNATURE_BYTES * (2 if post.kind == "add_key" else 1) + 4 * (post.version == 2)
+            size += count_values(post.identity, post.key, post.key_proof, post.role_proof, *post.parents, *post.links)
+            size += HASH_BYTES * (len(post.subjects) + len(post.kept) + (post.kind == "revoke")) + 36 * len(post.spans)
+            if post.kind in CONTENT_KINDS:  # previous, skip, the epoch and the text
+                size += 2 * HASH_BYTES + BACK_REFERENCE_BYTES + BODY_BYTES
+            elif post.kind in IDENTITY_BODY_BYTES:
+                size += IDENTITY_BODY_BYTES[post.kind] if has_identity_bodies else HASH_BYTES
             known.add(post.id)
-        return total
+            sizes.append((post, size))
+        return sizes
+
+    def count_sparse_bytes(self, post_count: int, is_returning: bool = False, has_identity_bodies: bool = False) -> int:
+        post_ids = collect_bundle(self.builder.replica, self.page[:post_count]).post_ids
+        sizes = self.list_sizes(post_ids - self.absence_ids if is_returning else post_ids, has_identity_bodies)
+        return sum(size for _, size in sizes) + post_count * NAME_BYTES + PAGE_EPOCH_BYTES
+
+    def count_control_bytes(self, is_returning: bool = False) -> int:
+        """Returns the size of all control posts and logs, without lists, announcements and identity bodies."""
+        sizes = [
+            (post, size - HASH_BYTES * len(post.kept))
+            for post, size in self.list_sizes(self.builder.replica.valid_ids)
+            if post.kind in IDENTITY_KINDS or self.signed_names.issuperset(post.subjects)
+        ]
+        event_counts = self.missed_event_counts if is_returning else self.event_counts
+        joins, keys, removals = (event_counts[kind] for kind in ("join", "key", "leave"))
+        counts = {"identity_root": joins, "add_key": 4 * joins + keys, "identity_merge": joins + keys}
+        counts |= {"revoke_key": keys, "key_notice": keys, "grant": joins + removals}  # A revoke costs about a grant.
+        return int(
+            sum(count * mean(size for post, size in sizes if post.kind == kind) for kind, count in counts.items())
+        )
+
+    def count_dense_bytes(self, post_count: int, is_returning: bool = False) -> int:
+        page_bytes = post_count * (BODY_BYTES + NAME_BYTES + 2 * HASH_BYTES + SIGNATURE_BYTES) + PAGE_EPOCH_BYTES
+        return page_bytes + self.count_control_bytes(is_returning)
 
 
-def measure_workload(workload: Workload, seed: int = 0) -> dict[str, int]:
-    feed = Feed(workload, seed)
-    chosen, without_rule_4 = feed.find_page_evidence(), Evidence()
-    without_rule_4.add_signed_posts(
-        chosen.skeletons | {i for i, post in feed.graph.posts.items() if post.tangle != FEED}
+def format_size(byte_count: float) -> str:
+    return f"{byte_count / 1e6:.2f} MB, {byte_count / LINK_BYTES_PER_SECOND:.1f} s"
+
+
+def print_table(seed: int) -> None:
+    create_feed = cache(lambda workload: Feed(replace(workload, seed=seed)))
+    large, small = Workload(), Workload(member_count=300)
+    cases = [
+        ("2,000 members, 1 year", [large], False),
+        ("2,000 members, 1 year, no admin turnover", [replace(large, yearly_admin_turnover=0)], False),
+        ("2,000 members, 5 years", [replace(large, years=5)], False),
+        ("2,000 members, 10 years", [replace(large, years=10)], False),
+        ("2,000 members, three weeks away", [large], True),
+        ("30 feeds, three weeks away", [large, *[small] * 29], True),
+        ("30 feeds, 1 year, a new device", [large, *[small] * 29], False),
+        (
+            "The same, with 3 admins in each small feed",
+            [large, *[replace(small, admin_count=3, yearly_admin_turnover=1)] * 29],
+            False,
+        ),
+    ]
+    print(
+        "| Case | Sparse, 20 posts | Sparse, 50 posts | With identity bodies, 20 | Dense, 20 posts | Dense, 50 posts |"
     )
-    return {
-        "without_rule_4": feed.count_bytes(without_rule_4),
-        "whole_headers": feed.count_bytes(Evidence(chosen.skeletons, chosen.skeletons, chosen.signatures)),
-        "skeletons": feed.count_bytes(chosen),
-        "detached_identity_bodies": feed.count_bytes(chosen, has_identity_bodies=False),
-    }
+    print("| --- " * 6 + "|")
+    for title, workloads, is_returning in cases:
+        rows = []
+        for workload in dict.fromkeys(workloads):
+            feed = create_feed(workload)
+            row = [feed.count_sparse_bytes(count, is_returning) for count in (20, 50)]
+            row.append(feed.count_sparse_bytes(20, is_returning, has_identity_bodies=True))
+            row += [feed.count_dense_bytes(count, is_returning) for count in (20, 50)]
+            rows += [row] * workloads.count(workload)
+        print(f"| {title} | {' | '.join(format_size(sum(column)) for column in zip(*rows, strict=True))} |", flush=True)
+    feeds = [create_feed(replace(large, years=5)), *[create_feed(replace(small, years=5))] * 29]
+    control_bytes = sum(feed.count_control_bytes() for feed in feeds)
+    epoch_bytes = ANNOUNCEMENT_BYTES * sum(feed.event_counts["key"] + feed.event_counts["leave"] for feed in feeds)
+    print(f"\n30 feeds, 5 years: {control_bytes / 1e6:.0f} MB of control posts, {epoch_bytes / 1e6:.0f} MB of epochs")
 
-
-WORKLOADS = {
-    "1 million posts, 1 year": Workload(),
-    "10 million posts, 1 year": Workload(post_count=10_000_000),
-    "5 million posts, 5 years": Workload(post_count=5_000_000, years=5),
-    "10 million posts, 10 years": Workload(post_count=10_000_000, years=10),
-    "1 million posts, 1 year, 512 content ancestors": Workload(max_content_ancestor_count=512),
-    "1 million posts, 1 year, no content ancestors": Workload(max_content_ancestor_count=0),
-    "1 million posts, 1 year, a flood of 100,000 notices": Workload(flood_count=100_000),
-    "1 million posts, 1 year, a flood within the allowance": Workload(flood_count=INITIAL_NOTICE_ALLOWANCE + 365),
-    "300 members, 1 year": Workload(post_count=157_000, member_count=300),
-    "300 members, 5 years": Workload(post_count=785_000, years=5, member_count=300),
-    "1 million posts, 1 year, three weeks away": Workload(absence_weeks=3),
-    "300 members, 1 year, three weeks away": Workload(post_count=157_000, member_count=300, absence_weeks=3),
-    "1 million posts, 1 year, key links": Workload(has_key_links=True),
-    "10 million posts, 10 years, key links": Workload(years=10, has_key_links=True),
-    "10 million posts, 10 years, 20 posts": Workload(years=10, page_post_count=20),
-    "1 million posts, 1 year, 20 posts": Workload(page_post_count=20),
-    "300 members, 1 year, 20 posts": Workload(member_count=300, page_post_count=20),
-    "Sparse parents, 300 members, 1 year, 15 posts": Workload(
-        member_count=300, has_sparse_parents=True, page_post_count=15
-    ),
-    "Sparse parents, 1 year": Workload(has_sparse_parents=True),
-    "Sparse parents, 10 years": Workload(years=10, has_sparse_parents=True),
-    "Sparse parents, 1 year, 20 posts": Workload(has_sparse_parents=True, page_post_count=20),
-    "Sparse parents, 300 members, 1 year": Workload(member_count=300, has_sparse_parents=True),
-    "Sparse parents, 300 members, 1 year, 20 posts": Workload(
-        member_count=300, has_sparse_parents=True, page_post_count=20
-    ),
-}
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=0)
-    page_seed = parser.parse_args().seed
-    print("| Feed | Without rule 4 | Rule 4, whole headers | With skeletons | And without identity bodies |")
-    print("| --- " * 5 + "|")
-    for title, parameters in WORKLOADS.items():
-        sizes = measure_workload(parameters, page_seed).values()
-        cells = (f"{size / 1e6:.2f} MB, {size / LINK_BYTES_PER_SECOND:.1f} s" for size in sizes)
-        print(f"| {title} | {' | '.join(cells)} |", flush=True)
+    print_table(parser.parse_args().seed)

@@ -1,8 +1,9 @@
 """Symbolic posts of both formats. Names stand in for hashes and keys, and the size limits are taken as checked."""
 
+from collections.abc import Set
 from dataclasses import dataclass
 from enum import StrEnum
-from typing import Any
+from typing import Any, NamedTuple
 
 APP, STANDARD, MANAGE, RECOVERY = range(1, 5)
 READER, WRITER, ADMIN, OWNER = range(1, 5)
@@ -11,9 +12,9 @@ RANKS |= {"reader": READER, "writer": WRITER, "admin": ADMIN}
 IDENTITY_KINDS = {"identity_root", "add_key", "revoke_key", "identity_merge"}
 ROOT_KINDS = {"identity_root", "feed_root"}
 CONTENT_KINDS = {"content", "merge"}
+REVOCATION_KINDS = {"revoke_key", "revoke", "key_notice"}
 
-History = frozenset[str]
-Order = tuple[int, int]  # (era, time). The era is unbounded, and the time has 64 bits.
+History = Set[str]
 
 
 class Verdict(StrEnum):
@@ -22,49 +23,45 @@ class Verdict(StrEnum):
     REJECTED = "rejected"
 
 
+class Span(NamedTuple):
+    """The posts of one key's chain from first_sequence up to the post head."""
+
+    head: str
+    first_sequence: int
+
+
 @dataclass(frozen=True)
 class Post:
-    """In a feed of format 2, the ID is the hash of the skeleton fields and of the hash of the detail fields."""
-
-    # Skeleton
     id: str
     kind: str
     tangle: str
     identity: str
     version: int = 1
-    parents: tuple[str, ...] = ()
-    subjects: tuple[str, ...] = ()
-    link_identities: tuple[str, ...] = ()  # format 2: the identity log of each entry of links
-    # Detail
     key: str = ""
     timestamp: int = 0
+    parents: tuple[str, ...] = ()
     links: tuple[str, ...] = ()
     key_proof: str | None = None
     role_proof: str | None = None
+    subjects: tuple[str, ...] = ()
     level: str | None = None
     scope: tuple[str, ...] = ()
-    change: str | None = None
-    target: str | None = None
-    # Detail that only format 2 has
-    order: Order = (0, 0)
+    target: str | None = None  # merge: a header field in format 2, and in the body in format 1
+    # Header fields of format 2
+    order: int = 0
+    predecessor: str | None = None  # feed_root: the converted feed
     operation: str | None = None  # revoke: shared by the copies of one removal
-    references: tuple[str, ...] = ()  # in a change: the earlier changes that it supersedes
-    target_order: Order = (0, 0)
+    kept: tuple[str, ...] = ()  # control posts that count as seen, although they are not ancestors
+    spans: tuple[Span, ...] = ()  # content and merge posts that count as seen
+    adopted: str | None = None  # a parent whose kept and spans count too
     sequence: int = 0  # content and merge: the index in the chain of the signing key, from 1
     previous: str | None = None  # the chain's post at sequence - 1
     skip: str | None = None  # the chain's post at sequence & (sequence - 1)
-    seen_heads: tuple[str, ...] = ()  # revoke and key_notice: the last seen chain posts of the revoked keys
-
-    @property
-    def is_lazy(self) -> bool:
-        """Whether the verdict follows the evidence rule. Roots and identity logs need their whole past."""
-        return self.version == 2 and self.kind not in IDENTITY_KINDS | ROOT_KINDS
-
-    def to_skeleton(self) -> "Post":
-        return Post(
-            self.id, self.kind, self.tangle, self.identity, self.version, self.parents, self.subjects,
-            self.link_identities,
-        )  # fmt: skip
+    # Bodies, which no verdict reads
+    change: str | None = None
+    successor: str | None = None  # merge of format 1: the root of the converted feed
+    base: str | None = None  # feed_root: the post of the predecessor whose history gave the first roles
+    is_mirror: bool = False  # grant or revoke of format 1: it repeats a role of the successor
 
 
 def parse_post(fields: dict[str, Any]) -> Post:
@@ -74,6 +71,7 @@ def parse_post(fields: dict[str, Any]) -> Post:
     }
     if isinstance(change := values.get("change"), dict):
         values |= {"change": change["type"], "target": change["target"]}
+    values["spans"] = tuple(Span(*span) for span in values.get("spans", ()))
     return Post(**values)
 
 
@@ -95,6 +93,10 @@ def has_valid_fields(post: Post) -> bool:
         post.kind == "add_key" and len(post.subjects) > 1,
         post.level not in levels.get(post.kind, {None}),
         bool(post.scope) and post.level != "app",
-        post.kind == "key_link" and post.version == 1,
+        post.version == 1 and (post.kind == "control_merge" or bool(post.kept or post.operation or post.adopted)),
+        post.version == 2 and len(post.subjects) > 1,
+        post.version == 2 and is_identity_post and (post.kind != "add_key" or post.key_proof != post.tangle),
+        post.version == 2 and post.target not in (None, *post.parents),
+        post.adopted not in (None, *post.parents),
     ]
     return not any(violations)

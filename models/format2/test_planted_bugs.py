@@ -8,185 +8,184 @@ from typing import Any
 from unittest import TestCase, TestResult, defaultTestLoader
 
 import authority
+import citation
 import conversion
 import epochs
-import graph
-import parents
+import replica
+import spans
 import timeline
 import windows
 from authority import Authority
-from graph import Graph
+from citation import View
 from replica import Replica
 
-VERDICTS, ORDER = "test_verdicts.VerdictTest.test_", "test_timeline.OrderTest.test_"
-WINDOWS, EPOCHS = "test_timeline.WindowTest.test_", "test_timeline.EpochTest.test_"
-CONVERSION = "test_timeline.ConversionTest.test_"
-ANCESTRY, FALSE_LINKS, PAGE_COST, RECOVERY, RACES = (
-    f"test_counterexamples.{name}Test.test_"
-    for name in ("Ancestry", "FalseLink", "PageCost", "Recovery", "ConversionRace")
-)
+VERDICTS, RECOVERY = (f"test_verdicts.{name}Test.test_" for name in ("Verdict", "Recovery"))
+ORDER, LABELS, WINDOWS, EPOCHS = (f"test_timeline.{name}Test.test_" for name in ("Order", "Label", "Window", "Epoch"))
+FLOODS, GENERATIONS = (f"test_counterexamples.{name}Test.test_" for name in ("Flood", "Generation"))
+CITATION, CONVERSION = "test_citation.CitationTest.test_", "test_conversion.ConversionTest.test_"
+TWINS, PARENTS = CITATION + "sparse_feed_equals_dense_feed", VERDICTS + "only_change_has_content_ancestors"
+COPIES, BUNDLES = VERDICTS + "grant_after_one_copy_survives_all_copies", WINDOWS + "bundle_gives_full_state"
+LATER_POSTS = CITATION + "removed_admin_cannot_change_later_post"
+LIVE_OWNER = CONVERSION + "only_live_owner_key_converts_feed"
+NOT_COPIED = CONVERSION + "removal_without_authority_in_successor_is_not_copied"
 
 # The function, the original source, its replacement, and the test that must fail.
 PLANTED_BUGS: list[tuple[Callable[..., Any], str, str, str]] = [
     (Authority.compute_cancellation, "is_unseen or grant.rank == APP", "is_unseen", VERDICTS + "format_1_vectors"),
     (Authority.ends_proof, "return is_own_notice", "return False", VERDICTS + "format_1_vectors"),
+    (Authority.has_seen_post, "post.id in other.kept", "False", TWINS),
+    (Authority.has_seen_post, "post.id in other.kept", "True", RECOVERY + "recovery_property"),
     (
-        graph.select_relevant_posts,
-        'ancestor.kind == "revoke" for',
-        "False for",
-        VERDICTS + "lazy_verdict_equals_full_verdict",
+        Authority.has_seen_post,
+        "self.list_adopted_posts(revocation)",
+        "[revocation]",
+        RECOVERY + "long_list_continues_in_ancestors",
     ),
     (
-        graph.select_relevant_posts,
-        "{ancestor.identity for ancestor in relevant}",
-        "set()",
-        VERDICTS + "lazy_verdict_equals_full_verdict",
-    ),
-    (
-        graph.select_relevant_posts,
-        'ancestor.kind == "key_notice"',
-        "False",
-        VERDICTS + "notice_cancels_grant_of_stolen_key",
-    ),
-    (
-        Graph.find_evidence,
-        "for ancestor in [post, *ancestors]",
-        "for ancestor in [post, *relevant]",
-        "test_causal_past.CausalPastTest.test_post_is_rejected_exactly_if_its_past_revokes_its_key",
-    ),
-    (Graph.find_evidence, "|= not ancestor.key", "|= False", VERDICTS + "withheld_detail_of_link_holds_descendants"),
-    (
-        Graph.resolve_edge,
-        "post and post.tangle == tangle",
-        "post",
-        VERDICTS + "link_of_unsigned_ancestor_carries_revocation",
-    ),
-    (Graph.list_feed_ancestors, "evidence.is_incomplete = True", "pass", VERDICTS + "partial_replica_agrees_or_holds"),
-    (Graph.list_feed_ancestors, "content_count += is_content", "pass", VERDICTS + "member_cannot_reattach_history"),
-    (
-        Graph.list_feed_ancestors,
-        "child.kind not in CONTENT_KINDS",
-        "False",
-        VERDICTS + "member_cannot_reattach_history",
-    ),
-    (
-        Graph.list_feed_ancestors,
-        "parent.id != post.tangle",
-        "False",
-        CONVERSION + "conversion_keeps_posts_and_cuts_ancestry",
-    ),
-    (Replica.check_evidence, " or is_undecided", "", VERDICTS + "withheld_signature_of_revocation_holds_descendants"),
-    (
-        Replica.is_clean,
-        "None not in self.graph.list_edges(other)",
-        "True",
-        VERDICTS + "false_link_does_not_block_removal_or_victim",
+        Authority.has_seen_post,
+        "self.list_adopted_posts(revocation)",
+        "map(self.posts.get, self.get_history([revocation.id]))",
+        RECOVERY + "removal_does_not_adopt_withheld_grant",
     ),
     (
         Authority.revokes_member,
         "not any(self.is_cancelled(proof, past) for proof in proofs)",
         "True",
-        VERDICTS + "recovery_property",
+        RECOVERY + "recovery_property",
     ),
+    (Authority.may_revoke_key, "generation.version == 1", "True", VERDICTS + "older_key_cannot_revoke_recovered_key"),
     (
-        Authority.get_generation,
-        "post.version, post.timestamp if post.version == 2 else 0",
-        "0",
-        VERDICTS + "older_key_cannot_revoke_recovered_key",
+        Authority.may_revoke_key,
+        "or is_known",
+        "or generation.timestamp <= signer.post.timestamp",
+        GENERATIONS + "only_phrase_decides_between_concurrent_recoveries",
     ),
+    (authority.is_same_removal, "first.operation is not None", "False", COPIES),
+    (authority.is_same_removal, ", post.level", "", COPIES),
     (
         authority.is_same_removal,
-        "first.operation is not None",
-        "False",
-        VERDICTS + "grant_after_one_copy_survives_all_copies",
+        "post.level",
+        "post.level, post.key",
+        CONVERSION + "racing_copies_remove_member_and_spare_later_grant",
     ),
-    (authority.is_same_removal, "post.key, ", "", VERDICTS + "grant_after_one_copy_survives_all_copies"),
+    (
+        Replica.compute_verdict,
+        "verdicts.add(Verdict.HELD)",
+        "return Verdict.REJECTED",
+        VERDICTS + "partial_replica_agrees_or_holds",
+    ),
+    (replica.is_permitted_parent, "child.version == 1 or", "True or", PARENTS),
+    (replica.is_permitted_parent, "child.target == parent_target", "True", PARENTS),
+    (replica.is_permitted_parent, "parent.version != child.version", "False", PARENTS),
+    (
+        View.select_parents,
+        "authority.list_cancellers(proof, self.held)",
+        "()",
+        CITATION + "past_has_every_held_revocation_of_its_proofs",
+    ),
+    (View.select_parents, "self.list_admin_revocations()", "[]", LATER_POSTS),
+    (View.select_parents, 'post.kind == "grant"', "False", TWINS),
+    (View.select_parents, 'post.kind != "key_notice"', "True", FLOODS + "flood_of_admin_ends_with_its_removal"),
+    (View.list_admin_key_revocations, "name, name, missing", "name, name, set()", LATER_POSTS),
+    (
+        View.list_admin_revocations,
+        "not authority.is_late(post, self.held)",
+        "True",
+        FLOODS + "removed_admin_cannot_enlarge_later_pages",
+    ),
+    (View.add_cancellers, "if cancellers and", "if False and", CITATION + "late_removal_of_admin_is_cited"),
+    (
+        View.add_summary,
+        "authority.posts[link].tangle == post.identity",
+        "True",
+        CITATION + "past_excludes_other_writers",
+    ),
+    (View.add_summary, "history.issuperset(post.parents)", "True", CITATION + "past_excludes_other_writers"),
+    (View.create_seen_list, "entries <= {*kept, *spans}", "True", RECOVERY + "removal_does_not_adopt_withheld_grant"),
+    (
+        View.create_seen_list,
+        "self.evicted_runs",
+        "()",
+        LABELS + "removal_by_device_with_window_does_not_label_old_posts",
+    ),
+    (citation.needs_keeping, 'post.kind == "grant"', "False", TWINS),
+    (spans.continues_run, " and has_skip", "", LABELS + "post_behind_false_skip_is_labelled"),
+    (
+        spans.find_chain_path,
+        "post.sequence >= span.first_sequence",
+        "True",
+        LABELS + "post_withheld_until_after_removal_is_labelled",
+    ),
+    (
+        spans.is_in_spans,
+        "post.id in find_chain_path(replica, span, post)",
+        "post.sequence <= replica.posts[span.head].sequence",
+        LABELS + "backdated_fork_is_labelled",
+    ),
     (
         timeline.compute_next_order,
-        "era + 1",
-        "min(era + 1, MAX_TIME)",
-        ORDER + "honest_post_sorts_after_everything_seen",
-    ),
-    (timeline.compute_next_order, "time > clock_ms + MAX_CLOCK_LEAD_MS", "False", ORDER + "future_post_is_not_pinned"),
-    (
-        timeline.is_in_chains,
-        "post.id in find_chain_path(replica, head_id, post)",
-        "post.sequence <= replica.posts[head_id].sequence",
-        ORDER + "backdated_fork_is_labelled",
+        "if order <= horizon",
+        "",
+        ORDER + "future_post_neither_pins_page_nor_moves_later_posts",
     ),
     (
-        timeline.is_in_chains,
-        "post.id in find_chain_path(replica, head_id, post)",
-        "post.order <= replica.posts[head_id].order",
-        WINDOWS + "follower_gets_old_backlog_as_unread",
+        timeline.compute_horizon,
+        "max(clock_ms, relay_time_ms)",
+        "clock_ms",
+        ORDER + "honest_post_sorts_after_all_seen_posts_up_to_horizon",
     ),
-    (timeline.is_counted, "change.target_order != get_order(target)", "False", WINDOWS + "old_page_has_later_deletion"),
-    (windows.collect_bundle, ", *list_changes(replica, target)", "", WINDOWS + "bundle_gives_full_view"),
-    (windows.collect_bundle, "Evidence(paths, paths)", "Evidence()", WINDOWS + "bundle_gives_full_view"),
-    (windows.get_window_order, "post.version == 2", "False", WINDOWS + "old_page_has_later_deletion"),
-    (
-        parents.select_control_parents,
-        "<= allowance",
-        ">= 0",
-        WINDOWS + "flood_stays_out_of_pages_of_others",
-    ),
-    (windows.evict_posts, " + pinned", "", WINDOWS + "eviction_keeps_view_and_own_posts"),
+    (windows.collect_bundle, "(target, *list_changes(replica, target))", "[target]", BUNDLES),
+    (windows.collect_bundle, "find_chain_path(replica, span, post)", "()", BUNDLES),
+    (windows.list_label_sources, "[proof.post] if proof else []", "[]", BUNDLES),
+    (windows.get_window_order, "post.target or ", "", WINDOWS + "different_windows_exchange_their_difference"),
     (windows.reconcile_windows, "max(", "min(", WINDOWS + "different_windows_exchange_their_difference"),
-    (epochs.is_epoch_usable, '"key_link", ', "", EPOCHS + "partial_writer_never_encrypts_to_revoked_key"),
-    (epochs.list_recipient_keys, "if is_decided and", "if", EPOCHS + "rotator_skips_member_without_evidence"),
+    (windows.evict_posts, " + pinned", "", WINDOWS + "eviction_keeps_state_and_pinned_posts"),
+    (windows.evict_posts, "verdict == Verdict.HELD", "False", WINDOWS + "eviction_keeps_held_post"),
     (
-        Authority.compute_cancellation,
-        "post.version > revocation.version",
+        windows.evict_posts,
+        "for post in changes",
+        "for post in ()",
+        WINDOWS + "lagging_relay_does_not_revive_deleted_text",
+    ),
+    (
+        epochs.list_held_revocations,
+        "*view.list_members()",
+        "",
+        EPOCHS + "writer_never_encrypts_to_key_that_it_knows_is_revoked",
+    ),
+    (
+        epochs.list_held_revocations,
+        "view.feed, ",
+        "'', ",
+        EPOCHS + "writer_never_encrypts_to_key_that_it_knows_is_revoked",
+    ),
+    (conversion.find_conversion, "not authority.is_cancelled(key_grant, old.held)", "True", LIVE_OWNER),
+    (
+        View.list_admin_revocations,
+        "not authority.is_late(grant.post, self.held)",
+        "True",
+        FLOODS + "promotions_by_removed_admin_leave_no_cost",
+    ),
+    (
+        conversion.list_pending_removals,
+        "removal.id in converted",
         "False",
-        CONVERSION + "old_removal_does_not_override_new_change",
+        CONVERSION + "conversion_keeps_roles_and_cuts_ancestry",
     ),
     (
-        conversion.list_unmirrored_removals,
-        "in (source, other))",
-        "in (source,))",
-        CONVERSION + "removed_admin_is_not_mirrored",
-    ),
-    (
-        conversion.list_unmirrored_removals,
-        "not other.isdisjoint(removal.references)",
-        "False",
-        CONVERSION + "removal_is_mirrored_once_in_each_direction",
-    ),
-    (windows.evict_posts, " + held", "", ANCESTRY + "eviction_keeps_held_post"),
-    (
-        parents.plan_removals,
-        "if authority.list_grants(feed, subject, cited)",
+        conversion.list_pending_removals,
+        "removal.is_mirror or",
         "",
-        FALSE_LINKS + "false_link_in_grant_does_not_protect_its_admin",
+        CONVERSION + "racing_mirrors_converge_on_role_in_successor",
     ),
+    (conversion.list_pending_removals, ">= ADMIN", ">= 0", NOT_COPIED),
+    (conversion.needs_copy, "and is_permitted", "", NOT_COPIED),
     (
-        parents.select_content_parents,
-        "replica.is_clean(head) and ",
+        conversion.list_mirror_posts,
+        "if name not in pending",
         "",
-        FALSE_LINKS + "false_link_in_content_does_not_exclude_member_from_epoch",
+        CONVERSION + "pending_removal_is_not_undone_by_mirror",
     ),
-    (
-        parents.select_content_parents,
-        " and not adds_control_post(head)",
-        "",
-        PAGE_COST + "signed_flood_does_not_bypass_allowance",
-    ),
-    (Replica.check_evidence, "other.is_lazy and", "False and", PAGE_COST + "writer_cannot_require_logs_of_all_members"),
-    (
-        parents.select_control_parents,
-        " or candidate.key == own_key",
-        "",
-        RECOVERY + "exhausted_allowance_does_not_block_recovery",
-    ),
-    (Authority.get_generation, "post.timestamp if", "post.order if", RECOVERY + "stolen_key_cannot_raise_generation"),
-    (
-        conversion.list_unmirrored_key_revocations,
-        '== "revoke_key"',
-        '== ""',
-        RACES + "conversion_keeps_earlier_recovery",
-    ),
-    (conversion.list_unmirrored_removals, "is_permitted and ", "", RACES + "mirror_does_not_bypass_seniority"),
-    (conversion.list_unmirrored_removals, "was_senior or ", "", RACES + "removal_by_original_appointer_is_mirrored"),
 ]
 
 

@@ -1,25 +1,28 @@
-"""Verdicts: format 1's vectors, promises 2 to 4, the recovery property and the new rules for keys and removals."""
+"""Verdicts: format 1's vectors, promises 2 to 4, the recovery property, and the new rules for keys and removals."""
 
 import json
 import os
 import random
-from dataclasses import replace
 from pathlib import Path
 from unittest import TestCase
 
 from generate_vectors import serialize_vector
-from graph import Evidence
-from histories import FEED, OWNER_KEY, RANDOM_CONTENT_ANCESTOR_LIMIT, Builder, generate_history
-from posts import IDENTITY_KINDS, Post, Verdict, parse_post
-from replica import Replica, create_replica
+from histories import FEED, OWNER_KEY, Builder, create_roles, generate_history
+from posts import WRITER, Post, Verdict, parse_post
+from replica import Replica
 from timeline import get_outcome, is_counted, is_labelled, list_content, list_in_display_order
 
 FIXTURES = Path(__file__).resolve().parents[2] / "crates/tangle-lab/tests/fixtures"
-SEEDS = range(int(os.environ.get("FORMAT2_SEED_COUNT", "12")))
+SEEDS = range(int(os.environ.get("FORMAT2_SEED_COUNT", "20")))
 
 
-def get_lazy_verdict(replica: Replica, post: Post) -> Verdict:
-    return replica.copy_subset(replica.graph.find_evidence(post)).get_verdict(post)
+def compute_pasts(replica: Replica) -> dict[str, set[str]]:
+    """Shares no code with the model. A past includes the IDs of missing posts."""
+    pasts: dict[str, set[str]] = {}
+    for post in replica.posts.values():
+        edges = post.parents + post.links
+        pasts[post.id] = set(edges).union(*(pasts.get(edge, ()) for edge in edges))
+    return pasts
 
 
 class VerdictTest(TestCase):
@@ -27,9 +30,9 @@ class VerdictTest(TestCase):
         paths = [FIXTURES / f"{name}-scenarios.jsonl" for name in ("named", "generated", "change")]
         for vector in (json.loads(line) for path in paths for line in path.read_text().splitlines()):
             posts, expected = [parse_post(fields) for fields in vector["posts"]], vector["expected"]
-            replica = create_replica(posts)
+            replica = Replica(posts)
             actual: dict[str, object] = {
-                "rejected": [post.id for post in posts if replica.get_verdict(post) == Verdict.REJECTED],
+                "rejected": [post.id for post in posts if replica.verdicts[post.id] == Verdict.REJECTED],
                 "order": [post.id for post in list_in_display_order(replica, vector["feed"])],
                 "labelled": [post.id for post in list_content(replica, vector["feed"]) if is_labelled(replica, post)],
             }
@@ -43,174 +46,134 @@ class VerdictTest(TestCase):
 
     def test_generated_vector_round_trips(self) -> None:
         vector = json.loads(json.dumps(serialize_vector("vector", generate_history(0).replica)))
-        replica = Replica(vector["max_content_ancestor_count"])
-        for fields in vector["posts"]:
-            replica.add_post(parse_post(fields), fields["id"] not in vector["unsigned"])
+        replica = Replica(parse_post(fields) for fields in vector["posts"])
         self.assertEqual(serialize_vector("vector", replica)["expected"], vector["expected"])
 
-    def test_lazy_verdict_equals_full_verdict(self) -> None:
-        verdicts = set()
-        for seed in SEEDS:
-            replica = generate_history(seed).replica
-            for post in (post for post in replica.posts.values() if post.is_lazy):
-                verdicts.add(replica.get_verdict(post))
-                self.assertEqual(get_lazy_verdict(replica, post), replica.get_verdict(post), (seed, post.id))
-        self.assertEqual(verdicts, set(Verdict))
-
     def test_partial_replica_agrees_or_holds(self) -> None:
-        """Promise 2, and no verdict changes when a missing header, detail or signature arrives."""
+        """Promises 2 and 3, and the second sentence of promise 4: an arrival changes no verdict and no order."""
         for seed in SEEDS:
-            full, rng = generate_history(seed, fault_rate=0).replica, random.Random(seed)
-            order = [post.id for post in list_in_display_order(full, FEED)]
+            full, rng = generate_history(seed).replica, random.Random(seed)
+            pasts, order = compute_pasts(full), [post.id for post in list_in_display_order(full, FEED)]
             for _ in range(6):
-                skeletons = {post_id for post_id in full.posts if rng.random() > 0.01}
-                details = {i for i in sorted(skeletons) if not full.posts[i].is_lazy or rng.random() > 0.05}
-                signatures = {post_id for post_id in sorted(details) if rng.random() > 0.02}
-                partial = full.copy_subset(Evidence(skeletons, details, signatures))
+                held = {post_id for post_id in full.posts if rng.random() > 0.04} | {FEED}
+                partial = full.copy_subset(held)
                 for post in partial.posts.values():
-                    self.assertIn(partial.get_verdict(post), (Verdict.HELD, full.get_verdict(post)), (seed, post.id))
+                    if pasts[post.id] <= held:
+                        self.assertEqual(partial.verdicts[post.id], full.verdicts[post.id], (seed, post.id))
+                    elif full.is_valid(post):
+                        self.assertEqual(partial.verdicts[post.id], Verdict.HELD, (seed, post.id))
+                    else:
+                        self.assertFalse(partial.is_valid(post), (seed, post.id))
                 shown = [post.id for post in list_in_display_order(partial, FEED)]
                 self.assertEqual(shown, [post_id for post_id in order if post_id in shown])
 
-    def test_revocation_in_past_prevents_validity(self) -> None:
-        """Promise 4, with a walk of its own through every ancestor's links, whatever that ancestor's verdict."""
+    def test_key_revocation_in_past_rejects_post(self) -> None:
+        """The first sentence of promise 4."""
+        revoked_count = 0
         for seed in SEEDS:
             replica = generate_history(seed).replica
-            pasts: dict[str, set[str]] = {}
-            for post in replica.posts.values():
-                edges = [(post.tangle, parent) for parent in post.parents]
-                edges += zip(post.link_identities, post.links, strict=False)
-                reached = [other for tangle, other in edges if replica.posts[other].tangle == tangle]
-                pasts[post.id] = set(reached).union(*(pasts[other] for other in reached))
-                revocations = (replica.posts[i] for i in pasts[post.id] if replica.posts[i].kind == "revoke_key")
-                if any(post.key in other.subjects and replica.is_valid(other) for other in revocations):
-                    self.assertNotEqual(get_lazy_verdict(replica, post), Verdict.VALID, (seed, post.id))
+            for post_id, past in compute_pasts(replica).items():
+                ancestors = [replica.posts[other] for other in past & replica.valid_ids]
+                key = replica.posts[post_id].key
+                if past <= replica.posts.keys() and any(
+                    p.kind == "revoke_key" and key in p.subjects for p in ancestors
+                ):
+                    revoked_count += 1
+                    self.assertEqual(replica.verdicts[post_id], Verdict.REJECTED, (seed, post_id))
+        self.assertGreater(revoked_count, len(SEEDS))
 
-    def test_link_of_unsigned_ancestor_carries_revocation(self) -> None:
-        builder = Builder({"bo": "writer", "chen": "writer"})
-        old_links = builder.list_heads("bo")
-        revocation = builder.add_post("revoke_key", "bo.phone", subjects=("bo.laptop",))
-        for label, expected in [("bo", Verdict.REJECTED), ("chen", Verdict.VALID)]:
-            carrier = builder.add_post("content", "chen.phone", False, links=(revocation.id,), link_identities=(label,))
-            post = builder.add_post("content", "bo.laptop", parents=(carrier.id,), links=old_links)
-            self.assertEqual(
-                (builder.replica.get_verdict(post), get_lazy_verdict(builder.replica, post)), (expected,) * 2
-            )
-            self.assertEqual(revocation.id in builder.replica.graph.get_past(post), label == "bo")
-
-    def test_withheld_detail_of_link_holds_descendants(self) -> None:
-        builder = Builder({"bo": "writer", "chen": "writer"})
-        carrier = builder.add_post("content", "chen.phone", links=builder.list_heads("bo"))
-        post = builder.add_post("content", "bo.laptop", parents=(carrier.id,))
-        evidence = builder.replica.graph.find_evidence(post)
-        evidence.details.remove(carrier.id)
-        self.assertEqual(builder.replica.copy_subset(evidence).get_verdict(post), Verdict.HELD)
-
-    def test_withheld_signature_of_revocation_holds_descendants(self) -> None:
+    def test_only_change_has_content_ancestors(self) -> None:
         builder = Builder({"bo": "writer"})
-        revocation = builder.add_post("revoke", OWNER_KEY, False, subjects=("bo",))
-        post = builder.add_post("content", "bo.phone", parents=(revocation.id,))
-        self.assertEqual(builder.replica.get_verdict(post), Verdict.HELD)
-
-    def test_other_subject_decides_revocation(self) -> None:
-        builder = Builder({"bo": "admin", "chen": "writer", "dai": "writer"})
-        builder.add_post("revoke", "bo.phone", subjects=("chen", "dai"))
-        self.assertEqual(get_lazy_verdict(builder.replica, builder.add_post("content", "chen.phone")), Verdict.REJECTED)
-
-    def test_notice_cancels_grant_of_stolen_key(self) -> None:
-        builder = Builder({"bo": "admin", "chen": "reader"})
-        parents = builder.list_heads(FEED)
-        builder.add_post("grant", "bo.laptop", subjects=("chen",), level="writer")
-        builder.add_post("revoke_key", "bo.phone", subjects=("bo.laptop",))
-        builder.add_post("key_notice", "bo.phone", parents=parents)
-        grant = builder.list_heads(FEED)[0]
-        post = builder.add_post("content", "chen.phone", role_proof=grant)
-        self.assertEqual(get_lazy_verdict(builder.replica, post), Verdict.REJECTED)
-
-    def test_false_link_does_not_block_removal_or_victim(self) -> None:
-        builder = Builder({"bo": "writer", "chen": "writer"})
-        poisoned = builder.add_post("key_notice", "bo.phone", links=(FEED,), link_identities=("chen",))
-        self.assertTrue(builder.replica.is_valid(poisoned))
-        builder.add_post("revoke", OWNER_KEY, subjects=("bo",))
-        verdicts = [builder.replica.get_verdict(builder.add_post("content", key)) for key in ("bo.phone", "chen.phone")]
-        self.assertEqual(verdicts, [Verdict.REJECTED, Verdict.VALID])
-
-    def test_member_cannot_reattach_history(self) -> None:
-        builder = Builder({"bo": "writer"})
-        chain = [builder.add_post("content", "bo.phone")]
-        for _ in range(RANDOM_CONTENT_ANCESTOR_LIMIT + 1):
-            chain.append(builder.add_post("content", "bo.phone", parents=(chain[-1].id,)))
-        notice = builder.add_post("key_notice", "bo.phone", parents=(chain[0].id,))
-        descendant = builder.add_post("content", "bo.phone", parents=(notice.id,))
-        actual = [builder.replica.get_verdict(post) for post in (*chain[-2:], notice, descendant)]
-        self.assertEqual(actual, [Verdict.VALID, *[Verdict.REJECTED] * 3])
-
-    def test_recovery_property(self) -> None:
-        for seed in SEEDS:
-            builder = generate_history(seed, 90)
-            replica, old_keys = builder.replica, list(builder.keys)
-            for name in ("owner", "member0"):
-                keys = tuple(key for key in old_keys if key.startswith(f"{name}."))
-                builder.add_post("revoke_key", f"{name}.recovery", subjects=keys)
-                builder.add_post("add_key", f"{name}.recovery", subjects=(f"{name}.new",), level="manage")
-            builder.add_post("key_notice", "owner.new")
-            builder.add_post("revoke", "owner.new", subjects=tuple(builder.identities[1:]))
-            grant = builder.add_post("grant", "owner.new", subjects=("member0",), level="admin")
-            first_grant = replica.authority.grants[FEED, "member0"][0].post
-            backdated = builder.add_post(
-                "revoke", OWNER_KEY, subjects=("member0",), parents=(first_grant.id,), links=()
-            )
-            self.assertTrue(replica.is_valid(backdated))
-            for _ in range(60):
-                post = builder.add_random_post(builder.random.choice(old_keys))
-                self.assertFalse(grant.id in replica.graph.get_past(post) and replica.is_valid(post), (seed, post.id))
-            for key in builder.keys:
-                post = builder.add_post("content", key)
-                self.assertEqual(replica.is_valid(post), key.endswith(".new"), (seed, key))
+        first, second = (builder.add_post("content", "bo.phone") for _ in range(2))
+        edits = [builder.add_change("bo.phone", "edit", target) for target in (first, first, second)]
+        self.assertTrue(all(builder.replica.is_valid(edit) for edit in edits) and edits[0].id in edits[1].parents)
+        posts = [builder.add_post(kind, "bo.phone", parents=(first.id,)) for kind in ("content", "merge", "key_notice")]
+        posts += [builder.add_change("bo.phone", "edit", first, parents=(first.id, p.id)) for p in (second, edits[2])]
+        posts.append(builder.add_change("bo.phone", "edit", first, parents=first.parents))
+        posts.append(builder.add_post("content", "bo.phone", version=1))
+        posts.append(builder.add_post("grant", OWNER_KEY, subjects=("bo", "chen"), level="writer"))
+        self.assertEqual({builder.replica.verdicts[post.id] for post in posts}, {Verdict.REJECTED})
 
     def test_older_key_cannot_revoke_recovered_key(self) -> None:
         for version in (1, 2):
             builder = Builder({})
-            builder.add_post(
-                "add_key",
-                "owner.recovery",
-                subjects=("owner.new",),
-                level="manage",
-                parents=("owner",),
-                version=version,
-            )
+            builder.add_post("add_key", "owner.recovery", subjects=("owner.new",), level="manage", version=version)
             builder.add_post("add_key", "owner.new", subjects=("owner.second",), level="standard")
             for subject in ("owner.second", "owner.new"):
-                attack = builder.add_post("revoke_key", OWNER_KEY, subjects=(subject,), version=1)
+                attack = builder.add_post("revoke_key", OWNER_KEY, subjects=(subject,))
                 self.assertEqual(builder.replica.is_valid(attack), version == 1)
-            cleanup = builder.add_post("revoke_key", "owner.new", subjects=(OWNER_KEY,))
+            cleanup = builder.add_post("revoke_key", "owner.new", subjects=(OWNER_KEY, "owner.second"))
             self.assertEqual(builder.replica.is_valid(cleanup), version == 2)
 
     def test_grant_after_one_copy_survives_all_copies(self) -> None:
-        for second_key, operation, expected in [
-            (OWNER_KEY, "a", True),
-            (OWNER_KEY, "b", False),
-            ("owner.laptop", "a", False),
-        ]:
-            builder = Builder({"bo": "writer"})
-            parents = builder.list_heads(FEED)
-            builder.add_post("revoke", OWNER_KEY, subjects=("bo",), operation="a")
-            builder.add_post("grant", OWNER_KEY, subjects=("bo",), level="writer")
-            builder.add_post("revoke", second_key, subjects=("bo",), operation=operation, parents=parents)
+        for operation, level, expected in [("a", None, True), ("b", None, False), ("a", "reader", False)]:
+            builder = Builder({"bo": "writer", "chen": "admin"})
+            offline = builder.create_snapshot()
+            builder.add_removal(OWNER_KEY, "bo", operation="a", level=level)
+            builder.add_grant(OWNER_KEY, "bo", "writer")
+            builder.add_removal("chen.phone", "bo", offline, operation=operation)
             self.assertEqual(builder.replica.is_valid(builder.add_post("content", "bo.phone")), expected)
 
-    def test_verdicts_equal_format_1_where_ancestors_are_valid(self) -> None:
+
+class RecoveryTest(TestCase):
+    def test_recovery_property(self) -> None:
+        """The owner recovers with a random part of the history. The old keys then sign with any parents and lists."""
         for seed in SEEDS:
-            builder = generate_history(seed, fault_rate=0)
-            posts = [
-                post for post in builder.replica.posts.values() if post.kind in IDENTITY_KINDS or post.tangle == FEED
-            ]
-            second = create_replica(
-                replace(post, operation=None, version=1 if post.kind in IDENTITY_KINDS else 2) for post in posts
-            )
-            first = create_replica(replace(post, operation=None, version=1) for post in posts)
-            for post in first.posts.values():
-                if all(first.is_valid(first.posts[other]) for other in post.parents + post.links):
-                    self.assertEqual(
-                        second.get_verdict(second.posts[post.id]), first.get_verdict(post), (seed, post.id)
-                    )
+            builder = generate_history(seed, 80)
+            replica, authority = builder.replica, builder.authority
+            posts = list(replica.valid_ids)
+            builder.hidden_ids = replica.valid_ids - authority.get_history(posts[:40] + builder.random.sample(posts, 8))
+            builder.recover_identity("owner")
+            builder.recover_identity("member0")
+            builder.add_post("key_notice", "owner.new")
+            for name in builder.identities[1:]:
+                builder.add_removal("owner.new", name, operation=f"removal of {name}")
+            builder.restore_member("owner.new", "member0", "admin")
+            point = builder.add_dense_post("control_merge", "owner.new")
+            builder.hidden_ids = set()
+            for _ in range(80):
+                old_keys = [key for key in builder.keys if not key.endswith(".new")]
+                post = builder.add_random_post(builder.random.choice(old_keys), fault_rate=0.4)
+                self.assertFalse(replica.is_valid(post) and point.id in authority.get_past(post), (seed, post.id))
+            for key in builder.keys:
+                self.assertEqual(replica.is_valid(builder.add_post("content", key)), key.endswith(".new"), (seed, key))
+
+    def test_removal_does_not_adopt_withheld_grant(self) -> None:
+        """If every ancestor's list counted, bo's notice would keep a grant that the owner has never seen."""
+        builder = Builder({"bo": "admin", "chen": "reader"})
+        held = set(builder.replica.valid_ids)
+        withheld = builder.add_grant("bo.phone", "chen", "admin")
+        notice = builder.add_post("key_notice", "bo.phone", kept=(withheld.id,))
+        view = builder.get_view(held | {notice.id})
+        builder.add_removal(OWNER_KEY, "bo", view, parents=(notice.id,))
+        self.assertFalse(builder.replica.is_valid(builder.add_post("content", "chen.phone")))
+
+    def test_restored_member_survives_admin_that_owner_never_saw(self) -> None:
+        """The offline, honest admin chen promotes bo while the owner removes bo, and bo backdates a removal."""
+        builder = Builder({"bo": "writer", "chen": "admin", "dai": "writer"})
+        offline = set(builder.replica.valid_ids)
+        builder.add_removal(OWNER_KEY, "bo")
+        builder.restore_member(OWNER_KEY, "dai", "writer")
+        promotion = builder.add_grant("chen.phone", "bo", "admin", builder.get_view(offline))
+        attack = builder.add_removal("bo.phone", "dai", builder.get_view(offline | {promotion.id}))
+        self.assertTrue(builder.replica.is_valid(attack))
+        self.assertEqual(builder.authority.get_rank(FEED, "dai", builder.replica.valid_ids), WRITER)
+
+    def test_sparse_grant_survives_removed_admin_and_stolen_key(self) -> None:
+        builder = Builder({"bo": "admin", "chen": "admin", "dai": "writer"})
+        offline = builder.create_snapshot()
+        builder.add_removal(OWNER_KEY, "bo")
+        builder.add_post("revoke_key", "chen.phone", subjects=("chen.laptop",))
+        builder.add_grant(OWNER_KEY, "dai", "writer")
+        attacks = [builder.add_removal(key, "dai", offline) for key in ("bo.phone", "chen.laptop")]
+        posts: list[Post] = [*attacks, builder.add_post("content", "dai.phone")]
+        self.assertTrue(all(builder.replica.is_valid(post) for post in posts))
+
+    def test_long_list_continues_in_ancestors(self) -> None:
+        builder = Builder(create_roles())
+        builder.max_list_length = 2
+        builder.recover_identity("owner")
+        notice = builder.add_post("key_notice", "owner.new")
+        self.assertEqual([len(post.kept) for post in builder.authority.list_adopted_posts(notice)], [1, 2, 2, 2])
+        ranks = [builder.authority.get_rank(FEED, name, builder.replica.valid_ids) for name in create_roles()]
+        self.assertTrue(all(ranks))

@@ -1,86 +1,54 @@
-"""Display order, key chains, labels and the outcomes of changes."""
+"""Display order, labels and the outcomes of changes."""
 
 from collections.abc import Iterable
 
-from graph import select_relevant_posts
-from posts import ADMIN, APP, CONTENT_KINDS, READER, WRITER, Order, Post
+from posts import ADMIN, APP, READER, WRITER, Post
 from replica import Replica
+from spans import is_in_spans
 
-MAX_TIME = 2**64 - 1
-MAX_CLOCK_LEAD_MS = 24 * 3600 * 1000
-FORMAT_1_ORDER = (-1, 0)
+MAX_ORDER = 2**64 - 1
+MAX_LEAD_MS = 24 * 3600 * 1000
 CHANGE_TYPES = {"text": ["edit"], "deletion": ["restore", "delete"], "visibility": ["show", "hide", "remove"]}
 
 
-def compute_next_order(greatest_seen: Order, clock_ms: int) -> Order:
-    """Returns the order of an honest post. A new era restarts the time after a post that is dated far ahead."""
-    era, time = greatest_seen
-    if time == MAX_TIME or time > clock_ms + MAX_CLOCK_LEAD_MS:
-        return era + 1, clock_ms
-    return era, max(clock_ms, time + 1)
+def compute_horizon(clock_ms: int, relay_time_ms: int) -> int:
+    """Returns the greatest order that a device follows. relay_time_ms is the last time that its relays agreed on."""
+    return min(max(clock_ms, relay_time_ms) + MAX_LEAD_MS, MAX_ORDER - 1)
 
 
-def get_order(post: Post) -> Order:
-    return post.order if post.version == 2 else FORMAT_1_ORDER
+def compute_next_order(seen_orders: Iterable[int], clock_ms: int, relay_time_ms: int) -> int:
+    horizon = compute_horizon(clock_ms, relay_time_ms)
+    return max([clock_ms, *(order + 1 for order in seen_orders if order <= horizon)])
 
 
 def list_in_display_order(replica: Replica, feed: str) -> list[Post]:
-    """Returns the valid posts of feed: those of format 1 by their computed key, then the others by their signed one."""
     posts = replica.list_valid_posts(feed)
+    if replica.posts[feed].version == 2:
+        return sorted(posts, key=lambda post: (post.order, post.id))
     keys: dict[str, tuple[tuple[int, ...], int]] = {}
-    for post in (post for post in posts if post.version == 1):
+    for post in posts:
         times = max((keys[parent][0] for parent in post.parents), default=())
         extended = (*(time for time in times if time > post.timestamp), post.timestamp)
         keys[post.id] = max(times, extended)[:4], 1 + max((keys[parent][1] for parent in post.parents), default=-1)
-    return sorted(
-        posts, key=lambda post: (get_order(post), (keys[post.id], post.timestamp) if post.id in keys else (), post.id)
-    )
-
-
-def find_chain_path(replica: Replica, head_id: str, post: Post) -> list[str]:
-    """Returns the held posts from head_id toward post.sequence. post is in that chain if the path ends with it."""
-    path: list[str] = []
-    current = replica.posts.get(head_id)
-    sequence = current.sequence if current else 0
-    while current and (current.key, current.sequence) == (post.key, sequence):
-        path.append(current.id)
-        if sequence <= post.sequence:
-            break
-        can_skip = sequence & (sequence - 1) >= post.sequence
-        sequence = sequence & (sequence - 1) if can_skip else sequence - 1
-        current = replica.posts.get(str(current.skip if can_skip else current.previous))
-    return path
-
-
-def is_in_chains(replica: Replica, head_ids: Iterable[str], post: Post) -> bool:
-    """Decides both whether a revocation had seen post, and whether a read marker covers it."""
-    return any(post.id in find_chain_path(replica, head_id, post) for head_id in head_ids)
+    return sorted(posts, key=lambda post: (keys[post.id], post.timestamp, post.id))
 
 
 def is_labelled(replica: Replica, post: Post) -> bool:
     """Whether post, which is valid content or a counted change, is concurrent with a revocation of its author."""
-    authority = replica.authority
-    if post.version == 1:
-        history = replica.get_feed_history(post.tangle, 1)
-    else:
-        history = replica.graph.get_history(list_label_sources(replica, post))
-    role = authority.get_rank(post.tangle, post.identity, history)
-    if role >= get_required_role(post) and not authority.is_cancelled(authority.get_key_grant(post), history):
+    authority, held = replica.authority, replica.valid_ids
+    revocations = authority.list_ending_revocations(post, held)
+    if not revocations:
         return False
-    for revocation in authority.list_revocations(post.tangle, history):
-        if post.version == 1:
-            is_seen = post.id in replica.graph.get_past(revocation)
-        else:
-            is_seen = is_in_chains(replica, revocation.seen_heads, post)
-        if not is_seen and authority.ends_proof(revocation, post):
+    sources = replica.list_valid_posts(post.tangle) if post.version == 1 else revocations
+    key_history = authority.get_history(source.id for source in sources)
+    has_role = authority.get_rank(post.tangle, post.identity, held) >= get_required_role(post)
+    if has_role and not authority.is_cancelled(authority.get_key_grant(post), key_history):
+        return False
+    for revocation in revocations:
+        spans = (span for other in authority.list_adopted_posts(revocation) for span in other.spans)
+        if post.id not in authority.get_past(revocation) and not is_in_spans(replica, spans, post):
             return True
     return False
-
-
-def list_label_sources(replica: Replica, post: Post) -> list[Post]:
-    """Returns the valid control posts that bear on the rights of the author of post, whether or not it saw them."""
-    root = replica.posts[post.tangle]
-    return select_relevant_posts(post, [root, *list_control_posts(replica, post.tangle)], ())[1]
 
 
 def get_required_role(post: Post) -> int:
@@ -90,15 +58,9 @@ def get_required_role(post: Post) -> int:
 
 
 def is_counted(replica: Replica, change: Post, target: Post) -> bool:
-    if (
-        change.kind != "merge"
-        or target.kind != "content"
-        or not (replica.is_valid(change) and replica.is_valid(target))
-    ):
+    if change.kind != "merge" or target.kind != "content" or not replica.is_valid(change):
         return False
-    if change.version == 1 and target.id not in replica.graph.get_past(change):
-        return False
-    if change.version == 2 and change.target_order != get_order(target):
+    if target.id not in replica.authority.get_past(change):
         return False
     is_app = replica.authority.get_key_grant(change).rank == APP
     if change.change in CHANGE_TYPES["visibility"]:
@@ -113,18 +75,11 @@ def list_changes(replica: Replica, target: Post) -> list[Post]:
     return [post for post in posts if post.target == target.id and is_counted(replica, post, target)]
 
 
-def list_superseded_ids(replica: Replica, change: Post, changes: list[Post]) -> set[str]:
-    if change.version == 1:
-        return set(replica.graph.get_past(change))
-    earlier = [other for other in changes if other.id in change.references]
-    return {other.id for other in earlier}.union(*(list_superseded_ids(replica, other, changes) for other in earlier))
-
-
 def select_winner(replica: Replica, changes: list[Post], value: str) -> Post | None:
     authority, types = replica.authority, CHANGE_TYPES[value]
 
     def drop_overridden(candidates: list[Post], overriders: list[Post]) -> list[Post]:
-        pasts = [replica.graph.get_past(post) for post in overriders]
+        pasts = [authority.get_past(post) for post in overriders]
         getters = [authority.get_key_grant, authority.get_role_grant][: 2 if value == "visibility" else 1]
         return [
             post
@@ -135,7 +90,7 @@ def select_winner(replica: Replica, changes: list[Post], value: str) -> Post | N
     remaining = [change for change in changes if change.change in types]
     while (reduced := drop_overridden(remaining, drop_overridden(remaining, remaining))) != remaining:
         remaining = reduced
-    superseded = {post_id for change in remaining for post_id in list_superseded_ids(replica, change, changes)}
+    superseded = {post_id for change in remaining for post_id in authority.get_past(change)}
     heads = [change for change in reversed(remaining) if change.id not in superseded]
     return max(heads, key=lambda change: types.index(str(change.change)), default=None)
 
@@ -153,8 +108,3 @@ def get_outcome(replica: Replica, target: Post) -> dict[str, object]:
 
 def list_content(replica: Replica, feed: str) -> list[Post]:
     return [post for post in list_in_display_order(replica, feed) if post.kind == "content"]
-
-
-def list_control_posts(replica: Replica, feed: str) -> list[Post]:
-    """Returns the valid control posts of format 2."""
-    return [post for post in replica.list_valid_posts(feed) if post.is_lazy and post.kind not in CONTENT_KINDS]

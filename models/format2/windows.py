@@ -2,59 +2,100 @@
 
 import hashlib
 from collections.abc import Iterable
+from dataclasses import dataclass, field
 
-from graph import Evidence
-from posts import CONTENT_KINDS, Order, Post, Verdict
+from citation import View
+from posts import CONTENT_KINDS, Post, Verdict
 from replica import Replica
-from timeline import find_chain_path, get_order, list_changes, list_control_posts, list_label_sources
+from spans import Run, extend_runs, find_chain_path
+from timeline import is_counted, list_changes, list_content
 
-Item = tuple[Order, str]
+Item = tuple[int, str]
 
 
-def collect_bundle(replica: Replica, posts: list[Post]) -> Evidence:
-    """Returns all that decides the verdicts, labels and outcomes of posts. A receiver commits a bundle atomically."""
-    bundle, graph = Evidence(), replica.graph
-    for target in posts:
-        group = [target, *list_changes(replica, target)]
-        authors = {post.identity for post in group}
-        for post in group:
-            bundle.extend(graph.find_evidence(post, authors))
-        for post in (post for post in group if post.is_lazy):
-            for source in list_label_sources(replica, post):
-                bundle.extend(graph.find_evidence(source, authors))
-                paths = {link for head in source.seen_heads for link in find_chain_path(replica, head, post)}
-                bundle.extend(Evidence(paths, paths))
+@dataclass
+class Bundle:
+    post_ids: set[str] = field(default_factory=set)
+    header_ids: set[str] = field(default_factory=set)
+
+    def create_replica(self, source: Replica) -> Replica:
+        replica = source.copy_subset(self.post_ids)
+        replica.path_headers = {post_id: source.posts[post_id] for post_id in self.header_ids}
+        return replica
+
+
+def list_label_sources(replica: Replica, post: Post) -> list[Post]:
+    """Returns the control posts that decide the label of post. There are none while its proofs are live."""
+    authority, held = replica.authority, replica.valid_ids
+    sources = authority.list_ending_revocations(post, held)
+    if authority.is_cancelled(authority.get_role_grant(post), held):
+        grants = authority.list_grants(post.tangle, post.identity, held)
+        sources += [other for grant in grants for other in authority.list_cancellers(grant, held)]
+        proof = View(replica, post.tangle, held).select_role_proof(post.identity)
+        sources += [proof.post] if proof else []
+    return sources
+
+
+def collect_bundle(replica: Replica, targets: Iterable[Post]) -> Bundle:
+    """Returns all that decides the verdicts, labels and outcomes of targets."""
+    bundle, authority = Bundle(), replica.authority
+    for post in (post for target in targets for post in (target, *list_changes(replica, target))):
+        sources = list_label_sources(replica, post)
+        bundle.post_ids |= authority.get_history(other.id for other in (post, *sources))
+        spans = (span for source in sources for other in authority.list_adopted_posts(source) for span in other.spans)
+        bundle.header_ids |= {post_id for span in spans for post_id in find_chain_path(replica, span, post)}
     return bundle
 
 
-def get_window_order(post: Post) -> Order:
+def list_page(replica: Replica, feed: str, end: int, post_count: int) -> list[Post]:
+    """Returns the last post_count posts up to the order end, in sending order. The newest page ends at the horizon."""
+    page = [post for post in list_content(replica, feed) if post.order <= end][-post_count:]
+    return sorted(page, key=lambda post: len(collect_bundle(replica, [post]).post_ids))
+
+
+def get_window_order(replica: Replica, post: Post) -> int:
     """A change belongs to the window of its target, whenever it was written."""
-    return post.target_order if post.target and post.version == 2 else get_order(post)
+    return replica.posts[post.target or post.id].order
 
 
-def list_window(replica: Replica, feed: str, start: Order) -> list[Post]:
-    """Returns what a digest covers. Posts that are held only as evidence, or as a cache, are outside it."""
+def list_window(replica: Replica, feed: str, start: int) -> list[Post]:
+    """Returns what a digest covers. Cached and pinned posts below start are outside it."""
     posts = replica.list_valid_posts(feed)
-    return [post for post in posts if post.kind in CONTENT_KINDS and get_window_order(post) >= start]
+    return [post for post in posts if post.kind in CONTENT_KINDS and get_window_order(replica, post) >= start]
 
 
-def evict_posts(replica: Replica, feed: str, start: Order, own_key: str, unsaved_ids: Iterable[str] = ()) -> Replica:
-    """Returns replica reduced to its window, the control posts, and the posts that it may not evict."""
+@dataclass
+class Eviction:
+    replica: Replica
+    runs: tuple[Run, ...]
+    tombstones: set[tuple[str, str]]  # the target and the ID of each evicted, counted change
+
+    def may_show_post(self, received: Replica, target: Post) -> bool:
+        """A fetched post waits until every change of it that the device had counted has arrived again."""
+        return all(change in received.valid_ids for target_id, change in self.tombstones if target_id == target.id)
+
+
+def evict_posts(replica: Replica, feed: str, start: int, own_key: str, unsaved_ids: Iterable[str] = ()) -> Eviction:
+    """Keeps control posts, identity logs, held posts, the window, and the device's own and unsaved posts."""
     pinned_ids = set(unsaved_ids)
-    pinned = [post for post in replica.list_valid_posts(feed) if post.key == own_key or post.id in pinned_ids]
-    kept = collect_bundle(replica, list_window(replica, feed, start) + pinned)
-    signed = (post for post in replica.posts.values() if post.id in replica.signed_ids)
-    held = [post for post in signed if replica.get_verdict(post) == Verdict.HELD]
-    for post in list_control_posts(replica, feed) + held:
-        kept.extend(replica.graph.find_evidence(post))
-    return replica.copy_subset(kept)
+    content = [post for post in replica.list_valid_posts(feed) if post.kind in CONTENT_KINDS]
+    pinned = [post for post in content if post.key == own_key or post.id in pinned_ids]
+    posts = list_window(replica, feed, start) + pinned
+    kept = collect_bundle(replica, posts + [replica.posts[post.target] for post in posts if post.target])
+    kept.post_ids |= replica.valid_ids - {post.id for post in content}
+    kept.post_ids |= {post_id for post_id, verdict in replica.verdicts.items() if verdict == Verdict.HELD}
+    evicted = [post for post in content if post.id not in kept.post_ids]
+    changes = [post for post in evicted if post.target and is_counted(replica, post, replica.posts[post.target])]
+    tombstones = {(str(post.target), post.id) for post in changes}
+    return Eviction(kept.create_replica(replica), tuple(extend_runs((), evicted)), tombstones)
 
 
-def reconcile_windows(feed: str, *peers: tuple[Replica, Order]) -> tuple[set[str], int]:
-    """Returns the IDs that two peers exchange, and the number of digests that they compare."""
+def reconcile_windows(feed: str, *peers: tuple[Replica, int]) -> tuple[set[str], int]:
+    """Returns the content IDs that two peers exchange, and the number of digests that they compare."""
     start = max(peer_start for _, peer_start in peers)
     first, second = (
-        sorted((get_window_order(post), post.id) for post in list_window(replica, feed, start)) for replica, _ in peers
+        sorted((get_window_order(replica, post), post.id) for post in list_window(replica, feed, start))
+        for replica, _ in peers
     )
     return reconcile_ranges(first, second)
 
@@ -72,4 +113,4 @@ def reconcile_ranges(first: list[Item], second: list[Item]) -> tuple[set[str], i
 
 def list_arrivals(relay: Replica, feed: str, checkpoint: int) -> list[Post]:
     """Returns what a follower is sent after checkpoint, an index of the relay's log. Its window plays no part."""
-    return [post for post in list(relay.posts.values())[checkpoint:] if post.tangle == feed and relay.is_valid(post)]
+    return relay.list_valid_posts(feed)[checkpoint:]

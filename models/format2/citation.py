@@ -1,0 +1,154 @@
+"""What an honest device cites and lists in format 2. This is a policy: no verdict depends on it."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from authority import Grant
+from posts import ADMIN, APP, CONTENT_KINDS, History, Post, Span
+from replica import Replica
+from spans import Run, extend_runs
+
+
+class SeenList(NamedTuple):
+    kept: tuple[str, ...] = ()
+    spans: tuple[Span, ...] = ()
+    adopted: str | None = None
+
+
+@dataclass
+class View:
+    """One feed on one device. held is a subset of the valid posts of replica that contains its own past."""
+
+    replica: Replica
+    feed: str
+    held: History
+    evicted_runs: tuple[Run, ...] = ()
+
+    def __post_init__(self) -> None:
+        self.authority = self.replica.authority
+
+    def list_posts(self, tangle: str) -> list[Post]:
+        return [post for post in self.replica.list_valid_posts(tangle) if post.id in self.held]
+
+    def list_heads(self, post_ids: Iterable[str]) -> tuple[str, ...]:
+        posts = [self.replica.posts[post_id] for post_id in dict.fromkeys(post_ids)]
+        past = self.authority.get_history(parent for post in posts for parent in post.parents)
+        return tuple(post.id for post in posts if post.id not in past)
+
+    def list_tangle_heads(self, tangle: str) -> tuple[str, ...]:
+        return self.list_heads(post.id for post in self.list_posts(tangle))
+
+    def list_control_heads(self) -> tuple[str, ...]:
+        """Returns the parents of a dense post."""
+        return self.list_heads(post.id for post in self.list_posts(self.feed) if post.kind not in CONTENT_KINDS)
+
+    def list_members(self) -> list[str]:
+        """Returns every identity that has ever had a grant."""
+        subjects = (subject for tangle, subject in self.authority.grants if tangle == self.feed)
+        return [subject for subject in subjects if self.authority.list_grants(self.feed, subject, self.held)]
+
+    def list_admin_grants(self) -> list[Grant]:
+        grants = (grant for name in self.list_members() for grant in self.authority.grants[self.feed, name])
+        return [grant for grant in grants if grant.rank >= ADMIN and grant.post.id in self.held]
+
+    def select_role_proof(self, identity: str) -> Grant | None:
+        """Returns the live grant of the highest role that has the smallest past."""
+        grants = self.authority.list_live_grants(self.feed, identity, self.held)
+        return min(grants, key=lambda grant: (-grant.rank, len(self.authority.get_past(grant.post))), default=None)
+
+    def add_cancellers(self, cited: list[str], grants: Iterable[Grant]) -> list[str]:
+        """Extends cited until its history cancels each of grants that held cancels."""
+        authority = self.authority
+        history = authority.get_history(cited)
+        for grant in grants:
+            cancellers = authority.list_cancellers(grant, self.held)
+            if cancellers and not any(post.id in history for post in cancellers):
+                cited = [*cited, min(cancellers, key=lambda post: len(authority.get_past(post))).id]
+                history = authority.get_history(cited)
+        return cited
+
+    def list_admin_revocations(self) -> list[str]:
+        """Returns the notices of live admins and the removals of all admins. A late one is included only if needed."""
+        authority, grants = self.authority, self.list_admin_grants()
+        cited = []
+        for name in dict.fromkeys(grant.subject for grant in grants if not authority.is_late(grant.post, self.held)):
+            is_live = authority.get_rank(self.feed, name, self.held) >= ADMIN
+            for post in authority.list_revocations(self.feed, name, self.held):
+                if (is_live or post.kind == "revoke") and not authority.is_late(post, self.held):
+                    cited.append(post.id)
+        return self.add_cancellers(cited, grants)
+
+    def list_admin_key_revocations(self, cited: Iterable[str]) -> tuple[str, ...]:
+        """Returns the heads of the live admins' revoke_key posts that the history of cited lacks."""
+        authority = self.authority
+        missing = self.held - authority.get_history(cited)
+        grants = (grant for grant in self.list_admin_grants() if not authority.is_cancelled(grant, self.held))
+        names = dict.fromkeys(grant.subject for grant in grants)
+        return self.list_heads(post.id for name in names for post in authority.list_revocations(name, name, missing))
+
+    def add_summary(self, cited: list[str]) -> list[str]:
+        """Adds the control_merge of a live admin that replaces the most heads and adds no other feed post."""
+        authority, heads = self.authority, set(self.list_heads(cited))
+        history = authority.get_history(heads)
+        summaries = [
+            post
+            for post in self.list_posts(self.feed)
+            if post.kind == "control_merge"
+            and history.issuperset(post.parents)
+            and len(heads.intersection(post.parents)) > 1
+            and authority.get_role_grant(post).rank >= ADMIN
+            and authority.get_key_grant(post).rank > APP
+            and all(authority.posts[link].tangle == post.identity for link in post.links)
+            and not authority.list_ending_revocations(post, self.held)
+        ]
+        best = max(summaries, key=lambda post: len(heads.intersection(post.parents)), default=None)
+        return [*cited, best.id] if best else cited
+
+    def select_parents(self, post: Post) -> tuple[str, ...]:
+        """Returns the parents of post, whose other fields are set."""
+        authority, proof = self.authority, self.authority.get_role_grant(post)
+        # If a held revocation cancels the proof, the post comes out rejected, and the device refuses to sign it.
+        cited = [proof.post.id, *(other.id for other in authority.list_cancellers(proof, self.held))]
+        grants = [grant for name in post.subjects for grant in authority.list_grants(self.feed, name, self.held)]
+        if post.adopted:
+            cited.append(post.adopted)
+        if post.kind == "revoke":
+            cheapest = sorted(grants, key=lambda grant: len(authority.get_past(grant.post)))[:1]
+            cited += [grant.post.id for grant in cheapest]
+            cited = self.add_cancellers(cited, (grant for grant in grants if grant.rank == ADMIN))
+        elif post.kind != "key_notice":
+            cited += self.list_admin_revocations()
+        if post.kind == "grant":
+            earlier = authority.list_revocations(self.feed, post.subjects[0], self.held)
+            cited = self.add_cancellers(cited + [other.id for other in earlier if other.kind == "revoke"], grants)
+        heads = self.list_heads(self.add_summary(cited) if post.kind in ("grant", *CONTENT_KINDS) else cited)
+        return tuple(dict.fromkeys([post.adopted, *heads])) if post.adopted else heads
+
+    def create_seen_list(self, identity: str, is_notice: bool) -> SeenList:
+        """Returns what a revocation about identity lists: only posts that this device has verified."""
+        authority = self.authority
+        posts = [post for post in self.list_posts(self.feed) if post.identity == identity and post.role_proof]
+        runs = extend_runs(self.evicted_runs, (post for post in posts if post.kind in CONTENT_KINDS))
+        keys = {run.key for run in runs if run.identity == identity} | {post.key for post in posts}
+        keys = {key for key in keys if not (is_notice and authority.get_rank(identity, key, self.held))}
+        spans = [run.to_span() for run in runs if run.key in keys]
+        admins = {grant.subject for grant in self.list_admin_grants()}
+        kept = [post.id for post in posts if post.key in keys and needs_keeping(post, admins)]
+        adopted, inherited = None, set[str | Span]()
+        for earlier in authority.list_revocations(self.feed, identity, self.held):
+            entries = set[str | Span]().union(*(p.kept + p.spans for p in authority.list_adopted_posts(earlier)))
+            is_verified = entries <= {*kept, *spans}
+            if is_verified and len(entries) >= max(1, len(inherited)) and not authority.is_late(earlier, self.held):
+                adopted, inherited = earlier.id, entries
+        return SeenList(
+            tuple(post_id for post_id in kept if post_id not in inherited),
+            tuple(span for span in spans if span not in inherited),
+            adopted,
+        )
+
+
+def needs_keeping(post: Post, admins: set[str]) -> bool:
+    """A grant would lapse, and a revocation about an admin would become late."""
+    is_about_admin = not admins.isdisjoint(post.subjects or [post.identity])
+    return post.kind == "grant" or (post.kind in ("revoke", "key_notice") and is_about_admin)
