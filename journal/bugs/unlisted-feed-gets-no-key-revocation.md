@@ -19,7 +19,18 @@ test allows 2,500. It now pauses a long download during the check, and takes 1,9
 
 **Tests.** `tests/device/unlisted_feeds.rs`. Variant 1 of its first test is the former expected failure.
 
-## Still open: cascade_misses_unlisted_feed
+## cascade_misses_unlisted_feed
 
-Only the person's own devices can post a key notice or run a cascade, and they still do not know the feed. Relays have no index of a person's
-roles, and a member has no route to those devices. Neither was built. The Rust test of this name is an expected failure.
+Only the person's own devices can post a key notice or run a cascade, and they did not know the feed.
+
+**Fix.** Each relay indexes its feeds by the people who have acted there as admins. A device that revokes another asks all relays, 13 times over two months.
+
+| Rejected | Objection |
+| --- | --- |
+| An index of all members | A relay's share has about 850,000 memberships, and values are in memory. Only an admin can add a member |
+| An index of the admin grants | A stranger could make a person's devices download any number of feeds, by granting that role |
+| An entry in the feed list for each feed found | A device that cannot read all earlier entries would unfollow a feed on every device |
+
+**What remains.** In an unlisted feed where the person is only a writer, the key's posts get no label, and `undo` misses them.
+
+**Tests.** The Rust test of this name, which failed before the fix, and `a_strangers_grant_makes_no_device_download_a_feed`.

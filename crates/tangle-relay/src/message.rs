@@ -117,6 +117,11 @@ pub(crate) enum SessionRequest {
     MailboxRemove(MailboxRemoval),
     /// The device has disconnected.
     End,
+    /// To every relay. The answer repeats `relay_count`, the number of those asked.
+    AdminFeeds {
+        identity: IdentityId,
+        relay_count: u32,
+    },
     /// A message of a later release, which the receiver skips.
     #[serde(other)]
     Unknown,
@@ -134,6 +139,10 @@ pub(crate) enum SessionResponse {
         message: Bytes,
     },
     Refused(Refusal),
+    AdminFeeds {
+        feeds: Vec<TangleId>,
+        relay_count: u32,
+    },
     /// A message of a later release, which the receiver skips.
     #[serde(other)]
     Unknown,

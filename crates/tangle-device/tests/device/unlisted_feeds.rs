@@ -123,19 +123,39 @@ fn a_key_check_uploads_no_identity_log() {
     assert_eq!(world.count_relay_copies(identity, identity), 0);
 }
 
-/// An expected failure: journal/bugs/unlisted-feed-gets-no-key-revocation.md.
+/// If `is_late`, the thief's grant reaches the relays only after the cascade, and after a restart of its device.
 #[test]
-#[should_panic(expected = "the accomplice has a role after the cascade")]
 fn cascade_misses_unlisted_feed() {
+    for is_late in [false, true] {
+        let mut world = World::start();
+        let ([owner, phone, stolen], feed) = create_unlisted_feed(&mut world);
+        let accomplice = world.add_person();
+        world.network.run_for(TIMEOUT);
+        world.set_online(owner, !is_late);
+        world.sync_directly(stolen, owner).unwrap();
+        world.add_member(stolen, feed, accomplice, Role::Reader);
+        world.sync_directly(stolen, owner).unwrap();
+        world.network.run_for(TIMEOUT);
+        let keys = vec![world.get_node(stolen).get_key()];
+        let report =
+            world.change_access(phone, AccessChange::RevokeKeys { keys, is_cascading: true }).unwrap().unwrap();
+        assert_eq!((report.removed_members.len(), report.is_confirmed), (usize::from(!is_late), true));
+        world.restart_device(phone, true);
+        world.network.run_for(TIMEOUT);
+        world.set_online(owner, true);
+        world.network.run_for(3 * TIMEOUT);
+        let identity = world.get_node(accomplice).get_identity();
+        assert_eq!(world.find_role(owner, feed, identity), None, "the accomplice has a role after the cascade");
+        assert_eq!(world.get_node(phone).list_unfollowed_feeds(), [feed]);
+    }
+}
+
+#[test]
+fn a_strangers_grant_makes_no_device_download_a_feed() {
     let mut world = World::start();
-    let ([owner, phone, stolen], feed) = create_unlisted_feed(&mut world);
-    let accomplice = world.add_person();
-    world.sync_directly(stolen, owner).unwrap();
-    world.add_member(stolen, feed, accomplice, Role::Reader);
-    world.sync_directly(stolen, owner).unwrap();
-    let keys = vec![world.get_node(stolen).get_key()];
-    world.change_access(phone, AccessChange::RevokeKeys { keys, is_cascading: true }).unwrap();
+    let ([_, phone, stolen], feed) = create_unlisted_feed(&mut world);
     world.network.run_for(TIMEOUT);
-    let identity = world.get_node(accomplice).get_identity();
-    assert_eq!(world.find_role(owner, feed, identity), None, "the accomplice has a role after the cascade");
+    assert!(world.revoke_device(phone, stolen).is_confirmed);
+    world.network.run_for(TIMEOUT);
+    assert!(!world.get_node(phone).get_store().contains_tangle(&feed));
 }

@@ -7,7 +7,8 @@ use bytes::Bytes;
 use tangle_core::{PostId, Receipt, TangleId};
 use tangle_sync::limits::{MAX_RECEIPT_REQUEST_IDS, MAX_WATCHED_MAILBOXES};
 use tangle_sync::{
-    ConnectionId, ControlMessage, MailboxId, Refusal, RefusalCode, send_control_message, send_relay_message,
+    ConnectionId, ControlMessage, Features, MailboxId, Reader, Refusal, RefusalCode, send_control_message,
+    send_relay_message,
 };
 
 use super::Gateway;
@@ -17,6 +18,7 @@ use crate::context::Context;
 use crate::limits::{MAX_MAILBOX_MESSAGE_BYTES, MAX_SESSION_RECEIPTS, POLICY_RETRY_DELAY, REQUEST_COST_BYTES};
 use crate::mesh::CachedHomes;
 use crate::message::{RelayMessage, SessionRequest};
+use crate::placement::RelayId;
 
 /// What the verification of a signature costs against the upload rates.
 const SIGNATURE_COST_BYTES: u64 = 4096;
@@ -34,6 +36,9 @@ impl Gateway {
             ControlMessage::Receipt(_) | ControlMessage::Roster(_) | ControlMessage::MailboxRemove(_) => {
                 (length as u64 + SIGNATURE_COST_BYTES, Traffic::Request)
             }
+            ControlMessage::AdminFeedsRequest => {
+                (REQUEST_COST_BYTES * context.mesh.get_relay_count() as u64, Traffic::Request)
+            }
             _ => (length as u64 + REQUEST_COST_BYTES, Traffic::Request),
         };
         let result = self.charge_session(context, connection, cost, traffic);
@@ -45,6 +50,10 @@ impl Gateway {
             }
             ControlMessage::HomesRequest(tangles) if session.reader.is_some() => {
                 send_homes(context, connection, &tangles);
+                Ok(())
+            }
+            ControlMessage::AdminFeedsRequest => {
+                request_admin_feeds(context, connection, session);
                 Ok(())
             }
             ControlMessage::Receipt(receipt) => {
@@ -162,6 +171,20 @@ fn request_receipts(
         session.receipt_relays.insert(relay);
         send_request(context, relay, connection, SessionRequest::Receipts(posts));
     }
+}
+
+/// Only a confirmed key of a device learns its identity's feeds. Any other gets one empty answer.
+fn request_admin_feeds(context: &mut Context, connection: ConnectionId, session: &Session) {
+    let Some(Reader::Key(principal)) = session.reader.as_ref().filter(|reader| reader.may_revoke()) else {
+        let answer = ControlMessage::AdminFeeds { feeds: Vec::new(), relay_count: 1 };
+        return send_control_message(context.io, connection, &answer);
+    };
+    let has_index = |&relay: &RelayId| {
+        context.mesh.get_connection(relay).is_some_and(|found| found.features.contains(Features::ADMIN_FEEDS))
+    };
+    let relays = Vec::from_iter(context.mesh.list_peers().filter(has_index).chain([RelayId::LOCAL]));
+    let request = SessionRequest::AdminFeeds { identity: principal.identity, relay_count: relays.len() as u32 };
+    relays.into_iter().for_each(|relay| send_request(context, relay, connection, request.clone()));
 }
 
 /// Names the relays that [`request_receipts`] asks.

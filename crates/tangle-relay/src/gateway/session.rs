@@ -252,6 +252,7 @@ impl Gateway {
             }
             SessionResponse::Receipt(receipt) => ControlMessage::Receipt(receipt),
             SessionResponse::MailboxMessage { mailbox, message } => ControlMessage::MailboxMessage { mailbox, message },
+            SessionResponse::AdminFeeds { feeds, relay_count } => ControlMessage::AdminFeeds { feeds, relay_count },
             SessionResponse::Refused(refusal) => ControlMessage::Refused(refusal),
         };
         self.send_roster(context, connection);
@@ -294,7 +295,7 @@ impl Gateway {
         send_control_message(
             context.io,
             connection,
-            &ControlMessage::Welcome { status, features: Features::SUPPORTED },
+            &ControlMessage::Welcome { status, features: Features::SUPPORTED.union(Features::ADMIN_FEEDS) },
         );
         let routes = self.routes.list_device_routes(connection);
         if !self.confirm_speculation(context, connection) {

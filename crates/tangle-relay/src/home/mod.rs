@@ -2,6 +2,7 @@
 //!
 //! The channels themselves run in the [`Engine`](tangle_sync::Engine), and `replication` decides how current they are.
 
+mod admin_feeds;
 mod admission;
 mod authentication;
 mod control_posts;
@@ -105,6 +106,10 @@ impl Home {
                 self.mailboxes.put_message(context, (client, address), mailbox, message)
             }
             SessionRequest::MailboxWatch(mailbox) => self.mailboxes.add_watcher(context, client, mailbox),
+            SessionRequest::AdminFeeds { identity, relay_count } => {
+                let feeds = admin_feeds::list_feeds(context.engine.get_store_mut(), &identity);
+                client.send_response(context, SessionResponse::AdminFeeds { feeds, relay_count })
+            }
             SessionRequest::Unknown => {}
             SessionRequest::MailboxUnwatch(mailbox) => self.mailboxes.remove_watch(client, mailbox),
             SessionRequest::MailboxRemove(removal) => self.mailboxes.remove_messages(context, &removal),

@@ -34,11 +34,14 @@ impl Features {
     pub const ROSTER_SIGNATURES: Self = Self(1 << 13);
     /// A relay takes reports of another one's run and lost store. It is set in `PeerHello` alone.
     pub const RUN_REPORTS: Self = Self(1 << 17);
+    /// A relay answers in which feeds an identity has acted as an admin. It is set in `Welcome` and `PeerHello` alone.
+    pub const ADMIN_FEEDS: Self = Self(1 << 26);
     /// The features of this release.
     pub const SUPPORTED: Self =
         Self::REFERENCES.union(Self::HEADERS_FIRST).union(Self::RESTORED_PARTS).union(Self::FINAL_HEADS);
     /// The features of a peer connection between relays of this release.
     pub const SUPPORTED_BY_RELAYS: Self = Self::SUPPORTED
+        .union(Self::ADMIN_FEEDS)
         .union(Self::MAILBOX_CONFIRMATIONS)
         .union(Self::RETAINED_COPIES)
         .union(Self::WITNESS_REPORTS)

@@ -197,7 +197,7 @@ async fn revoke_device(session: &Session, key: &str, is_cascading: bool) -> anyh
         }
         if !remaining.is_empty() {
             let next_step = match is_cascading {
-                true => "You lack the right to remove them. Ask the feed's owner.".to_owned(),
+                true => "Their grants arrived late, or you lack the right to remove them. Repeat the command, or ask the feed's owner.".to_owned(),
                 false => format!("To revoke them too: tangle device revoke {} --cascade", shorten_id(&revocation.key)),
             };
             text += &format!("\nIt had added these, which stay:\n{remaining}\n{next_step}");

@@ -300,6 +300,7 @@ impl DeviceNode {
                 // A notice waits without end for a home that cannot catch up.
                 let is_blocked = |tangle| subscriptions.is_synced(tangle) && !subscriptions.is_current(tangle);
                 !unsynced.is_empty()
+                    || self.is_discovering_feeds()
                     || *is_cascading && self.access.pending_cascades.count_feeds() > 0
                     || self.access.deliveries.is_any_in_progress()
                     || !(is_blocked(identity) || self.access.notices.iterate_pending_feeds().all(is_blocked))

@@ -1,11 +1,12 @@
 //! Roles and keys: signing their changes (`members`, `keys`, `recovery`) in the right sequence (`changes`), carrying
 //! revocations into every feed (`notices`) and to every home (`delivery`), finding their side effects (`reviews`,
-//! `feed_lookups`), and recording and carrying out cascades (`cascade_records`, `cascades`).
+//! `feed_lookups`, `feed_discovery`), and recording and carrying out cascades (`cascade_records`, `cascades`).
 
 mod cascade_records;
 mod cascades;
 mod changes;
 mod delivery;
+mod feed_discovery;
 mod feed_lookups;
 mod keys;
 mod members;
@@ -37,6 +38,7 @@ use crate::{Contact, KeyInfo, Member, Result};
 
 pub(super) struct Access {
     changes: changes::Changes,
+    feed_discovery: feed_discovery::FeedDiscovery,
     feed_lookups: feed_lookups::FeedLookups,
     pending_cascades: cascades::PendingCascades,
     pub notices: notices::Notices,
@@ -49,6 +51,7 @@ impl Access {
     pub fn load(store: &Store) -> Self {
         Self {
             changes: Default::default(),
+            feed_discovery: feed_discovery::FeedDiscovery::load(store),
             feed_lookups: Default::default(),
             pending_cascades: cascades::PendingCascades::load(store),
             notices: Default::default(),
@@ -76,6 +79,7 @@ impl Access {
             self.changes.get_next_timeout(),
             self.notices.get_next_timeout(),
             self.deliveries.get_next_timeout(),
+            self.feed_discovery.get_next_timeout(),
             self.feed_lookups.get_next_timeout(),
             self.pending_cascades.get_next_timeout(),
         ]
@@ -100,6 +104,9 @@ impl Access {
             Vec::from_iter(posts.filter(|post| post.tangle() == tangle).cloned())
         })?;
         self.deliveries.handle_control_posts(context, tangle, &posts);
+        if tangle == context.identity.id {
+            self.feed_discovery.handle_identity_posts(context, &posts);
+        }
         match posts.first() {
             Some(post) if !post.kind().is_in_identity_log() => {
                 self.reviews.handle_control_posts(context, tangle, &posts)

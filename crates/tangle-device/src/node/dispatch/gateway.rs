@@ -54,6 +54,7 @@ impl DeviceNode {
         self.subscriptions.set_receive_only(now, self.access.recovery.withholds_uploads(&self.context));
         self.subscriptions.flush(&mut self.context, now, io, connection.zip(self.gateway.get_salt()), &mut self.outbox);
         self.outbox.flush(&mut self.context, now, io, receipt_connection);
+        self.flush_feed_discovery(now, io);
         self.access.deliveries.flush(
             &mut self.context,
             now,
@@ -113,6 +114,9 @@ impl DeviceNode {
             Ok(Frame::Control(message)) => match gateway.handle_message(context, now, io, message) {
                 None => {}
                 Some(ControlMessage::Homes(homes)) => self.access.deliveries.handle_homes(homes),
+                Some(ControlMessage::AdminFeeds { feeds, relay_count }) => {
+                    self.handle_admin_feeds(now, &feeds, relay_count)
+                }
                 Some(ControlMessage::ReceiptsOutdated) => {
                     self.audit.restart();
                     self.invites.handle_home_loss();

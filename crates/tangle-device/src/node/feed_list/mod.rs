@@ -28,6 +28,8 @@ use crate::limits::READ_RETRY_INTERVAL;
 
 /// The changes that are not in the feed list yet. Release 0.1 stored a `bool`, which encodes like the first two actions.
 const PENDING_FOLLOWS: Table<Action> = Table::new("follow/1/");
+/// The feeds in which the relays have seen the person act as an admin, and that no entry named then.
+const UNLISTED_FEEDS: Table<()> = Table::new("unlisted-feed/1/");
 /// The followed feeds in which a new ID is looked up, to refuse an identity's or a post's without a connection.
 const MAX_SEARCHED_FEEDS: usize = 64;
 
@@ -69,11 +71,22 @@ impl FeedList {
         let changes = PENDING_FOLLOWS.list(store).into_iter();
         let changes =
             changes.map(|(feed, action)| (TangleId::from_bytes(feed), LocalChange { action, position: None }));
-        Self { local_changes: changes.collect(), intents: Intents::load(store), ..Self::default() }
+        let unfollowed = BTreeSet::from_iter(UNLISTED_FEEDS.list(store).into_iter().map(|(feed, ())| feed.into()));
+        let (changed_tangles, intents) = (unfollowed.clone(), Intents::load(store));
+        Self { local_changes: changes.collect(), unfollowed, changed_tangles, intents, ..Self::default() }
     }
 
     pub fn is_followed(&self, feed: &TangleId) -> bool {
         self.followed.contains(feed)
+    }
+
+    /// Treats `feed` as unfollowed on this device, unless it is known. A relay names it, so their number has a limit.
+    pub fn add_unlisted_feed(&mut self, context: &mut Context, feed: TangleId) {
+        let is_known = self.is_followed(&feed) || self.unfollowed.contains(&feed) || self.is_list(&feed);
+        if !is_known && feed != context.identity.id && self.unfollowed.len() < crate::limits::MAX_FOLLOWED_FEEDS {
+            UNLISTED_FEEDS.put(context.get_store_mut(), &feed.0, &());
+            self.update_feed(context, feed);
+        }
     }
 
     /// Tells whether a committed entry says that the person has left `feed`.

@@ -106,6 +106,7 @@ impl Gateway {
             start_time: now.monotonic,
             hello_time: now.monotonic,
             key_status: None,
+            features: Default::default(),
             refusal: None,
             wait: Wait::None,
             is_background: false,

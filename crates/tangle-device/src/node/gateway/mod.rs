@@ -16,7 +16,7 @@ use std::time::Duration;
 use rand::Rng;
 use tangle_core::{NetworkTicket, PublicKey, SignedRoster};
 use tangle_sync::{
-    ConnectionId, ControlMessage, DisconnectReason, Io, KeyStatus, Refusal, RefusalCode, Salt, Time,
+    ConnectionId, ControlMessage, DisconnectReason, Features, Io, KeyStatus, Refusal, RefusalCode, Salt, Time,
     send_control_message,
 };
 
@@ -101,6 +101,7 @@ struct Session {
     hello_time: Duration,
     /// From the latest `Welcome`.
     key_status: Option<KeyStatus>,
+    features: Features,
     /// The last control message, if it was a refusal.
     refusal: Option<Refusal>,
     wait: Wait,
@@ -137,6 +138,11 @@ impl Gateway {
     /// Returns what the latest `Welcome` of a trusted relay said of the device's key.
     pub fn get_key_status(&self) -> Option<KeyStatus> {
         self.get_trusted_session()?.key_status
+    }
+
+    /// Returns the features in the trusted gateway's `Welcome`.
+    pub fn get_features(&self) -> Features {
+        self.get_trusted_session().map_or(Features::NONE, |session| session.features)
     }
 
     pub fn is_connected(&self) -> bool {
@@ -297,7 +303,8 @@ impl Gateway {
         session.refusal = None;
         match message {
             ControlMessage::Homes(homes) if homes.is_empty() => session.handle_probe_answer(now, io),
-            ControlMessage::Welcome { status, features: _ } => {
+            ControlMessage::Welcome { status, features } => {
+                session.features = features;
                 if session.key_status.replace(status).is_none() {
                     tracing::info!(address = session.address, ?status, "connected to a relay");
                     let round_trip = now.monotonic.saturating_sub(session.hello_time);

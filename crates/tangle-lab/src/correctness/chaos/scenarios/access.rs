@@ -169,6 +169,41 @@ pub fn run_raced_deletion(scenario: &mut Scenario) -> Result<()> {
     read_final_states(&mut [&mut phone, &mut member])
 }
 
+/// A stolen laptop adds an accomplice while the phone runs its cascade offline. The phone is then killed, and so is a relay.
+pub fn run_cascade(scenario: &mut Scenario) -> Result<()> {
+    let mut phone = scenario.start_person("phone")?;
+    let feed = scenario.create_feed(&mut phone)?;
+    let mut member = scenario.add_writer(&mut phone, &feed, "member", true)?;
+    let mut laptop = scenario.link_device("laptop", &phone, "standard")?;
+    phone.restart_with(&["--offline"])?;
+    let key = laptop.device.account.key.clone();
+    phone.client.record_instant(Operation::KeyRevocationRequest { key: key.clone() });
+    phone.device.api.call::<serde_json::Value>(
+        "DELETE",
+        &format!("/v1/devices/{key}?cascade=true"),
+        serde_json::Value::Null,
+    )?;
+    let mut accomplice = scenario.add_writer(&mut laptop, &feed, "accomplice", false)?;
+    scenario.wait_until_replicated(&[&laptop])?;
+
+    let relay = scenario.rng.random_range(0..RELAY_COUNT);
+    scenario.kill_relays([relay]);
+    phone.restart_with(&[])?;
+    std::thread::sleep(scenario.rng.random_range(Duration::ZERO..Duration::from_millis(200)));
+    phone.restart_with(&[])?;
+    scenario.fleet.network.relays[relay].start()?;
+    std::thread::sleep(CONVERGENCE_LIMIT);
+    phone.client.record_instant(Operation::KeyRevoked { key });
+    // No call returns the ID of a removal that the device signs by itself.
+    let identity = accomplice.get_identity().to_owned();
+    phone.client.record_instant(Operation::MemberRemoved { feed: feed.clone(), identity, id: String::new() });
+    scenario.publish_saved(&mut phone, &feed)?;
+    scenario.observe_convergence(&mut [&mut member, &mut phone, &mut accomplice, &mut laptop])?;
+    scenario.publish_saved(&mut member, &feed)?;
+    std::thread::sleep(LEAK_OBSERVATION_TIME);
+    read_final_states(&mut [&mut phone, &mut member, &mut accomplice, &mut laptop])
+}
+
 /// The relays refuse the owner's posts at a storage quota, and the owner then removes a member.
 pub fn run_quota(scenario: &mut Scenario) -> Result<()> {
     let mut owner = scenario.start_person("owner")?;

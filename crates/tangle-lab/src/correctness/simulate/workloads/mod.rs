@@ -3,6 +3,7 @@
 
 mod absent_relays;
 mod app_keys;
+mod cascades;
 mod changes;
 mod clocks;
 mod degradation;
@@ -46,6 +47,7 @@ const WORKLOADS: &[&Workload] = &[
     &restores::WORKLOAD,
     &absent_relays::WORKLOAD,
     &app_keys::WORKLOAD,
+    &cascades::WORKLOAD,
     &changes::WORKLOAD,
     &clocks::WORKLOAD,
     &degradation::NARROW_LINKS,
@@ -120,6 +122,7 @@ impl Workload {
 /// What the workloads' checks remember.
 #[derive(Default)]
 pub struct WorkloadState {
+    cascades: cascades::State,
     changes: changes::State,
     clocks: clocks::State,
     device_damage: device_damage::State,
