@@ -20,6 +20,8 @@ use crate::{Contact, Error, JoinRefusal, Result};
 
 /// The interval at which the request is repeated and the inviter's addresses are tried again.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// How long the inviter may still accept a ticket that has expired by a relay's time. The inviter's time decides.
+const EXPIRED_TICKET_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What a new device gets from the device that adds its key.
 #[derive(Clone, Debug)]
@@ -44,6 +46,8 @@ pub(in crate::node) struct PairingRequest {
     retry_time: Option<Duration>,
     /// Checked at each retry.
     deadline: Duration,
+    /// Whether a relay's time is past the ticket's expiry, which then explains a timeout.
+    is_expired: bool,
     result: Option<Result<PairingGrant>>,
 }
 
@@ -68,6 +72,7 @@ impl PairingRequest {
             direct_error: None,
             retry_time: Some(now.monotonic),
             deadline: now.monotonic + SETUP_TIMEOUT,
+            is_expired: false,
             result: None,
         })
     }
@@ -78,6 +83,9 @@ impl PairingRequest {
     }
 
     fn create_timeout_error(&self) -> Error {
+        if self.is_expired {
+            return JoinRefusal::Expired.into();
+        }
         let relay_error = self.dialer.last_error.as_ref().filter(|_| self.relay.is_none());
         let causes = [
             self.direct_error.as_ref().map(|error| format!("; directly: {error}")),
@@ -146,7 +154,11 @@ impl Node for PairingRequest {
                     Ok(Frame::Control(ControlMessage::MailboxMessage { message, .. })) => self.read_reply(&message),
                     Ok(Frame::Control(ControlMessage::Clock(bounds))) => {
                         let now_ms = NetworkTime { bounds, measurement_time: now.monotonic }.get_time_ms(now);
-                        (now_ms >= self.ticket.rendezvous.expires_ms).then(|| Err(JoinRefusal::Expired.into()))
+                        if now_ms >= self.ticket.rendezvous.expires_ms {
+                            self.is_expired = true;
+                            self.deadline = self.deadline.min(now.monotonic + EXPIRED_TICKET_TIMEOUT);
+                        }
+                        None
                     }
                     _ => None,
                 };

@@ -50,3 +50,13 @@ fn a_new_device_whose_clock_is_ahead_is_paired() {
     let laptop = pair_device(&mut world, owner, MONTH_MS);
     world.wait_until(laptop, |node| node.is_feed_followed(&feed));
 }
+
+#[test]
+fn a_device_is_paired_although_the_relays_time_is_ahead_of_the_inviters() {
+    let (mut world, owner, _) = start_feed();
+    world.set_online(owner, false);
+    world.relays.clone().into_iter().for_each(|relay| world.network.set_clock_offset(relay, MONTH_MS));
+    world.network.run_for(TIMEOUT);
+    world.network.set_disk_delay(owner, Duration::from_millis(100));
+    pair_device(&mut world, owner, 0);
+}
