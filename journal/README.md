@@ -16,6 +16,8 @@ code of its time; [docs/](../docs) describes the present. [bugs/](bugs) has one 
 - [Long runs of linked identity posts](linked-identity-posts.md)
 - [Admitting the past of a live writer's post](live-writer-admission.md)
 - [Invites as state of the feed](shared-invites.md)
+- [Keeping an invite's limit in a partition](invite-reservations.md)
+- [Joins and leaves as replicated intents](join-intents.md)
 - [The time by majority](clock-majority.md)
 - [Post format 2: a first page without the whole history](post-format-2.md)
 

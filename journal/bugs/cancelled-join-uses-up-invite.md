@@ -17,11 +17,11 @@ new one. A cancellation that comes after the grant, or that an admin's device of
 `tests/cases/joins/cancelled_join_uses_up_invite.py`. The two tests of a cancelled request that is granted now cancel offline, so that the grant
 still comes first. Their assertions are unchanged.
 
-## Narrowed: late_grant_outlasts_cancelled_join
+## late_grant_outlasts_cancelled_join
 
 A device gave up such a grant only until the invite expired, and an admin can upload it later. It now goes on syncing a left feed of which it has no
 posts, as for a newcomer to a members-only feed. That costs one idle channel for each such feed, until it is followed again.
 `a_newcomer_who_left_gives_up_a_grant_that_arrives_after_the_expiry` is the former expected failure.
 
-A public feed, or a former member's, would stay on the disk for ever in that way. For those the role still stays, and the Rust test with this
-bug's name is an expected failure.
+A public feed, or a former member's, would stay on the disk for ever in that way. For those the device watches the request's reply mailbox, where
+the admin [reports a late grant](../join-intents.md). `a_person_who_left_a_public_feed_deletes_it_and_gives_up_a_grant_that_arrives_after_the_expiry` checks that.

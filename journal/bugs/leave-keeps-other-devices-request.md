@@ -11,9 +11,8 @@ that fix.
 
 **Test.** `leaving_gives_up_the_grant_for_a_stopped_devices_earlier_request`, which failed before the fix.
 
-## Still open: cancelled_requests_remove_rejoined_member
+## cancelled_requests_remove_rejoined_member
 
-A grant does not name its request. Until the expiry, a device with such a record also gives up the grant for a later request whose follow it
-lacks. The Rust test of this name is an expected failure.
-
-A related gap is [standard_device_keeps_late_grant](standard-device-keeps-late-grant.md).
+That fix also gave up the grant for a later request whose follow the device lacked. A grant now names its request, and a leave
+[the requests that it has seen](../join-intents.md), which replaces the fix. `cancelled_requests_keep_the_role_from_a_request_that_the_leave_did_not_observe`
+is the former expected failure.

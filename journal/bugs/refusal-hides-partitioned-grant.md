@@ -1,12 +1,11 @@
-# refusal_hides_partitioned_grant (open)
+# refusal_hides_partitioned_grant
 
 **Found by** a model that tested the fixes of revocations and joins.
 
-**Symptom.** One side of a partition grants a request, and the other refuses it as used up. The admins list the member, but its join stays refused.
+**Symptom.** One side of a partition granted a request, and the other refused it. The admins listed the member, but its join stayed refused.
 
-**Cause**, by reading. A refusal unfollows the feed, so the device never receives the grant.
+**Cause.** A refusal unfollowed the feed, so the device never received the grant.
 
-**Left to try.** Syncing such a feed until the invite's expiry, as after a cancellation. No fix was attempted.
+**Fix.** A refusal does not unfollow, and [a grant outranks it](../join-intents.md).
 
-**Test.** `tests/cases/joins/refusal_hides_partitioned_grant.py`, an expected failure. The bug also failed the setup of
-`exceeded_invite_refuses_rejoin` in 1 of 16 runs, so that setup now waits until the newcomer has its grant.
+**Test.** `tests/cases/joins/refusal_hides_partitioned_grant.py`. Its refusal now comes from a withdrawal, since no partition exceeds an invite any more.

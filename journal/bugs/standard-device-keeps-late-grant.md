@@ -1,15 +1,12 @@
-# standard_device_keeps_late_grant (open)
+# standard_device_keeps_late_grant
 
 **Found by** a model that read the code of cancelled joins.
 
-**Symptom.** A `standard` device leaves with a pending request, which an admin then grants. The person keeps the role. The device also repeated the
-refused removal in each flush, and never deleted the feed.
+**Symptom.** A `standard` device left with a pending request, which an admin then granted. The person kept the role.
 
-**Cause.** Post format 1 requires a `manage` key to give up a role, and its verdicts cannot change.
+**Cause.** Post format 1 requires a `manage` key to give up a role, and only the leaving device knew of the request.
 
-**Partial fix.** The device logs the role once, and ends its check.
+**Fix.** The cancellation is [a record of the feed list](../join-intents.md), on which any `manage` device acts.
 
-**Not tried.** A `manage` device could sign the removal, but the feed list does not record a cancelled request, so that needs a new record.
-
-**Tests.** The Rust test of this name is an expected failure.
-`a_standard_device_stops_checking_a_left_feed_whose_role_it_cannot_give_up` failed before the partial fix.
+**Tests.** `a_manage_device_gives_up_the_grant_for_a_request_that_a_standard_device_cancelled`, the former expected failure, and
+`a_standard_device_that_lacks_the_feed_cannot_end_a_role_by_leaving`.

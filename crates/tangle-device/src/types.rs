@@ -236,7 +236,7 @@ pub struct FeedInvite<Ticket = String> {
     pub role: Role,
     pub expires_ms: u64,
     pub max_use_count: u32,
-    /// The people that it has admitted. Admins who cannot reach each other can together exceed `max_use_count`.
+    /// The people that it has admitted. Only admins' devices of earlier releases can exceed `max_use_count`.
     pub use_count: u32,
     pub is_withdrawn: bool,
     pub state: InviteState,

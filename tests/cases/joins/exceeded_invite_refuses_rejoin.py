@@ -1,15 +1,19 @@
+# Requires: TANGLE_PREVIOUS_BINARY
 """The only member of a single-use invite cannot use it again after leaving.
 
-Steps: two admins who cannot reach each other each admit a newcomer. The owner removes the first during the partition, so
-the second keeps the role after it. Later, with everything connected, the second leaves and uses the invite again.
+Steps: under 90e0eba8, two admins who cannot reach each other each admit a newcomer. The owner removes the first during the partition, so
+the second keeps the role after it. Later, with everything upgraded and connected,
+the second leaves and uses the invite again.
 Expected: the second newcomer has the role again, since someone who left may reuse an invite.
 With the bug: they are refused with `invite_used_up`.
 --control gives the invite two uses.
 """
 
+import os
 import sys
 import time
 
+import harness
 from harness import ApiError, Device, Network, require, run_command, wait_for_convergence, wait_until
 
 
@@ -21,6 +25,9 @@ def join_feed(newcomer: Device, answerer: Device, feed: str, ticket: str) -> Non
     newcomer.call("POST", "/joins", {"ticket": ticket})
     wait_until(lambda: newcomer.identity in list_member_identities(answerer, feed), "setup: the grant", 60)
 
+
+find_new_binary = harness.find_binary
+harness.find_binary = lambda name: os.environ["TANGLE_PREVIOUS_BINARY"]
 
 with Network(3) as network:
     owner, admin, *newcomers = (network.create_person(name) for name in ("Owner", "Admin", "First", "Second"))
@@ -43,7 +50,9 @@ with Network(3) as network:
             wait_until(lambda: newcomer.identity not in list_member_identities(owner, feed), "setup: the removal", 60)
     # refusal_hides_partitioned_grant covers a partition that ends before the newcomer has its grant.
     wait_until(lambda: newcomer.get_feed(feed)["role"], "setup: the newcomer has its grant", 60)
-    for node in [network.relays[0], owner]:
+    harness.find_binary = find_new_binary
+    for node in [*network.relays, owner, admin, newcomer]:
+        node.kill()
         node.start()
     wait_until(lambda: newcomer.identity in list_member_identities(owner, feed), "setup: the partition ends", 60)
     wait_until(

@@ -1,8 +1,7 @@
-# Expected failure: a single-use invite admitted 2
 """Two admins who cannot reach each other both admit the last use of an invite.
 
-Steps: the owner issues a single-use invite, which a second admin receives. With only relay 0 running, the owner admits one
-newcomer. With only the other relays running, another newcomer asks the admin. Then everything runs.
+Steps: the owner issues a single-use invite, which a second admin receives. With only relay 0 running, one newcomer asks
+the owner. With only the other relays running, another newcomer asks the admin. Then everything runs.
 Expected: one newcomer has been admitted. With the bug both are, and the second is removed only after the partition.
 --control keeps all relays running.
 """

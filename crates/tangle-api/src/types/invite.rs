@@ -32,7 +32,7 @@ pub struct Invite {
     /// The identity of the admin who issued it.
     pub issuer: String,
     pub role: Role,
-    /// The people that it has admitted. Admins who cannot reach each other can together exceed `max_use_count`.
+    /// The people that it has admitted. Only admins' devices of earlier releases can exceed `max_use_count`.
     pub use_count: u32,
     pub max_use_count: u32,
     /// Unix milliseconds.

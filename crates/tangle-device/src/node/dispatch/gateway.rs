@@ -147,6 +147,7 @@ impl DeviceNode {
         if !self.outbox.is_awaited(receipt)
             && !self.audit.is_awaited(receipt)
             && !self.access.deliveries.is_awaited(receipt)
+            && !self.invites.get_confirmations_mut().is_awaited(receipt)
         {
             return;
         }
@@ -154,6 +155,7 @@ impl DeviceNode {
             return tracing::warn!(relay = %receipt.relay_key, "ignoring a receipt that no relay of the roster signed");
         };
         self.audit.handle_receipt(receipt);
+        self.invites.get_confirmations_mut().handle_receipt(receipt);
         self.access.deliveries.handle_receipt(receipt);
         if let Some(tangle) = self.outbox.find_receipted_tangle(receipt).filter(|_| self.has_room_for_steps()) {
             let receipt = receipt.clone();

@@ -160,7 +160,9 @@ impl DeviceNode {
             self.update_subscription(tangle);
         }
         self.access.notices.skip_left_feeds(&self.context, &self.feed_list);
-        while let Some(tangle) = self.access.poll_changed_tangle().or_else(|| self.invites.joins.poll_changed_feed()) {
+        while let Some(tangle) =
+            self.access.poll_changed_tangle().or_else(|| self.invites.joins.leaves.poll_changed_feed())
+        {
             self.update_subscription(tangle);
         }
         while let Some(tangle) = self.outbox.poll_changed_tangle() {
@@ -180,7 +182,7 @@ impl DeviceNode {
         let has_unsaved_posts = self.outbox.has_unsaved_posts(&tangle);
         let is_followed = self.is_tangle_followed(&tangle);
         let is_left = self.feed_list.is_left(&tangle) && self.get_store().contains_tangle(&tangle);
-        let goal = if is_left && !self.invites.joins.needs_feed(&tangle) {
+        let goal = if is_left && !self.invites.joins.leaves.needs_feed(&tangle) {
             Some(Goal::Delete)
         } else {
             self.outbox.has_own_posts(&tangle).then_some(Goal::KeepOwnPostsSaved)
@@ -192,7 +194,7 @@ impl DeviceNode {
             let is_needed = has_unsaved_posts
                 || self.audit.is_uploading(&tangle)
                 || self.access.needs_tangle(&tangle)
-                || self.invites.joins.needs_feed(&tangle)
+                || self.invites.joins.leaves.needs_feed(&tangle)
                 || self.invites.lookups.contains(&tangle);
             is_needed
                 .then_some(Purpose::Temporary)
@@ -270,7 +272,7 @@ impl DeviceNode {
         }
     }
 
-    /// Returns whether the lookup of an identity log started or ended.
+    /// Returns whether a subscription has started, ended or needs a new channel.
     fn flush_invites(&mut self, now: Time, io: &mut dyn Io) -> bool {
         let Self { context, gateway, subscriptions, peers, outbox, invites, feed_list, .. } = self;
         invites.flush(context, now, io, &Connectivity { gateway, subscriptions, peers, outbox }, feed_list);
@@ -280,7 +282,9 @@ impl DeviceNode {
             self.call_peers(now, io, Peers::flush);
         }
         lookups.iter().for_each(|&identity| self.update_subscription(identity));
-        !lookups.is_empty()
+        let feeds = std::mem::take(&mut self.invites.get_confirmations_mut().feeds_to_reopen);
+        feeds.iter().for_each(|&feed| self.subscriptions.reopen_channel(feed));
+        !lookups.is_empty() || !feeds.is_empty()
     }
 
     pub(in crate::node) fn handle_mailbox_message(

@@ -159,7 +159,7 @@ impl DeviceNode {
         if self.is_tangle_followed(&tangle) {
             self.access.notices.handle_control_posts(&mut self.context, now, tangle)?;
         }
-        self.invites.handle_control_posts(&self.context, tangle);
+        self.invites.handle_control_posts(tangle);
         self.continue_cascades(now, tangle, range, is_partial_download)
     }
 }

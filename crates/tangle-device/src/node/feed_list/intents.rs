@@ -8,8 +8,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tangle_core::{PublicKey, TangleId};
 use tangle_store::Store;
+use tangle_sync::Time;
 
 use crate::limits::MAX_JOIN_INTENTS_PER_KEY;
+use crate::node::Context;
 use crate::node::invite::Request;
 use crate::node::values::{Table, encode_record};
 
@@ -105,7 +107,7 @@ impl Intents {
     }
 
     /// Applies a record of this device, and keeps it until [`Self::remove_unposted_record`].
-    pub(super) fn add_own_record(&mut self, store: &mut Store, key: PublicKey, feed: TangleId, record: Record) {
+    fn add_own_record(&mut self, store: &mut Store, key: PublicKey, feed: TangleId, record: Record) {
         let unposted = (feed, record.clone());
         let hash = blake3::hash(&encode_record(&unposted)).into();
         UNPOSTED_RECORDS.put(store, &hash, &unposted);
@@ -118,14 +120,14 @@ impl Intents {
     }
 
     /// Lists the hash, the feed and the body of each unposted record.
-    pub(super) fn list_unposted_records(&self) -> Vec<([u8; 32], TangleId, Bytes)> {
+    fn list_unposted_records(&self) -> Vec<([u8; 32], TangleId, Bytes)> {
         let records = self.unposted_records.iter();
         records
             .map(|(hash, (feed, record))| (*hash, *feed, encode_record(&(RECORD_TAG, feed, record)).into()))
             .collect()
     }
 
-    pub(super) fn remove_unposted_record(&mut self, store: &mut Store, hash: &[u8; 32]) {
+    fn remove_unposted_record(&mut self, store: &mut Store, hash: &[u8; 32]) {
         self.unposted_records.remove(hash);
         UNPOSTED_RECORDS.delete(store, hash);
     }
@@ -187,6 +189,30 @@ impl Intents {
             INTENTS.delete(store, &id);
             self.counts_by_signer.entry(intent.signer).and_modify(|count| *count -= 1);
             self.changed_feeds.insert(feed);
+        }
+    }
+}
+
+impl super::FeedList {
+    /// Applies `record` at once, and posts it after the entry for `feed`.
+    pub(in crate::node) fn add_record(&mut self, context: &mut Context, now: Time, feed: TangleId, record: Record) {
+        self.store_record(context, feed, record);
+        self.post_records(context, now);
+    }
+
+    /// Like [`add_record`](Self::add_record), but leaves the posting to the flush after the next refresh.
+    pub(in crate::node) fn store_record(&mut self, context: &mut Context, feed: TangleId, record: Record) {
+        let key = context.key;
+        self.intents.add_own_record(context.get_store_mut(), key, feed, record);
+        context.record_change();
+    }
+
+    pub(super) fn post_records(&mut self, context: &mut Context, now: Time) {
+        for (hash, feed, body) in self.intents.list_unposted_records() {
+            let is_entry_posted = self.local_changes.get(&feed).is_none_or(|change| change.position.is_some());
+            if is_entry_posted && self.try_post_body(context, now, feed, body).is_some() {
+                self.intents.remove_unposted_record(context.get_store_mut(), &hash);
+            }
         }
     }
 }

@@ -232,28 +232,6 @@ impl FeedList {
         }
     }
 
-    /// Applies `record` at once, and posts it after the entry for `feed`.
-    pub(in crate::node) fn add_record(&mut self, context: &mut Context, now: Time, feed: TangleId, record: Record) {
-        self.store_record(context, feed, record);
-        self.post_records(context, now);
-    }
-
-    /// Like [`add_record`](Self::add_record), but leaves the posting to the flush after the next refresh.
-    pub(in crate::node) fn store_record(&mut self, context: &mut Context, feed: TangleId, record: Record) {
-        let key = context.key;
-        self.intents.add_own_record(context.get_store_mut(), key, feed, record);
-        context.record_change();
-    }
-
-    fn post_records(&mut self, context: &mut Context, now: Time) {
-        for (hash, feed, body) in self.intents.list_unposted_records() {
-            let is_entry_posted = self.local_changes.get(&feed).is_none_or(|change| change.position.is_some());
-            if is_entry_posted && self.try_post_body(context, now, feed, body).is_some() {
-                self.intents.remove_unposted_record(context.get_store_mut(), &hash);
-            }
-        }
-    }
-
     fn read_identity(&mut self, context: &Context, changed_feeds: &mut Vec<TangleId>) {
         let identity = &context.identity;
         let own_key = identity.log.list_keys(&identity.id).into_iter().find(|info| info.key == context.key);

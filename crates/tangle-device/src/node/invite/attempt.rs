@@ -12,6 +12,7 @@ use super::mailbox::RepeatTimer;
 use super::message::{Answer, JoinRequest, NoticeSecret};
 use super::plan::{AttemptFacts, Request, RequestFacts};
 use super::policy::list_departures;
+use super::probes::{create_probe, is_admins_reply};
 use super::ticket::FeedTicket;
 use crate::node::Context;
 use crate::node::values::Table;
@@ -54,6 +55,8 @@ pub(super) struct Attempt {
     notice_key: SecretKey,
     start_time: Option<Duration>,
     pub repeat_timer: RepeatTimer,
+    /// From when a probe accompanies the request.
+    probe_time: Option<Duration>,
     /// The connections that have got the request in this interval.
     informed_connections: BTreeSet<ConnectionId>,
     departures: BTreeSet<PostId>,
@@ -81,6 +84,7 @@ impl Attempt {
             join,
             start_time: None,
             repeat_timer: RepeatTimer::default(),
+            probe_time: None,
             informed_connections: BTreeSet::new(),
             departures: BTreeSet::new(),
             role_change_count: 0,
@@ -107,7 +111,7 @@ impl Attempt {
         let compute_tag = || NoticeSecret::from_ticket(ticket).compute_identity_tag(&context.identity.id);
         let is_notice = *mailbox != reply_key.public_key().0;
         match Answer::open_message(&ticket.answer_key, key, message) {
-            None => {}
+            None => self.is_unavailable |= !is_notice && is_admins_reply(&ticket.offer.feed, reply_key, message),
             Some(Answer::Refused { exempt, .. }) if exempt.contains(&compute_tag()) => {}
             Some(Answer::Refused { reason: JoinRefusal::UsedUp, .. }) if is_notice => self.has_used_up_notice = true,
             Some(Answer::Refused { reason: JoinRefusal::Unavailable, .. }) => self.is_unavailable = true,
@@ -157,13 +161,20 @@ impl Attempt {
     pub fn start_due_interval(&mut self, now: Time) -> bool {
         let is_due = self.repeat_timer.take_due(now);
         if is_due {
+            self.probe_time.get_or_insert(self.repeat_timer.due_time);
             self.informed_connections.clear();
         }
         is_due
     }
 
     /// Sends the request to the connections that lack it.
-    pub fn send_request(&mut self, context: &mut Context, io: &mut dyn Io, connectivity: &Connectivity) -> Result<()> {
+    pub fn send_request(
+        &mut self,
+        context: &mut Context,
+        now: Time,
+        io: &mut dyn Io,
+        connectivity: &Connectivity,
+    ) -> Result<()> {
         let (feed, identity) = (self.join.ticket.offer.feed, context.identity.id);
         let read = |graph: &Graph| (list_departures(graph, &identity), graph.list_role_changes(&identity).len());
         let (departures, role_change_count) = context.get_store_mut().read_graph(&feed, read)?;
@@ -191,9 +202,13 @@ impl Attempt {
             departures: self.departures.iter().copied().collect(),
             reply_key: reply_key.public_key(),
         };
-        if let Some(message) = request.seal_message(ticket, &context.secret_key) {
-            let message = ControlMessage::MailboxPut { mailbox: ticket.answer_key.0, message };
-            connections.into_iter().for_each(|connection| send_control_message(io, connection, &message));
+        let request = request.seal_message(ticket, &context.secret_key).map(|message| (ticket.answer_key.0, message));
+        // The first interval is longer than any standby delay.
+        let needs_probe = self.probe_time <= Some(now.monotonic) && self.answer.is_none() && !self.is_unavailable;
+        let probe = needs_probe.then(|| create_probe(ticket, reply_key.public_key()));
+        for (mailbox, message) in request.into_iter().chain(probe) {
+            let message = ControlMessage::MailboxPut { mailbox, message };
+            connections.iter().for_each(|connection| send_control_message(io, *connection, &message));
         }
         Ok(())
     }

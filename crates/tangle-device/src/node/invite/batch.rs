@@ -7,13 +7,14 @@ use tangle_sync::{ControlMessage, MailboxRemoval, Time};
 
 use super::answer::{Dependency, QueuedRequest};
 use super::body::{GrantCause, InviteBody, InviteId, compute_request_tag};
-use super::excess_uses::{ANSWERED_INVITES, count_competing_uses};
 use super::late_grants::LateGrants;
 use super::ledger::Ledger;
 use super::mailbox::{Mailboxes, Route};
 use super::message::{AdminKeys, Answer, JoinRequest};
 use super::policy::{is_excluded, list_departures};
 use super::record::InviteRecord;
+use super::reservations::{UseDecision, UseState, compute_person_tag};
+use super::waiting::WaitingRequest;
 use super::{Connectivity, is_admin_device};
 use crate::node::Context;
 use crate::{Contact, InviteState, JoinRefusal, Result};
@@ -36,7 +37,7 @@ pub(super) fn answer_batch(
     connectivity: &Connectivity,
     ledger: &mut Ledger,
     (mailboxes, late_grants): (&mut Mailboxes, &mut LateGrants),
-    id: InviteId,
+    (id, mut use_state): (InviteId, UseState),
     requests: &[QueuedRequest],
 ) -> Result<BTreeMap<usize, Dependency>> {
     let mut dependencies = BTreeMap::new();
@@ -53,7 +54,7 @@ pub(super) fn answer_batch(
         {
             // The request's own copy of the log may predate the revocation of its key.
             let lacks_role = |graph: &Graph| graph.get_role(&verified.identity) < Some(record.terms.role);
-            let is_looked_up = matches!(queued.dependency, Some(Dependency::IdentityLog(_)))
+            let is_looked_up = matches!(queued.dependency, Some(Dependency::IdentityLog(_) | Dependency::Use(_)))
                 || !connectivity.gateway.is_relay_expected();
             if !is_looked_up && context.get_store_mut().read_uncommitted_graph(&record.feed, lacks_role)? {
                 dependencies.insert(index, Dependency::IdentityLog(verified.identity));
@@ -67,8 +68,13 @@ pub(super) fn answer_batch(
                 dependencies.insert(index, Dependency::Departure(departure));
                 continue;
             }
-            let reply_key = verified.reply_key;
-            let answer = decide_request(context, now, record, verified, &mut admitted)?;
+            let (identity, reply_key) = (verified.identity, verified.reply_key);
+            let Some(answer) = decide_request(context, now, record, verified, &mut use_state, &mut admitted)? else {
+                let tag = compute_person_tag(&id, &identity);
+                let request = WaitingRequest { identity, tag, reply_key, refusal_time: None, is_refused: false };
+                dependencies.insert(index, Dependency::Use(request));
+                continue;
+            };
             answers.push((queued.route, reply_key, answer));
         }
         hashes.push(queued.hash);
@@ -86,7 +92,6 @@ pub(super) fn answer_batch(
         if connectivity.gateway.network.is_some() {
             late_grants.add_grant(context, record, ids[0], reply_keys);
         }
-        ANSWERED_INVITES.put(context.get_store_mut(), &id, &());
         // The grant is stored, so a parked read must not repeat the batch. Each later decision refreshes the record too.
         tangle_store::Store::try_step(context, |context| ledger.refresh_record(context, id).map(drop)).transpose()?;
     }
@@ -141,43 +146,41 @@ fn merge_identity_posts(
 }
 
 /// Adds the requester to `admitted`, the subjects of the next grant, if it needs and may have the role.
+/// Returns `None` if the request must wait for a use.
 fn decide_request(
     context: &mut Context,
     now: Time,
     record: &InviteRecord,
     verified: VerifiedRequest,
+    use_state: &mut UseState,
     admitted: &mut BTreeMap<IdentityId, (PublicKey, Vec<VerifiedPost>)>,
-) -> Result<Answer> {
+) -> Result<Option<Answer>> {
     let VerifiedRequest { departures: named_departures, identity, identity_posts, is_live_device, reply_key } =
         verified;
     let (role, is_excluded, departures) = context.get_store_mut().read_uncommitted_graph(&record.feed, |graph| {
         (graph.get_role(&identity), is_excluded(graph, record, &identity), list_departures(graph, &identity))
     })?;
-    // A use is a person, so one who returns takes none.
-    let new_use_count = admitted.keys().filter(|identity| !record.admitted.contains(identity)).count() as u32;
-    let other_use_count =
-        record.count_uses().saturating_add(new_use_count) - u32::from(record.admitted.contains(&identity));
-    let may_return = |graph: &Graph| {
-        count_competing_uses(graph, record, &identity, admitted.keys().copied()) < record.terms.max_use_count
-    };
-    let has_use = other_use_count < record.terms.max_use_count
-        || record.admitted.contains(&identity)
-            && context.get_store_mut().read_uncommitted_graph(&record.feed, may_return)?;
+    let (tag, has_use) = (compute_person_tag(&record.compute_id(), &identity), record.admitted.contains(&identity));
+    let decision = use_state.decide_use(&tag, has_use);
     let refusal = match record.state {
         _ if !is_live_device => JoinRefusal::KeyNotAllowed,
-        _ if role >= Some(record.terms.role) || admitted.contains_key(&identity) => return Ok(Answer::Accepted),
+        _ if role >= Some(record.terms.role) || admitted.contains_key(&identity) => return Ok(Some(Answer::Accepted)),
         InviteState::Withdrawn => JoinRefusal::Withdrawn,
         InviteState::IssuerRevoked => JoinRefusal::IssuerRevoked,
         _ if is_excluded => JoinRefusal::Removed,
-        _ if !has_use => JoinRefusal::UsedUp,
+        _ if decision == UseDecision::UsedUp => JoinRefusal::UsedUp,
         _ if context.clock.get_time_ms(now) >= record.terms.expires_ms => JoinRefusal::Expired,
         _ if !departures.iter().all(|post| named_departures.contains(post)) => {
-            return Ok(Answer::Outdated { departures });
+            return Ok(Some(Answer::Outdated { departures }));
         }
+        _ if decision != UseDecision::Admit => return Ok(None),
         _ => {
+            if !has_use {
+                use_state.add_use(&tag);
+            }
             admitted.insert(identity, (reply_key, identity_posts));
-            return Ok(Answer::Accepted);
+            return Ok(Some(Answer::Accepted));
         }
     };
-    Ok(refusal.into())
+    Ok(Some(refusal.into()))
 }

@@ -11,6 +11,10 @@ const ANNOUNCEMENT_TYPE: u8 = 16;
 const ENVELOPES_TYPE: u8 = 17;
 const WITHDRAWAL_TYPE: u8 = 18;
 const USE_TYPE: u8 = 19;
+const RESERVATION_TYPE: u8 = 20;
+const RELEASE_TYPE: u8 = 21;
+/// As many as fit the clear body of a release.
+pub(super) const TAGS_PER_POST: usize = 15;
 /// As many as fit a clear body.
 pub(super) const ENVELOPES_PER_POST: usize = 2;
 
@@ -20,6 +24,8 @@ pub(super) const MAX_REQUESTS_PER_GRANT: usize = 46;
 pub(super) type InviteId = [u8; 32];
 /// Distinguishes the requests that one person has made with one invite.
 pub(super) type RequestTag = [u8; 4];
+/// Names a person in an invite's reservations.
+pub(super) type PersonTag = [u8; 12];
 /// The start of a device's key.
 pub(super) type KeyPrefix = [u8; 8];
 
@@ -73,20 +79,27 @@ impl GrantCause {
 }
 
 pub(super) enum InviteBody {
-    /// In a `merge` post.
-    Announcement(Announcement),
+    /// In a `merge` post, with whether the issuing device holds the uses. Earlier releases lack and ignore that.
+    Announcement(Announcement, bool),
     /// In a `merge` post: the invite's admin keys, sealed to devices of admins.
     Envelopes(InviteId, Vec<(KeyPrefix, Bytes)>),
     /// In a `merge` post.
     Withdrawal(InviteId),
     /// In a `grant`, whose subjects used the invite.
     Use(GrantCause),
+    /// In a `merge` post: its signer may be about to admit these people.
+    Reservation(InviteId, Vec<PersonTag>),
+    /// In a `merge` post: its signer gives up these people of its reservation, or the hold of its announcement.
+    Release(InviteId, PostId, Vec<PersonTag>),
 }
 
 impl InviteBody {
     pub fn encode(&self) -> Bytes {
         let (body_type, data) = match self {
-            Self::Announcement(announcement) => (ANNOUNCEMENT_TYPE, encode_record(announcement)),
+            Self::Announcement(terms, false) => (ANNOUNCEMENT_TYPE, encode_record(terms)),
+            Self::Announcement(terms, true) => (ANNOUNCEMENT_TYPE, encode_record(&(terms, true))),
+            Self::Reservation(invite, tags) => (RESERVATION_TYPE, encode_record(&(invite, tags))),
+            Self::Release(invite, post, tags) => (RELEASE_TYPE, encode_record(&(invite, post, tags))),
             Self::Envelopes(invite, envelopes) => (ENVELOPES_TYPE, encode_record(&(invite, envelopes))),
             Self::Withdrawal(invite) => (WITHDRAWAL_TYPE, encode_record(invite)),
             Self::Use(cause) if cause.requests.is_empty() => (USE_TYPE, encode_record(&cause.invite)),
@@ -98,7 +111,10 @@ impl InviteBody {
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let ClearBody { body_type, data, .. } = ClearBody::decode(bytes)?;
         let result = match body_type {
-            ANNOUNCEMENT_TYPE => postcard::from_bytes(data).map(Self::Announcement),
+            ANNOUNCEMENT_TYPE => postcard::take_from_bytes(data)
+                .map(|(terms, remainder)| Self::Announcement(terms, remainder.first() == Some(&1))),
+            RESERVATION_TYPE => postcard::from_bytes(data).map(|(invite, tags)| Self::Reservation(invite, tags)),
+            RELEASE_TYPE => postcard::from_bytes(data).map(|(invite, post, tags)| Self::Release(invite, post, tags)),
             ENVELOPES_TYPE => postcard::from_bytes(data).map(|(invite, envelopes)| Self::Envelopes(invite, envelopes)),
             WITHDRAWAL_TYPE => postcard::from_bytes(data).map(Self::Withdrawal),
             USE_TYPE => GrantCause::decode(data).map(Self::Use),

@@ -3,56 +3,32 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use bytes::Bytes;
 use rand::Rng;
-use tangle_core::{KeyLevel, PublicKey, SecretKey, TangleId};
+use tangle_core::{KeyLevel, SecretKey, TangleId};
 use tangle_store::{BarrierId, Store};
-use tangle_sync::{ConnectionId, ControlMessage, Io, MailboxId, Time, send_control_message};
+use tangle_sync::{Io, MailboxId, Time};
 
 use super::Connectivity;
 use super::attempt::{Attempt, JOINS, Join};
 use super::facts::read_facts;
+use super::leaves::Leaves;
 use super::mailbox::RepeatTimer;
-use super::message::{Answer, seal_cancellation};
-use super::plan::{Plan, Request, SyncState, plan_feed};
+use super::plan::{Request, SyncState, plan_feed};
 use super::ticket::FeedTicket;
 use crate::error::log_failure;
 use crate::node::Context;
 use crate::node::feed_list::{FeedList, IntentId, IntentKind, Record};
-use crate::node::subscriptions::Subscriptions;
 use crate::{JoinRefusal, JoinState, JoinStatus, Result};
-
-/// The `manage` devices give up a role in turn, this far apart. A second departure could cancel a later grant.
-const DEPARTURE_STEP: Duration = Duration::from_secs(1);
-const MAX_DEPARTURE_RANK: usize = 4;
-
-/// What a feed's last plan left to do.
-#[derive(Default)]
-struct Tasks {
-    needs_sync: bool,
-    /// By leave: the mailbox and the message.
-    cancellations: BTreeMap<IntentId, (MailboxId, Bytes)>,
-    /// By reply mailbox: the leave, the answer key and the reply key.
-    watches: BTreeMap<MailboxId, (IntentId, PublicKey, SecretKey)>,
-    /// When it is this device's turn to give up the role.
-    departure_time: Option<Duration>,
-}
 
 #[derive(Default)]
 pub(in crate::node) struct Joins {
     attempts: BTreeMap<TangleId, Attempt>,
-    tasks: BTreeMap<TangleId, Tasks>,
+    pub leaves: Leaves,
     /// The feeds that the next flush plans.
     active_feeds: BTreeSet<TangleId>,
-    accepted_leaves: BTreeSet<IntentId>,
     /// The commit of the latest join or leave. A message from before it could outlive its record in a crash.
     barrier: Option<BarrierId>,
-    cancellation_timer: RepeatTimer,
-    /// The connections that have got the cancellations in this interval.
-    informed_connections: BTreeSet<ConnectionId>,
     next_timeout: Option<Duration>,
-    /// The feeds for which [`needs_feed`](Self::needs_feed) may have changed.
-    changed_feeds: BTreeSet<TangleId>,
     /// Whether the mailboxes to watch have changed.
     pub(super) has_changed: bool,
     /// The inviters' addresses that the node should connect to.
@@ -70,23 +46,6 @@ impl Joins {
         self.next_timeout
     }
 
-    /// Tells whether the device must sync `feed`, and keep it, although it may not be followed.
-    pub fn needs_feed(&self, feed: &TangleId) -> bool {
-        self.tasks.get(feed).is_some_and(|tasks| tasks.needs_sync)
-    }
-
-    /// Tells whether the device has yet to fetch an unfollowed feed, or to give up a role that it has found there.
-    pub(super) fn is_checking_feeds(&self, subscriptions: &Subscriptions) -> bool {
-        self.tasks.iter().any(|(feed, tasks)| {
-            tasks.departure_time.is_some()
-                || tasks.needs_sync && !subscriptions.is_synced(feed) && subscriptions.get_refusal(feed).is_none()
-        })
-    }
-
-    pub fn poll_changed_feed(&mut self) -> Option<TangleId> {
-        self.changed_feeds.pop_first()
-    }
-
     /// Plans `feed` in the next flush, after a change of its roles or of its entry in the feed list.
     pub(super) fn schedule_feed(&mut self, feed: TangleId) {
         self.active_feeds.insert(feed);
@@ -94,7 +53,7 @@ impl Joins {
 
     pub(super) fn repeat_requests(&mut self) {
         self.attempts.values_mut().for_each(|attempt| attempt.repeat_timer = RepeatTimer::default());
-        self.cancellation_timer = RepeatTimer::default();
+        self.leaves.repeat_cancellations();
     }
 
     pub(super) fn iterate_feeds(&self) -> impl Iterator<Item = &TangleId> {
@@ -115,9 +74,7 @@ impl Joins {
 
     pub(super) fn iterate_mailboxes(&self) -> impl Iterator<Item = MailboxId> {
         let pending = self.attempts.values().filter(|attempt| !attempt.has_ended());
-        pending
-            .flat_map(Attempt::list_mailboxes)
-            .chain(self.tasks.values().flat_map(|tasks| tasks.watches.keys().copied()))
+        pending.flat_map(Attempt::list_mailboxes).chain(self.leaves.iterate_mailboxes())
     }
 
     /// Follows the feed, and replaces this device's earlier join of it. The request of that one stays valid.
@@ -191,14 +148,7 @@ impl Joins {
     pub(super) fn handle_message(&mut self, context: &Context, mailbox: &MailboxId, message: &[u8]) {
         let pending = self.attempts.values_mut().filter(|attempt| !attempt.has_ended());
         pending.for_each(|attempt| attempt.handle_message(context, mailbox, message));
-        for (feed, tasks) in &self.tasks {
-            if let Some((leave, answer_key, reply_key)) = tasks.watches.get(mailbox)
-                && Answer::open_message(answer_key, reply_key, message) == Some(Answer::Accepted)
-            {
-                self.accepted_leaves.insert(*leave);
-                self.active_feeds.insert(*feed);
-            }
-        }
+        self.active_feeds.extend(self.leaves.handle_message(mailbox, message));
     }
 
     pub(super) fn flush(
@@ -212,14 +162,20 @@ impl Joins {
         self.next_timeout = None;
         self.active_feeds.append(&mut feed_list.intents.changed_feeds);
         for feed in std::mem::take(&mut self.active_feeds) {
-            // The flush after the load repeats a parked step.
-            let result =
-                Store::try_step(context, |context| self.advance_feed(context, now, io, connectivity, feed_list, feed));
-            if result.and_then(|result| log_failure("continue to join or leave a feed", result)) != Some(false) {
+            // Each part may sign posts, so each is a step. The flush after the load repeats a parked one.
+            let confirm = |context: &mut _| self.confirm_follow(context, now, connectivity, feed_list, feed);
+            let is_idle = try_action(context, confirm).is_some() && {
+                let has_tasks =
+                    try_action(context, |context| self.advance_feed(context, now, connectivity, feed_list, feed));
+                let repeat = |context: &mut _| self.repeat_request(context, now, io, connectivity, feed_list, feed);
+                has_tasks.and_then(|has_tasks| Some(try_action(context, repeat)? || has_tasks)) == Some(false)
+            };
+            if !is_idle {
                 self.active_feeds.insert(feed);
             }
         }
-        self.send_cancellations(context, now, io, connectivity);
+        let time = self.is_committed(context).then(|| self.leaves.send_cancellations(now, io, connectivity));
+        time.flatten().into_iter().for_each(|time| self.schedule_flush(time));
     }
 
     /// Returns whether the feed's plan may change without a call of [`schedule_feed`](Self::schedule_feed).
@@ -227,48 +183,40 @@ impl Joins {
         &mut self,
         context: &mut Context,
         now: Time,
-        io: &mut dyn Io,
         connectivity: &Connectivity,
         feed_list: &mut FeedList,
         feed: TangleId,
     ) -> Result<bool> {
-        self.confirm_follow(context, now, connectivity, feed_list, feed)?;
         let attempt = self.attempts.get_mut(&feed).filter(|attempt| !matches!(attempt.state, JoinState::Joined { .. }));
-        let facts = read_facts(context, now, connectivity, (feed_list, feed), attempt, &self.accepted_leaves)?;
+        let facts = read_facts(context, now, connectivity, (feed_list, feed), attempt, &self.leaves.accepted_leaves)?;
         let plan = plan_feed(&facts);
-        let mut departure_time = None;
-        if plan.gives_up_role {
-            let previous_time = self.tasks.get(&feed).and_then(|tasks| tasks.departure_time);
-            let time = previous_time.unwrap_or_else(|| now.monotonic + get_departure_delay(context, feed_list, feed));
-            if time <= now.monotonic {
-                let identity = context.identity.id;
-                context.sign_posts(now, feed, None, |composer, graph| composer.compose_removals(graph, &[identity]))?;
-            } else {
-                departure_time = Some(time);
-                self.schedule_flush(time);
-            }
+        let departure_time = plan.gives_up_role.then(|| self.leaves.get_departure_time(context, now, feed_list, feed));
+        let departure_time = departure_time.filter(|time| *time > now.monotonic);
+        if let Some(time) = departure_time {
+            self.schedule_flush(time);
+        } else if plan.gives_up_role {
+            let identity = context.identity.id;
+            context.sign_posts(now, feed, None, |composer, graph| composer.compose_removals(graph, &[identity]))?;
         }
         if !plan.requests_to_cancel.is_empty() {
             let observed_requests = list_requests(feed_list, feed, |id| plan.requests_to_cancel.contains(id));
             feed_list.add_record(context, now, feed, Record::Leave { observed_requests, nonce: None });
             self.handle_command(context, feed);
         }
-        self.set_tasks(context, feed_list, feed, &plan, departure_time);
+        self.has_changed |= self.leaves.set_tasks(context, feed_list, feed, &plan, departure_time);
         if !plan.closures.is_empty() && departure_time.is_none() {
             feed_list.add_record(context, now, feed, Record::Close(plan.closures));
         }
         if let Some(state) = plan.state {
             self.set_state(context, feed, state);
         }
-        let is_pending = self.repeat_request(context, now, io, connectivity, feed_list, feed)?;
         // A refused join reports a role once the feed is current.
         let has_unreliable_role = facts.sync < SyncState::Current
             && facts
                 .attempt
                 .is_some_and(|attempt| facts.grants.iter().any(|grant| grant.is_live && grant.role >= attempt.role))
             && feed_list.is_followed(&feed);
-        let has_tasks = self.tasks.get(&feed).is_some_and(|tasks| tasks.needs_sync || !tasks.cancellations.is_empty());
-        Ok(is_pending || has_unreliable_role || has_tasks)
+        Ok(has_unreliable_role || plan.needs_sync || departure_time.is_some() || !plan.cancellations_to_send.is_empty())
     }
 
     /// Follows the feed of a pending join again if an earlier unfollow, which the device lacked, has overridden that.
@@ -313,7 +261,7 @@ impl Joins {
         }
         // Another device of the person may have been admitted, and have left again.
         if is_committed && feed_list.lists.iter().all(|list| connectivity.is_caught_up(list)) {
-            attempt.send_request(context, io, connectivity)?;
+            attempt.send_request(context, now, io, connectivity)?;
         }
         let (repeat_time, expires_ms) = (attempt.repeat_timer.due_time, attempt.request.expires_ms);
         self.schedule_flush(repeat_time);
@@ -321,58 +269,6 @@ impl Joins {
             self.schedule_flush(now.monotonic + Duration::from_millis(remaining_ms));
         }
         Ok(true)
-    }
-
-    fn send_cancellations(&mut self, context: &Context, now: Time, io: &mut dyn Io, connectivity: &Connectivity) {
-        if self.tasks.values().all(|tasks| tasks.cancellations.is_empty()) || !self.is_committed(context) {
-            return;
-        }
-        if self.cancellation_timer.take_due(now) {
-            self.informed_connections.clear();
-        }
-        self.schedule_flush(self.cancellation_timer.due_time);
-        for connection in connectivity.iterate_connections().filter(|id| self.informed_connections.insert(*id)) {
-            for (mailbox, message) in self.tasks.values().flat_map(|tasks| tasks.cancellations.values()).cloned() {
-                send_control_message(io, connection, &ControlMessage::MailboxPut { mailbox, message });
-            }
-        }
-    }
-
-    fn set_tasks(
-        &mut self,
-        context: &mut Context,
-        feed_list: &FeedList,
-        feed: TangleId,
-        plan: &Plan,
-        departure_time: Option<Duration>,
-    ) {
-        let mut previous = self.tasks.remove(&feed).unwrap_or_default();
-        let mut tasks =
-            Tasks { needs_sync: plan.needs_sync || departure_time.is_some(), departure_time, ..Tasks::default() };
-        for (id, intent) in feed_list.intents.iterate_feed(feed) {
-            let IntentKind::Cancellation(Request { keys: Some((answer_key, reply_key)), .. }) = &intent.kind else {
-                continue;
-            };
-            if plan.cancellations_to_send.contains(&id) {
-                let cancellation = previous.cancellations.remove(&id).or_else(|| {
-                    let message = seal_cancellation(answer_key, reply_key)?;
-                    self.cancellation_timer = RepeatTimer::default();
-                    Some((answer_key.0, message))
-                });
-                tasks.cancellations.extend(cancellation.map(|cancellation| (id, cancellation)));
-            }
-            if plan.replies_to_watch.contains(&id) {
-                tasks.watches.insert(reply_key.public_key().0, (id, *answer_key, reply_key.clone()));
-            }
-        }
-        self.has_changed |= !tasks.watches.keys().eq(previous.watches.keys());
-        if tasks.needs_sync != previous.needs_sync {
-            self.changed_feeds.insert(feed);
-            context.record_change();
-        }
-        if tasks.needs_sync || !tasks.cancellations.is_empty() || !tasks.watches.is_empty() {
-            self.tasks.insert(feed, tasks);
-        }
     }
 
     fn set_state(&mut self, context: &mut Context, feed: TangleId, state: JoinState) {
@@ -404,6 +300,11 @@ impl Joins {
     }
 }
 
+/// Runs `action` as a step. Returns `None` if it was parked or has failed.
+fn try_action<T>(context: &mut Context, action: impl FnOnce(&mut Context) -> Result<T>) -> Option<T> {
+    log_failure("continue to join or leave a feed", Store::try_step(context, action)?)
+}
+
 /// Lists the person's open requests for `feed` whose IDs pass `is_selected`.
 fn list_requests(feed_list: &FeedList, feed: TangleId, is_selected: impl Fn(&IntentId) -> bool) -> Vec<Request> {
     let intents = feed_list.intents.iterate_feed(feed).filter(|(id, _)| is_selected(id));
@@ -412,17 +313,4 @@ fn list_requests(feed_list: &FeedList, feed: TangleId, is_selected: impl Fn(&Int
             |(_, intent)| if let IntentKind::Join(request) = &intent.kind { Some(request.clone()) } else { None },
         )
         .collect()
-}
-
-/// A device on which the person has left `feed` goes first, and the others follow in the order of their keys.
-fn get_departure_delay(context: &Context, feed_list: &FeedList, feed: TangleId) -> Duration {
-    let mut intents = feed_list.intents.iterate_feed(feed).map(|(_, intent)| intent);
-    if intents.any(|intent| intent.signer == context.key && !matches!(intent.kind, IntentKind::Join(_))) {
-        return Duration::ZERO;
-    }
-    let keys = context.identity.log.list_keys(&context.identity.id).into_iter();
-    let rank = keys
-        .filter(|info| info.level == KeyLevel::Manage && info.revoked_by.is_none() && info.key < context.key)
-        .count();
-    DEPARTURE_STEP * (1 + rank).min(MAX_DEPARTURE_RANK) as u32
 }

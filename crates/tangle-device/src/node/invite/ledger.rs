@@ -3,15 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use tangle_core::{Graph, KeyLevel, Kind, Role, TangleId};
+use tangle_core::{Graph, KeyLevel, Kind, PostId, PublicKey, Role, TangleId};
 use tangle_store::Store;
 use tangle_sync::{MailboxId, Time};
 
 use super::body::{InviteBody, InviteId};
-use super::excess_uses::ANSWERED_INVITES;
 use super::message::open_cancellation;
 use super::policy::is_author_revoked;
+use super::probes::derive_probe_key;
 use super::record::InviteRecord;
+use super::reservations::{Reservation, Reservations};
 use crate::error::log_failure;
 use crate::limits::{MAX_INVITE_USES, MAX_JOIN_CANCELLATIONS};
 use crate::node::Context;
@@ -19,6 +20,8 @@ use crate::node::values::Table;
 use crate::{InviteState, Result};
 
 const RECORDS: Table<InviteRecord> = Table::new("feed-invite/1/");
+/// By invite. The records of earlier releases have no entry.
+const RESERVATIONS: Table<Reservations> = Table::new("invite-reservations/1/");
 /// By feed: the first entry that may be an invite's post and has not been applied.
 const UNREAD_INDEXES: Table<u32> = Table::new("feed-invite-unread/1/");
 const MAX_UNOPENED_ENVELOPES: usize = 64;
@@ -45,7 +48,7 @@ fn iterate_admin_merges(graph: &Graph, range: Range<u32>) -> impl Iterator<Item 
 }
 
 impl Ledger {
-    pub fn load(store: &Store) -> Self {
+    pub fn load(store: &mut Store) -> Self {
         let unread_indexes = UNREAD_INDEXES.list(store).into_iter();
         let mut ledger = Self {
             records: RECORDS.list(store).into_iter().collect(),
@@ -56,7 +59,19 @@ impl Ledger {
             key_generation: None,
             has_changed: true,
         };
-        Vec::from_iter(ledger.records.keys().copied()).into_iter().for_each(|id| ledger.index_record(id));
+        for (id, mut record) in std::mem::take(&mut ledger.records) {
+            record.reservations = RESERVATIONS.get(store, &id).unwrap_or_else(|| {
+                // An earlier release has skipped the holds and the reservations. Without relays nothing can be reserved.
+                ledger.mark_unread(store, record.feed, 0);
+                let lacks_relays =
+                    record.ticket.as_ref().is_some_and(|ticket| ticket.offer.rendezvous.network.is_none());
+                let reservations = Reservations { has_hold: lacks_relays, ..Reservations::default() };
+                RESERVATIONS.put(store, &id, &reservations);
+                reservations
+            });
+            ledger.records.insert(id, record);
+            ledger.index_record(id);
+        }
         ledger
     }
 
@@ -124,7 +139,7 @@ impl Ledger {
     pub fn delete_records(&mut self, store: &mut Store, is_obsolete: impl Fn(&InviteRecord) -> bool) {
         for (id, record) in self.records.extract_if(.., |_, record| is_obsolete(record)) {
             RECORDS.delete(store, &id);
-            ANSWERED_INVITES.delete(store, &id);
+            RESERVATIONS.delete(store, &id);
             self.ids_by_feed.remove(&(record.feed, id));
         }
         self.ids_by_mailbox.retain(|_, id| self.records.contains_key(id));
@@ -132,7 +147,7 @@ impl Ledger {
 
     /// Posts the announcement of `record`, and stores it.
     pub fn announce_invite(&mut self, context: &mut Context, now: Time, mut record: InviteRecord) -> Result<()> {
-        let body = InviteBody::Announcement(record.terms.clone()).encode();
+        let body = InviteBody::Announcement(record.terms.clone(), record.reservations.has_hold).encode();
         let ids = context.sign_posts(now, record.feed, None, |composer, graph| {
             composer.compose_feed_post(graph, Kind::Merge, body)
         })?;
@@ -143,13 +158,24 @@ impl Ledger {
 
     /// Posts `body` after the announcement of the invite `id`, if it has one, and applies it.
     pub fn post_body(&mut self, context: &mut Context, now: Time, id: InviteId, body: InviteBody) -> Result<()> {
+        let mut post_id = None;
         if let Some(&InviteRecord { feed, post: Some(post), .. }) = self.records.get(&id) {
-            context.sign_posts(now, feed, None, |composer, graph| {
+            let ids = context.sign_posts(now, feed, None, |composer, graph| {
                 composer.compose_merge(graph, body.encode(), graph.get_index(&post).as_slice())
             })?;
+            post_id = Some(ids[0]);
         }
-        self.apply_body(context, body);
+        self.apply_body(context, body, post_id, context.key);
         Ok(())
+    }
+
+    /// Makes this device answer the probes of the invite `id`, for as long as it lacks the keys.
+    pub fn enable_probes(&mut self, id: InviteId) {
+        if let Some(record) = self.records.get_mut(&id).filter(|record| !record.answers_probes) {
+            record.answers_probes = true;
+            self.ids_by_mailbox.insert(derive_probe_key(&record.terms.request_key).public_key().0, id);
+            self.has_changed = true;
+        }
     }
 
     /// Notes, in the commit of the entries `range`, that they must be read once they are on disk.
@@ -233,32 +259,53 @@ impl Ledger {
 
     fn apply_post(&mut self, context: &mut Context, feed: TangleId, index: u32, body: InviteBody) -> Result<()> {
         let store = context.get_store_mut();
+        let (post, author) = store.read_graph(&feed, |graph| (graph.get_id(index), graph.get_author(index)))?;
         match body {
-            InviteBody::Announcement(terms) if terms.role < Role::Owner => {
-                let (post, author) = store.read_graph(&feed, |graph| (graph.get_id(index), graph.get_author(index)))?;
+            InviteBody::Announcement(terms, has_hold) if terms.role < Role::Owner => {
                 let id = terms.compute_id(&feed, &author.1);
                 let record = self.records.entry(id).or_insert_with(|| InviteRecord::new(feed, author, terms));
-                if record.post.is_none() {
-                    self.update_record(context, id, |record| record.post = Some(post));
+                if record.post.is_none() || has_hold && !record.reservations.has_hold {
+                    record.post.get_or_insert(post);
+                    record.reservations.has_hold |= has_hold;
+                    self.save_record(context, id);
                 }
             }
-            InviteBody::Envelopes(id, _) | InviteBody::Withdrawal(id) => {
-                let Some(post) = self.records.get(&id).and_then(|record| record.post) else { return Ok(()) };
+            InviteBody::Envelopes(id, _)
+            | InviteBody::Withdrawal(id)
+            | InviteBody::Reservation(id, _)
+            | InviteBody::Release(id, ..) => {
+                let Some(announcement) = self.records.get(&id).and_then(|record| record.post) else { return Ok(()) };
                 // An admin or key that was revoked before the invite cannot affect it by a backdated post.
                 let is_authorized = |graph: &Graph| {
-                    graph.get_index(&post).is_some_and(|observer| !is_author_revoked(graph, index, Some(observer)))
+                    graph
+                        .get_index(&announcement)
+                        .is_some_and(|observer| !is_author_revoked(graph, index, Some(observer)))
                 };
                 if store.read_graph(&feed, is_authorized)? {
-                    self.apply_body(context, body);
+                    if matches!(body, InviteBody::Reservation(..)) {
+                        // This drops the reservations that have been granted.
+                        self.refresh_record(context, id)?;
+                    }
+                    self.apply_body(context, body, Some(post), author.1);
                 }
             }
-            InviteBody::Announcement(_) | InviteBody::Use(_) => {}
+            InviteBody::Announcement(..) | InviteBody::Use(_) => {}
         }
         Ok(())
     }
 
-    fn apply_body(&mut self, context: &mut Context, body: InviteBody) {
+    /// `post` is `None` for a migrated invite that has no announcement yet.
+    fn apply_body(&mut self, context: &mut Context, body: InviteBody, post: Option<PostId>, signer: PublicKey) {
         match body {
+            InviteBody::Reservation(id, tags) => self.update_record(context, id, |record| {
+                let reservation = Reservation { signer, tags: tags.into_iter().collect() };
+                record.reservations.posts.extend(post.map(|post| (post, reservation)));
+            }),
+            InviteBody::Release(id, released_post, tags) => self.update_record(context, id, |record| {
+                record.reservations.is_hold_released |=
+                    signer == record.issuer_key && record.post == Some(released_post);
+                record.reservations.release_tags(&signer, &released_post, &tags);
+            }),
             InviteBody::Withdrawal(id) => {
                 self.update_record(context, id, |record| record.advance_state(InviteState::Withdrawn));
             }
@@ -272,12 +319,13 @@ impl Ledger {
                 }
                 self.save_record(context, id);
             }
-            InviteBody::Announcement(_) | InviteBody::Use(_) => {}
+            InviteBody::Announcement(..) | InviteBody::Use(_) => {}
         }
     }
 
     fn save_record(&mut self, context: &mut Context, id: InviteId) {
         RECORDS.put(context.get_store_mut(), &id, &self.records[&id]);
+        RESERVATIONS.put(context.get_store_mut(), &id, &self.records[&id].reservations);
         self.index_record(id);
         self.has_changed = true;
         context.record_change();

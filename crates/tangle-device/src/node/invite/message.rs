@@ -28,7 +28,12 @@ const LEGACY_REQUEST_TAG: u8 = 3;
 const MAX_CANCELLATION_BYTES: usize = 200;
 
 /// Returns `None` if `recipient` is not a usable key. `secret` must be unknown to whoever may not read `value`.
-fn seal_value(domain: &str, recipient: &PublicKey, secret: &SecretKey, value: &impl Serialize) -> Option<Bytes> {
+pub(super) fn seal_value(
+    domain: &str,
+    recipient: &PublicKey,
+    secret: &SecretKey,
+    value: &impl Serialize,
+) -> Option<Bytes> {
     let plaintext = encode_record(value);
     let mut hasher = blake3::Hasher::new_derive_key(domain);
     hasher.update(&secret.to_bytes()).update(recipient.as_bytes()).update(&plaintext);
@@ -36,7 +41,7 @@ fn seal_value(domain: &str, recipient: &PublicKey, secret: &SecretKey, value: &i
     seal_envelope(recipient, domain.as_bytes(), &plaintext, rng).map(Bytes::from)
 }
 
-fn open_value<T: DeserializeOwned>(domain: &str, recipient: &SecretKey, envelope: &[u8]) -> Option<T> {
+pub(super) fn open_value<T: DeserializeOwned>(domain: &str, recipient: &SecretKey, envelope: &[u8]) -> Option<T> {
     postcard::from_bytes(&open_envelope(recipient, domain.as_bytes(), envelope)?).ok()
 }
 

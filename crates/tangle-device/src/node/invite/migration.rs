@@ -24,8 +24,14 @@ const VERSION_2_JOINS: Table<Version2Join> = Table::new("join/2/");
 /// Whether the feed was left without being current, and the expiry of the invite of a cancelled request.
 const DEPARTURES: Table<(bool, Option<u64>)> = Table::new("departure/1/");
 const REQUEST_KEYS: Table<Vec<PublicKey>> = Table::new("request-keys/1/");
-const OBSOLETE_PREFIXES: [&str; 5] =
-    ["departure/1/", "request-keys/1/", "unknown-request/1/", "used-invite/1/", "join-cancellation/1/"];
+const OBSOLETE_PREFIXES: [&str; 6] = [
+    "departure/1/",
+    "request-keys/1/",
+    "unknown-request/1/",
+    "used-invite/1/",
+    "join-cancellation/1/",
+    "answered-invite/1/",
+];
 
 #[derive(Serialize, Deserialize)]
 enum OldInvite {

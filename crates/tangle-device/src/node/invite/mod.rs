@@ -7,18 +7,20 @@
 //!
 //! Feed invites are posts of their feed: `ledger` reads them, `sharing` gives their
 //! keys to the admins, and `answer` and `batch` handle requests.
-//! `excess_uses` revokes the grants that turn out to exceed an invite's uses.
+//! `reservations` is the rule for spending uses, which `waiting` and `confirmations` carry out.
+//! `probes` answers without an invite's keys, and `late_grants` reports the grants that are uploaded late.
 //!
-//! `plan` is the rule for the person's own joins and leaves. `facts` reads its input, and `join` acts on its output.
+//! `plan` is the rule for the person's own joins and leaves. `facts` reads its input, and `join`, `attempt` and `leaves` act on its output.
 
 mod answer;
 mod attempt;
 mod batch;
 mod body;
-mod excess_uses;
+mod confirmations;
 mod facts;
 mod join;
 mod late_grants;
+mod leaves;
 mod ledger;
 mod lookups;
 mod mailbox;
@@ -31,7 +33,9 @@ mod plan;
 #[cfg(test)]
 mod plan_tests;
 mod policy;
+mod probes;
 mod record;
+mod reservations;
 mod sharing;
 #[cfg(test)]
 mod tests;
@@ -39,6 +43,7 @@ mod ticket;
 pub(super) mod uses;
 #[cfg(test)]
 mod vectors;
+mod waiting;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -48,7 +53,7 @@ use tangle_core::{Role, TangleId};
 use tangle_sync::{ConnectionId, Io, MailboxId, Time};
 
 use self::answer::Answerer;
-use self::excess_uses::ExcessChecks;
+use self::confirmations::Confirmations;
 use self::join::Joins;
 use self::late_grants::LateGrants;
 use self::ledger::Ledger;
@@ -113,7 +118,6 @@ pub(super) struct Invites {
     ledger: Ledger,
     sharing: KeySharing,
     answerer: Answerer,
-    excess_checks: ExcessChecks,
     pub joins: Joins,
     mailboxes: Mailboxes,
     pub lookups: Lookups,
@@ -121,7 +125,7 @@ pub(super) struct Invites {
 
 impl Invites {
     pub fn load(context: &mut Context, feed_list: &mut FeedList) -> Self {
-        let mut ledger = Ledger::load(context.get_store());
+        let mut ledger = Ledger::load(context.get_store_mut());
         migration::migrate_records(context, &mut ledger, feed_list);
         let mut sharing = KeySharing::default();
         ledger.iterate_records().for_each(|(_, record)| sharing.schedule_feed(record.feed, false));
@@ -130,7 +134,6 @@ impl Invites {
             ledger,
             sharing,
             answerer: Answerer::new(LateGrants::load(context.get_store())),
-            excess_checks: ExcessChecks::load(context.get_store()),
             joins: Joins::load(context.get_store()),
             mailboxes: Mailboxes::default(),
             lookups: Lookups::default(),
@@ -143,11 +146,16 @@ impl Invites {
             self.sharing.get_next_timeout(),
             self.answerer.get_next_timeout(),
             self.answerer.late_grants.get_next_timeout(),
+            self.answerer.confirmations.get_next_timeout(),
             self.joins.get_next_timeout(),
             self.mailboxes.get_next_timeout(),
             self.lookups.get_next_timeout(),
         ];
         timeouts.into_iter().flatten().min()
+    }
+
+    pub fn get_confirmations_mut(&mut self) -> &mut Confirmations {
+        &mut self.answerer.confirmations
     }
 
     /// Returns the name that an invite gave for a feed whose root may not have arrived.
@@ -182,8 +190,7 @@ impl Invites {
     }
 
     /// Acts on committed control posts of `feed` from other devices.
-    pub fn handle_control_posts(&mut self, context: &Context, feed: TangleId) {
-        self.excess_checks.schedule_feed(context.get_store(), &self.ledger, feed);
+    pub fn handle_control_posts(&mut self, feed: TangleId) {
         self.joins.schedule_feed(feed);
     }
 
@@ -216,6 +223,14 @@ impl Invites {
         message: &[u8],
     ) {
         if let Some(id) = self.ledger.find_by_mailbox(mailbox) {
+            if let Some(record) = self.ledger.get_record(&id).filter(|record| record.keys.is_none()) {
+                // The node repeats a parked step.
+                let result = probes::answer_probe(context, &mut self.mailboxes, record, route, message);
+                if !result.as_ref().is_err_and(crate::Error::is_loading) {
+                    log_failure("answer a probe", result);
+                }
+                return;
+            }
             if !self.ledger.apply_cancellation(id, message) && !self.ledger.apply_unsigned_request(context, id, message)
             {
                 self.answerer.add_request(now, id, route, message);
@@ -255,7 +270,7 @@ impl Invites {
             }
         }
         self.answerer.flush(context, now, connectivity, &mut self.ledger, &mut self.mailboxes, &mut self.lookups);
-        self.excess_checks.flush(context, now, connectivity, &mut self.ledger);
+        self.answerer.confirmations.request_receipts(now, io, connectivity);
         self.sharing.flush(context, now, connectivity, &mut self.ledger);
         self.joins.flush(context, now, io, connectivity, feed_list);
         self.answerer.late_grants.flush(context, now, io, connectivity);
@@ -310,7 +325,15 @@ impl Invites {
         let legacy_mailboxes =
             records.iter().filter_map(|record| Some(record.get_legacy_rendezvous()?.get_request_mailbox()));
         let own_mailboxes = self.device_invites.iterate_mailboxes(context, now).chain(self.joins.iterate_mailboxes());
-        own_mailboxes.chain(request_mailboxes).chain(legacy_mailboxes).collect()
+        let keyless_records = self.ledger.iterate_records().map(|(_, record)| record).filter(|record| {
+            record.answers_probes
+                && record.keys.is_none()
+                && feed_list.is_followed(&record.feed)
+                && !context.clock.has_passed(now, record.terms.expires_ms)
+        });
+        let probe_mailboxes =
+            keyless_records.map(|record| probes::derive_probe_key(&record.terms.request_key).public_key().0);
+        own_mailboxes.chain(request_mailboxes).chain(legacy_mailboxes).chain(probe_mailboxes).collect()
     }
 
     /// Leaves the reason why each invite is closed, for those who use it while no admin is online.

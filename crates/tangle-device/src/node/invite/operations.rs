@@ -121,7 +121,7 @@ impl DeviceNode {
 
     /// Tells whether the device is fetching a feed that was left, in which the person may have a role to give up.
     pub fn is_checking_departures(&self) -> bool {
-        self.is_relay_expected() && self.invites.joins.is_checking_feeds(&self.subscriptions)
+        self.is_relay_expected() && self.invites.joins.leaves.is_checking_feeds(&self.subscriptions)
     }
 
     /// Adopts the invite's network if the device has none, follows its feed and asks for the role. Returns the feed.

@@ -7,9 +7,10 @@ use serde::{Deserialize, Serialize};
 use tangle_core::{IdentityId, Kind, PostId, PrincipalError, PublicKey, Role, SecretKey, TangleId};
 use tangle_store::Store;
 
-use super::body::{Announcement, InviteId, KeyPrefix};
+use super::body::{Announcement, InviteId, KeyPrefix, PersonTag};
 use super::message::{AdminKeys, NoticeSecret};
 use super::policy::is_author_revoked;
+use super::reservations::{Reservations, compute_person_tag};
 use super::ticket::{FeedTicket, Rendezvous, truncate_bytes};
 use super::uses::find_used_invite;
 use crate::node::Context;
@@ -42,6 +43,14 @@ pub(super) struct InviteRecord {
     pub admitted: BTreeSet<IdentityId>,
     #[serde(skip)]
     pub scanned_count: u32,
+    #[serde(skip)]
+    admitted_tags: BTreeSet<PersonTag>,
+    /// The ledger stores them in a table of their own.
+    #[serde(skip)]
+    pub reservations: Reservations,
+    /// Whether this device was an admin's without `keys` when it last shared the feed's keys.
+    #[serde(skip)]
+    pub answers_probes: bool,
     /// The reply keys of the cancelled requests. The cancellations stay in the mailbox, so each run receives them again.
     #[serde(skip)]
     pub cancelled_keys: BTreeSet<PublicKey>,
@@ -71,6 +80,9 @@ impl InviteRecord {
             notice_time_ms: None,
             admitted: BTreeSet::new(),
             scanned_count: 0,
+            admitted_tags: BTreeSet::new(),
+            reservations: Reservations::default(),
+            answers_probes: false,
             cancelled_keys: BTreeSet::new(),
             unconfirmed_identities: BTreeSet::new(),
         }
@@ -89,7 +101,8 @@ impl InviteRecord {
             migrated_use_count: None,
         };
         let record = Self::new(ticket.offer.feed, (context.identity.id, context.key), terms);
-        Self { keys: Some(keys), ticket: Some(ticket), ..record }
+        let reservations = Reservations { has_hold: true, ..Reservations::default() };
+        Self { keys: Some(keys), ticket: Some(ticket), reservations, ..record }
     }
 
     pub fn compute_id(&self) -> InviteId {
@@ -105,29 +118,41 @@ impl InviteRecord {
         self.terms.migrated_use_count.unwrap_or(0).saturating_add(self.admitted.len() as u32)
     }
 
-    /// Brings `admitted` and `state` up to date with the feed and with the issuer's identity log.
+    /// Brings `admitted`, `reservations` and `state` up to date with the feed and with the issuer's identity log.
     pub fn refresh_state(&mut self, store: &mut Store) -> Result<()> {
         let id = self.compute_id();
-        let (is_issuer_revoked, admitted, scanned_count) = store.read_uncommitted_graph(&self.feed, |graph| {
-            let index = self.post.and_then(|post| graph.get_index(&post));
-            let is_issuer_revoked = match index {
-                Some(index) => is_author_revoked(graph, index, None),
-                None => self.post.is_none() && graph.is_feed() && graph.get_role(&self.issuer) < Some(Role::Admin),
-            };
-            // A grant has the announcement in its past, unless the invite was not announced yet.
-            let first_index = index.filter(|_| self.terms.migrated_use_count.is_none()).unwrap_or(0);
-            let mut admitted = Vec::<IdentityId>::new();
-            for post in graph.iterate_control_posts(first_index.max(self.scanned_count).min(graph.len())..graph.len()) {
-                if let Kind::Grant { identities, .. } = post.kind()
-                    && find_used_invite(post) == Some(id)
+        let (is_issuer_revoked, admitted, void_posts, scanned_count) =
+            store.read_uncommitted_graph(&self.feed, |graph| {
+                let index = self.post.and_then(|post| graph.get_index(&post));
+                let is_issuer_revoked = match index {
+                    Some(index) => is_author_revoked(graph, index, None),
+                    None => self.post.is_none() && graph.is_feed() && graph.get_role(&self.issuer) < Some(Role::Admin),
+                };
+                // A grant has the announcement in its past, unless the invite was not announced yet.
+                let first_index = index.filter(|_| self.terms.migrated_use_count.is_none()).unwrap_or(0);
+                let mut admitted = Vec::<IdentityId>::new();
+                for post in
+                    graph.iterate_control_posts(first_index.max(self.scanned_count).min(graph.len())..graph.len())
                 {
-                    admitted.extend(identities);
+                    if let Kind::Grant { identities, .. } = post.kind()
+                        && find_used_invite(post) == Some(id)
+                    {
+                        admitted.extend(identities);
+                    }
                 }
-            }
-            (is_issuer_revoked, admitted, graph.len())
-        })?;
+                // A grant that a revoked signer adds lapses. A post that the feed has lost is applied again when it returns.
+                let is_void =
+                    |post: &PostId| graph.get_index(post).is_none_or(|index| is_author_revoked(graph, index, None));
+                let void_posts = BTreeSet::from_iter(self.reservations.posts.keys().copied().filter(is_void));
+                (is_issuer_revoked, admitted, void_posts, graph.len())
+            })?;
         let principal = store.read_uncommitted_graph(&self.issuer, |log| log.get_principal(&self.issuer_key))?;
+        self.admitted_tags.extend(admitted.iter().map(|identity| compute_person_tag(&id, identity)));
         self.admitted.extend(admitted);
+        self.reservations.posts.retain(|post, reservation| {
+            reservation.tags.retain(|tag| !self.admitted_tags.contains(tag));
+            !reservation.tags.is_empty() && !void_posts.contains(post)
+        });
         self.scanned_count = scanned_count;
         if is_issuer_revoked || principal == Err(PrincipalError::Revoked) {
             self.advance_state(InviteState::IssuerRevoked);

@@ -2,6 +2,7 @@
 //!
 //! The device that issues an invite, promotes an admin or adds a key seals the missing envelopes in the same commit.
 //! Any other device that has the keys does so if they are still missing after its standby delay.
+//! The issuing device releases its hold on the uses once another device could answer and the feed is current.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -26,6 +27,8 @@ enum Schedule {
     /// The device must first catch up, so that it seals nothing to a key that was revoked meanwhile.
     AfterSync,
     At(Duration),
+    /// Only a hold remains to be released. Reservations need the homes, so that would stop the invite during an outage.
+    WhenCurrent,
 }
 
 #[derive(Default)]
@@ -40,6 +43,8 @@ impl KeySharing {
         let schedule = self.schedules.entry(feed).or_insert(Schedule::AfterSync);
         if is_local {
             *schedule = Schedule::Immediate;
+        } else if *schedule == Schedule::WhenCurrent {
+            *schedule = Schedule::AfterSync;
         }
     }
 
@@ -50,6 +55,10 @@ impl KeySharing {
 
     pub fn flush(&mut self, context: &mut Context, now: Time, connectivity: &Connectivity, ledger: &mut Ledger) {
         self.schedules.retain(|&feed, schedule| {
+            let is_current = connectivity.subscriptions.is_current(&feed);
+            if *schedule == Schedule::WhenCurrent && !is_current {
+                return true;
+            }
             if *schedule != Schedule::Immediate && (!connectivity.has_source(&feed) || ledger.has_unread_posts(&feed)) {
                 *schedule = Schedule::AfterSync;
                 return true;
@@ -63,31 +72,57 @@ impl KeySharing {
                 return true;
             }
             // Each post is applied to the ledger, so the flush after a load continues with the rest.
-            let result = share_feed_keys(context, now, ledger, feed);
+            let result = share_feed_keys(context, now, ledger, feed, is_current);
             if result.as_ref().is_err_and(crate::Error::is_loading) {
+                // An announcement without its envelopes would leave only this device able to answer.
+                context.get_store_mut().delay_commit();
                 *schedule = Schedule::Immediate;
                 return true;
             }
-            log_failure("share the keys of an invite", result);
-            false
+            *schedule = Schedule::WhenCurrent;
+            log_failure("share the keys of an invite", result) == Some(true)
         });
     }
 }
 
-fn share_feed_keys(context: &mut Context, now: Time, ledger: &mut Ledger, feed: TangleId) -> Result<()> {
-    let mut ids = Vec::new();
+/// Returns whether a hold remains to be released once `feed` is current.
+fn share_feed_keys(
+    context: &mut Context,
+    now: Time,
+    ledger: &mut Ledger,
+    feed: TangleId,
+    is_current: bool,
+) -> Result<bool> {
     let is_unexpired = |expires_ms| !context.clock.has_passed(now, expires_ms);
     let records = ledger.iterate_feed_records(feed).filter(|(_, record)| is_unexpired(record.terms.expires_ms));
-    for id in Vec::from_iter(records.filter(|(_, record)| record.state <= InviteState::UsedUp).map(|(id, _)| id)) {
-        if ledger.refresh_record(context, id)?.state <= InviteState::UsedUp {
-            ids.push(id);
+    let records = records.filter(|(_, record)| record.state <= InviteState::UsedUp || record.keys.is_none());
+    let ids = Vec::from_iter(records.map(|(id, _)| id));
+    if ids.is_empty() || !is_admin_device(context, feed)? {
+        return Ok(false);
+    }
+    let AdminRecipients { keys: admin_keys, device_count } = list_admin_keys(context.get_store_mut(), feed)?;
+    let mut has_hold = false;
+    for id in ids {
+        let record = ledger.refresh_record(context, id)?;
+        let (state, is_own_hold) = (record.state, record.issuer_key == context.key && record.reservations.is_held());
+        if record.keys.is_none() {
+            ledger.enable_probes(id);
+        }
+        if state <= InviteState::UsedUp {
+            share_invite_keys(context, now, ledger, id, &admin_keys)?;
+        }
+        if let Some(announcement) = ledger.get_record(&id).and_then(|record| record.post)
+            && is_own_hold
+            && state == InviteState::Open
+            && device_count > 1
+        {
+            match is_current {
+                true => ledger.post_body(context, now, id, InviteBody::Release(id, announcement, Vec::new()))?,
+                false => has_hold = true,
+            }
         }
     }
-    if ids.is_empty() || !is_admin_device(context, feed)? {
-        return Ok(());
-    }
-    let admin_keys = list_admin_keys(context.get_store_mut(), feed)?;
-    ids.into_iter().try_for_each(|id| share_invite_keys(context, now, ledger, id, &admin_keys))
+    Ok(has_hold)
 }
 
 fn share_invite_keys(
@@ -111,9 +146,15 @@ fn share_invite_keys(
     bodies.try_for_each(|body| ledger.post_body(context, now, id, body))
 }
 
-/// Lists the keys of the admins' identity epochs, which their later devices get too, and then their live device keys.
-fn list_admin_keys(store: &mut Store, feed: TangleId) -> Result<Vec<PublicKey>> {
-    let (mut epoch_keys, mut device_keys) = (Vec::new(), Vec::new());
+struct AdminRecipients {
+    /// The keys of the admins' identity epochs, which their later devices get too, and then their live device keys.
+    keys: Vec<PublicKey>,
+    /// An admin of whom no device is known counts as one.
+    device_count: usize,
+}
+
+fn list_admin_keys(store: &mut Store, feed: TangleId) -> Result<AdminRecipients> {
+    let (mut epoch_keys, mut device_keys, mut device_count) = (Vec::new(), Vec::new(), 0);
     for Member { identity: admin, .. } in store.read_uncommitted_graph(&feed, Graph::list_admins)? {
         let mut log = Graph::new(admin);
         for tangle in [admin, feed] {
@@ -122,9 +163,11 @@ fn list_admin_keys(store: &mut Store, feed: TangleId) -> Result<Vec<PublicKey>> 
         epoch_keys.extend(log.get_next_past().find_identity_epoch(&admin).map(|epoch| epoch.public_key));
         let live_keys = log.list_keys(&admin).into_iter().filter(|info| info.revoked_by.is_none());
         let devices = live_keys.filter(|info| matches!(info.level, KeyLevel::Standard | KeyLevel::Manage));
-        device_keys.extend(devices.map(|info| info.key));
+        let keys = Vec::from_iter(devices.map(|info| info.key));
+        device_count += keys.len().max(1);
+        device_keys.extend(keys);
     }
-    Ok([epoch_keys, device_keys].concat())
+    Ok(AdminRecipients { keys: [epoch_keys, device_keys].concat(), device_count })
 }
 
 /// Makes this device's key known in `feed`, so that other admins seal to it.

@@ -7,6 +7,7 @@ use tangle_sync::pair::{CONNECTION, RecordingIo};
 use tangle_sync::{ControlMessage, Frame};
 
 use super::message::JoinRequest;
+use super::probes::{is_admins_reply, seal_reply};
 use super::ticket::{FeedOffer, FeedTicket, Rendezvous};
 use super::*;
 use crate::JoinRefusal;
@@ -95,4 +96,22 @@ fn a_new_invite_admits_no_unsigned_request() {
 #[test]
 fn an_old_invite_admits_no_unsigned_request() {
     assert_eq!(request_role_unsigned(Some(0)), None, "an identity that did not ask has a role");
+}
+
+#[test]
+fn a_probes_reply_counts_only_from_an_admin_of_that_feed_and_for_its_reply_key() {
+    let (owner, stranger) = (&mut Context::create_for_test(1), &mut Context::create_for_test(2));
+    let [feed, other_feed] = [&owner, &stranger].map(|context| context.identity.personal_feed.unwrap());
+    [&mut *owner, &mut *stranger].into_iter().for_each(Context::commit_for_test);
+    let [reply_key, other_key] = [3, 4].map(|byte| SecretKey::from_bytes([byte; 32]));
+    let reply = seal_reply(owner, feed, &reply_key.public_key()).unwrap().unwrap();
+    assert!(is_admins_reply(&feed, &reply_key, &reply));
+    assert!(!is_admins_reply(&other_feed, &reply_key, &reply) && !is_admins_reply(&feed, &other_key, &reply));
+    assert_eq!(seal_reply(stranger, feed, &reply_key.public_key()), Ok(None));
+    // The stranger presents the owner's chain with its own key.
+    let (identity, key, secret_key) = (&mut stranger.identity, stranger.key, stranger.secret_key.clone());
+    std::mem::swap(&mut owner.identity.log, &mut identity.log);
+    (owner.key, owner.secret_key) = (key, secret_key);
+    let forged_reply = seal_reply(owner, feed, &reply_key.public_key()).unwrap().unwrap();
+    assert!(!is_admins_reply(&feed, &reply_key, &forged_reply));
 }

@@ -96,7 +96,7 @@ fn encoding_reproduces_the_fixture() {
         Answer::Outdated { departures: create_request().departures },
     ];
     let bodies = [
-        InviteBody::Announcement(terms),
+        InviteBody::Announcement(terms, false),
         InviteBody::Envelopes(id, envelopes),
         InviteBody::Withdrawal(id),
         InviteBody::Use(GrantCause { invite: id, ..Default::default() }),

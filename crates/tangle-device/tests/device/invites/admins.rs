@@ -181,10 +181,8 @@ fn a_key_revocation_reports_the_roles_that_the_key_and_its_admin_have_taken() {
     }
 }
 
-/// An expected failure: journal/bugs/admin-without-keys-leaves-join-pending.md.
 #[test]
-#[should_panic(expected = "the request has no answer")]
-fn admin_without_keys_leaves_join_pending() {
+fn an_admin_without_the_keys_says_so_and_the_request_stays_valid() {
     let (mut world, phone, feed) = start_feed();
     let (laptop, admin) = (add_synced_device(&mut world, phone), world.add_person());
     world.set_online(laptop, false);
@@ -198,5 +196,5 @@ fn admin_without_keys_leaves_join_pending() {
     let (newcomer, state) = add_newcomer(&mut world, &ticket);
     reconnect_device(&mut world, phone);
     assert_eq!(get_join_state(&mut world, newcomer), JOINED);
-    assert!(state != JoinState::Pending, "the request has no answer");
+    assert_eq!(state, create_refusal(JoinRefusal::Unavailable));
 }

@@ -192,7 +192,7 @@ fn a_cancelled_request_keeps_the_role_from_another_devices_invite() {
         reconnect_device(&mut world, owner);
         let ticket = issue_invite(&mut world, owner, feed, 1);
         [owner, laptop].into_iter().for_each(|host| world.set_online(host, false));
-        super::excess_uses::join_directly(&mut world, laptop, owner, &ticket);
+        assert_eq!(super::reservations::join_directly(&mut world, laptop, owner, &ticket), JOINED);
         reconnect_device(&mut world, owner);
         assert_eq!(find_role(&mut world, owner, feed, phone), Some(Role::Writer));
     }
@@ -207,7 +207,7 @@ fn cancelled_requests_keep_the_role_from_a_request_that_the_leave_did_not_observ
     reconnect_device(&mut world, owner);
     let ticket = issue_invite(&mut world, owner, feed, 1);
     [owner, laptop].into_iter().for_each(|host| world.set_online(host, false));
-    super::excess_uses::join_directly(&mut world, laptop, owner, &ticket);
+    assert_eq!(super::reservations::join_directly(&mut world, laptop, owner, &ticket), JOINED);
     reconnect_device(&mut world, owner);
     assert!(find_role(&mut world, owner, feed, phone).is_some(), "the role from the later request is gone");
 }
@@ -293,7 +293,7 @@ fn a_device_that_missed_its_requests_expiry_keeps_the_role_from_a_later_invite()
     reconnect_device(&mut world, owner);
     let ticket = issue_invite(&mut world, owner, feed, 1);
     [owner, laptop].into_iter().for_each(|host| world.set_online(host, false));
-    super::excess_uses::join_directly(&mut world, laptop, owner, &ticket);
+    assert_eq!(super::reservations::join_directly(&mut world, laptop, owner, &ticket), JOINED);
     [owner, phone].into_iter().for_each(|host| reconnect_device(&mut world, host));
     assert_eq!(find_role(&mut world, owner, feed, phone), Some(Role::Writer));
 }

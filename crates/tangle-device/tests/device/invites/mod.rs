@@ -5,11 +5,11 @@ mod cascade_records;
 mod cascades;
 mod clocks;
 mod departures;
-mod excess_uses;
 mod history;
 mod key_floods;
 mod limits;
 mod migration;
+mod reservations;
 
 use std::time::Duration;
 

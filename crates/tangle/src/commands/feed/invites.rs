@@ -20,7 +20,8 @@ const ANSWER_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Print a code with which a newcomer joins the network and the feed
 ///
-/// Any admin's device admits the newcomer when it is next online; the two need not be online together.
+/// Any admin's device admits the newcomer when it is next online; the two need not be online together. While the
+/// relays are unreachable, issue a new code: only this device admits people with it until they are back.
 #[derive(clap::Args)]
 pub struct InviteArgs {
     feed: String,

@@ -1,5 +1,5 @@
 //! Invites are issued, used much later, and withdrawn, while members are removed, demoted and leave. Every admission
-//! needs an invite that still permits it, and every request ends in a role or a reason.
+//! needs an invite that still permits it, no partition makes an invite exceed its uses, and every request ends in a role or a reason.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -29,7 +29,7 @@ pub const WORKLOAD: Workload = Workload {
     ],
     set_up: |world| (0..2).try_for_each(|_| issue_invite(world).map(drop)),
     after_commit: check_admissions,
-    check_convergence: check_requests,
+    check_convergence: |world| check_use_limits(world).and_then(|()| check_requests(world)),
     ..Workload::DEFAULT
 };
 
@@ -38,6 +38,8 @@ struct Invite {
     feed: TangleId,
     options: InviteOptions,
     issuer: (IdentityId, PublicKey),
+    /// The host and the disk generation of the issuer.
+    issuer_disk: (HostId, u32),
     /// The issuer's posts of the feed once the invite was committed.
     known_posts: History,
     /// The true expiry, if the issuer knew the time.
@@ -61,6 +63,8 @@ pub struct State {
     /// The latest committed request, by host, disk generation and feed.
     requests: BTreeMap<(HostId, u32, TangleId), Request>,
     checked_grants: History,
+    /// By admission, the host and the disk generation that signed it.
+    signer_disks: BTreeMap<PostId, (HostId, u32)>,
 }
 
 impl World {
@@ -88,6 +92,7 @@ fn issue_invite(world: &mut World) -> Result<Option<usize>> {
         feed,
         options,
         issuer: (node.get_identity(), node.get_key()),
+        issuer_disk: (host, world.machines[host.0].disk_generation),
         known_posts: world.ledger.get_ids(host, &feed).clone(),
         expires_ms,
         requesters: BTreeSet::new(),
@@ -194,21 +199,49 @@ fn check_admissions(world: &mut World, host: HostId, entries: &[Entry]) -> Resul
                 [&(index, _)] => world.state.invites.invites[index].admissions.push((grant.id(), subject)),
                 _ => {}
             }
+            world.state.invites.signer_disks.insert(grant.id(), (host, world.machines[host.0].disk_generation));
             world.record_action("admission", host, (grant.id(), subject));
         }
     }
     Ok(())
 }
 
+fn is_disk_intact(world: &World, (host, generation): (HostId, u32)) -> bool {
+    let machine = &world.machines[host.0];
+    machine.disk_generation == generation && !machine.is_damaged && !machine.has_lost_posts
+}
+
+/// A device that has lost its own posts may spend a use again, and a revoked signer's reservations do not count.
+fn check_use_limits(world: &mut World) -> Result<()> {
+    let (state, model) = (&world.state.invites, &world.ledger.model);
+    for (index, invite) in state.invites.iter().enumerate() {
+        let admissions = invite.admissions.iter().filter(|(id, _)| {
+            let is_signer_live = |grant| {
+                model.iterate_key_revocations(grant).chain(model.iterate_role_revocations(grant)).next().is_none()
+            };
+            is_disk_intact(world, state.signer_disks[id]) && model.get_valid_post(id).is_some_and(is_signer_live)
+        });
+        let use_count = BTreeSet::from_iter(admissions.map(|(_, subject)| subject)).len();
+        let max_use_count = invite.options.max_use_count as usize;
+        ensure!(
+            use_count <= max_use_count,
+            "invite {index} has admitted {use_count} people; its limit is {max_use_count}"
+        );
+    }
+    Ok(())
+}
+
 /// Tells whether a running device with a live key follows `feed` as an admin.
 fn has_admin_device(world: &mut World, feed: TangleId, history: &History) -> bool {
-    world.list_hosts(Machine::is_awake_device).into_iter().any(|host| {
-        let node = world.network.get_node::<DeviceNode>(host);
-        let identity = node.get_identity();
-        node.is_feed_followed(&feed)
-            && world.can_read(host, feed, history, history)
-            && world.ledger.model.has_role_at_least(feed, identity, Role::Admin, world.ledger.get_ids(host, &feed))
-    })
+    world.list_hosts(Machine::is_awake_device).into_iter().any(|host| is_admin_device(world, host, feed, history))
+}
+
+fn is_admin_device(world: &mut World, host: HostId, feed: TangleId, history: &History) -> bool {
+    let node = world.network.get_node::<DeviceNode>(host);
+    let identity = node.get_identity();
+    node.is_feed_followed(&feed)
+        && world.can_read(host, feed, history, history)
+        && world.ledger.model.has_role_at_least(feed, identity, Role::Admin, world.ledger.get_ids(host, &feed))
 }
 
 fn check_requests(world: &mut World) -> Result<()> {
@@ -220,6 +253,10 @@ fn check_requests(world: &mut World) -> Result<()> {
         let node = world.network.get_node::<DeviceNode>(host);
         let (identity, join) = (node.get_identity(), node.get_join(&feed));
         let Some(join) = join.filter(|_| world.can_read(host, identity, &history, &history)) else { continue };
+        let issuer_disk = world.state.invites.invites[world.state.invites.requests[&key].invite_index].issuer_disk;
+        let can_issuer_answer = is_disk_intact(world, issuer_disk)
+            && world.machines[issuer_disk.0.0].is_awake_device(&world.network)
+            && is_admin_device(world, issuer_disk.0, feed, &history);
         let (request, model) = (&world.state.invites.requests[&key], &world.ledger.model);
         let (address, invite) = (&world.machines[host.0].address, &world.state.invites.invites[request.invite_index]);
         match join.state {
@@ -242,6 +279,9 @@ fn check_requests(world: &mut World) -> Result<()> {
                     may_be_revoked_since || model.has_live_role(feed, identity, &history),
                     "{address} reports that it joined feed {feed}, and has no role"
                 );
+            }
+            JoinState::Refused { reason: JoinRefusal::Unavailable } => {
+                ensure!(!can_issuer_answer, "the request of {address} is undecided, although its invite's issuer runs");
             }
             JoinState::Refused { reason } => {
                 let is_unexpired = invite.expires_ms.is_some_and(|expires_ms| world.get_true_unix_ms() < expires_ms);

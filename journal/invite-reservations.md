@@ -1,0 +1,48 @@
+# Keeping an invite's limit in a partition
+
+## The problem
+
+Two admins who could not reach each other both admitted an invite's last use. The later grant was revoked afterwards, by when its subject
+had read the feed. That repair took 145 lines and had bugs of its own ([one](bugs/rejoined-excess-use-stays.md),
+[two](bugs/exceeded-invite-refuses-rejoin.md), [three](bugs/exceeded-invite-refuses-batched-rejoins.md)).
+
+No design keeps the limit and also lets every admin answer alone. An admin who hears nothing receives the same bytes whether the other is off or
+is admitting someone. So the question is only which side may answer.
+
+## Options
+
+Only the chosen one was built.
+
+| Who may spend a use | Lost |
+| --- | --- |
+| Only the issuing device | Every request waits for one device, which was the complaint about [version 0.1](shared-invites.md). |
+| Each device a share | The same for the default invite, which has one use. |
+| Whoever wins a register in the relays' mailboxes | Needs consensus among homes that move and lose their disks, and upgraded relays. |
+| Whoever reserves it in the feed, and then reads a quorum | Joining in an outage. |
+| **The issuer, until another admin's device exists and the homes are reachable; then by reservation** | Joining in an outage with an invite that was already shared. An admin on the spot issues a new one. |
+
+The feed already is a register with intersecting quorums, so reservations need no change to relays or to verdicts. A join through a shared
+invite costs one more post, a receipt and a new channel.
+
+Letting the issuer keep a tenth of a large invite for outages was considered. The other admins could then not spend the last uses while it is away.
+
+| Choice | Reason |
+| --- | --- |
+| A reservation names people, not a count | Another admin can complete it if its device stops. |
+| Only its signer releases it | Nobody else can know that it was not granted. |
+| Receipts must come from homes | A read need not cover what a substitute has saved. |
+| A revoked signer's reservations are ignored | Its later grants lapse, and it could otherwise block the invite. |
+| In a conflict the least key waits 3 s | With equal treatment, two devices on slow links could collide for ever. |
+
+A model of three devices runs the shipped rule on 5,000 random schedules, and each admits exactly the limit. Without the quorum read it exceeds it.
+
+## An admin who cannot decide
+
+A device may lack the invite's keys, the hold or the homes. It then sends `invite_unavailable`, which ends nothing.
+
+Without the keys it can neither find a request nor sign an answer. It could offer a new answer key, with the chain of grants that made it an
+admin. But a newcomer cannot see revocations, so a demoted admin could then read and refuse the requests of later invites. The chain therefore
+authenticates only this one reply. A standing notice would outlive its cause by 14 days, so the newcomer asks with a probe after 5 s.
+
+At 90e0eba8, seeds 12018966, 13016528 and 14002866 wiped an issuer whose announcement had arrived without its envelopes. In the traces of the last two, no
+other device ever watches the request's mailbox. Envelopes are now signed in the announcement's commit, but an upload can still end between them.
