@@ -34,3 +34,10 @@ pub use node::{
 pub use node::{Draft, LostAction, RepairReport};
 pub use phrase::RecoveryPhrase;
 pub use types::*;
+
+/// When and where a device connects, for the load generator. It is not a stable interface.
+#[doc(hidden)]
+pub mod gateway_policy {
+    pub use crate::limits::RECEIPT_RETRY_INTERVAL;
+    pub use crate::node::gateway::{Dialer, MAX_STALL_DOUBLINGS, STALL_TIMEOUT, Timeouts, WELCOME_TIMEOUT};
+}

@@ -74,7 +74,7 @@ pub(crate) const DORMANT_PEER_KEEPALIVE: Keepalive =
 pub(crate) const PEER_KEEPALIVE: Keepalive =
     Keepalive { interval: Duration::from_secs(1), timeout: Duration::from_secs(3) };
 /// The interval at which receipts are requested again.
-pub(crate) const RECEIPT_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+pub const RECEIPT_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// The interval at which background work that could not read the disk is retried.
 pub(crate) const READ_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// The interval at which a failed commit is retried.

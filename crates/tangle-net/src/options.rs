@@ -15,7 +15,7 @@ pub struct TransportOptions {
     /// The key that authenticates this end of every connection.
     pub secret_key: SecretKey,
     /// Replaces `secret_key` for one outbound connection; it is called within each `Io::connect`. A load generator uses
-    /// it to run many devices on one thread.
+    /// it to run many devices on one thread. They share their tickets and tokens, but no failure of QUIC.
     pub select_outbound_key: Option<OutboundKeySelector>,
     /// `HOST:PORT` for inbound connections. Port 0 picks a free port.
     pub listen_address: Option<String>,

@@ -122,7 +122,7 @@ impl Transport {
 
         let settings = NetworkSettings {
             session_config,
-            quic: QuicSettings::new(),
+            quic: QuicSettings::new(options.select_outbound_key.is_some()),
             accepts_remote_ipv6: options.accepts_remote_ipv6,
             select_outbound_key: options.select_outbound_key,
             protocol_version: options.protocol_version,

@@ -19,7 +19,7 @@ mod eviction;
 mod feed_list;
 mod feed_names;
 mod final_heads;
-mod gateway;
+pub(crate) mod gateway;
 mod idempotency;
 mod identity;
 mod invite;

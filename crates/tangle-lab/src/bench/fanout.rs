@@ -117,7 +117,7 @@ fn measure_relay(args: &Args, connection_count: usize, deliveries_per_s: usize) 
         person: first_reader + index,
         relay_index: index % args.process_count,
         feeds: vec![index * FEED_COUNT / connection_count],
-        is_uploader: false,
+        ..SessionSpec::default()
     };
     let uploaders = SessionSpec::list_uploaders(&population, 0..FEED_COUNT, 0);
     let load =
@@ -136,13 +136,13 @@ fn measure_relay(args: &Args, connection_count: usize, deliveries_per_s: usize) 
     let chunk_bytes: usize =
         population.feeds.iter().flat_map(|feed| &feed.uploads).map(|upload| upload.chunk.len()).sum();
     Ok(RunReport {
-        deliveries_per_cpu_s: progress.delivered.get_count() as f64 / cpu_time.as_secs_f64(),
-        deliveries_per_s: progress.delivered.get_count() as f64 / elapsed_time.as_secs_f64(),
+        deliveries_per_cpu_s: progress.latencies.delivered.get_count() as f64 / cpu_time.as_secs_f64(),
+        deliveries_per_s: progress.latencies.delivered.get_count() as f64 / elapsed_time.as_secs_f64(),
         cpu_share: cpu_time.div_duration_f64(elapsed_time),
         delivery_bytes: chunk_bytes / post_count.max(1),
-        latency: progress.delivered.summarize(),
-        resync_count: progress.resync_count,
-        deliveries_per_write: progress.delivered.get_count() as f64 / write_count as f64,
+        latency: progress.latencies.delivered.summarize(),
+        resync_count: progress.counts.resync_count,
+        deliveries_per_write: progress.latencies.delivered.get_count() as f64 / write_count as f64,
         coalescing: Coalescing {
             held_write_count,
             mean_delay_ms: get_mean(hold_us) / 1e3,

@@ -121,11 +121,12 @@ pub fn run(args: Args, output: Output) -> Result<()> {
 
     let (background_readers, foreground_readers) =
         readers.split_at((readers.len() as f64 * args.background_share) as usize);
-    let background_options = LoadOptions { is_background: true, ..options.clone() };
+    let background_readers =
+        Vec::from_iter(background_readers.iter().map(|spec| SessionSpec { is_background: true, ..spec.clone() }));
     let connect = |network: &Network| -> Result<([Load; 2], ConnectionCost)> {
         let read_loop_time = || read_event_loop_cpu_time(&network.relays[0].process);
         let (start, start_cpu_time, start_loop_time) = (Instant::now(), sum_cpu_time(network)?, read_loop_time()?);
-        let background = Load::connect(&population, &background_options, background_readers.to_vec())?;
+        let background = Load::connect(&population, &options, background_readers.clone())?;
         let foreground = Load::connect(&population, &options, foreground_readers.to_vec())?;
         let get_mean_us = |time: Duration| time.as_secs_f64() * 1e6 / readers.len() as f64;
         let cost = ConnectionCost {
@@ -152,7 +153,8 @@ pub fn run(args: Args, output: Output) -> Result<()> {
     let saved = uploaders.wait_until("every post is saved", Progress::is_complete)?;
     let delivered = load.wait_until("every follower has every post", Progress::is_complete)?;
     let background_delivered = background.wait_until("every follower has every post", Progress::is_complete)?;
-    let delivery_count = delivered.delivered.get_count() + background_delivered.delivered.get_count();
+    let delivery_count =
+        delivered.latencies.delivered.get_count() + background_delivered.latencies.delivered_in_background.get_count();
     let wait_for_flood = |[_, uploader]: &[Load; 2]| uploader.wait_until("the flood is saved", Progress::is_complete);
     let flood_progress = flood.as_ref().map(wait_for_flood).transpose()?;
     let usage = read_usage(&network.relays[last].process)?;
@@ -180,11 +182,11 @@ pub fn run(args: Args, output: Output) -> Result<()> {
         reconnect_cpu_us: reconnect_cost.map(|cost| cost.cpu_us),
         reconnects_per_s: reconnect_cost.map(|cost| readers.len() as f64 / cost.elapsed_s),
         reconnect_event_loop_cpu_us: reconnect_cost.map(|cost| cost.event_loop_cpu_us),
-        publish_to_saved: saved.saved.summarize(),
-        publish_to_delivered: delivered.delivered.summarize(),
+        publish_to_saved: saved.latencies.saved.summarize(),
+        publish_to_delivered: delivered.latencies.delivered.summarize(),
         background_publish_to_delivered: (args.background_share > 0.0)
-            .then(|| background_delivered.delivered.summarize()),
-        flood_publish_to_saved: flood_progress.map(|progress| progress.saved.summarize()),
+            .then(|| background_delivered.latencies.delivered_in_background.summarize()),
+        flood_publish_to_saved: flood_progress.map(|progress| progress.latencies.saved.summarize()),
         failover_s,
         cpu_share,
         deliveries_per_cpu_s: (args.relay_count == 1 && args.flood_posts_per_s == 0)
@@ -192,8 +194,10 @@ pub fn run(args: Args, output: Output) -> Result<()> {
         writes_per_s,
         peak_rss_mb: usage.peak_rss_bytes as f64 / 1e6,
         restart_s: start.elapsed().as_secs_f64(),
-        disconnect_count: delivered.disconnect_count + background_delivered.disconnect_count,
-        refusal_count: delivered.refusal_count + background_delivered.refusal_count + saved.refusal_count,
+        disconnect_count: delivered.counts.disconnect_count + background_delivered.counts.disconnect_count,
+        refusal_count: delivered.counts.refusal_count
+            + background_delivered.counts.refusal_count
+            + saved.counts.refusal_count,
     })
 }
 
@@ -207,7 +211,7 @@ fn create_population(args: &Args) -> Result<(Arc<Population>, Vec<SessionSpec>)>
         person: first_device + index,
         relay_index: if args.spread_connections { index % args.relay_count } else { 0 },
         feeds: Vec::new(),
-        is_uploader: false,
+        ..SessionSpec::default()
     };
     let mut readers: Vec<_> = (0..args.connection_count).map(create_reader).collect();
     for (feed, spec) in specs.iter_mut().enumerate().take(ACTIVE_FEED_COUNT) {
@@ -242,7 +246,7 @@ fn start_flood(args: &Args, population: &Arc<Population>, options: &LoadOptions)
         person: population.people.len() - 1 - index,
         relay_index: 0,
         feeds: vec![args.feed_count],
-        is_uploader: false,
+        ..SessionSpec::default()
     };
     let followers = Load::connect(population, options, (0..args.frozen_connection_count).map(create_reader).collect())?;
     let uploaders = SessionSpec::list_uploaders(population, args.feed_count..args.feed_count + 1, args.relay_count - 1);
@@ -253,12 +257,18 @@ fn start_flood(args: &Args, population: &Arc<Population>, options: &LoadOptions)
 }
 
 fn measure_failover(network: &mut Network, fault: Fault, load: &Load, device_count: usize) -> Result<f64> {
-    let (start, expected_count) = (Instant::now(), load.get_progress()?.disconnect_count + device_count as u64);
+    let connection_count = network.relays[0].read_metric("connections")?;
+    ensure!(
+        connection_count >= device_count as u64,
+        "the first relay has kept {connection_count} of {device_count} devices"
+    );
+    let (start, expected_count) = (Instant::now(), load.get_progress()?.counts.disconnect_count + device_count as u64);
     match fault {
         Fault::Kill => network.relays[0].process.kill(),
         Fault::Freeze => network.relays[0].process.pause()?,
     }
-    let is_current = |progress: &Progress| progress.disconnect_count >= expected_count && progress.stale_count == 0;
+    let is_current =
+        |progress: &Progress| progress.counts.disconnect_count >= expected_count && progress.counts.stale_count == 0;
     load.wait_until("every device is current on another relay", is_current)?;
     Ok(start.elapsed().as_secs_f64())
 }

@@ -2,15 +2,15 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::Result;
 use bytes::Bytes;
 use tangle_core::{Checkpoint, PostEncoder, PostId, TangleId, VerifiedPost};
 use tangle_harness::Network;
 
-use super::population::{Feed, Person, Upload};
-use super::{Load, LoadOptions, Population, Progress, SessionSpec};
+use super::population::Person;
+use super::{Feed, Load, LoadOptions, Population, Progress, SessionSpec, Upload};
 use crate::history;
 
 const CHUNK_BYTES: usize = 48 << 10;
@@ -23,11 +23,17 @@ pub fn upload_posts(
     (feed, checkpoint): (TangleId, Checkpoint),
     posts: &[VerifiedPost],
 ) -> Result<Instant> {
-    let feed = Feed { uploads: list_uploads(posts), ..Feed::new(feed, 0, checkpoint) };
+    let mut feed = Feed::new(feed, 0, checkpoint);
+    feed.uploads = list_uploads(posts);
     let population = Arc::new(Population { people: vec![Person::from(person)], feeds: vec![feed] });
     // Unlike the load, this takes the proxies in front of the relays.
-    let addresses = network.relays.iter().map(|relay| relay.address.clone()).collect();
-    let (options, start) = (LoadOptions { addresses, ..LoadOptions::new(network, 1) }, Instant::now());
+    let mut options = LoadOptions::new(network, 1);
+    options
+        .relays
+        .iter_mut()
+        .zip(&network.relays)
+        .for_each(|(target, relay)| target.address.clone_from(&relay.address));
+    let start = Instant::now();
     let load = Load::start(&population, &options, SessionSpec::list_uploaders(&population, 0..1, 0))?;
     load.start_schedule()?;
     load.wait_until("the upload is saved", Progress::is_complete)?;
@@ -36,7 +42,7 @@ pub fn upload_posts(
 
 /// Returns the chunks, and then a receipt request for each post that no other descends from.
 fn list_uploads(posts: &[VerifiedPost]) -> Vec<Upload> {
-    let create_upload = |id, chunk| Upload { feed: 0, offset: Duration::ZERO, id, chunk, is_last: true };
+    let create_upload = |id, chunk| Upload::from_chunk(0, chunk, id);
     let (mut uploads, mut encoder, mut chunk) = (Vec::new(), PostEncoder::new(), Vec::new());
     let ancestors: BTreeSet<&PostId> =
         posts.iter().flat_map(|post| post.header().parents.iter().chain(&post.header().links)).collect();

@@ -37,8 +37,8 @@ pub(crate) struct QuicSettings {
 }
 
 impl QuicSettings {
-    pub fn new() -> Self {
-        Self { config: QuicConfig::new(), join_table: JoinTable::default() }
+    pub fn new(has_many_clients: bool) -> Self {
+        Self { config: QuicConfig::new(has_many_clients), join_table: JoinTable::default() }
     }
 }
 

@@ -36,9 +36,13 @@ impl Network {
         id
     }
 
-    pub(super) fn create_early_role(&self, server_key: PublicKey) -> Role {
-        // The ticket stays, because this attempt may not reach the server.
-        Role::EarlyClient { server_key, ticket: self.tickets.get(&server_key).copied().unwrap_or_default() }
+    pub(super) fn create_early_role(&mut self, server_key: PublicKey) -> Role {
+        let ticket = self.tickets.get_mut(&server_key).and_then(|tickets| match self.settings.select_outbound_key {
+            Some(_) => tickets.pop(),
+            // The ticket stays, because this attempt may not reach the server.
+            None => tickets.last().copied(),
+        });
+        Role::EarlyClient { server_key, ticket: ticket.unwrap_or_default() }
     }
 
     pub fn handle_resolved(&mut self, name: &str, result: Result<Vec<SocketAddr>, String>) {

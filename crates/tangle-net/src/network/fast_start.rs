@@ -87,7 +87,7 @@ impl Network {
     /// Sends the first flight to `address` on QUIC, and returns whether it did.
     pub(super) fn start_quic(&mut self, id: ConnectionId, address: SocketAddr) -> bool {
         let is_early = self.connections.get(&id).is_some_and(|connection| connection.session.is_early_client());
-        if !is_early || self.now < self.quic.pause_end_time {
+        if !is_early || (self.now < self.quic.pause_end_time && self.settings.select_outbound_key.is_none()) {
             return false;
         }
         let result = self.quic.connect(self.now, id, address, &self.registry);

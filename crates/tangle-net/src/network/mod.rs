@@ -63,8 +63,8 @@ pub(crate) struct Network {
     counters: Arc<TrafficCounters>,
     quic: QuicSockets,
     resolver: Resolver,
-    /// The latest ticket from each server.
-    tickets: HashMap<PublicKey, SessionTicket>,
+    /// The latest ticket from each server, or with `select_outbound_key` all unused ones.
+    tickets: HashMap<PublicKey, Vec<SessionTicket>>,
     /// The latest result of [`Io::connect_early`] for each server.
     early_connection_ids: HashMap<PublicKey, ConnectionId>,
     connections: HashMap<ConnectionId, Box<Connection>>,
@@ -196,11 +196,13 @@ impl Io for Network {
     fn connect_early(&mut self, address: &str, server_key: PublicKey) -> ConnectionId {
         // If the close of the previous connection was lost, the server would send this one's posts back on it.
         if let Some(&previous_id) = self.early_connection_ids.get(&server_key)
+            && self.settings.select_outbound_key.is_none()
             && self.connections.get(&previous_id).is_some_and(|connection| connection.phase == Phase::Closing)
         {
             self.reset(previous_id);
         }
-        let id = self.start_connecting(address, self.create_early_role(server_key));
+        let role = self.create_early_role(server_key);
+        let id = self.start_connecting(address, role);
         self.early_connection_ids.insert(server_key, id);
         id
     }

@@ -192,7 +192,11 @@ impl Network {
                         if self.tickets.len() >= MAX_STORED_TICKETS {
                             self.tickets.clear();
                         }
-                        self.tickets.insert(peer.key, peer.ticket);
+                        let tickets = self.tickets.entry(peer.key).or_default();
+                        if self.settings.select_outbound_key.is_none() || tickets.len() >= MAX_STORED_TICKETS {
+                            tickets.clear();
+                        }
+                        tickets.push(peer.ticket);
                     }
                     let info = ConnectionInfo {
                         peer_key: peer.key,

@@ -3,13 +3,15 @@
 use std::sync::Arc;
 
 use quinn_proto::{
-    BloomTokenLog, ClientConfig, EndpointConfig, RandomConnectionIdGenerator, ServerConfig, TransportConfig,
+    BloomTokenLog, ClientConfig, EndpointConfig, RandomConnectionIdGenerator, ServerConfig, TokenMemoryCache,
+    TransportConfig,
 };
 
 use super::congestion::{CongestionWindow, INITIAL_ROUND_TRIP};
 use super::handshake::ParameterExchangeConfig;
 use crate::limits::{
-    ADDRESS_TOKEN_LIFETIME, ADDRESS_TOKEN_LOG_BYTES, QUIC_CLIENT_WINDOW_BYTES, QUIC_SERVER_WINDOW_BYTES,
+    ADDRESS_TOKEN_LIFETIME, ADDRESS_TOKEN_LOG_BYTES, MAX_STORED_TICKETS, QUIC_CLIENT_WINDOW_BYTES,
+    QUIC_SERVER_WINDOW_BYTES,
 };
 
 /// The packets are those of QUIC version 1, but without TLS.
@@ -26,7 +28,8 @@ pub(crate) struct QuicConfig {
 }
 
 impl QuicConfig {
-    pub fn new() -> Self {
+    /// With `has_many_clients`, the store of tokens has room for concurrent connections to one server.
+    pub fn new(has_many_clients: bool) -> Self {
         let mut endpoint = EndpointConfig::default();
         endpoint.supported_versions(vec![VERSION]);
         endpoint.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(CONNECTION_ID_BYTES)));
@@ -38,6 +41,9 @@ impl QuicConfig {
 
         let mut client = ClientConfig::new(Arc::new(ParameterExchangeConfig));
         client.version(VERSION).transport_config(create_transport_config(0, QUIC_CLIENT_WINDOW_BYTES));
+        if has_many_clients {
+            client.token_store(Arc::new(TokenMemoryCache::new(MAX_STORED_TICKETS as u32, MAX_STORED_TICKETS)));
+        }
         Self { endpoint: Arc::new(endpoint), server: Arc::new(server), client }
     }
 }

@@ -38,7 +38,7 @@ struct Candidate {
 }
 
 #[derive(Default)]
-pub(in crate::node) struct Dialer {
+pub struct Dialer {
     /// In random order, which spreads the devices of a failed relay over all others.
     candidates: Vec<Candidate>,
     next_index: usize,

@@ -20,21 +20,21 @@ use tangle_sync::{
     send_control_message,
 };
 
-pub(super) use self::dialer::Dialer;
+pub use self::dialer::Dialer;
 use self::disk_stall::DiskStallTimer;
 use self::probe::Probe;
 use self::progress::ProgressTracker;
 use self::roster_check::RosterCheck;
-use self::timeouts::Timeouts;
+pub use self::timeouts::Timeouts;
 use super::{Context, take_due_timer};
 
 /// A gateway that leaves the device waiting for one to one and a half times this long is replaced, if another relay
 /// answers. It may be cut off from the homes. Homes fail over faster than this.
-const STALL_TIMEOUT: Duration = Duration::from_secs(4);
+pub const STALL_TIMEOUT: Duration = Duration::from_secs(4);
 /// The same for the `Welcome`, which takes one round trip between relays.
-const WELCOME_TIMEOUT: Duration = Duration::from_millis(750);
+pub const WELCOME_TIMEOUT: Duration = Duration::from_millis(750);
 /// Each timeout doubles with each replacement that does not help, up to this many times.
-const MAX_STALL_DOUBLINGS: u32 = 3;
+pub const MAX_STALL_DOUBLINGS: u32 = 3;
 /// A relay that refused the connection is not tried for its retry time, up to this long, even if all others fail.
 const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(5);
 /// A gateway is replaced after one to two times this long, if another relay answers. One that was removed from the

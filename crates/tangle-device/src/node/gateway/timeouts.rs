@@ -19,7 +19,7 @@ pub(super) const PROBE_INTERVAL: Duration = Duration::from_secs(10);
 const HANDSHAKE_ROUND_TRIPS: u32 = 3;
 
 #[derive(Clone, Copy)]
-pub(super) struct Timeouts {
+pub struct Timeouts {
     extra_round_trip: Duration,
 }
 

@@ -15,7 +15,7 @@ use tangle_store::StoreOptions;
 use super::store_writer::{StoreWriter, open_store, write_history};
 use super::{ProcessArgs, evict_files, split_by_zipf};
 use crate::history::{CommunityFeed, Draft, Person, generate_people};
-use crate::load::{Feed, Load, LoadOptions, Population, Progress, SessionSpec, Upload};
+use crate::load::{Action, Feed, Load, LoadOptions, Population, Progress, SessionSpec, Upload};
 use crate::output::Output;
 use crate::processes::{create_harness, read_usage};
 use crate::statistics::LatencySummary;
@@ -110,16 +110,24 @@ pub fn run(args: Args, output: Output) -> Result<()> {
     let followers = Load::connect(&population, &LoadOptions::new(&network, 4), followers)?;
     let connect_all_s = start.elapsed().as_secs_f64();
     let duration = Duration::from_secs(args.duration_s as u64);
-    let reconnect_options =
-        LoadOptions { reconnect_interval: Some(duration / reconnects.len() as u32), ..options.clone() };
-    let reconnect_load = Load::start(&population, &reconnect_options, reconnects.clone())?;
+    let schedule_reconnect = |(index, spec): (u32, &SessionSpec)| {
+        let offset = duration / reconnects.len() as u32 * index;
+        SessionSpec {
+            starts_offline: true,
+            actions: vec![(offset, Action::Reconnect), (offset, Action::Leave)],
+            ..spec.clone()
+        }
+    };
+    let reconnect_load = Load::start(&population, &options, (0..).zip(&reconnects).map(schedule_reconnect).collect())?;
 
     let (start, start_cpu_time) = (Instant::now(), read_usage(&network.relays[0].process)?.cpu_time);
     [&uploaders, &reconnect_load].iter().try_for_each(|load| load.start_schedule())?;
     std::thread::sleep(duration);
-    let saved = uploaders.wait_until("every post is saved", Progress::is_complete)?.saved;
-    let reconnected = reconnect_load.wait_until("every device is current", |progress| progress.stale_count == 0)?;
-    ensure!(reconnected.is_complete(), "{} feeds were current without the missed posts", reconnected.incomplete_count);
+    let saved = uploaders.wait_until("every post is saved", Progress::is_complete)?.latencies.saved;
+    let is_reconnected = |progress: &Progress| progress.latencies.reconnected.get_count() == reconnects.len() as u64;
+    let reconnected = reconnect_load.wait_until("every device is current", is_reconnected)?;
+    let false_current_count = reconnected.counts.false_current_count;
+    ensure!(false_current_count == 0, "{false_current_count} feeds were current without the missed posts");
     followers.wait_until("every follower has every post", Progress::is_complete)?;
     let usage = read_usage(&network.relays[0].process)?;
     let cpu_share = (usage.cpu_time - start_cpu_time).div_duration_f64(start.elapsed());
@@ -135,7 +143,7 @@ pub fn run(args: Args, output: Output) -> Result<()> {
         disk_mb,
         connect_all_s,
         publish_to_saved: saved.summarize(),
-        reconnect: reconnected.reconnected.summarize(),
+        reconnect: reconnected.latencies.reconnected.summarize(),
         cpu_share,
         peak_rss_mb: usage.peak_rss_bytes as f64 / 1e6,
         restart_s: start.elapsed().as_secs_f64(),
@@ -244,8 +252,12 @@ impl DataSet {
             .enumerate()
             .map(|(index, feed)| Feed::new(feed.id, index % OWNER_COUNT, feed.get_checkpoint()))
             .collect();
-        let create_session =
-            |device, feeds| SessionSpec { person: OWNER_COUNT + device, relay_index: 0, feeds, is_uploader: false };
+        let create_session = |device, feeds| SessionSpec {
+            person: OWNER_COUNT + device,
+            relay_index: 0,
+            feeds,
+            ..SessionSpec::default()
+        };
 
         let mut reconnects = Vec::new();
         for _ in 0..(args.reconnects_per_s * args.duration_s).max(1) {
@@ -257,23 +269,20 @@ impl DataSet {
                 let missed_count = (absent_days * feed.posts_per_day).round() as usize;
                 let missed_posts = feed.tail.range(feed.tail.len().saturating_sub(missed_count)..);
                 let checkpoint = missed_posts.clone().next().map_or(feed.get_checkpoint(), |post| post.checkpoint);
-                let expected_bodies = missed_posts.map(|post| post.body.clone()).collect();
-                feeds.push(Feed { expected_bodies: Some(expected_bodies), ..Feed::new(feed.id, 0, checkpoint) });
+                let mut missed_feed = Feed::new(feed.id, 0, checkpoint);
+                missed_feed.expected_bodies = missed_posts.map(|post| post.body.clone()).collect();
+                feeds.push(missed_feed);
             }
             reconnects.push(create_session(device, (first_index..feeds.len()).collect()));
         }
 
-        feeds[..self.feeds.len()].iter_mut().for_each(|feed| feed.expected_bodies = Some(Vec::new()));
         let weights = WeightedIndex::new(self.feeds.iter().map(|feed| feed.posts_per_day))?;
         for post_index in 0..args.posts_per_s * args.duration_s {
             let (index, offset) =
                 (rng.sample(&weights), Duration::from_secs_f64(post_index as f64 / args.posts_per_s as f64));
             let posts: Vec<_> = self.feeds[index].generate_post().iter().map(Draft::sign).collect();
             feeds[index].uploads.push(Upload::new(index, offset, &posts));
-            feeds[index]
-                .expected_bodies
-                .get_or_insert_default()
-                .extend(self.feeds[index].tail.back().map(|post| post.body.clone()));
+            feeds[index].expected_bodies.extend(self.feeds[index].tail.back().map(|post| post.body.clone()));
         }
         let followers = self.device_feeds.into_iter().take(args.connection_count).enumerate();
         let followers = followers.map(|(device, feeds)| create_session(device, feeds)).collect();

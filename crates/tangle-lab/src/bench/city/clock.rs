@@ -15,9 +15,9 @@ impl LoadClock {
     }
 
     /// Reads the wall clock once, so a later step of it changes no measurement.
-    pub fn start_at(start_unix_s: u64) -> Self {
+    pub fn start_at(start_unix_ms: u64) -> Self {
         let unix_time = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-        Self::start_after(start_unix_s as f64 - unix_time.as_secs_f64())
+        Self::start_after(start_unix_ms as f64 / 1000.0 - unix_time.as_secs_f64())
     }
 
     pub fn convert_instant(self, instant: Instant) -> f64 {
@@ -26,10 +26,6 @@ impl LoadClock {
 
     pub fn get_time_s(self) -> f64 {
         self.convert_instant(Instant::now())
-    }
-
-    pub fn get_start_unix_us(self) -> u64 {
-        crate::correctness::recording::get_unix_time_us().saturating_add_signed((-self.get_time_s() * 1e6) as i64)
     }
 
     pub fn sleep_until(self, time_s: f64) {

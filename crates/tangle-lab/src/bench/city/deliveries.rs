@@ -121,15 +121,14 @@ impl<'a> DeliveryLog<'a> {
         }
     }
 
-    /// Posts that were scheduled before `first_action_s` must arrive, but their latency is not recorded.
-    pub fn record_latencies(&self, host_devices: &Range<u32>, first_action_s: f64, measurements: &mut Measurements) {
+    pub fn record_latencies(&self, host_devices: &Range<u32>, measurements: &mut Measurements) {
         for (&index, &shown_time_s) in &self.shown_times_s {
             let post = self.plan.posts[index as usize];
             let can_defer = measurements.missing_deliveries.len() < MAX_DEFERRED_DELIVERY_COUNT
                 && !self.plan.get_backlog_posts().contains(&index);
             if shown_time_s.is_infinite() && can_defer {
                 measurements.missing_deliveries.push((index, self.device));
-            } else if shown_time_s.is_infinite() || post.time_s >= first_action_s {
+            } else {
                 let is_same_host = host_devices.contains(&post.author);
                 record_delivery(self.plan, (index, self.device), shown_time_s, is_same_host, measurements);
             }
@@ -226,7 +225,7 @@ mod tests {
             log.record_shown(index, plan.posts[index as usize].time_s + 0.02, &mut measurements);
         }
         assert!(!log.is_complete());
-        log.record_latencies(&(0..100), 0.0, &mut measurements);
+        log.record_latencies(&(0..100), &mut measurements);
         assert_eq!(measurements.missing_deliveries, [(expected_posts[0], device)]);
         record_delivery(&plan, measurements.missing_deliveries[0], f64::INFINITY, false, &mut measurements);
         let expected = ["duplicate_delivery", "missing_delivery", "wrong_post"].map(|kind| (kind.to_owned(), 1));

@@ -48,8 +48,6 @@ pub struct DeviceHost<'a> {
     pub plan: &'a Plan,
     pub history: &'a HistoryRecorder<'a>,
     pub clock: LoadClock,
-    /// Actions before this time are skipped. It is after 0 on a host whose devices started late.
-    pub first_action_s: f64,
     /// Digests are read no sooner than this after the load.
     pub min_settle_s: f64,
 }
@@ -79,13 +77,12 @@ impl DeviceHost<'_> {
         event_streams: Vec<EventStream>,
         laptops: &[(usize, CityDevice)],
     ) -> anyhow::Result<Measurements> {
-        let Self { plan, history, clock, first_action_s, .. } = *self;
+        let Self { plan, history, clock, .. } = *self;
         let all_devices = || members.iter().chain(laptops.iter().map(|(_, laptop)| laptop));
         all_devices().try_for_each(|device| history.record_account(device))?;
         let create_reader = |(device, stream)| EventReader::new(plan, device, stream);
         let mut readers = Vec::from_iter(members.iter().zip(event_streams).map(create_reader));
-        let generator =
-            LoadGenerator { plan, devices: members, clock, first_action_s, history, measurements: Mutex::default() };
+        let generator = LoadGenerator { plan, devices: members, clock, history, measurements: Mutex::default() };
         let mut measurements = Measurements::default();
         std::thread::scope(|scope| {
             let requests = scope.spawn(|| generator.run_schedule());
@@ -116,7 +113,7 @@ impl DeviceHost<'_> {
         readers.iter_mut().for_each(|reader| reader.read_events(self, &mut measurements));
         history.flush_events(members, true);
         let indexes = members.first().map_or(0..0, |first| first.index..first.index + members.len() as u32);
-        readers.iter().for_each(|reader| reader.log.record_latencies(&indexes, first_action_s, &mut measurements));
+        readers.iter().for_each(|reader| reader.log.record_latencies(&indexes, &mut measurements));
         Ok(measurements)
     }
 

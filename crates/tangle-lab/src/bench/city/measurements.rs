@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use super::emulation::EmulationResult;
 use super::phases::Phases;
 use super::theft::TheftMeasurements;
 use crate::histogram::{Histogram, delta_map};
@@ -131,7 +132,7 @@ impl GroupUsage {
         self.merge(Self { process_count: 1, cpu_s, max_cpu_s: cpu_s, peak_rss_bytes, max_peak_rss_bytes });
     }
 
-    fn merge(&mut self, other: Self) {
+    pub fn merge(&mut self, other: Self) {
         self.process_count += other.process_count;
         self.cpu_s += other.cpu_s;
         self.max_cpu_s = self.max_cpu_s.max(other.max_cpu_s);
@@ -162,6 +163,8 @@ pub struct Measurements {
     /// How long after its scheduled start each host had applied a partition.
     pub partition_lag: CoarseHistogram,
     pub timeline: Vec<Second>,
+    pub emulation: EmulationResult,
+    pub relay_setup_usage: GroupUsage,
     pub relay_usage: GroupUsage,
     pub device_usage: GroupUsage,
     pub generator_usage: GroupUsage,
@@ -218,12 +221,14 @@ impl Measurements {
         merge_elements(&mut self.healings, &other.healings, Latencies::merge);
         merge_elements(&mut self.timeline, &other.timeline, Second::merge);
         merge_elements(&mut self.thefts, &other.thefts, TheftMeasurements::merge);
+        self.emulation.merge(&other.emulation);
         self.saved_backlog.merge(&other.saved_backlog);
         self.shown_live_same_host.merge(&other.shown_live_same_host);
         self.shown_backlog.merge(&other.shown_backlog);
         self.missing_deliveries.extend(&other.missing_deliveries);
         self.schedule_lag.merge(&other.schedule_lag);
         self.partition_lag.merge(&other.partition_lag);
+        self.relay_setup_usage.merge(other.relay_setup_usage);
         self.relay_usage.merge(other.relay_usage);
         self.device_usage.merge(other.device_usage);
         self.generator_usage.merge(other.generator_usage);

@@ -13,7 +13,7 @@ use super::plan::Plan;
 use super::report::Report;
 use super::workload::Workload;
 
-const RESULT_MAGIC: &[u8] = b"tangle city result 2\n";
+const RESULT_MAGIC: &[u8] = b"tangle city result 3\n";
 const COMPRESSION_LEVEL: i32 = 15;
 
 #[derive(clap::Args)]
@@ -30,7 +30,7 @@ pub struct MergeArgs {
 pub struct RunParameters {
     pub workload: Workload,
     pub layout: Layout,
-    pub start_unix_s: u64,
+    pub start_unix_ms: u64,
     pub plan_fingerprint: String,
 }
 
@@ -38,8 +38,8 @@ pub struct RunParameters {
 pub struct HostResult {
     pub parameters: RunParameters,
     pub host_index: u32,
-    /// The time from which the host's devices followed the plan: 0 normally, and infinite if they never ran.
-    pub first_action_s: f64,
+    /// Whether the host's devices ran the load to its end.
+    pub has_run_devices: bool,
     pub measurements: Measurements,
     pub history: Option<Vec<u8>>,
 }
@@ -49,21 +49,23 @@ impl HostResult {
         Ok([RESULT_MAGIC, &zstd::bulk::compress(&postcard::to_stdvec(self)?, COMPRESSION_LEVEL)?].concat())
     }
 
-    fn read_file(path: &Path) -> anyhow::Result<Self> {
-        let bytes = std::fs::read(path)?;
+    pub fn decode(bytes: &[u8]) -> anyhow::Result<Self> {
         let payload =
             bytes.strip_prefix(RESULT_MAGIC).context("the host did not finish, or this is another kind of file")?;
         Ok(postcard::from_bytes(&zstd::decode_all(payload)?)?)
     }
 }
 
-/// Returns the results of the run that most of `paths` belong to, by host index, and records the others as failures.
-fn read_results(paths: &[PathBuf], measurements: &mut Measurements) -> BTreeMap<u32, HostResult> {
+/// An encoded result, with the name of its file or host.
+pub type EncodedResult = (String, anyhow::Result<Vec<u8>>);
+
+/// Returns the results of the run that most of `inputs` belong to, by host index, and records the others as failures.
+fn decode_results(inputs: Vec<EncodedResult>, measurements: &mut Measurements) -> BTreeMap<u32, HostResult> {
     let mut results = Vec::new();
-    for path in paths {
-        match HostResult::read_file(path) {
-            Ok(result) => results.push((path.display(), result)),
-            Err(error) => measurements.record_failure("unreadable_result", format_args!("{}: {error}", path.display())),
+    for (name, bytes) in inputs {
+        match bytes.and_then(|bytes| HostResult::decode(&bytes)) {
+            Ok(result) => results.push((name, result)),
+            Err(error) => measurements.record_failure("unreadable_result", format_args!("{name}: {error}")),
         }
     }
     let all_parameters = results.iter().map(|(_, result)| &result.parameters);
@@ -80,22 +82,27 @@ fn read_results(paths: &[PathBuf], measurements: &mut Measurements) -> BTreeMap<
     hosts
 }
 
-/// Combines the result files of one run. An unreadable or absent file fails the run, but the rest is still reported.
-pub fn merge_results(args: &MergeArgs) -> anyhow::Result<Report> {
+pub fn merge_files(args: &MergeArgs) -> anyhow::Result<Report> {
+    let read_file = |path: &PathBuf| (path.display().to_string(), std::fs::read(path).map_err(Into::into));
+    merge_results(args.result_files.iter().map(read_file).collect(), args.history_file.as_deref())
+}
+
+/// Combines the results of one run. An unreadable or absent one fails the run, but the rest is still reported.
+pub fn merge_results(inputs: Vec<EncodedResult>, history_file: Option<&Path>) -> anyhow::Result<Report> {
     let mut measurements = Measurements::default();
-    let mut hosts = read_results(&args.result_files, &mut measurements);
+    let mut hosts = decode_results(inputs, &mut measurements);
     let first_host = hosts.values().next();
     let first_host = first_host.with_context(|| format!("no result file is readable: {:?}", measurements.errors))?;
-    let RunParameters { workload, layout, start_unix_s, plan_fingerprint } = first_host.parameters.clone();
+    let RunParameters { workload, layout, start_unix_ms, plan_fingerprint } = first_host.parameters.clone();
     let plan = Plan::generate(workload)?;
     let is_same_plan = plan.summarize().fingerprint == plan_fingerprint;
     ensure!(is_same_plan, "this program derives another plan than the hosts did; merge with the hosts' version");
 
-    let (mut first_actions_s, mut histories) = (Vec::new(), Vec::new());
+    let (mut is_device_present, mut histories) = (Vec::new(), Vec::new());
     for host_index in 0..layout.host_count {
         let (devices, result) = (layout.get_devices(host_index), hosts.remove(&host_index));
-        let first_action_s = result.as_ref().map_or(f64::INFINITY, |result| result.first_action_s);
-        first_actions_s.extend(devices.clone().map(|_| first_action_s));
+        let is_present = result.as_ref().is_some_and(|result| result.has_run_devices);
+        is_device_present.extend(devices.clone().map(|_| is_present));
         match result {
             Some(result) => {
                 measurements.merge(&result.measurements);
@@ -105,13 +112,13 @@ pub fn merge_results(args: &MergeArgs) -> anyhow::Result<Report> {
         }
     }
     let mut history = None;
-    if let Some(path) = &args.history_file {
-        match write_history(&plan, start_unix_s * 1_000_000, &histories, &measurements, path) {
+    if let Some(path) = history_file {
+        match write_history(&plan, start_unix_ms * 1000, &histories, &measurements, path) {
             Ok(summary) => history = Some(summary),
             Err(error) => measurements.record_failure("failed_history", format_args!("{error:#}")),
         }
     }
-    let mut report = Report::new(&plan, &first_actions_s, measurements);
+    let mut report = Report::new(&plan, &is_device_present, measurements);
     (report.host_count, report.history) = (layout.host_count, history);
     Ok(report)
 }
@@ -120,25 +127,25 @@ pub fn merge_results(args: &MergeArgs) -> anyhow::Result<Report> {
 mod tests {
     use super::*;
 
-    /// Merges a file for each `(host_index, start_unix_s, digest)` of a run with one feed and three hosts of devices.
+    /// Merges a file for each `(host_index, start_unix_ms, digest)` of a run with one feed and three hosts of devices.
     /// Host 0 lacks a post of host 1 if `is_post_missing`. Returns the kinds of failures but for wrong totals.
     fn merge_hosts(hosts: &[(u32, u64, u32)], is_post_missing: bool) -> Vec<String> {
         let directory = tempfile::tempdir().unwrap();
         let plan = Plan::generate(Workload::parse_flags("--feeds 1 --offline-s 0")).unwrap();
-        let layout = Layout { host_count: 3, relay_count: 0, device_count: 100 };
+        let layout = Layout { host_count: 3, relay_host_count: 0, relay_count: 0, device_count: 100 };
         let post = plan.posts.iter().position(|post| layout.get_devices(1).contains(&post.author)).unwrap() as u32;
         let mut result_files = Vec::new();
-        for &(host_index, start_unix_s, digest) in hosts {
+        for &(host_index, start_unix_ms, digest) in hosts {
             let (workload, plan_fingerprint) = (plan.workload.clone(), plan.summarize().fingerprint);
-            let parameters = RunParameters { workload, layout, start_unix_s, plan_fingerprint };
+            let parameters = RunParameters { workload, layout, start_unix_ms, plan_fingerprint };
             let mut measurements = Measurements::default();
             measurements.record_digest(0, digest);
             measurements.missing_deliveries.extend((is_post_missing && host_index == 0).then_some((post, 0)));
-            let result = HostResult { parameters, host_index, first_action_s: 0.0, measurements, history: None };
+            let result = HostResult { parameters, host_index, has_run_devices: true, measurements, history: None };
             result_files.push(directory.path().join(result_files.len().to_string()));
             std::fs::write(result_files.last().unwrap(), result.encode().unwrap()).unwrap();
         }
-        let report = merge_results(&MergeArgs { result_files, history_file: None }).unwrap();
+        let report = merge_files(&MergeArgs { result_files, history_file: None }).unwrap();
         report.failure_counts.into_keys().filter(|kind| kind != "wrong_total").collect()
     }
 

@@ -2,19 +2,21 @@
 //!
 //! `workload` holds the flags and `plan` expands them. `relays` and `devices` start the processes, `requests` drives
 //! them through the HTTP API, `deliveries` checks what they show, and `report` prints the merged `measurements`.
+//! `emulation` runs the load generator's devices beside them. `host` orders one host's steps, with a `barrier` after each.
 //! `history` records a sample of the calls for the checker. `docs/bench-city.md` defines every figure.
 
 mod availability;
+mod barrier;
 mod clock;
 mod deliveries;
 mod device_host;
 mod devices;
-mod distributed;
+mod emulation;
 mod founder;
 mod history;
+mod host;
 mod late_texts;
 mod layout;
-mod local;
 mod measurements;
 mod merge;
 mod network;
@@ -42,15 +44,16 @@ pub struct Args {
     #[command(subcommand)]
     command: Option<Command>,
     #[command(flatten)]
-    local: local::LocalArgs,
+    host: host::HostArgs,
 }
 
 #[derive(clap::Subcommand)]
 enum Command {
     /// Print the size of a workload without running it.
     Plan(workload::Workload),
-    /// Run one host's share of a run on many machines.
-    Host(distributed::HostArgs),
+    /// The process of one district of emulated people.
+    #[command(hide = true)]
+    District,
     /// Combine and check the result files of all hosts.
     Merge(merge::MergeArgs),
 }
@@ -66,15 +69,17 @@ fn describe_plan(plan: &plan::Plan) -> serde_json::Value {
 pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
     tangle_net::raise_open_file_limit();
     let report = match args.command {
-        None => local::run_locally(args.local)?,
-        Some(Command::Merge(args)) => merge::merge_results(&args)?,
+        None => match host::run_host(&args.host)? {
+            host::Outcome::Report(report) => *report,
+            host::Outcome::Summary(summary) => {
+                output.print_report(&summary)?;
+                ensure!(summary.failure_counts.is_empty(), "checks failed: {:?}", summary.failure_counts);
+                return Ok(());
+            }
+        },
+        Some(Command::Merge(args)) => merge::merge_files(&args)?,
         Some(Command::Plan(workload)) => return output.print_report(&describe_plan(&plan::Plan::generate(workload)?)),
-        Some(Command::Host(args)) => {
-            let summary = distributed::run_host(args)?;
-            output.print_report(&summary)?;
-            ensure!(summary.failure_counts.is_empty(), "checks failed: {:?}", summary.failure_counts);
-            return Ok(());
-        }
+        Some(Command::District) => return emulation::run_district(),
     };
     output.print_report(&report)?;
     ensure!(report.is_correct, "checks failed: {:?}", report.failure_counts);

@@ -83,7 +83,9 @@ impl HostNetwork<'_> {
         let (filter, addresses) = (PacketFilter::create(nft_program)?, self.resolve_relays()?);
         for fault in faults {
             let is_cut_off = |host_index| self.layout.is_cut_off(host_index, fault.fraction);
-            let relays = (0..).zip(&addresses).filter(|(relay, _)| is_cut_off(*relay) != is_cut_off(self.host_index));
+            let relays = (0..)
+                .zip(&addresses)
+                .filter(|(relay, _)| is_cut_off(self.layout.find_relay_host(*relay)) != is_cut_off(self.host_index));
             let unreachable = Vec::from_iter(relays.map(|(_, address)| *address));
             self.clock.sleep_until(fault.start_s.into());
             filter.cut_addresses(&unreachable, f64::from(fault.get_end_s()) - self.clock.get_time_s())?;

@@ -2,7 +2,7 @@
 
 use std::any::Any;
 use std::thread::JoinHandle;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use tangle_harness::{Harness, Relay};
@@ -13,6 +13,9 @@ use crate::correctness::chaos::disk_faults::FsyncStall;
 use crate::correctness::chaos::starvation::Starvation;
 use crate::process_usage::read_process_usage;
 
+/// A relay is idle if it uses less than this CPU time in a second.
+const IDLE_CPU_TIME: Duration = Duration::from_millis(100);
+
 pub struct CityRelay {
     pub index: u32,
     relay: Relay,
@@ -21,11 +24,18 @@ pub struct CityRelay {
     fault_guard: Option<Box<dyn Any + Send>>,
     pub replacement: Option<Replacement>,
     replacement_thread: Option<JoinHandle<anyhow::Result<Relay>>>,
-    sampled_cpu_time: Duration,
+    pub sampled_cpu_time: Duration,
     sampled_counts: [u64; 2],
     pub load_cpu_s: f64,
     pub rss_bytes: u64,
     pub peak_rss_bytes: u64,
+}
+
+/// Returns after a second in which all `relays` were idle, or at `deadline`.
+pub fn wait_until_idle(relays: &mut [CityRelay], deadline: Instant) {
+    while relays.iter_mut().map(CityRelay::sample_usage).max() >= Some(IDLE_CPU_TIME) && Instant::now() < deadline {
+        std::thread::sleep(Duration::from_secs(1));
+    }
 }
 
 impl CityRelay {
@@ -106,7 +116,8 @@ impl CityRelay {
                 let replacement = self.replacement.take().context("a relay can be replaced only once")?;
                 self.replacement_thread = Some(std::thread::spawn(|| replacement.replace_relay()));
             }
-            Some(FaultKind::Partition | FaultKind::ExternalPartition | FaultKind::External) | None => {}
+            Some(FaultKind::Partition | FaultKind::ExternalPartition | FaultKind::External | FaultKind::Carrier)
+            | None => {}
         }
         Ok(())
     }

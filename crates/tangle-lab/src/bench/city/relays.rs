@@ -3,7 +3,7 @@
 use anyhow::Context;
 use tangle_core::{NetworkTicket, RelayInfo, Roster, SecretKey, SignedRoster};
 use tangle_harness::Harness;
-use tangle_relay::operator::{NetworkDirectory, RelayAddress};
+use tangle_relay::operator::{self, NetworkDirectory};
 
 use super::clock::LoadClock;
 use super::measurements::Measurements;
@@ -12,6 +12,7 @@ use super::relay_process::CityRelay;
 use super::stored_history::write_share;
 use super::usage::MachineCpu;
 use super::workload::{FaultKind, Workload};
+use crate::load::RelayAddress;
 
 /// A device's ticket names this many relays, so that the first connections spread over the fleet.
 const TICKET_ADDRESS_COUNT: usize = 3;
@@ -41,7 +42,7 @@ impl<'a> CityNetwork<'a> {
         let create_info = |(index, address): (u32, &String)| RelayInfo {
             key: derive_relay_key(workload, index).public_key(),
             address: address.trim().to_owned(),
-            zone: (index * workload.zones / addresses.len() as u32).to_string(),
+            zone: workload.get_zone(index, addresses.len() as u32).to_string(),
             is_draining: false,
         };
         let roster = Roster { version: 1, relays: (0..).zip(addresses).map(create_info).collect() };
@@ -57,7 +58,12 @@ impl<'a> CityNetwork<'a> {
         NetworkTicket { operator_key: self.roster.operator_key, addresses }
     }
 
-    /// Does what `tangle network bootstrap` does, so that feeds become current even if one of their homes never starts.
+    pub fn list_relays(&self) -> Vec<RelayAddress> {
+        let relays = self.roster.roster.relays.iter();
+        relays.map(|relay| RelayAddress { address: relay.address.clone(), key: relay.key }).collect()
+    }
+
+    /// Does what `tangle network bootstrap` does.
     pub fn bootstrap_relays(&self, harness: &Harness) -> anyhow::Result<()> {
         let directory = write_directory(harness, derive_operator_key(self.workload), &self.roster)?;
         NetworkDirectory::open(&directory)?.bootstrap_relays()?;
@@ -94,7 +100,7 @@ impl<'a> CityNetwork<'a> {
                 harness: harness.clone(),
                 directory: write_directory(harness, derive_operator_key(workload), &self.roster)?,
                 old_key: info.key,
-                address: RelayAddress { address: increment_port(&info.address)?, zone: info.zone.clone() },
+                address: operator::RelayAddress { address: increment_port(&info.address)?, zone: info.zone.clone() },
                 listen_address: increment_port(listen_address)?,
             });
         }
@@ -110,6 +116,9 @@ impl<'a> CityNetwork<'a> {
         is_done: impl Fn() -> bool,
     ) -> Measurements {
         let mut measurements = Measurements::default();
+        if relays.is_empty() {
+            return measurements;
+        }
         let relay_count = self.roster.roster.relays.len() as u32;
         let (first_second, mut machine_cpu) = (clock.get_time_s().ceil() as u32, MachineCpu::default());
         for second in first_second.. {

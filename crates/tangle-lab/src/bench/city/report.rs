@@ -6,6 +6,7 @@ use std::ops::Range;
 use serde::Serialize;
 
 use super::deliveries::record_delivery;
+use super::emulation::EmulationReport;
 use super::history::HistorySummary;
 use super::measurements::{Gauge, GroupUsage, Latencies, Measurements, Second};
 use super::phases::{Healing, Phase};
@@ -26,9 +27,11 @@ pub struct Report {
     phases: Vec<PhaseReport>,
     healings: Vec<HealingReport>,
     stolen_laptops: Vec<TheftReport>,
+    emulated: Option<EmulationReport>,
     pub history: Option<HistorySummary>,
     setup_s: f64,
     host_setup: LatencySummary,
+    relay_setup: UsageReport,
     drain_s: f64,
     schedule_lag: LatencySummary,
     partition_lag: LatencySummary,
@@ -36,7 +39,7 @@ pub struct Report {
     devices: UsageReport,
     relays: UsageReport,
     delivery_count: u64,
-    /// Expected deliveries of posts that a missing or late host was to publish.
+    /// Expected deliveries of posts that a missing host was to publish.
     unpublished_delivery_count: u64,
     late_text_counts: BTreeMap<String, u64>,
     deliveries_per_relay_cpu_s: f64,
@@ -192,7 +195,7 @@ impl TheftReport {
 }
 
 #[derive(Serialize)]
-struct UsageReport {
+pub struct UsageReport {
     process_count: u32,
     cpu_s: f64,
     max_cpu_s: f64,
@@ -200,7 +203,7 @@ struct UsageReport {
     max_peak_rss_mb: f64,
 }
 
-fn round_to_hundredths(value: f64) -> f64 {
+pub fn round_to_hundredths(value: f64) -> f64 {
     (value * 100.0).round() / 100.0
 }
 
@@ -217,11 +220,11 @@ impl From<GroupUsage> for UsageReport {
 }
 
 /// Records each missing delivery as infinitely late, unless its post was not published. Returns the number of those.
-fn classify_missing_deliveries(plan: &Plan, first_actions_s: &[f64], measurements: &mut Measurements) -> u64 {
+fn classify_missing_deliveries(plan: &Plan, is_device_present: &[bool], measurements: &mut Measurements) -> u64 {
     let mut unpublished_count = 0;
     for delivery in std::mem::take(&mut measurements.missing_deliveries) {
         let post = plan.posts[delivery.0 as usize];
-        if post.time_s < first_actions_s[post.author as usize] {
+        if !is_device_present[post.author as usize] {
             unpublished_count += 1;
         } else {
             record_delivery(plan, delivery, f64::INFINITY, false, measurements);
@@ -231,11 +234,12 @@ fn classify_missing_deliveries(plan: &Plan, first_actions_s: &[f64], measurement
 }
 
 impl Report {
-    /// Checks the merged `measurements` of all hosts against `plan`. `first_actions_s` has, for each device, the time
-    /// from which it followed the plan: 0 normally, and infinite if its host is missing.
-    pub fn new(plan: &Plan, first_actions_s: &[f64], mut measurements: Measurements) -> Self {
+    /// Checks the merged `measurements` of all hosts against `plan`. `is_device_present` tells for each device
+    /// whether its host has a result.
+    pub fn new(plan: &Plan, is_device_present: &[bool], mut measurements: Measurements) -> Self {
+        let emulated = (plan.workload.emulation.people > 0).then(|| EmulationReport::new(plan, &mut measurements));
         let summary = plan.summarize();
-        let unpublished_delivery_count = classify_missing_deliveries(plan, first_actions_s, &mut measurements);
+        let unpublished_delivery_count = classify_missing_deliveries(plan, is_device_present, &mut measurements);
         let thefts = std::mem::take(&mut measurements.thefts);
         thefts.iter().enumerate().for_each(|(laptop, theft)| theft.check_outcome(laptop, &mut measurements));
         measurements.phases.resize_with(plan.phases.phases.len(), Latencies::default);
@@ -250,8 +254,8 @@ impl Report {
             ("reconnects", latencies.reconnect.get_count(), summary.reconnect_count as u64),
             ("thefts", thefts.iter().flat_map(|theft| theft.outcome).count() as u64, plan.thefts.len() as u64),
         ];
-        // A missing or late host is a failure already, and explains other totals.
-        if first_actions_s.iter().all(|&time_s| time_s == 0.0) {
+        // A missing host is a failure already, and explains other totals.
+        if !is_device_present.contains(&false) {
             for (name, count, expected) in counts.into_iter().filter(|(_, count, expected)| count != expected) {
                 measurements.record_failure("wrong_total", format_args!("{count} {name}; expected {expected}"));
             }
@@ -276,9 +280,11 @@ impl Report {
             phases: phases.map(|(phase, latencies)| PhaseReport::new(plan, phase, latencies, timeline)).collect(),
             healings: healings.map(|(healing, latencies)| HealingReport::new(healing, latencies)).collect(),
             stolen_laptops: thefts.iter().map(|theft| TheftReport::new(plan, theft)).collect(),
+            emulated,
             history: None,
             setup_s: round_to_hundredths(host_setup.max_ms / 1000.0),
             host_setup,
+            relay_setup: measurements.relay_setup_usage.into(),
             drain_s: round_to_hundredths(measurements.drain_s),
             schedule_lag: measurements.schedule_lag.summarize(),
             partition_lag: measurements.partition_lag.summarize(),

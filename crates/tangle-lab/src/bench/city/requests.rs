@@ -39,8 +39,6 @@ pub struct LoadGenerator<'a> {
     /// Consecutive devices.
     pub devices: &'a [CityDevice],
     pub clock: LoadClock,
-    /// Actions before this time are skipped. It is after 0 on a host whose devices started late.
-    pub first_action_s: f64,
     pub history: &'a HistoryRecorder<'a>,
     pub measurements: Mutex<Measurements>,
 }
@@ -75,7 +73,7 @@ impl LoadGenerator<'_> {
         let first_index = self.devices.first().map_or(0, |device| device.index);
         let mut add_action = |time_s, index: u32, action| {
             let device = index.checked_sub(first_index).and_then(|offset| self.devices.get(offset as usize));
-            schedule.extend(device.filter(|_| time_s >= self.first_action_s).map(|device| (time_s, device, action)));
+            schedule.extend(device.map(|device| (time_s, device, action)));
         };
         let backlog = self.plan.get_backlog_posts();
         for (post, planned) in (0..backlog.start).zip(&self.plan.posts) {
@@ -89,7 +87,7 @@ impl LoadGenerator<'_> {
                 add_action(time_s, device.index, Action::ReadTimelines);
             }
             let periods = &self.plan.availability[device.index as usize].offline_periods;
-            for period in periods.iter().filter(|period| period.start >= self.first_action_s) {
+            for period in periods {
                 add_action(period.start, device.index, Action::Disconnect);
                 add_action(period.end, device.index, Action::Reconnect);
             }

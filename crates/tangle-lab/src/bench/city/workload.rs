@@ -6,6 +6,8 @@ use std::str::FromStr;
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
 
+use crate::load::district::RETURN_DURATION;
+
 const RESTART_MARGIN_S: f64 = 2.0;
 
 #[derive(Clone, Debug, PartialEq, clap::Args, Serialize, Deserialize)]
@@ -58,13 +60,16 @@ pub struct Workload {
     /// When the owners revoke the stolen laptops. The default is a quarter of --duration-s.
     #[arg(long)]
     pub revocation_s: Option<u32>,
-    /// KIND:START_S:DURATION_S:SIZE. For partition and external-partition, SIZE is the fraction of the hosts that is
-    /// cut off. Otherwise it is a number of relays, and each fault takes the next ones.
+    /// KIND:START_S:DURATION_S:SIZE[:spread]. For partition and external-partition, SIZE is the fraction of the hosts
+    /// that is cut off, and for carrier that of the emulated people. Otherwise it is a number of relays, and each fault
+    /// takes the next ones: zone after zone, or with `spread` from all zones in turn.
     #[arg(long = "fault", value_name = "FAULT")]
     pub faults: Vec<Fault>,
     /// Divides the relays, in their order, into this many zones.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     pub zones: u32,
+    #[command(flatten)]
+    pub emulation: Emulation,
     /// Each relay starts with about this many posts of feeds that no device follows. A day of the city is 2,000,000.
     #[arg(long, default_value_t = 0)]
     pub stored_posts: u32,
@@ -74,6 +79,32 @@ pub struct Workload {
     /// The time after the load from which a missing post counts as lost.
     #[arg(long, default_value_t = 30)]
     pub drain_timeout_s: u32,
+}
+
+/// The load of the emulated devices, which share the relays with the device processes.
+#[derive(Clone, Debug, PartialEq, clap::Args, Serialize, Deserialize)]
+pub struct Emulation {
+    /// Emulated people. Each has four keys and 28 shared feeds, and one device online. The city has 2,000,000.
+    #[arg(long, default_value_t = 0)]
+    pub people: u32,
+    /// The most emulated people in one process. A process needs up to two open files for each.
+    #[arg(long, default_value_t = 10_000, value_parser = clap::value_parser!(u32).range(1..))]
+    pub people_per_process: u32,
+    /// The emulated people's rate of posts. The default is the city's peak, 1 for each 400 people.
+    #[arg(long)]
+    pub emulated_posts_per_second: Option<u32>,
+    /// The default is the city's peak, 1 for each 2,000 people.
+    #[arg(long)]
+    pub emulated_reconnects_per_second: Option<u32>,
+    /// The percentage of the emulated people whose devices are in the background.
+    #[arg(long, default_value_t = 90, value_parser = clap::value_parser!(u32).range(..=100))]
+    pub background_percent: u32,
+    /// The mean number of messages that an emulated people's feed has before the load.
+    #[arg(long, default_value_t = 60)]
+    pub history_posts_per_feed: u32,
+    /// An emulated device that reconnects has missed from 0 to this many posts, if its feeds have as many.
+    #[arg(long, default_value_t = 1000)]
+    pub max_missed_posts: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
@@ -99,11 +130,14 @@ pub enum FaultKind {
     Partition,
     /// Something else partitions the network at these times.
     ExternalPartition,
+    /// A fraction of the emulated devices is offline, and reconnects within 10 s of the end.
+    Carrier,
 }
 
 impl FaultKind {
-    pub fn is_partition(self) -> bool {
-        matches!(self, Self::Partition | Self::ExternalPartition)
+    /// Tells whether the fault's size is a fraction, and not a number of relays.
+    fn has_fraction(self) -> bool {
+        matches!(self, Self::Partition | Self::ExternalPartition | Self::Carrier)
     }
 }
 
@@ -131,10 +165,12 @@ pub struct Fault {
     pub kind: FaultKind,
     pub start_s: u32,
     pub duration_s: u32,
-    /// 0 for a partition.
+    /// 0 for a fault with a `fraction`.
     pub relay_count: u32,
-    /// The share of the relays and of the device hosts that a partition cuts off.
+    /// The share of the relay hosts and of the device hosts that a partition cuts off, or of a carrier's people.
     pub fraction: f64,
+    /// Whether the relays are taken from all zones in turn.
+    pub is_spread: bool,
 }
 
 impl Fault {
@@ -147,16 +183,24 @@ impl FromStr for Fault {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        let [kind, start_s, duration_s, size] = text.trim().split(':').collect::<Vec<_>>()[..] else {
+        let (is_spread, text) = (text.trim().ends_with(":spread"), text.trim().trim_end_matches(":spread"));
+        let [kind, start_s, duration_s, size] = text.split(':').collect::<Vec<_>>()[..] else {
             return Err("expected KIND:START_S:DURATION_S:SIZE, such as kill:10:5:1 or partition:30:12:0.2".to_owned());
         };
         let kind: FaultKind = clap::ValueEnum::from_str(kind, true)?;
         let (relay_count, fraction) =
-            if kind.is_partition() { (0, parse_number(size)?) } else { (parse_number(size)?, 0.0) };
-        if kind.is_partition() && !(fraction > 0.0 && fraction < 1.0) {
-            return Err(format!("the fraction of a partition is {size}; expected more than 0 and less than 1"));
+            if kind.has_fraction() { (0, parse_number(size)?) } else { (parse_number(size)?, 0.0) };
+        if kind.has_fraction() && !(fraction > 0.0 && fraction < 1.0) {
+            return Err(format!("the fraction is {size}; expected more than 0 and less than 1"));
         }
-        Ok(Self { kind, start_s: parse_number(start_s)?, duration_s: parse_number(duration_s)?, relay_count, fraction })
+        Ok(Self {
+            kind,
+            start_s: parse_number(start_s)?,
+            duration_s: parse_number(duration_s)?,
+            relay_count,
+            fraction,
+            is_spread,
+        })
     }
 }
 
@@ -174,6 +218,12 @@ impl Workload {
             let turn_s = f64::from(fault.duration_s) / f64::from(fault.relay_count);
             ensure!(turn_s >= RESTART_MARGIN_S + 1.0, "a rolling restart needs at least 3 s for each relay");
         }
+        let mut outages = Vec::from_iter(self.faults.iter().filter(|fault| fault.kind == FaultKind::Carrier));
+        outages.sort_by_key(|fault| fault.start_s);
+        ensure!(outages.is_empty() || self.emulation.people > 0, "a carrier's outage needs --people");
+        let are_apart =
+            outages.windows(2).all(|pair| pair[0].get_end_s() + RETURN_DURATION.as_secs() as u32 <= pair[1].start_s);
+        ensure!(are_apart, "a carrier's outage must start at least {RETURN_DURATION:?} after the previous one's end");
         ensure!(self.stolen_posts == 0 || self.stolen_laptops > 0, "--stolen-posts needs --stolen-laptops");
         Ok(())
     }
@@ -200,11 +250,23 @@ impl Workload {
         rand::SeedableRng::from_seed(self.derive_seed(purpose, index))
     }
 
+    pub fn get_zone(&self, relay_index: u32, relay_count: u32) -> u32 {
+        relay_index * self.zones / relay_count
+    }
+
+    /// Returns the relay's position in the order that has each zone's first relay, then each one's second, and so on.
+    fn get_spread_position(&self, relay_index: u32, relay_count: u32) -> u32 {
+        let get_key = |index| (index - (self.get_zone(index, relay_count) * relay_count).div_ceil(self.zones), index);
+        (0..relay_count).filter(|&other| get_key(other) < get_key(relay_index)).count() as u32
+    }
+
     /// Returns the fault that relay `relay_index` of `relay_count` is under at `time_s`.
     pub fn find_active_fault(&self, relay_index: u32, relay_count: u32, time_s: f64) -> Option<FaultKind> {
         let mut first_relay = 0;
         self.faults.iter().find_map(|fault| {
-            let rank = (relay_index + relay_count - first_relay) % relay_count;
+            let position =
+                if fault.is_spread { self.get_spread_position(relay_index, relay_count) } else { relay_index };
+            let rank = (position + relay_count - first_relay) % relay_count;
             first_relay = (first_relay + fault.relay_count % relay_count) % relay_count;
             let turn_s = f64::from(fault.duration_s) / f64::from(fault.relay_count);
             let period_s = match fault.kind {
@@ -237,6 +299,11 @@ mod tests {
         assert_eq!(list_faults(9.9), [None; 4]);
         assert_eq!(list_faults(13.0), [kill, kill, freeze, None]);
         assert_eq!(list_faults(15.0), [None, None, freeze, None]);
+        let spread = Workload::parse_flags("--zones 3 --fault kill:0:5:4:spread");
+        assert_eq!(
+            Vec::from_iter((0..10).filter(|&relay| spread.find_active_fault(relay, 10, 1.0).is_some())),
+            [0, 1, 4, 7]
+        );
         assert!(["kill:10", "kill:1:2:0.5", "partition:1:2:1"].iter().all(|text| text.parse::<Fault>().is_err()));
         assert!(Workload::parse_flags("--fault partition:20:11:0.2").check_schedule().is_err());
     }

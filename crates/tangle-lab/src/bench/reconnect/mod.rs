@@ -68,8 +68,9 @@ impl<'a> Rounds<'a> {
         for &missed_count in &self.workload.missed_post_counts {
             self.uploaders.advance_schedule(ROUND_SPACING)?;
             total_count += missed_count as u64;
-            self.uploaders
-                .wait_until("the round's posts are saved", |progress| progress.saved.get_count() == total_count)?;
+            self.uploaders.wait_until("the round's posts are saved", |progress| {
+                progress.latencies.saved.get_count() == total_count
+            })?;
             measure(missed_count, total_count)?;
         }
         self.background.wait_until("the background load is delivered", Progress::is_complete).map(drop)
@@ -110,7 +111,7 @@ fn create_population(workload: &Workload, relay_count: usize) -> Result<(Arc<Pop
         person: first_follower + index,
         relay_index: index % relay_count,
         feeds: background_feeds.clone().skip(index % 10).step_by(10).collect(),
-        is_uploader: false,
+        ..SessionSpec::default()
     };
     let uploaders = SessionSpec::list_uploaders(&population, background_feeds.clone(), 1);
     Ok((population.clone(), (0..follower_count).map(create_follower).chain(uploaders).collect()))

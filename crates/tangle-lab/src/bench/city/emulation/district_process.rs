@@ -1,0 +1,76 @@
+//! The process of one district.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::{Assignment, EmulationResult, read_line, write_line};
+use crate::bench::city::clock::LoadClock;
+use crate::load::district::District;
+use crate::load::{Load, LoadOptions, Timeline};
+use crate::process_usage::{get_own_cpu_time, read_process_usage};
+
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Waits for the parent's input, and answers with the output of `step` or with its error.
+fn run_step<Input: DeserializeOwned, Output: Serialize, T>(
+    step: impl FnOnce(Input) -> Result<(Output, T)>,
+) -> Result<T> {
+    let result = step(read_line(&mut std::io::stdin().lock())?);
+    let output = result.as_ref().map(|(output, _)| output).map_err(|error| format!("{error:#}"));
+    write_line(&mut std::io::stdout().lock(), &output)?;
+    result.map(|(_, value)| value)
+}
+
+pub fn run_district() -> Result<()> {
+    let assignment: Assignment = read_line(&mut std::io::stdin().lock())?;
+    let (mut result, setup_start) = (EmulationResult::default(), Instant::now());
+    let mut record_time =
+        |step: usize, start: Instant| result.setup_times[step].record(start.elapsed().as_secs_f64() * 1000.0);
+    let create_options = || LoadOptions {
+        timeout: assignment.setup_timeout.saturating_sub(setup_start.elapsed()).max(assignment.drain_timeout),
+        ..LoadOptions::from_relays(assignment.relays.clone(), 1)
+    };
+    let District { population, sessions, size } = assignment.city.create_district(assignment.district_index);
+    record_time(0, setup_start);
+    let population = Arc::new(population);
+    run_step(|()| {
+        let start = Instant::now();
+        Load::create_feeds(&population, &create_options())?;
+        record_time(1, start);
+        Ok(((), ()))
+    })?;
+    let load = run_step(|()| {
+        let (start, timeline) = (Instant::now(), Some(Timeline::new(assignment.healing_times_s.iter().copied())));
+        let load =
+            Load::connect(&population, &LoadOptions { timeline, keeps_gateway: false, ..create_options() }, sessions)?;
+        record_time(2, start);
+        Ok(((), load))
+    })?;
+    (result.size, result.setup_cpu_s) = (size, get_own_cpu_time().as_secs_f64());
+    run_step(|start_unix_ms| {
+        measure_load(load, &assignment, LoadClock::start_at(start_unix_ms), &mut result)?;
+        // JSON has no infinite latency.
+        Ok((postcard::to_stdvec(&result)?, ()))
+    })
+}
+
+fn measure_load(load: Load, assignment: &Assignment, clock: LoadClock, result: &mut EmulationResult) -> Result<()> {
+    let start_s = tangle_net::get_time().monotonic.as_secs_f64() - clock.get_time_s();
+    load.start_schedule_at(Duration::try_from_secs_f64(start_s)?)?;
+    clock.sleep_until(0.0);
+    let (start_cpu_time, duration) = (get_own_cpu_time(), assignment.city.duration);
+    clock.sleep_until(duration.as_secs_f64());
+    let cpu_s = (get_own_cpu_time() - start_cpu_time).as_secs_f64();
+    while clock.get_time_s() < (duration + assignment.drain_timeout).as_secs_f64()
+        && !load.get_progress()?.is_complete()
+    {
+        std::thread::sleep(DRAIN_POLL_INTERVAL);
+    }
+    result.usage.add_process(cpu_s, read_process_usage(std::process::id())?.peak_rss_bytes);
+    (result.progress, result.timeline) = load.finish()?;
+    Ok(())
+}

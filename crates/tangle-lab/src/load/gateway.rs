@@ -1,0 +1,258 @@
+//! An emulated device's relay connection. The shipped dialer and timeouts decide when and where it connects.
+
+use std::time::Duration;
+
+use rand::Rng;
+use serde::{Deserialize, Serialize};
+use tangle_core::PublicKey;
+use tangle_device::gateway_policy::{Dialer, MAX_STALL_DOUBLINGS, STALL_TIMEOUT, Timeouts, WELCOME_TIMEOUT};
+use tangle_sync::{
+    ConnectionId, ConnectionInfo, ControlMessage, DisconnectReason, Refusal, RefusalCode, Salt, send_control_message,
+};
+
+use super::client::Context;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RelayAddress {
+    pub address: String,
+    pub key: PublicKey,
+}
+
+/// The connection that carries the channels.
+struct Link {
+    connection: ConnectionId,
+    relay_index: usize,
+    salt: Salt,
+    /// False while its frames are the early data of an attempt.
+    is_established: bool,
+    is_welcomed: bool,
+    /// Whether the relay has asked the device to move.
+    is_slow: bool,
+    refusal: Option<Refusal>,
+    /// The time without progress from which the device looks for another gateway.
+    stall_time: Option<Duration>,
+    timeouts: Timeouts,
+}
+
+/// What the session must do after a call.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum LinkChange {
+    None,
+    /// The channels have ended. If there is a new link, it needs `Hello` and the channels.
+    Replaced,
+}
+
+pub(super) struct Gateway {
+    /// The relay that is dialled first.
+    relay_index: usize,
+    is_background: bool,
+    /// Whether the next attempt has early data. Otherwise it is on TCP, like that of a device without a roster.
+    pub sends_early_data: bool,
+    link: Option<Link>,
+    /// Present from the first attempt until a `Welcome`, since it holds every relay's address.
+    dialer: Option<Box<Dialer>>,
+    /// The attempts of the dialer with their relays, including those that it has closed.
+    attempts: Vec<(ConnectionId, usize)>,
+    round_trip: Option<Duration>,
+    /// The gateways in a row that were replaced for lack of progress.
+    replacement_count: u32,
+}
+
+impl Gateway {
+    pub fn new(relay_index: usize, is_background: bool) -> Self {
+        let (link, dialer, attempts, round_trip, replacement_count) = Default::default();
+        Self {
+            relay_index,
+            is_background,
+            sends_early_data: true,
+            link,
+            dialer,
+            attempts,
+            round_trip,
+            replacement_count,
+        }
+    }
+
+    pub fn get_link(&self) -> Option<(ConnectionId, Salt)> {
+        self.link.as_ref().map(|link| (link.connection, link.salt))
+    }
+
+    pub fn is_welcomed(&self) -> bool {
+        self.link.as_ref().is_some_and(|link| link.is_welcomed)
+    }
+
+    pub fn get_next_timeout(&self, now: Duration) -> Option<Duration> {
+        let stall_time = self.link.as_ref().and_then(|link| link.stall_time).filter(|time| *time > now);
+        self.dialer.as_ref().and_then(|dialer| dialer.next_attempt_time).into_iter().chain(stall_time).min()
+    }
+
+    pub fn record_progress(&mut self) {
+        self.link.iter_mut().for_each(|link| link.stall_time = None);
+    }
+
+    /// Dials if there is no established link, or if it should be replaced. `is_waiting`: a feed or a receipt is due.
+    pub fn flush(&mut self, context: &mut Context, is_waiting: bool) -> LinkChange {
+        let (now, options) = (context.now.monotonic, context.options);
+        let Some(link) = self.link.as_mut().filter(|link| link.is_established) else {
+            return self.dial_relay(context);
+        };
+        let timeout = if link.is_welcomed { STALL_TIMEOUT } else { WELCOME_TIMEOUT };
+        if !is_waiting || options.keeps_gateway {
+            (link.stall_time, self.replacement_count) = (None, 0);
+        } else if link.stall_time.is_none() {
+            let timeout = timeout * (1 << self.replacement_count.min(MAX_STALL_DOUBLINGS));
+            let timeout = timeout.mul_f64(context.rng.random_range(1.0..1.5)) + link.timeouts.get_stall_extension();
+            link.stall_time = Some(now + timeout);
+        }
+        if link.needs_replacement(context) {
+            return self.dial_relay(context);
+        }
+        self.stop_dialling(context);
+        LinkChange::None
+    }
+
+    fn get_dialer(&mut self, context: &mut Context) -> &mut Dialer {
+        self.dialer.get_or_insert_with(|| {
+            let (relays, mut dialer) = (&context.options.relays, Box::<Dialer>::default());
+            dialer.set_addresses(relays.iter().map(|relay| relay.address.clone()).collect(), &[], context.rng);
+            dialer.prefer_address(context.now, &relays[self.relay_index].address, Duration::from_secs(1));
+            dialer.set_backoff(self.is_background);
+            dialer.round_trip = self.round_trip;
+            dialer
+        })
+    }
+
+    fn dial_relay(&mut self, context: &mut Context) -> LinkChange {
+        let (relays, now, mut attempt) = (&context.options.relays, context.now, None);
+        if context.options.keeps_gateway && self.round_trip.is_none() && !self.attempts.is_empty() {
+            self.get_dialer(context).next_attempt_time = None;
+            return LinkChange::None;
+        }
+        let established = self.link.as_ref().filter(|link| link.is_established);
+        let excluded_address = established.map(|link| &*relays[link.relay_index].address);
+        let may_send_early = self.sends_early_data && self.link.is_none();
+        let dialer = self.get_dialer(context);
+        let is_early = may_send_early && !dialer.has_failed();
+        dialer.dial_with(now, excluded_address, |address| {
+            let index = relays.iter().position(|relay| relay.address == address).expect("the dialer has only relays");
+            attempt.insert((context.connect(&relays[index], is_early), index)).0
+        });
+        self.attempts.extend(attempt);
+        let Some((connection, relay_index)) = attempt.filter(|_| is_early) else { return LinkChange::None };
+        self.link = Some(Link::new(context, connection, relay_index));
+        LinkChange::Replaced
+    }
+
+    /// Abandons all attempts, but keeps the dialer's record of failures until there is a welcomed link.
+    fn stop_dialling(&mut self, context: &mut Context) {
+        self.dialer.iter_mut().for_each(|dialer| dialer.stop(context.io));
+        let kept = self.link.as_ref().map(|link| link.connection);
+        let closed = std::mem::take(&mut self.attempts).into_iter().filter(|(id, _)| Some(*id) != kept);
+        closed.for_each(|(id, _)| context.forget_connection(id));
+        if self.is_welcomed() {
+            self.dialer = None;
+        }
+    }
+
+    /// A device leaves its gateway only if that still needs replacement when another has answered.
+    pub fn handle_connected(&mut self, context: &mut Context, id: ConnectionId, info: &ConnectionInfo) -> LinkChange {
+        let Some(&(_, relay_index)) = self.attempts.iter().find(|(attempt, _)| *attempt == id) else {
+            return LinkChange::None;
+        };
+        self.get_dialer(context).handle_connected(context.io, id);
+        let mut change = LinkChange::None;
+        match self.link.take() {
+            Some(link) if link.connection == id => self.link = Some(link),
+            Some(link) if link.is_established && !link.needs_replacement(context) => {
+                self.link = Some(link);
+                context.io.close(id);
+                self.stop_dialling(context);
+                return LinkChange::None;
+            }
+            previous => {
+                if let Some(link) = previous {
+                    self.replacement_count += u32::from(link.is_stalled(context));
+                    context.io.close(link.connection);
+                    context.forget_connection(link.connection);
+                }
+                (self.link, change) = (Some(Link::new(context, id, relay_index)), LinkChange::Replaced);
+            }
+        }
+        (self.round_trip, self.sends_early_data) = (Some(info.handshake_time), true);
+        if let Some(link) = &mut self.link {
+            (link.is_established, link.timeouts) = (true, Timeouts::from_round_trip(info.handshake_time));
+            link.timeouts.apply_to_transport(context.io, id, self.is_background);
+        }
+        self.stop_dialling(context);
+        change
+    }
+
+    /// Call this after `Hello`, once the handshake has completed.
+    pub fn announce_mode(&self, context: &mut Context, connection: ConnectionId) {
+        if self.is_background && self.get_link().is_some_and(|(id, _)| id == connection) {
+            send_control_message(context.io, connection, &ControlMessage::Background(true));
+        }
+    }
+
+    pub fn handle_closed(&mut self, context: &mut Context, id: ConnectionId, reason: &DisconnectReason) -> LinkChange {
+        tracing::debug!(%reason, "a connection has ended");
+        context.forget_connection(id);
+        self.attempts.retain(|(attempt, _)| *attempt != id);
+        let (link, now) = (self.link.take_if(|link| link.connection == id), context.now);
+        let dialer = self.get_dialer(context);
+        if !dialer.handle_closed(now, id, reason, context.rng)
+            && let Some(link) = &link
+        {
+            let address = &context.options.relays[link.relay_index].address;
+            dialer.record_failure(now, address, &reason.to_string(), Duration::ZERO, context.rng);
+            link.refusal.iter().for_each(|refusal| dialer.record_refusal(now, address, refusal.retry_after));
+        }
+        if link.is_some() { LinkChange::Replaced } else { LinkChange::None }
+    }
+
+    pub fn handle_welcome(&mut self) {
+        if let Some(link) = &mut self.link {
+            (link.is_welcomed, link.stall_time, link.refusal) = (true, None, None);
+            self.relay_index = link.relay_index;
+        }
+    }
+
+    pub fn handle_refusal(&mut self, refusal: Refusal) {
+        if let Some(link) = &mut self.link {
+            link.is_slow |= refusal.code == RefusalCode::SlowRelay;
+            link.refusal = Some(refusal);
+        }
+    }
+
+    /// With `is_abrupt`, the connection's unsent frames are discarded.
+    pub fn disconnect(&mut self, context: &mut Context, is_abrupt: bool) {
+        if let Some(link) = self.link.take() {
+            if is_abrupt {
+                context.io.reset(link.connection);
+            } else {
+                context.io.close(link.connection);
+            }
+            context.forget_connection(link.connection);
+        }
+        self.stop_dialling(context);
+        self.dialer = None;
+    }
+}
+
+impl Link {
+    fn new(context: &mut Context, connection: ConnectionId, relay_index: usize) -> Self {
+        let (is_established, is_welcomed, is_slow, refusal, stall_time) = Default::default();
+        let (salt, timeouts) = (context.rng.random(), Timeouts::from_round_trip(Duration::ZERO));
+        Self { connection, relay_index, salt, is_established, is_welcomed, is_slow, refusal, stall_time, timeouts }
+    }
+
+    fn is_stalled(&self, context: &Context) -> bool {
+        self.stall_time.is_some_and(|time| time <= context.now.monotonic)
+    }
+
+    fn needs_replacement(&self, context: &Context) -> bool {
+        (self.is_slow && !context.options.keeps_gateway)
+            || self.is_stalled(context)
+            || context.io.is_silent(self.connection)
+    }
+}
