@@ -48,3 +48,10 @@ A post format that no released peer reads has none of the first three obstacles.
 
 A device that deleted a post erases it at once, so it cannot undo that offline any more. Before, the undo was signed, and the text returned
 on the next connection if a copy existed. A restore without any copy takes 5 s to fail, and one with a lost edit waits as long.
+
+## What failed on the way
+
+- A home first asked only its own channels for a copy. With three relays each gateway serves its own devices, so an author's device on another
+  relay was never asked, and a case passed or failed with the choice of gateways. Homes now pass a device's request on.
+- The first check before signing read only the list of stored parts. A restore could then be signed with a damaged copy, so the parts are read.
+- Rendering the post before its edit of version 0.1 had arrived left a stale outcome in the view's cache. The old wait after signing had hidden that.

@@ -379,3 +379,31 @@ fn a_revoked_keys_restore_releases_no_late_edit_of_a_removed_member() {
     let rendered = get_post(&mut world, admin, post);
     assert_eq!((rendered.state, rendered.text.as_str()), (TextState::Missing, ""));
 }
+
+/// The author's device retains its removed post, whose file is damaged there and, without `has_intact_copy`, on every home.
+#[test]
+fn a_restore_is_signed_only_with_a_readable_copy() {
+    for has_intact_copy in [true, false] {
+        let (mut world, feed, [author, reader]) = start_feed();
+        let id = publish_file(&mut world, author, feed);
+        world.wait_until_settled(author);
+        change_post(&mut world, author, (feed, id.post), PostChange::Remove);
+        let relay_disks = world.relay_disks.iter().filter(|_| !has_intact_copy);
+        for disk in relay_disks.chain([&world.devices[&author].1]) {
+            let names = disk.list_files().unwrap().into_iter();
+            let (name, bytes) =
+                names.map(|name| (name, disk.read_to_end(name, 0).unwrap())).max_by_key(|file| file.1.len()).unwrap();
+            let offset = bytes.iter().rposition(|byte| Some(byte) != bytes.last()).unwrap() as u64 / 2;
+            // It spans two parts, so that the copies have a damaged part in common.
+            (offset..offset + 40_000).step_by(16).for_each(|offset| disk.corrupt_byte(name, offset).unwrap());
+        }
+        let result = try_change_post(&mut world, author, (feed, id.post), PostChange::SetHidden { is_hidden: false });
+        if has_intact_copy {
+            result.unwrap();
+            world.wait_until_settled(author);
+            assert_downloads(&mut world, reader, id);
+        } else {
+            assert_eq!(result, Err(ViewError::NoRetainedCopy { id: id.post }.into()));
+        }
+    }
+}

@@ -6,10 +6,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tangle_core::{IdentityId, PostId, TangleId};
+use tangle_core::{IdentityId, PostId, SliceId, TangleId};
 
 use super::bans::MessageState;
 use super::markers::Cause;
+use super::parts::PostWithParts;
 use super::state::{Demand, EntryState};
 use crate::{Result, Store, StoreEvent};
 
@@ -17,6 +18,8 @@ use crate::{Result, Store, StoreEvent};
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 /// The messages whose requests one background step ends.
 const MAX_STEP_MESSAGES: usize = 64;
+/// The slices that are checked in one read.
+const MAX_STEP_SLICES: usize = 16;
 
 /// How far the requests of one tangle have come.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -46,6 +49,8 @@ pub(super) struct RetainedRequests {
     tangles: BTreeMap<TangleId, TangleRequests>,
     /// The messages whose demands, and whose bytes unless they are retained, are yet to be removed.
     cancelled_messages: BTreeSet<(TangleId, PostId)>,
+    /// The post of a parked `remove_damaged_slices`, with the slice ID below which it has read all.
+    check_cursor: Option<(PostId, u32)>,
     /// What a relay has newly requested for a device, until it has told the other relays.
     device_requests: BTreeMap<TangleId, Vec<PostId>>,
 }
@@ -93,10 +98,13 @@ impl Store {
         self.apply_changes(tangle)?;
         self.index_changes(tangle)?;
         let message = self.read_message_state(tangle, index)?;
+        let is_new = !self.retention.requests.contains(tangle, &message);
+        if is_new && self.own_identity.is_some() {
+            self.remove_damaged_slices(tangle, index)?;
+        }
         let mut states = self.read_states(tangle, message.indexes.iter().copied(), usize::MAX)?;
         states.retain(|state| !state.has_all_bytes());
 
-        let is_new = !self.retention.requests.contains(tangle, &message);
         let requests = self.retention.requests.tangles.entry(*tangle).or_default();
         requests.messages.insert(message.id, message.erasure_count);
         requests.authors.insert(message.author);
@@ -121,6 +129,23 @@ impl Store {
         if self.own_identity.is_none() && !self.events.iter().any(is_same) {
             self.events.push_back(StoreEvent::RetainedBytesLost { tangle: *tangle });
         }
+        Ok(())
+    }
+
+    /// Reads the stored slices of entry `index`, so that a damaged one is absent. A parked call keeps its progress.
+    fn remove_damaged_slices(&mut self, tangle: &TangleId, index: u32) -> Result<()> {
+        let Some(EntryState { id, root: Some(root), slice_ids, .. }) = self.read_state(tangle, index)? else {
+            return Ok(());
+        };
+        let checked = self.retention.requests.check_cursor.filter(|(post, _)| *post == id);
+        let ids = Vec::from_iter(slice_ids.range(checked.map_or(0, |(_, end_id)| end_id)..).copied().map(SliceId));
+        for ids in ids.chunks(MAX_STEP_SLICES).map(<[_]>::to_vec) {
+            let (post, end_id) = (PostWithParts { index, id, root }, ids[ids.len() - 1].0 + 1);
+            let found = self.read_content(tangle, move |reader| reader.read_slices(&post, &ids, usize::MAX))?;
+            self.replace_lost_slices(tangle, &post, found.damaged_ids, None);
+            self.retention.requests.check_cursor = Some((id, end_id));
+        }
+        self.retention.requests.check_cursor = None;
         Ok(())
     }
 
