@@ -179,9 +179,10 @@ impl Store {
             Vec::from_iter(withheld.into_iter().filter(may_retain))
         })?;
         for indexes in indexes.rchunks(MAX_READ_ENTRIES) {
-            if self.read_states(tangle, indexes.iter().copied(), usize::MAX)?.iter().any(EntryState::has_erasable_bytes)
-            {
-                return Ok(true);
+            for state in self.read_states(tangle, indexes.iter().copied(), usize::MAX)? {
+                if state.has_erasable_bytes() && !self.has_expired(tangle, &state)? {
+                    return Ok(true);
+                }
             }
         }
         Ok(false)

@@ -117,6 +117,18 @@ impl Store {
         Ok(false)
     }
 
+    /// Tells whether the banned entry with `state` only awaits the next check of the periods, which erases it.
+    pub(super) fn has_expired(&mut self, tangle: &TangleId, state: &EntryState) -> Result<bool> {
+        let index = self.find_withheld_message(tangle, state.index, state.is_merge)?.filter(|_| state.is_banned());
+        let Some((index, number)) = index.zip(self.tangles[tangle].number) else { return Ok(false) };
+        self.index_changes(tangle)?;
+        let (message, record) = (self.read_message_state(tangle, index)?, self.read_periods(number));
+        Ok(message.is_banned()
+            && !message.iterate_deciding_changes().any(|change| self.is_period_running(number, &record, change.index))
+            && self.check_suspension(tangle, &message)? == Suspension::None
+            && !self.is_erasure_unseen(tangle, &message)?)
+    }
+
     fn erase_withheld_bytes(&mut self, tangle: &TangleId, mut states: Vec<EntryState>) {
         let requested = states.iter().filter(|state| state.has_retained_demand).map(|state| state.index);
         self.delete_blobs(tangle, Table::Demands, requested.collect());

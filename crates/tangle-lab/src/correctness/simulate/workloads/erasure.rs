@@ -1,6 +1,7 @@
 //! Deletions and removals, with the actions of `changes`. No machine serves a post that its own log bans, members erase
 //! it at once, and everyone else after the retention period, unless a revocation suspends that.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -132,18 +133,25 @@ fn check_parts(world: &mut World) -> Result<()> {
 fn check_disks(world: &mut World) -> Result<()> {
     world.run_until(ERASURE_TIMEOUT, |world| search_disks(world, false))??;
     set_retention(world, Duration::ZERO);
-    mark_erasures_seen(world);
-    world.run_until(ERASURE_TIMEOUT, |world| search_disks(world, true))??;
+    let mut seen_bans = BTreeSet::new();
+    world.run_until(ERASURE_TIMEOUT, |world| {
+        mark_erasures_seen(world, &mut seen_bans);
+        search_disks(world, true)
+    })??;
     set_retention(world, DEFAULT_RETENTION);
     // A relay applies the setting at its next tick. Until then, a new deletion would have no retention period.
     world.run_for(tangle_relay::limits::TICK_INTERVAL)
 }
 
-/// An author's device keeps its copy until its user has seen the erasure.
-fn mark_erasures_seen(world: &mut World) {
+/// An author's device keeps its copy until its user has seen the erasure. `seen_bans` has each device's marked
+/// messages with its feed's size then, since an unfollowed feed can get a deletion after convergence.
+fn mark_erasures_seen(world: &mut World, seen_bans: &mut BTreeSet<(HostId, PostId, usize)>) {
     for host in world.list_hosts(Machine::is_awake_device) {
         for ban in list_bans(world, host) {
             let (feed, id) = (ban.message.tangle(), ban.message.id());
+            if !seen_bans.insert((host, id, world.ledger.get_ids(host, &feed).len())) {
+                continue;
+            }
             world.call_device("mark_erasure_seen", host, |node, _| {
                 let store = node.get_store_mut();
                 let index = store.read_graph(&feed, |graph| graph.get_index(&id))?;
