@@ -1,12 +1,14 @@
 //! Invites are issued, used much later, and withdrawn, while members are removed, demoted and leave. Every admission
 //! needs an invite that still permits it, no partition makes an invite exceed its uses, and every request ends in a role or a reason.
+//! A person who leaves does not keep the role from a request that the leave has cancelled.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use tangle_core::{IdentityId, Kind, Post, PostId, PublicKey, Role, TangleId};
+use tangle_core::{IdentityId, KeyLevel, Kind, Post, PostId, PublicKey, Role, TangleId};
 use tangle_device::{DeviceNode, InviteOptions, JoinRefusal, JoinState};
 use tangle_virtual::HostId;
 
@@ -23,13 +25,16 @@ pub const WORKLOAD: Workload = Workload {
         (12, |world| issue_invite(world).map(drop)),
         (35, use_any_invite),
         (3, withdraw_invite),
-        (6, leave_feed),
+        (6, leave_any_feed),
+        (6, join_and_leave),
         (14, World::revoke_member),
         (6, World::toggle_online),
     ],
     set_up: |world| (0..2).try_for_each(|_| issue_invite(world).map(drop)),
     after_commit: check_admissions,
-    check_convergence: |world| check_use_limits(world).and_then(|()| check_requests(world)),
+    check_convergence: |world| {
+        [check_use_limits, check_leaves, check_requests].iter().try_for_each(|check| check(world))
+    },
     ..Workload::DEFAULT
 };
 
@@ -62,6 +67,10 @@ pub struct State {
     invites: Vec<Invite>,
     /// The latest committed request, by host, disk generation and feed.
     requests: BTreeMap<(HostId, u32, TangleId), Request>,
+    /// By person and feed, the disks that have made a request.
+    request_disks: BTreeMap<(IdentityId, TangleId), BTreeSet<(HostId, u32)>>,
+    /// By person and feed, the disk that has committed the latest leave, unless a request has followed.
+    leave_disks: BTreeMap<(IdentityId, TangleId), (HostId, u32)>,
     checked_grants: History,
     /// By admission, the host and the disk generation that signed it.
     signer_disks: BTreeMap<PostId, (HostId, u32)>,
@@ -112,13 +121,30 @@ fn use_any_invite(world: &mut World) -> Result<()> {
 }
 
 fn use_invite(world: &mut World, invite_index: usize) -> Result<()> {
-    let Some(host) = world.choose_host(Machine::is_awake_device) else { return Ok(()) };
+    world.choose_host(Machine::is_awake_device).map_or(Ok(()), |host| use_invite_on(world, host, invite_index))
+}
+
+/// The leave comes before, during or after the grant.
+fn join_and_leave(world: &mut World) -> Result<()> {
+    let Some((index, host)) = choose_invite(world).zip(world.choose_host(Machine::is_awake_device)) else {
+        return Ok(());
+    };
+    use_invite_on(world, host, index)?;
+    let delay = Duration::from_millis(1 << world.rng.random_range(0..11));
+    world.run_for(delay)?;
+    let feed = world.state.invites.invites[index].feed;
+    if world.machines[host.0].is_awake_device(&world.network) { leave_feed(world, host, feed) } else { Ok(()) }
+}
+
+fn use_invite_on(world: &mut World, host: HostId, invite_index: usize) -> Result<()> {
     let ticket = world.state.invites.invites[invite_index].ticket.clone();
     let join = |node: &mut DeviceNode, now| Ok((node.start_join(now, &ticket)?, node.get_identity(), invite_index));
     let Some((feed, identity, _)) = world.call_device("join", host, join) else { return Ok(()) };
     world.state.invites.invites[invite_index].requesters.insert(identity);
     let key = (host, world.machines[host.0].disk_generation, feed);
     world.state.invites.requests.remove(&key);
+    world.state.invites.request_disks.entry((identity, feed)).or_default().insert((key.0, key.1));
+    world.state.invites.leave_disks.remove(&(identity, feed));
     if world.wait_for_commit(host)? {
         let settled_posts = world.round.settled_posts.get(&feed).cloned().unwrap_or_default();
         world.state.invites.requests.insert(key, Request { invite_index, settled_posts });
@@ -139,11 +165,17 @@ fn withdraw_invite(world: &mut World) -> Result<()> {
     Ok(())
 }
 
-fn leave_feed(world: &mut World) -> Result<()> {
-    if let Some((host, feed)) = world.choose_device_and_feed() {
-        let result =
-            world.call_device("leave_feed", host, |node, now| Ok((node.leave_feed(now, feed)?, node.get_identity())));
-        world.ledger.left_feeds.extend(result.map(|(_, identity)| (identity, feed)));
+fn leave_any_feed(world: &mut World) -> Result<()> {
+    world.choose_device_and_feed().map_or(Ok(()), |(host, feed)| leave_feed(world, host, feed))
+}
+
+fn leave_feed(world: &mut World, host: HostId, feed: TangleId) -> Result<()> {
+    let leave = |node: &mut DeviceNode, now| Ok((node.leave_feed(now, feed)?, node.get_identity()));
+    let Some((_, identity)) = world.call_device("leave_feed", host, leave) else { return Ok(()) };
+    world.ledger.left_feeds.extend([(identity, feed)]);
+    world.state.invites.leave_disks.remove(&(identity, feed));
+    if world.wait_for_commit(host)? {
+        world.state.invites.leave_disks.insert((identity, feed), (host, world.machines[host.0].disk_generation));
     }
     Ok(())
 }
@@ -227,6 +259,42 @@ fn check_use_limits(world: &mut World) -> Result<()> {
             use_count <= max_use_count,
             "invite {index} has admitted {use_count} people; its limit is {max_use_count}"
         );
+    }
+    Ok(())
+}
+
+/// It checks the people whose requests all came from the device that left, and whose grants all answer requests.
+fn check_leaves(world: &mut World) -> Result<()> {
+    let history = world.ledger.model.list_control_posts();
+    for (key @ (identity, feed), disk) in world.state.invites.leave_disks.clone() {
+        let (state, model) = (&world.state.invites, &world.ledger.model);
+        let is_granted_by_name = model.iterate_valid_posts().any(|post| {
+            matches!(post.kind(), Kind::Grant { identities, .. } if identities.contains(&identity))
+                && post.tangle() == feed
+                && !state.signer_disks.contains_key(&post.id())
+        });
+        if is_granted_by_name
+            || state.request_disks.get(&key) != Some(&BTreeSet::from([disk]))
+            || !is_disk_intact(world, disk)
+            || !world.machines[disk.0.0].is_awake_device(&world.network)
+            || !world.can_read(disk.0, identity, &history, &history)
+            || world.ledger.unfollowed_feeds.contains(&key)
+        {
+            continue;
+        }
+        let hosts = world.list_hosts(Machine::is_awake_device);
+        let is_left_on_manage_device = hosts.iter().any(|&host| {
+            let node = world.network.get_node::<DeviceNode>(host);
+            node.get_identity() == identity
+                && !node.is_feed_followed(&feed)
+                && node.get_status().level == Some(KeyLevel::Manage)
+                && world.can_read(host, identity, &history, &history)
+        });
+        for host in hosts.into_iter().filter(|_| is_left_on_manage_device) {
+            let has_role = is_admin_device(world, host, feed, &history)
+                && world.ledger.model.has_live_role(feed, identity, world.ledger.get_ids(host, &feed));
+            ensure!(!has_role, "{identity} has left feed {feed}, and keeps the role from a cancelled request");
+        }
     }
     Ok(())
 }
