@@ -1,10 +1,10 @@
 # Expected failure: expected at most 50 bytes for each unsaved post
-"""A daemon keeps every unsaved own post's ID, timestamp and receipt in memory, so a long backlog has no memory bound.
+"""A daemon keeps the location of every unsaved own post's second copy in memory, so a long backlog has no memory bound.
 
 Steps: a device writes 300,000 posts while no relay runs, and restarts. Its anonymous memory is compared with that of a
 start after the first 50,000.
 Expected: at most 50 bytes more for each post, as for saved posts.
-With the bug: about 200 bytes for each.
+With the bug: about 150 bytes for each.
 --control has the relays save the posts before each restart.
 """
 

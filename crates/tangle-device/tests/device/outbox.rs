@@ -31,6 +31,38 @@ fn one_relay_gives_one_receipt_which_survives_a_power_loss() {
 }
 
 #[test]
+fn the_old_posts_of_a_long_backlog_keep_their_states_and_release_their_copies() {
+    let mut world = World::start();
+    let phone = world.add_person();
+    let feed = world.create_feed(phone);
+    world.wait_until_settled(phone);
+    world.set_online(phone, false);
+    let ids = Vec::from_iter((0..5).flat_map(|_| world.publish(phone, feed, 1000).unwrap()));
+    let assert_states = |world: &mut World, receipt_count| {
+        let expected = OwnPostState { receipt_count, is_saved: receipt_count == 2, has_peer_copy: false };
+        for id in ids.iter().step_by(499) {
+            assert_eq!(world.get_node(phone).get_own_post_state(&feed, id), Some(expected));
+        }
+        assert_eq!(world.get_status(phone).unsaved_count, if receipt_count == 2 { 0 } else { 5000 });
+        assert_eq!(world.get_node(phone).get_store().list_copied_tangles().contains(&feed), receipt_count < 2);
+    };
+    world.network.run_for(Duration::from_secs(1));
+    assert_states(&mut world, 0);
+    let relays = [world.relays[1], world.relays[2]];
+    relays.iter().for_each(|&relay| drop(world.network.stop_node(relay, Stop::Kill)));
+    world.set_online(phone, true);
+    world.network.run_for(Duration::from_secs(30));
+    assert_states(&mut world, 1);
+    world.restart_device(phone, false);
+    assert_states(&mut world, 1);
+    relays.iter().for_each(|&relay| world.start_relay(relay, world.relay_disks[relay.0].clone()));
+    world.set_online(phone, true);
+    world.wait_until_settled(phone);
+    world.network.run_for(Duration::from_secs(1));
+    assert_states(&mut world, 2);
+}
+
+#[test]
 fn a_saved_post_takes_one_commit_and_stays_saved_after_a_kill() {
     const POST_COUNT: u64 = 300;
     let mut world = World::start();

@@ -57,13 +57,8 @@ impl Outbox {
 
     /// Replaces the tangle's unsaved posts with those that its bounds and its kept receipts leave.
     pub(super) fn read_tangle(&mut self, context: &mut Context, tangle: TangleId) {
-        match self.try_read_tangle(context, tangle) {
-            Ok(()) => {
-                self.unread_tangles.remove(&tangle);
-                let outbox = self.tangles.get(&tangle).into_iter();
-                let ids = outbox.flat_map(|it| it.posts.values().map(|post| &post.id).chain(it.held_posts.keys()));
-                context.get_store_mut().set_unsaved_posts(tangle, &ids.copied().collect());
-            }
+        match self.try_read_tangle(context, tangle).and_then(|()| self.report_unsaved_posts(context, tangle)) {
+            Ok(()) => drop(self.unread_tangles.remove(&tangle)),
             Err(error) => self.mark_unread(tangle, context.get_store().get_uncommitted_count(&tangle), error),
         }
         self.changed_tangles.insert(tangle);
@@ -91,7 +86,10 @@ impl Outbox {
         }
         posts.into_iter().for_each(|posts| self.add_posts(tangle, posts));
         for receipt in list_kept_receipts(context.get_store(), &tangle) {
-            let Some(coverage) = self.is_awaited(&receipt).then(|| receipt.verify_coverage()).flatten() else {
+            let lacks_details =
+                self.tangles.get(&tangle).is_some_and(|outbox| outbox.details.len() < outbox.posts.len());
+            let is_awaited = lacks_details || self.is_awaited(&receipt);
+            let Some(coverage) = is_awaited.then(|| receipt.verify_coverage()).flatten() else {
                 continue;
             };
             for id in &receipt.post_ids {

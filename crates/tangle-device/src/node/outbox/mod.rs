@@ -5,6 +5,8 @@
 //!
 //! An own post counts as saved only if it is committed, the outbox lacks it, and its tangle is not unread.
 
+mod copies;
+mod entries;
 mod loading;
 mod peers;
 mod posts;
@@ -15,11 +17,12 @@ use std::ops::Range;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use tangle_core::{Coverage, IdPrefix, PostId, Receipt, TangleId};
+use tangle_core::{Coverage, Graph, IdPrefix, PostId, Receipt, TangleId};
 use tangle_sync::limits::MAX_RECEIPT_REQUEST_IDS;
 use tangle_sync::{ChannelId, ConnectionId, ControlMessage, Io, Time, send_control_message};
 
-use self::posts::{TangleOutbox, UnsavedPost, list_own_posts};
+use self::copies::{SavedRange, list_ids};
+use self::posts::{OwnPosts, TangleOutbox, describe_post, list_own_posts};
 pub(super) use self::record::list_kept_receipts;
 use self::record::{BOUNDS, Bounds, ReceiptWriter};
 use super::subscriptions::Subscriptions;
@@ -42,6 +45,7 @@ struct UnreadTangle {
 pub(crate) struct Outbox {
     /// None is empty.
     tangles: BTreeMap<TangleId, TangleOutbox>,
+    /// The posts in the `details` of `tangles`.
     locations: HashMap<PostId, (TangleId, u32)>,
     /// The stored bounds of every tangle with own posts.
     bounds: BTreeMap<TangleId, Option<Bounds>>,
@@ -49,10 +53,13 @@ pub(crate) struct Outbox {
     unread_tangles: BTreeMap<TangleId, UnreadTangle>,
     read_retry_time: Option<Duration>,
     due_tangles: BTreeSet<TangleId>,
+    /// The tangles whose `details` have grown since the last flush.
+    grown_tangles: BTreeSet<TangleId>,
     /// The tangles whose channel waits for a peer. Requests for them would only take from the shared uplink.
     deferred_tangles: BTreeSet<TangleId>,
     repeat_time: Option<Duration>,
     receipts: ReceiptWriter,
+    saved_ranges: Vec<SavedRange>,
     /// The tangles for which the result of `has_unsaved_posts` may have changed.
     changed_tangles: BTreeSet<TangleId>,
 }
@@ -109,13 +116,15 @@ impl Outbox {
 
     /// See [`DeviceNode::get_own_post_state`].
     pub fn find_own_post_state(&self, context: &mut Context, tangle: &TangleId, post: &PostId) -> Option<OwnPostState> {
-        let is_own = self.locations.contains_key(post)
-            || self.tangles.get(tangle).is_some_and(|outbox| outbox.held_posts.contains_key(post))
-            || context
-                .get_store_mut()
-                .read_graph(tangle, |graph| graph.get_index(post).map(|index| graph.get_author(index).1))
-                .is_ok_and(|key| key.is_some_and(|key| context.is_local_key(&key)));
-        if is_own && self.unread_tangles.contains_key(tangle) {
+        let outbox = self.tangles.get(tangle);
+        let is_held = outbox.is_some_and(|outbox| outbox.held_posts.contains_key(post));
+        let mut index = self.locations.get(post).map(|(_, index)| *index);
+        if index.is_none() && !is_held {
+            let find_post = |graph: &Graph| graph.get_index(post).map(|index| (index, graph.get_author(index).1));
+            let found = context.get_store_mut().read_graph(tangle, find_post).ok().flatten();
+            index = Some(found.filter(|(_, key)| context.is_local_key(key))?.0);
+        }
+        if self.unread_tangles.contains_key(tangle) {
             let bounds = self.bounds.get(tangle).cloned().flatten().unwrap_or_default();
             let is_outside_bounds = context.get_store_mut().read_graph(tangle, |graph| {
                 let ranges = bounds.list_ranges(graph);
@@ -125,20 +134,13 @@ impl Outbox {
                 return Some(OwnPostState { receipt_count: 2, is_saved: true, has_peer_copy: false });
             }
         }
-        is_own.then(|| self.get_post_state(tangle, post))
-    }
-
-    /// Returns the state of a committed `post` that this device signed.
-    pub fn get_post_state(&self, tangle: &TangleId, post: &PostId) -> OwnPostState {
-        let is_held = || self.tangles.get(tangle).is_some_and(|outbox| outbox.held_posts.contains_key(post));
-        let receipt_count = match self.locations.get(post) {
-            Some((tangle, index)) => self.tangles[tangle].posts[index].relay.is_some().into(),
-            None if self.unread_tangles.contains_key(tangle) || is_held() => 0,
+        let receipt_count = match outbox.zip(index).and_then(|(outbox, index)| outbox.posts.get(index)) {
+            Some(relay) => relay.is_some().into(),
+            None if is_held || self.unread_tangles.contains_key(tangle) => 0,
             None => 2,
         };
-        let has_peer_copy =
-            self.locations.get(post).is_some_and(|(tangle, index)| self.tangles[tangle].has_peer_copy(*index));
-        OwnPostState { receipt_count, is_saved: receipt_count == 2, has_peer_copy }
+        let has_peer_copy = outbox.zip(index).is_some_and(|(outbox, index)| outbox.has_peer_copy(index));
+        Some(OwnPostState { receipt_count, is_saved: receipt_count == 2, has_peer_copy })
     }
 
     /// Returns the log index from which a relay probably lacks the entries below `committed_count`.
@@ -168,12 +170,15 @@ impl Outbox {
     /// Adds the own posts among the new log entries `range`, before their commit starts. They also come from peers, to
     /// a device that was restored from a backup.
     pub fn handle_append(&mut self, context: &mut Context, tangle: TangleId, range: Range<u32>) {
-        let result = context.read_own_posts(&tangle, |graph, is_local| list_own_posts(graph, range.clone(), is_local));
+        let result = context.read_own_posts(&tangle, |graph, is_local| {
+            let posts = list_own_posts(graph, range.clone(), is_local);
+            (list_ids(graph, posts.ranges.iter().cloned().flatten()), posts)
+        });
         let has_bounds = matches!(self.bounds.get(&tangle), Some(Some(_)));
         match result {
-            Ok(posts) => {
-                let needs_bounds = !has_bounds && !posts.is_empty();
-                context.get_store_mut().add_unsaved_posts(tangle, posts.iter().map(|(_, post)| post.id));
+            Ok((ids, posts)) => {
+                let needs_bounds = !has_bounds && !posts.ranges.is_empty();
+                context.get_store_mut().add_unsaved_posts(tangle, ids);
                 self.add_posts(tangle, posts);
                 self.remove_released_posts(context, tangle);
                 if needs_bounds || self.are_bounds_lagging(&tangle, range.end) {
@@ -200,7 +205,7 @@ impl Outbox {
         self.bounds.remove(&tangle);
     }
 
-    /// Tells whether `receipt` names an unsaved post, so that it is worth verifying.
+    /// Tells whether `receipt` names a recent or requested unsaved post, so that it is worth verifying.
     pub fn is_awaited(&self, receipt: &Receipt) -> bool {
         self.find_receipted_tangle(receipt).is_some()
     }
@@ -250,6 +255,12 @@ impl Outbox {
             }
             self.read_retry_time = (!self.unread_tangles.is_empty()).then_some(now.monotonic + READ_RETRY_INTERVAL);
         }
+        self.release_saved_ranges(context);
+        for tangle in std::mem::take(&mut self.grown_tangles) {
+            let committed_count = context.get_store().get_committed_log(&tangle).len();
+            let ids = self.tangles.get_mut(&tangle).map(|outbox| outbox.trim_details(committed_count));
+            ids.into_iter().flatten().for_each(|id| _ = self.locations.remove(&id));
+        }
         let Some(gateway) = gateway.filter(|_| !self.tangles.is_empty()) else {
             self.repeat_time = None;
             return;
@@ -259,7 +270,7 @@ impl Outbox {
             self.due_tangles.extend(self.tangles.keys());
         }
         self.repeat_time.get_or_insert(now.monotonic + RECEIPT_RETRY_INTERVAL);
-        let mut requests = Vec::new();
+        let mut requested_tangles = Vec::new();
         for &tangle in std::mem::take(&mut self.due_tangles).difference(&self.deferred_tangles) {
             let Some(outbox) = self.tangles.get_mut(&tangle) else { continue };
             let is_committed = |&channel: &ChannelId| {
@@ -272,10 +283,42 @@ impl Outbox {
                     outbox.update_incomplete_post(context.get_store_mut(), &tangle);
                 }
             }
-            let ids = outbox.select_requests(context.get_store().get_committed_log(&tangle).len(), is_repeat);
-            requests.extend(ids.into_iter().map(|id| (tangle, id)));
+            let indexes = outbox.select_requests(context.get_store().get_committed_log(&tangle).len(), is_repeat);
+            outbox.due_requests.extend(indexes);
+            requested_tangles.push(tangle);
         }
+        let requests =
+            Vec::from_iter(requested_tangles.into_iter().flat_map(|tangle| self.take_due_requests(context, tangle)));
         send_receipt_requests(io, gateway, &requests);
+    }
+
+    /// Returns nothing if the IDs of the requested posts must be loaded first.
+    fn take_due_requests(&mut self, context: &mut Context, tangle: TangleId) -> Vec<(TangleId, PostId)> {
+        let Some(outbox) = self.tangles.get_mut(&tangle) else { return Vec::new() };
+        let is_unknown = |index: &u32| outbox.posts.contains(*index) && !outbox.details.contains_key(index);
+        let unknown_indexes = Vec::from_iter(outbox.due_requests.iter().copied().filter(is_unknown));
+        if !unknown_indexes.is_empty() {
+            let result = context.get_store_mut().read_graph(&tangle, |graph| {
+                let indexes = unknown_indexes.iter().filter(|index| **index < graph.len());
+                Vec::from_iter(indexes.map(|&index| describe_post(graph, index)))
+            });
+            if matches!(result, Err(tangle_store::StoreError::Loading { .. })) {
+                self.due_tangles.insert(tangle);
+                return Vec::new();
+            }
+            // After a read error, the next repeated request tries again.
+            for (index, post) in result.unwrap_or_default() {
+                self.locations.insert(post.id, (tangle, index));
+                outbox.details.insert(index, post);
+            }
+            self.grown_tangles.insert(tangle);
+        }
+        let mark_requested = |index| {
+            let post = outbox.details.get_mut(&index)?;
+            post.is_requested = true;
+            Some((tangle, post.id))
+        };
+        std::mem::take(&mut outbox.due_requests).into_iter().filter_map(mark_requested).collect()
     }
 
     /// Makes every stored bound exact, so that the next start reads nothing of a tangle whose posts are saved.
@@ -289,24 +332,20 @@ impl Outbox {
         }
     }
 
-    /// `posts` ascend by log index.
-    fn add_posts(&mut self, tangle: TangleId, posts: Vec<(u32, UnsavedPost)>) {
-        if posts.is_empty() {
-            return;
-        }
+    fn add_posts(&mut self, tangle: TangleId, posts: OwnPosts) {
+        let Some(first_range) = posts.ranges.first() else { return };
         let outbox = self.tangles.entry(tangle).or_default();
-        self.locations.reserve(posts.len());
-        for (index, post) in &posts {
-            self.locations.insert(post.id, (tangle, *index));
+        self.changed_tangles.extend((outbox.posts.len() == 0).then_some(tangle));
+        if outbox.posts.len() == 0 || first_range.start < outbox.posts.get_range().start {
+            outbox.first_timestamp = posts.first_timestamp;
         }
-        if outbox.posts.is_empty() {
-            // Building from sorted entries is several times faster than inserting them.
-            outbox.posts = posts.into_iter().collect();
-            self.changed_tangles.insert(tangle);
-        } else {
-            posts.into_iter().for_each(|(index, post)| _ = outbox.posts.entry(index).or_insert(post));
+        posts.ranges.into_iter().for_each(|range| outbox.posts.insert(range));
+        for (index, post) in posts.details {
+            self.locations.insert(post.id, (tangle, index));
+            outbox.details.entry(index).or_insert(post);
         }
         self.due_tangles.insert(tangle);
+        self.grown_tangles.insert(tangle);
     }
 
     /// Applies what `receipt` says of the post `id` in `tangle`. Returns whether that is new.
@@ -318,8 +357,14 @@ impl Outbox {
         receipt: &Receipt,
         coverage: Coverage,
     ) -> Result<bool> {
-        match self.locations.get(id).filter(|location| location.0 == tangle) {
-            Some(&location) => self.apply_receipt_at(context, location, id, receipt, coverage),
+        let Some(outbox) = self.tangles.get(&tangle) else { return Ok(false) };
+        let index = match self.locations.get(id) {
+            Some(location) => (location.0 == tangle).then_some(location.1),
+            None if outbox.details.len() == outbox.posts.len() => None,
+            None => context.get_store_mut().read_uncommitted_graph(&tangle, |graph| graph.get_index(id))?,
+        };
+        match index.filter(|index| outbox.posts.contains(*index)) {
+            Some(index) => self.apply_receipt_at(context, (tangle, index), id, receipt, coverage),
             None => Ok(false),
         }
     }
@@ -334,29 +379,39 @@ impl Outbox {
         coverage: Coverage,
     ) -> Result<bool> {
         let outbox = self.tangles.get_mut(&tangle).expect("every location has its outbox");
-        let confirmed = context.get_store_mut().read_uncommitted_graph(&tangle, |graph| {
+        let relay = receipt.relay_key;
+        let (confirmed, first_timestamp) = context.get_store_mut().read_uncommitted_graph(&tangle, |graph| {
             let is_at_index = index < graph.len() && graph.get_id(index) == *id;
-            match coverage {
+            let confirmed = match coverage {
                 _ if !is_at_index => Vec::new(),
-                Coverage::CausalPast => outbox.list_confirmed_indexes(graph, index, receipt.relay_key),
+                Coverage::CausalPast => outbox.list_confirmed_ranges(graph, index, relay),
                 Coverage::NamedPosts | Coverage::Headers => {
-                    Vec::from_iter((outbox.posts[&index].relay != Some(receipt.relay_key)).then_some(index))
+                    Vec::from_iter((outbox.posts.get(index) != Some(Some(relay))).then_some(index..index + 1))
                 }
-            }
+            };
+            let first_timestamp = outbox.find_next_timestamp(graph, &confirmed, relay);
+            (confirmed, first_timestamp)
         })?;
         outbox.names_every_post |= coverage != Coverage::CausalPast;
-        for &index in &confirmed {
+        outbox.first_timestamp = first_timestamp;
+        for range in &confirmed {
             outbox.attempt_count = 0;
-            if let Some(saved) = outbox.add_receipt(index, receipt.relay_key) {
+            let (saved_ids, unknown_ranges) = outbox.add_receipt(range.clone(), relay);
+            for saved in saved_ids {
                 self.locations.remove(&saved);
                 context.get_store_mut().release_saved_post(&tangle, saved);
             }
+            self.saved_ranges.extend(unknown_ranges.into_iter().map(|range| SavedRange {
+                tangle,
+                range,
+                anchor: (index, *id),
+            }));
         }
         if outbox.get_count() == 0 {
             self.tangles.remove(&tangle);
             self.changed_tangles.insert(tangle);
             self.locations.shrink_to(self.locations.len() * 4);
-        } else if outbox.get_range().start < index && !outbox.posts.contains_key(&index) {
+        } else if outbox.posts.get_range().start < index && !outbox.posts.contains(index) {
             self.due_tangles.insert(tangle);
         }
         Ok(!confirmed.is_empty())
@@ -364,12 +419,12 @@ impl Outbox {
 
     /// Returns the smallest range of log entries that has all unsaved posts of `tangle`.
     pub fn get_range(&self, tangle: &TangleId) -> Range<u32> {
-        self.tangles.get(tangle).map_or(0..0, TangleOutbox::get_range)
+        self.tangles.get(tangle).map_or(0..0, |outbox| outbox.posts.get_range())
     }
 
     /// Tells whether `prefix` names one of the newest unsaved posts of `tangle`, at `start_index` or later.
     pub fn is_recent_post(&self, tangle: &TangleId, start_index: u32, prefix: &IdPrefix) -> bool {
-        let posts = self.tangles.get(tangle).into_iter().flat_map(|outbox| outbox.posts.range(start_index..).rev());
+        let posts = self.tangles.get(tangle).into_iter().flat_map(|outbox| outbox.details.range(start_index..).rev());
         posts.take(RECENT_POST_COUNT).any(|(_, post)| post.id.0.starts_with(prefix))
     }
 

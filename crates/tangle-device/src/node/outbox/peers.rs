@@ -15,6 +15,7 @@ pub(super) const PEER_COPIES: Table<PostId> = Table::new("peer-copies/1/");
 pub(super) const UNCOPIED_FILES: Table<Vec<PostId>> = Table::new("uncopied-files/1/");
 /// The size of one read in the search for posts with files.
 const SCAN_BYTES: usize = 1 << 20;
+const SCAN_POST_COUNT: usize = 4096;
 
 impl Outbox {
     /// Counts the unsaved posts that a peer has.
@@ -24,16 +25,15 @@ impl Outbox {
 
     /// Returns the newest unsaved post among the first `committed_count` entries of `tangle`.
     pub fn find_newest_post(&self, tangle: &TangleId, committed_count: u32) -> Option<PostId> {
-        Some(self.tangles.get(tangle)?.posts.range(..committed_count).next_back()?.1.id)
+        Some(self.tangles.get(tangle)?.details.range(..committed_count).next_back()?.1.id)
     }
 
     /// Tells whether the newest unsaved post of `tangle` lacks a peer copy, or is a key notice, which every member needs.
     pub fn needs_peer_delivery(&self, tangle: &TangleId) -> bool {
         self.tangles.get(tangle).is_some_and(|outbox| {
-            outbox
-                .posts
-                .last_key_value()
-                .is_some_and(|(index, post)| post.is_key_notice || !outbox.has_peer_copy(*index))
+            outbox.posts.get_range().next_back().is_some_and(|index| {
+                outbox.details.get(&index).is_some_and(|post| post.is_key_notice) || !outbox.has_peer_copy(index)
+            })
         })
     }
 
@@ -51,7 +51,7 @@ impl Outbox {
         outbox.scan_for_files(store, &tangle, index + 1)?;
         // A restore has the files of its message.
         let mut copied_indexes = Vec::new();
-        for &other in outbox.uncopied_files.range(index..).filter(|_| has_files) {
+        for (&other, _) in outbox.uncopied_files.range(index..).filter(|_| has_files) {
             if other == index || store.list_erasable_coverage(&tangle, other)?.contains(&index) {
                 copied_indexes.push(other);
             }
@@ -60,10 +60,9 @@ impl Outbox {
         if has_new_copies {
             PEER_COPIES.put(store, &tangle.0, &post);
         }
-        outbox.uncopied_files.retain(|index| !copied_indexes.contains(index));
+        outbox.uncopied_files.retain(|index, _| !copied_indexes.contains(index));
         if !copied_indexes.is_empty() || has_new_copies {
-            let posts = outbox.uncopied_files.iter().map(|index| outbox.posts[index].id);
-            UNCOPIED_FILES.put(store, &tangle.0, &posts.collect());
+            UNCOPIED_FILES.put(store, &tangle.0, &outbox.uncopied_files.values().copied().collect());
             context.record_change();
         }
         Ok(())
@@ -78,8 +77,10 @@ impl Outbox {
         let Some(index) = store.read_uncommitted_graph(&tangle, |graph| graph.get_index(&post))? else { return Ok(()) };
         match UNCOPIED_FILES.get(store, &tangle.0) {
             Some(posts) => {
-                let locations = posts.iter().filter_map(|post| self.locations.get(post));
-                outbox.uncopied_files = locations.map(|(_, index)| *index).collect();
+                outbox.uncopied_files = store.read_uncommitted_graph(&tangle, |graph| {
+                    let entries = posts.iter().filter_map(|post| Some((graph.get_index(post)?, *post)));
+                    entries.filter(|(index, _)| outbox.posts.contains(*index)).collect()
+                })?;
             }
             None => outbox.scan_for_files(store, &tangle, index + 1)?,
         }
@@ -115,24 +116,26 @@ impl Outbox {
 impl TangleOutbox {
     /// Tells whether a peer has reported the post at `index` with all of its files.
     pub fn has_peer_copy(&self, index: u32) -> bool {
-        self.peer_copies.contains(&index) && !self.uncopied_files.contains(&index)
+        self.peer_copies.contains(&index) && !self.uncopied_files.contains_key(&index)
     }
 
     fn count_peer_copies(&self) -> usize {
-        self.peer_copies.len() - self.uncopied_files.intersection(&self.peer_copies).count()
+        self.peer_copies.iter().map(ExactSizeIterator::len).sum::<usize>()
+            - self.uncopied_files.keys().filter(|index| self.peer_copies.contains(index)).count()
     }
 
     /// Adds the unreported posts below `end_index` that have or restore files to `uncopied_files`.
     /// A parked call keeps its progress.
     fn scan_for_files(&mut self, store: &mut Store, tangle: &TangleId, end_index: u32) -> Result<()> {
         while self.file_scan_index < end_index {
-            let indexes = self.posts.range(self.file_scan_index..end_index).map(|(index, _)| *index);
-            let indexes = indexes.filter(|index| !self.peer_copies.contains(index));
-            let payloads = store.read_payloads(tangle, indexes.clone(), SCAN_BYTES)?;
+            let indexes = self.posts.iterate(self.file_scan_index..end_index).map(|(index, _)| index);
+            let indexes =
+                Vec::from_iter(indexes.filter(|index| !self.peer_copies.contains(index)).take(SCAN_POST_COUNT));
+            let payloads = store.read_payloads(tangle, indexes.iter().copied(), SCAN_BYTES)?;
             if payloads.is_empty() {
                 break;
             }
-            for (index, (_, body)) in indexes.zip(payloads) {
+            for (index, (_, body)) in indexes.into_iter().zip(payloads) {
                 let mut roots = vec![body.get_parts_root()];
                 if store.read_graph(tangle, |graph| {
                     graph
@@ -146,7 +149,10 @@ impl TangleOutbox {
                     }
                 }
                 let has_files = roots.into_iter().flatten().any(|root| !root.get_on_demand_indexes().is_empty());
-                self.uncopied_files.extend(has_files.then_some(index));
+                if has_files {
+                    self.uncopied_files
+                        .insert(index, store.read_uncommitted_graph(tangle, |graph| graph.get_id(index))?);
+                }
                 self.file_scan_index = index + 1;
             }
         }
@@ -155,10 +161,10 @@ impl TangleOutbox {
 
     /// Adds the entry `index` and its causal past to `peer_copies`. Returns whether that has grown.
     fn add_peer_copies(&mut self, store: &mut Store, tangle: &TangleId, index: u32) -> Result<bool> {
-        let indexes = store.read_uncommitted_graph(tangle, |graph| {
-            self.list_covered_indexes(graph, index, |index, _| !self.peer_copies.contains(&index))
+        let ranges = store.read_uncommitted_graph(tangle, |graph| {
+            self.list_covered_ranges(graph, index, |index, _| !self.peer_copies.contains(&index))
         })?;
-        self.peer_copies.extend(&indexes);
-        Ok(!indexes.is_empty())
+        self.peer_copies.extend(ranges.iter().cloned());
+        Ok(!ranges.is_empty())
     }
 }

@@ -3,8 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use rangemap::RangeSet;
 use tangle_core::{Graph, PostId, PublicKey, TangleId};
 use tangle_store::Store;
+
+use super::entries::{Confirmation, UnsavedEntries, collect_ranges};
 
 /// The posts that await receipts at first if each needs its own. They take 16 KiB, and a stalled request is repeated.
 const MIN_NAMED_POSTS: usize = 256;
@@ -18,12 +21,24 @@ const MAX_EARLY_ATTEMPTS: u32 = 2;
 /// The oldest posts that are checked for lost bytes. A post that cannot be saved becomes one of them as others are saved.
 const MAX_CHECKED_POSTS: usize = 8;
 
+/// The newest posts whose details stay in memory. Those of the others are read from the log when they are requested.
+const KEPT_POST_COUNT: usize = 1024;
+/// The most requested posts whose details stay. A receipt for another one is ignored, and requested again.
+const MAX_REQUESTED_POSTS: usize = 2 * MAX_NAMED_POSTS;
+
 pub(super) struct UnsavedPost {
     pub id: PostId,
-    pub timestamp: u64,
-    /// The relay of the post's one receipt.
-    pub relay: Option<PublicKey>,
     pub is_key_notice: bool,
+    pub is_requested: bool,
+}
+
+/// The own posts among some entries of a log.
+#[derive(Default)]
+pub(super) struct OwnPosts {
+    pub ranges: Vec<Range<u32>>,
+    pub first_timestamp: u64,
+    /// Ascending.
+    pub details: Vec<(u32, UnsavedPost)>,
 }
 
 /// One pass over the unsaved posts, oldest first, that names each of them.
@@ -40,13 +55,20 @@ struct NamingPass {
 
 #[derive(Default)]
 pub(super) struct TangleOutbox {
-    /// By log index.
-    pub posts: BTreeMap<u32, UnsavedPost>,
+    pub posts: UnsavedEntries,
+    /// By log index, the newest and the requested ones of `posts`.
+    pub details: BTreeMap<u32, UnsavedPost>,
+    /// The length of `details` after they were last trimmed.
+    trimmed_count: usize,
+    /// The timestamp of the first of `posts`.
+    pub first_timestamp: u64,
+    /// The indexes of those `posts` that the next request names, once their IDs are read.
+    pub due_requests: BTreeSet<u32>,
     /// The indexes of those `posts` that a direct peer has reported as committed.
-    pub peer_copies: BTreeSet<u32>,
-    /// The indexes of those `posts` that have files which no peer has reported as committed. It is complete for
-    /// `peer_copies`, and below `file_scan_index`.
-    pub uncopied_files: BTreeSet<u32>,
+    pub peer_copies: RangeSet<u32>,
+    /// Those `posts` that have files which no peer has reported as committed. It is complete for `peer_copies`, and below
+    /// `file_scan_index`.
+    pub uncopied_files: BTreeMap<u32, PostId>,
     pub file_scan_index: u32,
     /// The own posts that are outside the log, because damage has taken an ancestor, with their timestamps if known.
     pub held_posts: BTreeMap<PostId, Option<u64>>,
@@ -70,23 +92,17 @@ impl TangleOutbox {
     }
 
     pub fn get_oldest_timestamp(&self) -> Option<u64> {
-        let first = self.posts.values().next().map(|post| post.timestamp);
+        let first = (self.posts.len() > 0).then_some(self.first_timestamp);
         first.or_else(|| self.held_posts.values().flatten().min().copied())
-    }
-
-    /// Returns the smallest range of log entries that has all of `posts`.
-    pub fn get_range(&self) -> Range<u32> {
-        let (first, last) = (self.posts.keys().next(), self.posts.keys().next_back());
-        first.zip(last).map_or(0..0, |(first, last)| *first..last + 1)
     }
 
     /// Returns the log index from which a relay probably lacks the entries below `committed_count`.
     pub fn find_first_unconfirmed_index(&self, committed_count: u32) -> Option<u32> {
-        let unconfirmed = self.posts.range(..committed_count).rev().take_while(|(_, post)| post.relay.is_none());
+        let unconfirmed = self.posts.iterate(0..committed_count).rev().take_while(|(_, relay)| relay.is_none());
         let own_entries = unconfirmed.zip(1..).take_while(|((index, _), own_count)| {
-            (committed_count - **index) as usize - own_count <= MAX_RESENT_ENTRIES
+            (committed_count - *index) as usize - own_count <= MAX_RESENT_ENTRIES
         });
-        let ((&index, _), own_count) = own_entries.last()?;
+        let ((index, _), own_count) = own_entries.last()?;
         let was_offered = self.oldest_requested_index.is_some();
         // Short connections could otherwise spend all their time on posts that the relay has, or cannot take yet.
         ((own_count <= MAX_RESENT_ENTRIES || !was_offered) && self.attempt_count < MAX_EARLY_ATTEMPTS).then_some(index)
@@ -101,14 +117,13 @@ impl TangleOutbox {
     /// without any receipt, it waits for its files, and so says nothing about the posts before it.
     pub fn handle_committed_upload(&mut self) {
         let stalled_index = self.oldest_requested_index.filter(|index| self.last_repeated_index == Some(*index));
-        self.names_every_post |=
-            stalled_index.and_then(|index| self.posts.get(&index)).is_some_and(|post| post.relay.is_none());
+        self.names_every_post |= stalled_index.is_some_and(|index| self.posts.get(index) == Some(None));
     }
 
     /// Looks for an `incomplete_post` among the oldest posts without a receipt. A failed or parked read changes nothing.
     pub fn update_incomplete_post(&mut self, store: &mut Store, tangle: &TangleId) {
-        let oldest_posts = self.posts.iter().take(MAX_CHECKED_POSTS).filter(|(_, post)| post.relay.is_none());
-        let mut results = oldest_posts.filter_map(|(&index, _)| {
+        let oldest_posts = self.posts.iterate(0..u32::MAX).take(MAX_CHECKED_POSTS).filter(|(_, relay)| relay.is_none());
+        let mut results = oldest_posts.filter_map(|(index, _)| {
             store.find_incomplete_message(tangle, index).map(|found| found.map(|id| (index, id))).transpose()
         });
         if let Ok(found) = results.next().transpose() {
@@ -119,11 +134,11 @@ impl TangleOutbox {
     /// Returns the message of `incomplete_post`, unless a relay has confirmed that post since.
     pub fn get_incomplete_message(&self) -> Option<PostId> {
         let (index, message) = self.incomplete_post?;
-        self.posts.get(&index)?.relay.is_none().then_some(message)
+        self.posts.get(index)?.is_none().then_some(message)
     }
 
     /// Returns the next posts below `end_index` that fit in the window. A pass that has stalled or ended starts again.
-    fn select_named_posts(&mut self, end_index: u32, is_repeat: bool) -> Vec<PostId> {
+    fn select_named_posts(&mut self, end_index: u32, is_repeat: bool) -> Vec<u32> {
         let pass = &mut self.naming_pass;
         if is_repeat
             && (std::mem::replace(&mut pass.repeated_saved_count, pass.saved_count) == pass.saved_count
@@ -132,99 +147,136 @@ impl TangleOutbox {
             *pass = NamingPass::default();
         }
         let window = (MIN_NAMED_POSTS + NAMED_POSTS_PER_SAVED_POST * pass.saved_count).min(MAX_NAMED_POSTS);
-        let mut remaining = self.posts.range(pass.next_index.min(end_index)..end_index);
+        let mut remaining = self.posts.iterate(pass.next_index..end_index).map(|(index, _)| index);
         let named = Vec::from_iter(remaining.by_ref().take(window.saturating_sub(pass.awaited_count)));
-        pass.next_index = named.last().map_or(pass.next_index, |(index, _)| *index + 1);
+        pass.next_index = named.last().map_or(pass.next_index, |index| index + 1);
         pass.awaited_count += named.len();
         pass.has_reached_end |= remaining.next().is_none();
-        named.into_iter().map(|(_, post)| post.id).collect()
+        named
     }
 
     /// Returns the posts below `committed_count` to request receipts for.
-    pub fn select_requests(&mut self, committed_count: u32, is_repeat: bool) -> Vec<PostId> {
-        let Some((&newest_index, newest)) = self.posts.range(..committed_count).next_back() else { return Vec::new() };
+    pub fn select_requests(&mut self, committed_count: u32, is_repeat: bool) -> Vec<u32> {
+        let Some((newest_index, _)) = self.posts.iterate(0..committed_count).next_back() else { return Vec::new() };
         if std::mem::take(&mut self.are_milestones_due) {
             // Their receipts record how far an interrupted upload has come.
-            let mut older = self.posts.range(..newest_index).map(|(_, post)| post.id);
+            let mut older = self.posts.iterate(0..newest_index).map(|(index, _)| index);
             let gaps = std::iter::successors(Some(0), |gap| Some(gap + gap / 3 + 1));
             self.oldest_requested_index = Some(newest_index);
-            return gaps.map_while(|gap| older.nth(gap)).chain([newest.id]).collect();
+            return gaps.map_while(|gap| older.nth(gap)).chain([newest_index]).collect();
         }
         if self.names_every_post {
-            let newest_id = newest.id;
-            return self.select_named_posts(newest_index, is_repeat).into_iter().chain([newest_id]).collect();
+            return self.select_named_posts(newest_index, is_repeat).into_iter().chain([newest_index]).collect();
         }
-        match self.oldest_requested_index.and_then(|index| self.posts.get_key_value(&index)) {
-            Some((&index, oldest)) if is_repeat => {
+        match self.oldest_requested_index.filter(|index| self.posts.contains(*index)) {
+            Some(index) if is_repeat => {
                 // The relays may have refused the post at `index`, and accepted earlier ones.
                 let is_stalled = self.last_repeated_index.replace(index) == Some(index);
-                let first = self.posts.values().next().filter(|_| is_stalled);
-                let mut ids = Vec::from_iter(first.into_iter().chain([oldest, newest]).map(|post| post.id));
-                ids.dedup();
-                return ids;
+                let first_index = is_stalled.then(|| self.posts.get_range().start);
+                let mut indexes = Vec::from_iter(first_index.into_iter().chain([index, newest_index]));
+                indexes.dedup();
+                return indexes;
             }
             Some(_) => {}
             None => self.oldest_requested_index = Some(newest_index),
         }
-        vec![newest.id]
+        vec![newest_index]
+    }
+
+    /// Drops the details of the older posts that are not requested, if they have doubled. Returns their IDs.
+    pub fn trim_details(&mut self, committed_count: u32) -> Vec<PostId> {
+        if self.details.len() <= 2 * self.trimmed_count.max(KEPT_POST_COUNT) {
+            return Vec::new();
+        }
+        let end_index = self.details.range(..committed_count).nth_back(KEPT_POST_COUNT).map_or(0, |(index, _)| *index);
+        // The oldest requests are answered first.
+        let mut requested_count = 0;
+        let dropped = self.details.extract_if(..end_index, |_, post| {
+            requested_count += usize::from(post.is_requested);
+            !post.is_requested || requested_count > MAX_REQUESTED_POSTS
+        });
+        let ids = dropped.map(|(_, post)| post.id).collect();
+        self.trimmed_count = self.details.len();
+        ids
     }
 
     /// Lists the posts that a receipt of `relay` for entry `index` newly confirms.
-    pub fn list_confirmed_indexes(&self, graph: &Graph, index: u32, relay: PublicKey) -> Vec<u32> {
+    pub fn list_confirmed_ranges(&self, graph: &Graph, index: u32, relay: PublicKey) -> Vec<Range<u32>> {
         // Stopping at a post that this relay has confirmed keeps the walk short. A fork that it misses is asked for.
-        self.list_covered_indexes(graph, index, |_, post| post.relay != Some(relay))
+        self.list_covered_ranges(graph, index, |_, first_relay| first_relay != Some(relay))
     }
 
     /// Lists entry `index` and its ancestors among the posts, newest first, up to the first post that fails `is_open`.
-    pub fn list_covered_indexes(
+    pub fn list_covered_ranges(
         &self,
         graph: &Graph,
         index: u32,
-        is_open: impl Fn(u32, &UnsavedPost) -> bool,
-    ) -> Vec<u32> {
-        let unconfirmed = self.posts.range(..=index).rev().take_while(|(index, post)| is_open(**index, post));
+        is_open: impl Fn(u32, Confirmation) -> bool,
+    ) -> Vec<Range<u32>> {
+        let unconfirmed = self.posts.iterate(0..index + 1).rev().take_while(|&(index, relay)| is_open(index, relay));
         // Each post is usually the parent of the next, which is the cheapest case of the test.
-        let mut confirmed: Vec<u32> = Vec::new();
-        for (&post, _) in unconfirmed {
-            let is_parent = confirmed.last().is_some_and(|&child| graph.get_parents(child).contains(&post));
-            if post == index || is_parent || graph.is_in_past(post, index) {
-                confirmed.push(post);
-            }
-        }
-        confirmed
+        let mut child = None;
+        collect_ranges(unconfirmed.map(|(post, _)| post).filter(|&post| {
+            let is_parent = child.is_some_and(|child| graph.get_parents(child).contains(&post));
+            let is_covered = post == index || is_parent || graph.is_in_past(post, index);
+            child = if is_covered { Some(post) } else { child };
+            is_covered
+        }))
     }
 
-    /// Adds a receipt of another relay than before. Returns the post's ID if it is saved now.
-    pub fn add_receipt(&mut self, index: u32, relay: PublicKey) -> Option<PostId> {
-        self.posts.get_mut(&index)?.relay.replace(relay)?;
-        self.peer_copies.remove(&index);
-        self.uncopied_files.remove(&index);
-        if index < self.naming_pass.next_index {
-            self.naming_pass.awaited_count = self.naming_pass.awaited_count.saturating_sub(1);
-            self.naming_pass.saved_count += 1;
+    /// Returns the timestamp of the first post that a receipt of `relay` for the descending `ranges` leaves unsaved.
+    pub fn find_next_timestamp(&self, graph: &Graph, ranges: &[Range<u32>], relay: PublicKey) -> u64 {
+        let is_saved = |&(index, first_relay): &(u32, Confirmation)| {
+            first_relay.is_some_and(|first_relay| first_relay != relay)
+                && ranges
+                    .get(ranges.partition_point(|range| range.start > index))
+                    .is_some_and(|range| index < range.end)
+        };
+        let first = self.posts.iterate(0..graph.len()).find(|entry| !is_saved(entry));
+        first.map_or(self.first_timestamp, |(index, _)| get_timestamp(graph, index))
+    }
+
+    /// Adds a receipt of `relay` for the entries `range`. Returns the IDs of the saved posts that were in `details`,
+    /// and the saved ranges that include other posts.
+    pub fn add_receipt(&mut self, range: Range<u32>, relay: PublicKey) -> (Vec<PostId>, Vec<Range<u32>>) {
+        let (mut ids, mut unknown_ranges) = (Vec::new(), Vec::new());
+        for range in self.posts.add_receipt(range, relay) {
+            let pass = &mut self.naming_pass;
+            let named_count = (range.start..range.end.min(pass.next_index)).len();
+            pass.awaited_count = pass.awaited_count.saturating_sub(named_count);
+            pass.saved_count += named_count;
+            self.peer_copies.remove(range.clone());
+            self.uncopied_files.extract_if(range.clone(), |_, _| true).for_each(drop);
+            let previous_count = ids.len();
+            ids.extend(self.details.extract_if(range.clone(), |_, _| true).map(|(_, post)| post.id));
+            unknown_ranges.extend((ids.len() - previous_count < range.len()).then_some(range));
         }
-        self.posts.remove(&index).map(|post| post.id)
+        self.trimmed_count = self.trimmed_count.min(self.details.len());
+        (ids, unknown_ranges)
     }
 }
 
+fn get_timestamp(graph: &Graph, index: u32) -> u64 {
+    // An `identity_root` has no time of its own.
+    graph.get_timestamp(if index == 0 { graph.len() - 1 } else { index })
+}
+
+pub(super) fn describe_post(graph: &Graph, index: u32) -> (u32, UnsavedPost) {
+    let is_key_notice = graph.get_control_post(index).is_some_and(|post| *post.kind() == tangle_core::Kind::KeyNotice);
+    (index, UnsavedPost { id: graph.get_id(index), is_key_notice, is_requested: false })
+}
+
 /// Lists the tangle's own posts among the entries `range` whose key `is_local`.
-pub(super) fn list_own_posts(
-    graph: &Graph,
-    range: Range<u32>,
-    is_local: impl Fn(&PublicKey) -> bool,
-) -> Vec<(u32, UnsavedPost)> {
+pub(super) fn list_own_posts(graph: &Graph, range: Range<u32>, is_local: impl Fn(&PublicKey) -> bool) -> OwnPosts {
     let is_own = |index: &u32| {
         is_local(&graph.get_author(*index).1)
             && graph.get_control_post(*index).is_none_or(|post| post.tangle() == graph.tangle())
     };
-    let describe_post = |index| {
-        // An `identity_root` has no time of its own.
-        let timestamp = graph.get_timestamp(if index == 0 { graph.len() - 1 } else { index });
-        let is_key_notice =
-            graph.get_control_post(index).is_some_and(|post| *post.kind() == tangle_core::Kind::KeyNotice);
-        (index, UnsavedPost { id: graph.get_id(index), timestamp, relay: None, is_key_notice })
-    };
-    (range.start..range.end.min(graph.len())).filter(is_own).map(describe_post).collect()
+    let ranges = collect_ranges((range.start..range.end.min(graph.len())).filter(is_own));
+    let newest_indexes = ranges.iter().cloned().flatten().rev().take(KEPT_POST_COUNT);
+    let mut details = Vec::from_iter(newest_indexes.map(|index| describe_post(graph, index)));
+    details.reverse();
+    OwnPosts { first_timestamp: ranges.first().map_or(0, |first| get_timestamp(graph, first.start)), ranges, details }
 }
 
 #[cfg(test)]
@@ -232,16 +284,14 @@ mod tests {
     use super::*;
 
     fn create_outbox(post_count: u32) -> TangleOutbox {
-        let create_post = |index: u32| {
-            let id = PostId::from_bytes(std::array::from_fn(|position| index.to_be_bytes()[position % 4]));
-            (index, UnsavedPost { id, timestamp: 0, relay: None, is_key_notice: false })
-        };
-        TangleOutbox { posts: (0..post_count).map(create_post).collect(), ..TangleOutbox::default() }
+        let mut outbox = TangleOutbox::default();
+        outbox.posts.insert(0..post_count);
+        outbox
     }
 
-    fn save_posts(outbox: &mut TangleOutbox, ids: &[PostId]) {
-        for index in ids.iter().map(|id| u32::from_be_bytes(id.0.as_chunks().0[0])) {
-            [1, 2].into_iter().for_each(|relay| _ = outbox.add_receipt(index, PublicKey([relay; 32])));
+    fn save_posts(outbox: &mut TangleOutbox, indexes: &[u32]) {
+        for &index in indexes {
+            [1, 2].into_iter().for_each(|relay| _ = outbox.add_receipt(index..index + 1, PublicKey([relay; 32])));
         }
     }
 
@@ -251,7 +301,7 @@ mod tests {
         outbox.names_every_post = true;
         let lost_ids = outbox.select_requests(40_000, false);
         assert_eq!(outbox.select_requests(40_000, false), lost_ids[MIN_NAMED_POSTS..]);
-        while !outbox.posts.is_empty() {
+        while outbox.posts.len() > 0 {
             let ids = outbox.select_requests(40_000, round_trip_count == 0);
             assert!(ids.len() <= MAX_NAMED_POSTS + 1 && round_trip_count < 8, "round trip {round_trip_count}");
             save_posts(&mut outbox, &ids);
@@ -271,14 +321,11 @@ mod tests {
 
     #[test]
     fn stalled_request_also_names_the_first_unsaved_post() {
-        let ids = [0, 1, 2].map(|byte| PostId::from_bytes([byte; 32]));
-        let posts =
-            (0..).zip(ids.map(|id| UnsavedPost { id, timestamp: 0, relay: None, is_key_notice: false })).collect();
-        let mut outbox = TangleOutbox { posts, ..TangleOutbox::default() };
-        assert_eq!(outbox.select_requests(3, false), [ids[2]]);
-        assert_eq!(outbox.select_requests(3, true), [ids[2]]);
-        assert_eq!(outbox.select_requests(3, true), [ids[0], ids[2]]);
-        outbox.posts.remove(&0);
-        assert_eq!(outbox.select_requests(3, true), [ids[1], ids[2]]);
+        let mut outbox = create_outbox(3);
+        assert_eq!(outbox.select_requests(3, false), [2]);
+        assert_eq!(outbox.select_requests(3, true), [2]);
+        assert_eq!(outbox.select_requests(3, true), [0, 2]);
+        save_posts(&mut outbox, &[0]);
+        assert_eq!(outbox.select_requests(3, true), [1, 2]);
     }
 }
