@@ -31,6 +31,11 @@ None of the rejected ones was built.
 | When LAN rounds advance | When the status is read | At each flush: that visits every channel for each live post |
 | How the accepting device learns of commits | The opener sends `Ack`s too, under a feature bit | A report that names the heads: there can be 2,000 |
 
+## A wrong guess
+
+The first version asked for `Synced` only in the middle of a stream. But each small batch of posts is a stream of its own, and 256 kB of those can wait in
+the sender's buffers. On a saturated link, the receiver's `sync` then ended after its minimum of 3 s, whatever was still on its way.
+
 ## What it costs
 
 - A live post to a channel's opener on a LAN causes one more `Ack`.

@@ -3,7 +3,7 @@
 
 Steps: two members have addresses in fd00::/64 and no IPv4 address. The relays are unreachable. Both run
 `tangle daemon`, and one posts. The other then runs `tangle sync PEER_TICKET`.
-Expected: the post arrives within 10 s, and the ticket works.
+Expected: the post arrives within 10 s, and the ticket works. It does not work from an address of another network.
 With the bug: it does not arrive, and the sync fails with "cannot connect to the peer at 127.0.0.1".
 --control starts the daemons with `--listen [::]:0`.
 """
@@ -33,3 +33,15 @@ with Lan(3) as lan:
     print(f"seconds until delivery: {duration_s}; sync PEER_TICKET exited {result.returncode}: {result.stderr.strip()}")
     require(duration_s is not None and duration_s <= 10, "the post did not arrive within 10 s")
     require(result.returncode == 0, "the peer ticket does not work")
+    if "--control" not in sys.argv:
+        reader.kill()
+        reader.namespace.run_ip(
+            "addr del fd00::2/64 dev eth0", "addr add fd01::2/64 dev eth0 nodad", "route add fd00::/64 dev eth0"
+        )
+        author.namespace.run_ip("route add fd01::/64 dev eth0")
+        result = reader.run_cli("sync", author.get_status()["peer_ticket"], "--no-discovery")
+        require(result.returncode == 1, "the default listener took an IPv6 connection from another network")
+        author.kill()
+        author.arguments += ["--listen", "[::]:0"]
+        author.start()
+        reader.run_json("sync", author.get_status()["peer_ticket"], "--no-discovery")

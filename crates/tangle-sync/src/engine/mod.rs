@@ -169,6 +169,9 @@ impl Engine {
             // Only a device restores posts, or names final heads.
             features = features.difference(Features::RESTORED_PARTS).difference(Features::FINAL_HEADS);
         }
+        if options.is_blinded {
+            features = features.union(Features::COMMIT_ACKS);
+        }
         self.add_channel(Channel::create_opener(key, id, options, scope, features));
         self.run_channel(io, key, Channel::advance);
         id
@@ -181,9 +184,10 @@ impl Engine {
             return false;
         }
         let own_features = self.connections.get_or_insert(id.connection).get_features(&options.tangle);
+        let own_features = own_features.union(Features::COMMIT_ACKS);
         let features =
             options.gateway_features.into_iter().fold(open.features.intersection(own_features), Features::intersection);
-        if features != open.features.difference(Features::COMMIT_ACKS) {
+        if features != open.features {
             send_channel_message(io, id, &ChannelMessage::Features(features));
         }
         let key = self.channels.allocate_key();

@@ -111,6 +111,8 @@ pub struct StreamOffsets {
     pub content_bytes: u64,
     /// Whether the peer reports every commit, so that `acknowledged_bytes` reaches `sent_bytes`.
     pub has_commit_acks: bool,
+    /// Whether the peer answers `SyncedRequest`.
+    pub can_request_synced: bool,
     /// Whether both ends have sent their first `Synced`, and this end has committed the posts before the peer's.
     pub is_synced: bool,
     /// Whether the peer's last chunk did not end its stream.

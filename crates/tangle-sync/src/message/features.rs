@@ -18,8 +18,8 @@ impl Features {
     pub const RESTORED_PARTS: Self = Self(1 << 2);
     /// The opener names its final heads when a home asks for them, so no upload without them starts its grace period.
     pub const FINAL_HEADS: Self = Self(1 << 3);
-    /// The opener acknowledges every commit, as an acceptor does. It is set only in an `Open` between devices, and needs no
-    /// answer.
+    /// The opener acknowledges every commit, as an acceptor does, and both ends answer `SyncedRequest`. Only an `Open`
+    /// between devices offers it.
     pub const COMMIT_ACKS: Self = Self(1 << 4);
     /// The opener sends only the causal past of a revocation, to which a relay applies separate quotas. It is set in
     /// that channel's `Open` alone, and needs no answer.

@@ -22,24 +22,32 @@ pub(super) struct Exchange {
 pub(super) struct ChannelTarget {
     /// Reached once the peer has committed the log as it was at the start.
     upload: Option<UploadTarget>,
-    /// Holds until the stream ends, or until the `Synced` that follows the peer's log as it was at the start.
-    pub is_downloading: bool,
+    /// Holds until the `Synced` that follows the peer's log as it was at the start.
+    pub awaits_synced: bool,
+    /// Holds until the received posts are committed and their stream has ended, unless `awaits_synced` was set.
+    is_downloading: bool,
     /// Holds until the requests for bodies and parts have their answers, in both directions.
     has_content: bool,
     offsets: StreamOffsets,
 }
 
 impl ChannelTarget {
-    fn new(offsets: StreamOffsets) -> Self {
+    fn new(offsets: StreamOffsets, awaits_synced: bool) -> Self {
         let upload = Some(UploadTarget::new(offsets.log_length));
-        Self { upload, is_downloading: offsets.is_receiving_posts, has_content: true, offsets }
+        Self {
+            upload,
+            awaits_synced,
+            is_downloading: offsets.is_synced && offsets.is_receiving_posts && !awaits_synced,
+            has_content: true,
+            offsets,
+        }
     }
 
     /// Returns whether the channel has advanced toward the target.
     fn advance(&mut self, engine: &Engine, channel: ChannelId, offsets: StreamOffsets, is_confirmed: bool) -> bool {
         let previous = std::mem::replace(&mut self.offsets, offsets);
         let has_advanced = self.upload.is_some() && offsets.acknowledged_bytes > previous.acknowledged_bytes
-            || (self.is_downloading || !previous.is_synced) && offsets.committed_bytes > previous.committed_bytes
+            || (self.is_receiving() || !previous.is_synced) && offsets.committed_bytes > previous.committed_bytes
             || self.has_content && offsets.content_bytes > previous.content_bytes
             || offsets.is_synced && !previous.is_synced;
         self.upload.take_if(|upload| is_confirmed || upload.is_reached(&offsets));
@@ -51,7 +59,7 @@ impl ChannelTarget {
     }
 
     fn is_receiving(&self) -> bool {
-        self.is_downloading || !self.offsets.is_synced
+        self.awaits_synced || self.is_downloading || !self.offsets.is_synced
     }
 
     fn is_reached(&self) -> bool {
@@ -77,6 +85,11 @@ impl Peers {
         for peer in self.connections.values_mut() {
             let Mode::Live(live) = &mut peer.mode else { continue };
             let (mut has_step, mut has_peer_targets) = (false, false);
+            let link = &mut live.link_progress;
+            let is_link_receiving = link.advance_download(live.link_offsets, || true);
+            let has_link_progress = link.advance_upload(live.link_offsets) || is_link_receiving;
+            // Short streams may wait in the peer's socket. Any channel's `Synced` follows them.
+            let mut needs_synced = is_new && is_link_receiving;
             for (tangle, channel) in &mut live.channels {
                 let offsets = engine.get_stream_offsets(channel.id);
                 let Some(offsets) = offsets.filter(|_| !live.is_peer_stalled && channel.is_usable(engine)) else {
@@ -86,9 +99,12 @@ impl Peers {
                 let is_required = !offsets.is_synced || engine.is_channel_transferring_bodies(channel.id);
                 let is_confirmed = channel.is_upload_confirmed(&offsets);
                 if channel.target.is_none() && (is_new || !offsets.is_synced) {
-                    due_requests.extend((offsets.is_synced && offsets.is_in_stream).then_some(channel.id));
+                    let awaits_synced = offsets.is_synced
+                        && offsets.can_request_synced
+                        && (std::mem::take(&mut needs_synced) || offsets.is_in_stream);
+                    due_requests.extend(awaits_synced.then_some(channel.id));
                     progress.extends_target |= is_required;
-                    channel.target = Some(Box::new(ChannelTarget::new(offsets)));
+                    channel.target = Some(Box::new(ChannelTarget::new(offsets, awaits_synced)));
                 }
                 let Some(target) = &mut channel.target else { continue };
                 let was_receiving = target.is_receiving();
@@ -101,9 +117,6 @@ impl Peers {
             if has_step || is_new {
                 live.link_progress.record_step();
             }
-            let link = &mut live.link_progress;
-            let has_link_progress =
-                link.advance_upload(live.link_offsets) | link.advance_download(live.link_offsets, || true);
             progress.step_count += u64::from(has_step || has_link_progress && has_peer_targets);
             has_targets |= has_peer_targets;
         }
@@ -114,7 +127,8 @@ impl Peers {
                     && let Some(channel) = live.channels.get_mut(&tangle).filter(|channel| channel.id != source)
                     && let Some(offsets) = engine.get_stream_offsets(channel.id)
                 {
-                    let create_target = || ChannelTarget { is_downloading: false, ..ChannelTarget::new(offsets) };
+                    let create_target =
+                        || ChannelTarget { is_downloading: false, ..ChannelTarget::new(offsets, false) };
                     channel.target.get_or_insert_with(|| Box::new(create_target())).upload =
                         Some(UploadTarget::new(offsets.log_length));
                     has_targets = true;

@@ -196,7 +196,7 @@ impl LivePeer {
         };
         let Some(channel) = self.channels.get_mut(&tangle).filter(|channel| channel.id == id) else { return false };
         channel.access = access;
-        channel.target.iter_mut().for_each(|target| target.is_downloading = false);
+        channel.target.iter_mut().for_each(|target| target.awaits_synced = false);
         if access.is_none() {
             self.channels.remove(&tangle);
             self.refresh_time.get_or_insert(now.monotonic + REOPEN_DELAY);

@@ -124,7 +124,6 @@ impl Channel {
             Self { phase, delivery, features, ..Self::new(key, id, options.tangle, options.reader, options.readiness) };
         channel.sender.credit.limit_bytes = 1 << u32::from(open.window_log2).min(TRANSFER_WINDOW_BUDGET_BYTES.ilog2());
         channel.receiver.credit.limit_bytes = INITIAL_UPLOAD_WINDOW_BYTES;
-        channel.sender.has_commit_acks = open.features.contains(Features::COMMIT_ACKS);
         channel.receiver.is_revocation_upload = open.features.contains(Features::REVOCATION_UPLOAD);
         channel
     }
@@ -168,7 +167,6 @@ impl Channel {
         let tangle = if options.is_blinded { blind_tangle_id(tangle, salt) } else { *tangle };
         let features = match self.scope {
             Scope::Revocation(_) => self.features.union(Features::REVOCATION_UPLOAD),
-            _ if options.is_blinded => self.features.union(Features::COMMIT_ACKS),
             Scope::Readable | Scope::Nothing => self.features,
         };
         self.receiver.credit.has_commit_acks |= features.contains(Features::COMMIT_ACKS);

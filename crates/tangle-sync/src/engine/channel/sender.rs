@@ -87,8 +87,6 @@ pub(super) struct Sender {
     /// `None` between streams.
     pub encoder: Option<Box<PostEncoder>>,
     pub credit: SendCredit,
-    /// At an acceptor: whether the `Open` had [`Features::COMMIT_ACKS`](crate::Features::COMMIT_ACKS).
-    pub has_commit_acks: bool,
     pub links: Option<Box<Links>>,
     /// Why the chunk at the front of `queue` could not be read. No further chunk is sent.
     pub read_error: Option<std::io::Error>,
