@@ -1,7 +1,8 @@
 # Post format 2: a first page without the whole history
 
 This is a design with [an executable model](../models/format2/README.md), which states the rules. Nothing is implemented. It is the second design: a review found that
-[the first](#the-rejected-design-lazy-identity-logs) broke promise 3. **This one has not had an independent review.**
+[the first](#the-rejected-design-lazy-identity-logs) broke promise 3. [The review of this one](#review-of-the-second-design) repaired 13 counterexamples and left 10.
+**The bytes cannot be fixed until three of those are decided.**
 
 ## The problem
 
@@ -69,7 +70,7 @@ No attacker gains a choice of parents: it could always cite an old past. The ris
   One difference is exempt: a label for a revoked key waits for its notice, where in format 1 any link to the `revoke_key` can cause it.
 - The recovery property holds when the owner has only part of the history, and the old keys then sign with arbitrary parents and lists.
 
-All random tests passed on 1,000 seeds, and CI runs 20. The model reproduces format 1's 45 vectors. Each of 50 planted bugs fails a named test.
+All random tests passed on 1,000 seeds before the review. After it, the comparison with format 1 passed on 400, and those of verdicts, windows and epochs on 150. CI runs 20. The model reproduces format 1's 45 vectors. Each of 64 planted bugs fails a named test.
 Signatures, hashes, ciphers, erasure, admission, receipts, the byte layout, the limits of 256 parents and 1,024 spans, and timing are not modelled.
 
 The review's sketch of sparse parents, and the first attempts here, failed like this:
@@ -85,7 +86,7 @@ The review's sketch of sparse parents, and the first attempts here, failed like 
 | The owner restores a member by a sparse grant | An offline, honest admin promotes a writer whom the owner removes. The grant lacks that removal, so the writer's backdated `revoke` cancels it | A dense grant as well |
 | A conversion counts if its key's notice has seen it | The revoked key converts just before the notice | Its key must be live, and the owner renews it |
 
-All eight were found by reasoning, and the random histories did not produce the seventh. Expect a review to find more.
+All eight were found by reasoning, and the random histories did not produce the seventh.
 
 ## The order key
 
@@ -95,7 +96,7 @@ Since no arrival changes the order of two posts, the order is one fixed relation
 those, so some valid post by a writer is the last. Its validity rests on bounded evidence, so a member can sign it, without first making a long chain. An honest
 author who sees it can sign nothing later. The argument leaves out proofs of sequential work, which would bound the attacker's speed instead.
 
-The exception is as narrow as a device can tell: posts dated over a day ahead of both its clock and its relays. It includes an honest post with such a clock. A member who keeps
+The chosen exception, which [is wider than the argument forces](#the-argument-about-the-order-key), is posts dated over a day ahead of both its clock and its relays. It includes an honest post with such a clock. A member who keeps
 posting at the horizon makes the others' posts sort by their clocks, so that two posts within a clock's error can swap. It changes no size, and no post moves.
 
 ## The 13 open counterexamples of the first design
@@ -121,15 +122,77 @@ owner. If R3 applies to handovers, both lapse and the feed has no owner. If not,
 
 ## Costs and limits
 
-- **A live admin can enlarge every page,** by its own uploads or by citing all control posts, though never by content. Its removal ends that. Members who were granted in the meantime
+- **A live admin can enlarge every page,** by its own uploads or by citing all control posts, though never by content. Its removal ends that, unless another admin was promoted in the meantime and has posted a notice. Members who were granted in the meantime
   need new grants, and the posts under dropped grants are labelled. A flood in the owner's identity log, also by a stolen key, stays. Only quotas and admission bound these, and no argument shows that this is forced.
 - An admin whose promotion a granter had not received, and whose removal as a writer it had, can cancel that ordinary grant. Format 1 spares it. A restored member falls back on its dense grant.
 - Honest content no longer has others' content in its past. A reply can be shown before what it answers. A relay that withholds a post or a change is found by reconciling with another peer, and not at the next descendant.
-- A new device needs all control posts of a feed once, 5.5 MB in the large one, before it can write there encrypted or sign a control post.
+- A new device needs all control posts of a feed once, 6.6 MB in the large one after a year, before it can write there encrypted or sign a control post.
 - A revocation that is signed offline labels the posts that its device never had.
 - Released peers hold every post that links an `add_key` of version 2, in feeds of format 1 too.
 - A converted feed's old pages still need the whole history of format 1, and older devices see no new post. A removal reaches the other tangle only once an admin's device with both is online. Until then the member
   can read and write there.
+
+## Review of the second design
+
+The reviewer had not worked on the design. No history was found in which promises 2 to 4 fail: the verdict is format 1's, over the whole past. Promises 1 and 5 are not modelled.
+The counterexamples are in what honest devices leave out of that past, so the promises hold while a user gets less from them. All were found by reasoning.
+The scenarios of `test_revoked_access.py` run in both formats, and format 1 passes each.
+
+### Repaired
+
+| Counterexample | Repair |
+| --- | --- |
+| An admin gives another a second grant with a smaller past, which becomes its role proof. After its own removal it backdates a `revoke` of that grant, and the other's later grants lapse | Admins choose their proof as in format 1 |
+| After a recovery, a restored admin still uses its old grant. The owner's stolen key revokes that, and the admin's new grants lapse. **So a recovery did not end the thief's reach** | The same. A thief's order of 2^64 - 1 does not make its grant the newest |
+| An admin's stolen `manage` key backdates a resignation that keeps a withheld promotion. That makes the notice late and its author a former admin, so nobody cites it. **The accomplice can hide any later post and cancel any later grant** | Only a revocation that is not late itself drops a post. A former admin's notices stay until such a `revoke` |
+| The same, by an admin who has resigned: a second resignation with a smaller past replaces the first | The same. The price is that it can enlarge pages until a senior admin removes it |
+| A removed member signs a resignation with the removal's `operation`. An admin who lacks the removal grants it again, and that grant survives | A resignation is no copy of a removal. This is the only changed validity rule |
+| An admin resigns on top of a flood. Its removal had to cite that, so the flood stayed for good | A `revoke` cites cancellers only where its author lacks seniority |
+| A former admin who is now a reader resigns on top of a flood, and every later post cites it | Posts under a lower role are not cited |
+| An honest notice adopts the thief's, with a flood in its past or as its adopted chain | An adopted post may add no more posts than entries |
+| Conversion: an admin removes a member in the old feed, then replaces that key. No copy was made, and **a mirror granted the member again** | The removal is copied once the notice has seen it. Mirrors wait for a confirmation |
+| Conversion: a mirror revoked an offline admin's promotion before anyone could confirm it | Mirrors wait |
+| Conversion: a concurrent notice cancels a thief's grant, but the owner has granted that member in the successor | Cancellations by R3 and R4 are copied |
+| The same history: a mirror restored that member in the old feed | Mirrors wait |
+| Conversion: an admin who was removed in the old feed grants an accomplice in the successor, and the copy keeps that grant | A copy keeps only what its source had seen |
+
+### Open
+
+Each is an expected failure. The first three need a decision before any byte is fixed, since their repairs may change fields or validity.
+
+| Counterexample | Options |
+| --- | --- |
+| **A removed member reads a reply to a later post.** A relay withholds the removal, and delivers the owner's next post and its announcement. The reader opens that while it is held, but replies under the old epoch. Format 1 holds the owner's post. No hostile relay is needed if the link drops after the first page | Open only valid announcements, which costs the first page all control posts. Or refuse to encrypt while an opened one is held, which lets any member block the writers. Or let an announcement state whom it excludes, and rotate without those: a false one then causes only gaps. The third looks best, and is not modelled |
+| **A revoked key of the owner enlarges every later page for good,** even a `standard` key after a recovery. It floods the identity log and revokes itself on top. Any admin's key can do so until that admin's removal | Link only the revocations that cancel something new. That ends with the person's next identity post, which cites all heads, unless identity logs get kept lists too. Or accept it, with a quota for each log |
+| **Wrong clocks break the order,** which was a fixed requirement: a clock two days ahead, or one reset after weeks offline. The former's post is also missing from the newest page | See below |
+| A member dates a page of posts beyond the horizon. They have no label, and fill the newest page when their time comes, long after the removal | Leave a removed member's posts out of the newest page if their order is above the removal's |
+| A writer signs 20 posts on a flood or on all control posts. The newest page then has no small bundle. The first design's test for this had been weakened to one such post | A byte budget for each bundle of a page, with placeholders |
+| One dense notice by a live admin puts all control posts in every page | A validity rule for the parents of revocations would bound a notice, but not their number |
+| An admin's flood outlasts its removal in the notice of an admin who was promoted meanwhile | Remove that admin too, and grant it again |
+| A removed admin backdates the removal of its appointee on top of a flood. It is the only canceller, so everyone cites it | The owner's device signs a small removal of that appointee |
+| A removed writer, whose promotion the granter had not received, cancels that later grant | Accept it, and list the member for restoring. It needs a concurrent or withheld promotion by an admin, and grants signed after its arrival are safe |
+| Conversion loses seniority: only the owner can remove an admin of the base | Each appointer grants its admins again, in place of the owner |
+
+A search withheld each cancelled admin grant of about 740 random histories, 859 grants in all, from a device with the repaired policy. In 90 cases its admin revocations did not cancel the grant.
+In 83 of them the canceller was a `revoke` of that member, as in the row on the unseen promotion. In 7 every canceller was dropped. These were classified by rule, and not read one by one.
+
+### The argument about the order key
+
+It has a gap: the last of the finitely many posts may need signatures that the attacker lacks. It is repaired by taking two writers. If each can always sign a post after the other's, there are
+infinitely many posts, so one of them can sign a post that the other cannot follow. So **some** exception is forced, against a hostile writer.
+
+It does not force one for honest posts. With a horizon of 2^63 plus the clock, every wrong clock is followed, and only a deliberate key is beyond it. The cost is that one wrong clock turns the
+order into a counter for good, so that concurrent posts no longer sort by time. Format 1 avoids that with up to four timestamps, and a signed list of that kind has not been modelled.
+
+### The tests and the byte counts
+
+- The comparison with format 1 gives both feeds the same role proofs, and has no dishonest parents or lists. So it could find none of the first five repairs. It also left out the labels of changes, which it now compares, with the same exemption as for content.
+- The rewrite had lost these checks, which are back and pass: a post is rejected exactly if its past revokes its key, also through another member's links; the backdated removal, and posts above the
+  restoring grant, in the recovery property; eviction at the median; all 40,000 posts of the backlog are unread; and the copy of a removal by the original appointer.
+- Three had been weakened to fit the design, and are expected failures above: the order with wrong clocks, a writer's page, and encryption by a writer who lacks a revocation.
+- After the repairs, seed 0 has 0.24 MB for the first row, 0.77 MB after ten years and 3.2 MB for the new device. All sizes assume that no admin is hostile or signs a dense revocation, and pages without changes.
+- The 5.5 MB before a new device can write left out the announcements, which are control posts too. At 250 bytes for each of 4,225 revocations, it is 6.6 MB and 10.5 s after a year, 23 MB after five and 43 MB after ten.
+  The identity epochs that a rotation needs are extra. Until then the device cannot publish in an encrypted feed that it already shows, and no target covers this.
 
 ## Implementation plan
 

@@ -232,5 +232,5 @@ class Authority:
 
 
 def is_same_removal(first: Post, second: Post) -> bool:
-    fields = [(post.operation, post.subjects, post.level) for post in (first, second)]
+    fields = [(post.operation, post.subjects, post.level, post.identity in post.subjects) for post in (first, second)]
     return first.id == second.id or (first.operation is not None and fields[0] == fields[1])

@@ -53,9 +53,23 @@ class View:
         return [grant for grant in grants if grant.rank >= ADMIN and grant.post.id in self.held]
 
     def select_role_proof(self, identity: str) -> Grant | None:
-        """Returns the live grant of the highest role that has the smallest past."""
+        """Returns a live grant of the highest role. Below admin, it is the one with the smallest past."""
         grants = self.authority.list_live_grants(self.feed, identity, self.held)
+        if admin_grants := [grant for grant in grants if grant.rank >= ADMIN]:
+            return self.select_admin_grant(admin_grants)
         return min(grants, key=lambda grant: (-grant.rank, len(self.authority.get_past(grant.post))), default=None)
+
+    def select_admin_grant(self, grants: list[Grant]) -> Grant:
+        """As in format 1: the owner's newest, or else the first received. Its chain decides who has seniority."""
+        authority, owner = self.authority, self.replica.posts[self.feed].identity
+        owner_grants = [grant for grant in grants if grant.post.identity == owner]
+
+        def get_recency(grant: Grant) -> tuple[bool, int]:
+            key_grant = authority.get_key_grant(grant.post)
+            pasts = (authority.get_past(other.post) for other in owner_grants)
+            return not any(authority.is_cancelled(key_grant, past) for past in pasts), grant.post.order
+
+        return max(reversed(owner_grants), key=get_recency, default=grants[0])
 
     def add_cancellers(self, cited: list[str], grants: Iterable[Grant]) -> list[str]:
         """Extends cited until its history cancels each of grants that held cancels."""
@@ -68,14 +82,25 @@ class View:
                 history = authority.get_history(cited)
         return cited
 
+    def list_timely_revocations(self, post: Post) -> list[Post]:
+        """Returns the revocations that end a proof of post and are not late. A backdated one displaces nothing."""
+        revocations = self.authority.list_ending_revocations(post, self.held) if post.role_proof else []
+        return [other for other in revocations if not self.authority.is_late(other, self.held)]
+
+    def is_dropped(self, post: Post) -> bool:
+        return any(not self.authority.has_seen_post(other, post) for other in self.list_timely_revocations(post))
+
     def list_admin_revocations(self) -> list[str]:
-        """Returns the notices of live admins and the removals of all admins. A late one is included only if needed."""
+        """Returns the revocations about admins. A dropped one is included only if a dead grant needs it."""
         authority, grants = self.authority, self.list_admin_grants()
         cited = []
-        for name in dict.fromkeys(grant.subject for grant in grants if not authority.is_late(grant.post, self.held)):
+        for name in dict.fromkeys(grant.subject for grant in grants if not self.is_dropped(grant.post)):
             is_live = authority.get_rank(self.feed, name, self.held) >= ADMIN
             for post in authority.list_revocations(self.feed, name, self.held):
-                if (is_live or post.kind == "revoke") and not authority.is_late(post, self.held):
+                is_needed = is_live or authority.get_role_grant(post).rank >= ADMIN
+                if post.kind == "key_notice" and not is_live:
+                    is_needed &= all(other.kind != "revoke" for other in self.list_timely_revocations(post))
+                if is_needed and not self.is_dropped(post):
                     cited.append(post.id)
         return self.add_cancellers(cited, grants)
 
@@ -116,7 +141,7 @@ class View:
         if post.kind == "revoke":
             cheapest = sorted(grants, key=lambda grant: len(authority.get_past(grant.post)))[:1]
             cited += [grant.post.id for grant in cheapest]
-            cited = self.add_cancellers(cited, (grant for grant in grants if grant.rank == ADMIN))
+            cited = self.add_cancellers(cited, (grant for grant in grants if not authority.has_seniority(post, grant)))
         elif post.kind != "key_notice":
             cited += self.list_admin_revocations()
         if post.kind == "grant":
@@ -125,7 +150,14 @@ class View:
         heads = self.list_heads(self.add_summary(cited) if post.kind in ("grant", *CONTENT_KINDS) else cited)
         return tuple(dict.fromkeys([post.adopted, *heads])) if post.adopted else heads
 
-    def create_seen_list(self, identity: str, is_notice: bool) -> SeenList:
+    def is_compact(self, revocation: Post, identity: str, entry_count: int) -> bool:
+        """Whether revocation adds at most entry_count posts to a past, besides those that concern identity anyway."""
+        authority, proof = self.authority, self.select_role_proof(identity)
+        known = authority.get_history([proof.post.id] if proof else [])
+        added = authority.get_history([revocation.id]) - known
+        return sum(authority.posts[post_id].tangle == self.feed for post_id in added) <= entry_count
+
+    def create_seen_list(self, identity: str, is_notice: bool, dropped_ids: History = frozenset()) -> SeenList:
         """Returns what a revocation about identity lists: only posts that this device has verified."""
         authority = self.authority
         posts = [post for post in self.list_posts(self.feed) if post.identity == identity and post.role_proof]
@@ -135,11 +167,14 @@ class View:
         spans = [run.to_span() for run in runs if run.key in keys]
         admins = {grant.subject for grant in self.list_admin_grants()}
         kept = [post.id for post in posts if post.key in keys and needs_keeping(post, admins)]
+        kept = [post_id for post_id in kept if post_id not in dropped_ids]
         adopted, inherited = None, set[str | Span]()
         for earlier in authority.list_revocations(self.feed, identity, self.held):
             entries = set[str | Span]().union(*(p.kept + p.spans for p in authority.list_adopted_posts(earlier)))
             is_verified = entries <= {*kept, *spans}
-            if is_verified and len(entries) >= max(1, len(inherited)) and not authority.is_late(earlier, self.held):
+            if not is_verified or len(entries) < max(1, len(inherited)) or authority.is_late(earlier, self.held):
+                continue
+            if dropped_ids.isdisjoint(authority.get_past(earlier)) and self.is_compact(earlier, identity, len(entries)):
                 adopted, inherited = earlier.id, entries
         return SeenList(
             tuple(post_id for post_id in kept if post_id not in inherited),

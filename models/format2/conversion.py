@@ -3,8 +3,8 @@
 from dataclasses import replace
 
 from authority import is_same_removal
-from citation import View
-from posts import ADMIN, APP, OWNER, RANKS, Post
+from citation import SeenList, View
+from posts import ADMIN, APP, OWNER, RANKS, REVOCATION_KINDS, History, Post
 from timeline import list_in_display_order
 
 ROLE_NAMES = (None, "reader", "writer", "admin")
@@ -31,31 +31,64 @@ def list_converted_roles(old: View) -> dict[str, str | None]:
     return {name: ROLE_NAMES[rank] for name, rank in ranks.items() if 0 < rank < OWNER}
 
 
-def list_pending_removals(old: View, new: View) -> list[tuple[Post, str]]:
-    """Returns each revoke of the old feed, with a subject, that an admin's device must copy into the successor."""
-    authority = old.authority
-    converted = authority.get_history([str(new.replica.posts[new.feed].base)])
+def get_base_history(old: View, new: View) -> History:
+    return old.authority.get_history([str(new.replica.posts[new.feed].base)])
+
+
+def list_later_removals(old: View, new: View) -> list[tuple[Post, str]]:
+    """Returns each revocation outside the base's history with each member whose role it lowers, also by R3 or R4.
+
+    The level of the returned post is the role that it leaves to that member.
+    """
+    authority, converted = old.authority, get_base_history(old, new)
+    base_grants = {name: authority.list_live_grants(old.feed, name, converted) for name in old.list_members()}
     removals = []
-    for removal in old.list_posts(old.feed):
-        if removal.kind != "revoke" or removal.is_mirror or removal.id in converted:
+    for post in old.list_posts(old.feed):
+        if post.kind not in REVOCATION_KINDS or post.is_mirror or post.id in converted:
             continue
+        removals += [(post, subject) for subject in post.subjects]
+        for name, grants in base_grants.items():
+            rank = max((grant.rank for grant in grants if not authority.cancels_grant(post, grant)), default=0)
+            if name not in post.subjects and any(grant.rank > rank for grant in grants):
+                removals.append((replace(post, level=ROLE_NAMES[rank]), name))
+    return removals
+
+
+def list_pending_removals(old: View, new: View) -> list[tuple[Post, str]]:
+    """Returns each revocation of the old feed, with a subject, that an admin's device must copy into the successor."""
+    authority, removals = old.authority, []
+    for removal, subject in list_later_removals(old, new):
         is_live_key = not authority.is_cancelled(authority.get_key_grant(removal), old.held)
+        has_notice = any(post.kind == "key_notice" for post in authority.list_ending_revocations(removal, old.held))
         is_admin = authority.get_rank(new.feed, removal.identity, new.held) >= ADMIN
         if (
-            is_live_key
+            (is_live_key or has_notice)
             and not authority.is_late(removal, old.held)
             and (is_admin or removal.identity in removal.subjects)
+            and needs_copy(old, new, removal, subject)
         ):
-            removals += [(removal, subject) for subject in removal.subjects if needs_copy(old, new, removal, subject)]
+            removals.append((removal, subject))
     return removals
+
+
+def list_copy_ids(new: View, removal: Post, subject: str) -> set[str]:
+    """A post that subject signs is no copy, even if removal is its own resignation."""
+    copy = replace(removal, identity="", operation=removal.id, subjects=(subject,))
+    posts = new.authority.list_revocations(new.feed, subject, new.held)
+    return {post.id for post in posts if is_same_removal(copy, post)}
+
+
+def create_copy_seen_list(old: View, new: View, removal: Post, subject: str) -> SeenList:
+    """A copy keeps a grant by subject only if the past of removal gives the grantee that role."""
+    past = old.authority.get_past(removal)
+    grants = (post for post in new.list_posts(new.feed) if post.kind == "grant" and post.identity == subject)
+    unseen = {p.id for p in grants if old.authority.get_rank(old.feed, p.subjects[0], past) < RANKS[p.level]}
+    return new.create_seen_list(subject, False, unseen)
 
 
 def needs_copy(old: View, new: View, removal: Post, subject: str) -> bool:
     authority = old.authority
-    copy = replace(removal, operation=removal.id, subjects=(subject,))
-    copies = {
-        post.id for post in authority.list_revocations(new.feed, subject, new.held) if is_same_removal(copy, post)
-    }
+    copies = list_copy_ids(new, removal, subject)
     stale_grants = [
         grant
         for grant in authority.list_live_grants(new.feed, subject, new.held)
@@ -68,9 +101,30 @@ def needs_copy(old: View, new: View, removal: Post, subject: str) -> bool:
     return is_member and is_permitted and (bool(stale_grants) or not copies)
 
 
+def list_unconfirmed_members(old: View, new: View) -> set[str]:
+    """Returns the members with a removal or grant in the old feed that awaits a copy or an admin's confirmation."""
+    authority, converted, names = old.authority, get_base_history(old, new), set()
+    for removal, name in list_later_removals(old, new):
+        grants = authority.list_grants(old.feed, name, old.held)
+        is_overruled = any(removal.id in authority.get_past(g.post) for g in grants if not g.post.is_mirror)
+        is_lower = authority.get_rank(old.feed, name, old.held) < authority.get_rank(new.feed, name, new.held)
+        if is_lower and not is_overruled and not list_copy_ids(new, removal, name):
+            names.add(name)
+    for name in new.list_members():
+        if any(authority.is_cancelled(grant, new.held) for grant in authority.list_grants(new.feed, name, new.held)):
+            continue
+        for post, _ in authority.list_live_grants(old.feed, name, old.held):
+            is_admin = authority.get_rank(new.feed, post.identity, new.held) >= ADMIN
+            is_higher = RANKS[post.level] > authority.get_rank(new.feed, name, new.held)
+            if is_admin and is_higher and not post.is_mirror and post.id not in converted:
+                names.add(name)
+    return names
+
+
 def list_mirror_posts(old: View, new: View) -> list[tuple[str, str, str | None]]:
     """Returns the kind, subject and level of each post that gives the old feed the roles of the successor."""
     authority, pending = old.authority, {subject for _, subject in list_pending_removals(old, new)}
+    pending |= list_unconfirmed_members(old, new)
     posts: list[tuple[str, str, str | None]] = []
     for name in (name for name in new.list_members() if name not in pending):
         old_rank, new_rank = (authority.get_rank(view.feed, name, view.held) for view in (old, new))

@@ -5,10 +5,10 @@ from unittest import TestCase
 
 from histories import FEED, OWNER_KEY, Builder, create_roles, generate_history
 from measure_first_page import Feed, Workload
-from posts import CONTENT_KINDS, IDENTITY_KINDS, WRITER, Post
+from posts import CONTENT_KINDS, IDENTITY_KINDS, Post
 from replica import Replica
 from test_verdicts import SEEDS
-from timeline import get_outcome, is_labelled, list_content
+from timeline import get_outcome, get_required_role, is_labelled, list_changes, list_content
 
 
 class Twins:
@@ -37,12 +37,12 @@ class Twins:
 
 
 def awaits_notice(replica: Replica, post: Post) -> bool:
-    """Whether the author can write, and no notice carries the revocation of the key. Only format 1 can label then."""
+    """Whether the author has the role for post, and its revoked key has no notice. Only format 1 can label then."""
     authority, held = replica.authority, replica.valid_ids
     revocations = authority.list_ending_revocations(post, held)
     has_notice = any(other.kind == "key_notice" and other.identity == post.identity for other in revocations)
     is_revoked = authority.is_cancelled(authority.get_key_grant(post), held)
-    return is_revoked and not has_notice and authority.get_rank(FEED, post.identity, held) >= WRITER
+    return is_revoked and not has_notice and authority.get_rank(FEED, post.identity, held) >= get_required_role(post)
 
 
 class CitationTest(TestCase):
@@ -55,6 +55,7 @@ class CitationTest(TestCase):
                 ranks = [replica.authority.get_rank(FEED, name, replica.valid_ids) for name in twins.dense.identities]
                 posts = list_content(replica, FEED)
                 outcomes = {post.id: get_outcome(replica, post) | {"labelled_changes": []} for post in posts}
+                posts += [change for post in posts for change in list_changes(replica, post)]
                 labelled = {
                     post.id for post in posts if is_labelled(replica, post) and not awaits_notice(replica, post)
                 }

@@ -1,10 +1,16 @@
 """Conversion of a feed of format 1, and the removals that follow it in either tangle."""
 
 import itertools
-from unittest import TestCase
+from unittest import TestCase, expectedFailure
 
 from citation import View
-from conversion import find_conversion, list_converted_roles, list_mirror_posts, list_pending_removals
+from conversion import (
+    create_copy_seen_list,
+    find_conversion,
+    list_converted_roles,
+    list_mirror_posts,
+    list_pending_removals,
+)
 from histories import FEED, OWNER_KEY, Builder
 from posts import Post
 
@@ -34,13 +40,34 @@ def create_converted_feed() -> tuple[Builder, View, View]:
     return builder, *get_views(builder)
 
 
+def create_feed_with_appointee() -> tuple[Builder, View, View]:
+    builder = Builder({"bo": "admin", "chen": "writer"}, version=1)
+    builder.add_grant("bo.phone", "chen", "admin")
+    convert_feed(builder, OWNER_KEY, builder.get_view())
+    return builder, *get_views(builder)
+
+
+def create_feed_with_lapsed_accomplice() -> tuple[Builder, View, View]:
+    """A stolen key grants eve. The owner converts with that grant, and without the notice that cancels it."""
+    builder = Builder({"bo": "admin", "eve": "reader"}, version=1)
+    offline = set(builder.replica.valid_ids)
+    builder.add_grant("bo.laptop", "eve", "writer")
+    convert_feed(builder, OWNER_KEY, builder.get_view())
+    revocation = builder.add_post("revoke_key", "bo.phone", subjects=("bo.laptop",))
+    builder.add_post("key_notice", "bo.phone", builder.get_view(offline | {revocation.id}))
+    old, new = get_views(builder)
+    builder.add_post("key_notice", "bo.phone", new)
+    return builder, old, new
+
+
 def freeze_view(view: View) -> View:
     return View(view.replica, view.feed, frozenset(view.held))
 
 
 def synchronize_roles(builder: Builder, key: str, old: View, new: View) -> None:
     for removal, subject in list_pending_removals(old, new):
-        builder.add_removal(key, subject, new, operation=removal.id, level=removal.level)
+        seen = create_copy_seen_list(old, new, removal, subject)._asdict()
+        builder.add_removal(key, subject, new, operation=removal.id, level=removal.level, **seen)
     for kind, subject, level in list_mirror_posts(old, new):
         builder.add_post(kind, key, old, subjects=(subject,), level=level, is_mirror=True)
 
@@ -115,3 +142,45 @@ class ConversionTest(TestCase):
             builder.add_post(kind, OWNER_KEY, new, subjects=(subject,), level=level)
             builder.add_removal("bo.phone", "chen", old)
             self.assertEqual(list_pending_removals(old, new), [])
+
+    def test_removal_by_original_appointer_is_copied(self) -> None:
+        builder, old, new = create_feed_with_appointee()
+        removal = builder.add_removal("bo.phone", "chen", old)
+        self.assertEqual(list_pending_removals(old, new), [(removal, "chen")])
+
+    def test_removal_by_replaced_key_is_copied(self) -> None:
+        """Until the notice, the removal may be a thief's: it is not copied, and no mirror undoes it."""
+        builder, old, new = create_converted_feed()
+        removal = builder.add_removal("bo.laptop", "chen", old)
+        builder.add_post("revoke_key", "bo.phone", subjects=("bo.laptop",))
+        self.assertEqual((list_pending_removals(old, new), list_mirror_posts(old, new)), ([], []))
+        builder.add_post("key_notice", "bo.phone", old)
+        self.assertEqual(list_pending_removals(old, new), [(removal, "chen")])
+
+    def test_mirror_does_not_cancel_unconfirmed_promotion(self) -> None:
+        builder, old, new = create_converted_feed()
+        builder.add_grant("bo.phone", "dai", "writer", old)
+        self.assertEqual(list_mirror_posts(old, new), [])
+        builder.add_removal(OWNER_KEY, "dai", new)
+        self.assertEqual(list_mirror_posts(old, new), [("revoke", "dai", None)])
+
+    def test_mirror_does_not_restore_lapsed_grant(self) -> None:
+        _, old, new = create_feed_with_lapsed_accomplice()
+        self.assertEqual(list_mirror_posts(old, new), [])
+
+    def test_notice_concurrent_with_conversion_cancels_grant_in_successor(self) -> None:
+        builder, old, new = create_feed_with_lapsed_accomplice()
+        synchronize_roles(builder, OWNER_KEY, old, new)
+        self.assertFalse(builder.replica.is_valid(builder.add_post("content", "eve.phone", new)))
+
+    def test_admin_removed_in_old_feed_cannot_appoint_accomplice_in_successor(self) -> None:
+        builder, old, new = create_converted_feed()
+        builder.add_removal(OWNER_KEY, "bo", old)
+        builder.add_grant("bo.phone", "dai", "writer", new)
+        synchronize_roles(builder, OWNER_KEY, old, new)
+        self.assertFalse(builder.replica.is_valid(builder.add_post("content", "dai.phone", new)))
+
+    @expectedFailure
+    def test_conversion_keeps_seniority(self) -> None:
+        builder, _, new = create_feed_with_appointee()
+        self.assertTrue(builder.replica.is_valid(builder.add_removal("bo.phone", "chen", new)))

@@ -1,6 +1,6 @@
 """Attacks on the size of a page and on keys, and the counterexample to a handover of ownership."""
 
-from unittest import TestCase
+from unittest import TestCase, expectedFailure
 
 from authority import Authority, Grant
 from histories import FEED, OWNER_KEY, Builder
@@ -63,6 +63,86 @@ class FloodTest(TestCase):
         for name in names[10:]:
             builder.add_removal(OWNER_KEY, name)
         self.assertLess(count_page_entries(builder, builder.add_post("content", "chen.phone")), 20)
+
+    def test_flood_under_resignation_ends_with_removal(self) -> None:
+        builder = Builder({"bo": "admin", "chen": "writer"})
+        builder.add_removal("bo.phone", "bo", parents=(add_notice_chain(builder, "bo.phone").id,))
+        builder.add_removal(OWNER_KEY, "bo", kept=())
+        self.assertLess(count_page_entries(builder, builder.add_post("content", "chen.phone")), 20)
+
+    def test_demoted_admin_cannot_enlarge_later_pages(self) -> None:
+        builder = Builder({"bo": "admin", "chen": "writer"})
+        builder.add_grant(OWNER_KEY, "bo", "reader")
+        builder.add_removal(OWNER_KEY, "bo", level="reader")
+        resignation = builder.add_removal("bo.phone", "bo", parents=(add_notice_chain(builder, "bo.phone").id,))
+        self.assertTrue(builder.replica.is_valid(resignation))
+        self.assertLess(count_page_entries(builder, builder.add_post("content", "chen.phone")), 20)
+
+    def test_revocation_does_not_adopt_flood(self) -> None:
+        """The flood is in the past of the thief's notice, or is its chain of adopted posts."""
+        for is_adopted in (False, True):
+            builder = Builder({"chen": "reader"})
+            grant = builder.add_grant("owner.laptop", "chen", "writer")
+            parent = builder.add_post("key_notice", "owner.laptop", kept=(grant.id,) * is_adopted)
+            for index in range(FLOOD_COUNT):
+                kept = (grant.id,) * (index == FLOOD_COUNT - 1)
+                adopted = parent.id if is_adopted else None
+                parent = builder.add_post(
+                    "key_notice", "owner.laptop", parents=(parent.id,), adopted=adopted, kept=kept
+                )
+            builder.add_post("revoke_key", OWNER_KEY, subjects=("owner.laptop",))
+            notice = builder.add_post("key_notice", OWNER_KEY)
+            self.assertLess(len(builder.authority.get_past(notice)), 20)
+
+    @expectedFailure
+    def test_writer_cannot_inflate_newest_page(self) -> None:
+        """bo signs a whole page of posts on a flood, so the page has no small bundle to send first."""
+        builder = Builder({"bo": "writer", "chen": "writer"})
+        builder.add_post("content", "chen.phone")
+        parents = (add_notice_chain(builder, "bo.phone").id,)
+        for _ in range(20):
+            builder.add_post("content", "bo.phone", parents=parents)
+        self.assertLess(count_page_entries(builder, list_page(builder.replica, FEED, MAX_ORDER, 20)[0]), FLOOD_COUNT)
+
+    @expectedFailure
+    def test_live_admin_cannot_enlarge_pages_of_others(self) -> None:
+        """One dense notice suffices, without a flood."""
+        builder = Builder({"bo": "admin"} | {f"member{index}": "writer" for index in range(20)})
+        builder.add_dense_post("key_notice", "bo.phone")
+        self.assertLess(count_page_entries(builder, builder.add_post("content", "member0.phone")), 20)
+
+    @expectedFailure
+    def test_flood_of_admin_does_not_survive_in_notice_of_other_admin(self) -> None:
+        builder = Builder({"bo": "admin", "chen": "writer", "dai": "writer"})
+        add_notice_chain(builder, "bo.phone")
+        builder.add_grant(OWNER_KEY, "chen", "admin")
+        builder.add_post("key_notice", "chen.phone")
+        builder.add_removal(OWNER_KEY, "bo", kept=())
+        builder.add_grant(OWNER_KEY, "chen", "admin")
+        self.assertLess(count_page_entries(builder, builder.add_post("content", "dai.phone")), FLOOD_COUNT)
+
+    @expectedFailure
+    def test_removed_admin_cannot_attach_flood_to_removal_of_its_appointee(self) -> None:
+        builder = Builder({"bo": "admin", "chen": "writer", "dai": "writer"})
+        promotion = builder.add_grant("bo.phone", "chen", "admin")
+        builder.add_removal(OWNER_KEY, "bo")
+        offline, parent = builder.get_view(builder.authority.get_history([promotion.id])), promotion
+        for _ in range(FLOOD_COUNT):
+            parent = builder.add_post("key_notice", "bo.phone", offline, parents=(parent.id,))
+        builder.add_removal("bo.phone", "chen", offline, parents=(parent.id,))
+        self.assertLess(count_page_entries(builder, builder.add_post("content", "dai.phone")), FLOOD_COUNT)
+
+    @expectedFailure
+    def test_revoked_key_of_owner_cannot_enlarge_later_pages(self) -> None:
+        """The standard key floods the identity log after its revocation, the recovery and the notice."""
+        builder = Builder({"chen": "writer"})
+        parents = builder.get_view().list_tangle_heads("owner")
+        builder.recover_identity("owner")
+        builder.add_post("key_notice", "owner.new")
+        for _ in range(FLOOD_COUNT):
+            parents = (builder.add_post("identity_merge", "owner.laptop", parents=parents).id,)
+        builder.add_post("revoke_key", "owner.laptop", subjects=("owner.laptop",), parents=parents)
+        self.assertLess(count_page_entries(builder, builder.add_post("content", "chen.phone")), FLOOD_COUNT)
 
     def test_false_link_holds_only_its_own_post(self) -> None:
         builder = Builder({"bo": "admin", "chen": "admin", "dai": "reader"})

@@ -28,6 +28,7 @@ COPIES, BUNDLES = VERDICTS + "grant_after_one_copy_survives_all_copies", WINDOWS
 LATER_POSTS = CITATION + "removed_admin_cannot_change_later_post"
 LIVE_OWNER = CONVERSION + "only_live_owner_key_converts_feed"
 NOT_COPIED = CONVERSION + "removal_without_authority_in_successor_is_not_copied"
+ACCESS = "test_revoked_access.RevokedAccessTest.test_"
 
 # The function, the original source, its replacement, and the test that must fail.
 PLANTED_BUGS: list[tuple[Callable[..., Any], str, str, str]] = [
@@ -89,7 +90,7 @@ PLANTED_BUGS: list[tuple[Callable[..., Any], str, str, str]] = [
     (View.list_admin_key_revocations, "name, name, missing", "name, name, set()", LATER_POSTS),
     (
         View.list_admin_revocations,
-        "not authority.is_late(post, self.held)",
+        "not self.is_dropped(post)",
         "True",
         FLOODS + "removed_admin_cannot_enlarge_later_pages",
     ),
@@ -162,19 +163,19 @@ PLANTED_BUGS: list[tuple[Callable[..., Any], str, str, str]] = [
     (conversion.find_conversion, "not authority.is_cancelled(key_grant, old.held)", "True", LIVE_OWNER),
     (
         View.list_admin_revocations,
-        "not authority.is_late(grant.post, self.held)",
+        "not self.is_dropped(grant.post)",
         "True",
         FLOODS + "promotions_by_removed_admin_leave_no_cost",
     ),
     (
-        conversion.list_pending_removals,
-        "removal.id in converted",
+        conversion.list_later_removals,
+        "post.id in converted",
         "False",
         CONVERSION + "conversion_keeps_roles_and_cuts_ancestry",
     ),
     (
-        conversion.list_pending_removals,
-        "removal.is_mirror or",
+        conversion.list_later_removals,
+        "post.is_mirror or",
         "",
         CONVERSION + "racing_mirrors_converge_on_role_in_successor",
     ),
@@ -185,6 +186,60 @@ PLANTED_BUGS: list[tuple[Callable[..., Any], str, str, str]] = [
         "if name not in pending",
         "",
         CONVERSION + "pending_removal_is_not_undone_by_mirror",
+    ),
+    (
+        View.select_role_proof,
+        "grant.rank >= ADMIN",
+        "False",
+        ACCESS + "removed_admin_cannot_cancel_grants_of_other_admin",
+    ),
+    (View.select_admin_grant, "in pasts", "in ()", ACCESS + "stolen_owner_key_cannot_cancel_grants_of_restored_admin"),
+    (
+        View.list_timely_revocations,
+        "not self.authority.is_late(other, self.held)",
+        "True",
+        ACCESS + "second_resignation_does_not_displace_first",
+    ),
+    (
+        View.list_admin_revocations,
+        "is_needed &= all(",
+        "is_needed = False and all(",
+        ACCESS + "resignation_by_stolen_key_does_not_displace_notice",
+    ),
+    (View.list_admin_revocations, "is_live or", "True or", FLOODS + "demoted_admin_cannot_enlarge_later_pages"),
+    (authority.is_same_removal, ", post.identity in post.subjects", "", ACCESS + "resignation_is_no_copy_of_removal"),
+    (
+        View.select_parents,
+        "not authority.has_seniority(post, grant)",
+        "grant.rank == ADMIN",
+        FLOODS + "flood_under_resignation_ends_with_removal",
+    ),
+    (
+        View.create_seen_list,
+        "dropped_ids.isdisjoint(authority.get_past(earlier))",
+        "True",
+        RECOVERY + "removal_does_not_adopt_descendant_of_dropped_grant",
+    ),
+    (View.is_compact, "<= entry_count", ">= 0", FLOODS + "revocation_does_not_adopt_flood"),
+    (conversion.list_pending_removals, "or has_notice", "", CONVERSION + "removal_by_replaced_key_is_copied"),
+    (
+        conversion.list_later_removals,
+        "base_grants.items()",
+        "()",
+        CONVERSION + "notice_concurrent_with_conversion_cancels_grant_in_successor",
+    ),
+    (
+        conversion.create_copy_seen_list,
+        "False, unseen",
+        "False",
+        CONVERSION + "admin_removed_in_old_feed_cannot_appoint_accomplice_in_successor",
+    ),
+    (conversion.list_unconfirmed_members, "if is_lower", "if False", CONVERSION + "removal_by_replaced_key_is_copied"),
+    (
+        conversion.list_unconfirmed_members,
+        "if is_admin",
+        "if False",
+        CONVERSION + "mirror_does_not_cancel_unconfirmed_promotion",
     ),
 ]
 

@@ -2,7 +2,7 @@
 
 import random
 from dataclasses import replace
-from unittest import TestCase
+from unittest import TestCase, expectedFailure
 
 from citation import View
 from epochs import is_epoch_usable, list_recipient_keys
@@ -34,6 +34,24 @@ class OrderTest(TestCase):
         self.assertEqual(post.order, post.timestamp)
         self.assertEqual(list_page(builder.replica, FEED, compute_horizon(post.timestamp, 0), 1), [post])
         self.assertEqual(list_content(builder.replica, FEED), [post, *future])
+
+    @expectedFailure
+    def test_honest_post_sorts_after_seen_post_with_wrong_clock(self) -> None:
+        """The clock of the first author is two days ahead, or that of the second is reset after three weeks offline."""
+        now_ms = 10**12
+        cases = [(now_ms + 2 * MAX_LEAD_MS, now_ms, now_ms), (now_ms, 0, now_ms - 21 * MAX_LEAD_MS)]
+        self.assertTrue(any(compute_next_order([seen], clock, relay) > seen for seen, clock, relay in cases))
+
+    @expectedFailure
+    def test_removed_member_cannot_schedule_newest_page(self) -> None:
+        """The posts of bo have no label, and enter the newest page a day after its removal."""
+        builder = Builder({"bo": "writer"})
+        now_ms = builder.add_post("content", OWNER_KEY).timestamp
+        for _ in range(20):
+            builder.add_post("content", "bo.phone", order=now_ms + 2 * MAX_LEAD_MS)
+        builder.add_removal(OWNER_KEY, "bo")
+        post = builder.add_post("content", OWNER_KEY)
+        self.assertIn(post, list_page(builder.replica, FEED, compute_horizon(now_ms + MAX_LEAD_MS, 0), 20))
 
 
 class LabelTest(TestCase):
@@ -86,7 +104,7 @@ class WindowTest(TestCase):
         for seed in SEEDS:
             full = generate_history(seed).replica
             content = list_content(full, FEED)
-            for start in (post.order for post in content[-3:-2]):
+            for start in (post.order for post in (*content[-3:-2], content[len(content) // 2])):
                 own_key, unsaved = content[0].key, content[len(content) // 4]
                 device = evict_posts(full, FEED, start, own_key, [unsaved.id]).replica
                 for post in (p for p in content if p.order >= start or p.key == own_key or p == unsaved):
@@ -139,7 +157,7 @@ class WindowTest(TestCase):
             relay.add_post(post)
         self.assertEqual(list_arrivals(relay, FEED, checkpoint), backlog)
         marker = [run.to_span() for run in extend_runs((), [read, backlog[-1]])]
-        self.assertEqual([post for post in backlog[::-97] if is_in_spans(relay, marker, post)], [backlog[-1]])
+        self.assertEqual([post for post in backlog if is_in_spans(relay, marker, post)], [backlog[-1]])
         (run,) = extend_runs((), backlog)
         paths = [find_chain_path(relay, run.to_span(), post) for post in backlog[::97]]
         self.assertEqual([path[-1] for path in paths], [post.id for post in backlog[::97]])

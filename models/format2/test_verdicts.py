@@ -82,6 +82,32 @@ class VerdictTest(TestCase):
                     self.assertEqual(replica.verdicts[post_id], Verdict.REJECTED, (seed, post_id))
         self.assertGreater(revoked_count, len(SEEDS))
 
+    def test_post_is_rejected_exactly_if_its_past_revokes_its_key(self) -> None:
+        """The laptops link only their first log heads. Their revocations arrive in the links of other members."""
+        revoked_count, names = 0, [f"member{index}" for index in range(6)]
+        for seed in SEEDS:
+            builder = Builder(dict.fromkeys(names, "writer"), seed)
+            rng, view = builder.random, builder.get_view()
+            old_links, carriers = (
+                {name: view.list_tangle_heads(name) for name in names},
+                list(view.list_control_heads()),
+            )
+            for name in names[:4]:
+                builder.add_post("revoke_key", f"{name}.phone", subjects=(f"{name}.laptop",))
+            for _ in range(20):
+                author, other = rng.sample(names, 2)
+                proof = builder.authority.grants[FEED, author][0].post.id
+                parents = tuple({proof: None} | dict.fromkeys(rng.sample(carriers[-6:], 2)))
+                links = old_links[author] + view.list_tangle_heads(other)
+                carriers.append(builder.add_post("control_merge", f"{author}.phone", parents=parents, links=links).id)
+                post = builder.add_post("content", f"{author}.laptop", parents=parents, links=old_links[author])
+                past = (builder.replica.posts[post_id] for post_id in compute_pasts(builder.replica)[post.id])
+                is_revoked = any(other.kind == "revoke_key" and post.key in other.subjects for other in past)
+                revoked_count += is_revoked
+                expected = Verdict.REJECTED if is_revoked else Verdict.VALID
+                self.assertEqual(builder.replica.verdicts[post.id], expected, (seed, post.id))
+        self.assertGreater(revoked_count, len(SEEDS))
+
     def test_only_change_has_content_ancestors(self) -> None:
         builder = Builder({"bo": "writer"})
         first, second = (builder.add_post("content", "bo.phone") for _ in range(2))
@@ -129,8 +155,14 @@ class RecoveryTest(TestCase):
             for name in builder.identities[1:]:
                 builder.add_removal("owner.new", name, operation=f"removal of {name}")
             builder.restore_member("owner.new", "member0", "admin")
-            point = builder.add_dense_post("control_merge", "owner.new")
+            first_grant, *_, point, _ = (grant.post for grant in authority.grants[FEED, "member0"])
             builder.hidden_ids = set()
+            offline = builder.get_view(authority.get_history([first_grant.id]))
+            self.assertTrue(replica.is_valid(builder.add_removal(OWNER_KEY, "member0", offline)))
+            for key in (key for key in builder.keys if not key.endswith(".new")):
+                proof = authority.grants[FEED, key.split(".")[0]][-1].post.id
+                post = builder.add_post("content", key, parents=(point.id, proof), links=(), role_proof=proof)
+                self.assertFalse(replica.is_valid(post), (seed, key))
             for _ in range(80):
                 old_keys = [key for key in builder.keys if not key.endswith(".new")]
                 post = builder.add_random_post(builder.random.choice(old_keys), fault_rate=0.4)
@@ -147,6 +179,16 @@ class RecoveryTest(TestCase):
         view = builder.get_view(held | {notice.id})
         builder.add_removal(OWNER_KEY, "bo", view, parents=(notice.id,))
         self.assertFalse(builder.replica.is_valid(builder.add_post("content", "chen.phone")))
+
+    def test_removal_does_not_adopt_descendant_of_dropped_grant(self) -> None:
+        builder = Builder({"bo": "admin", "chen": "reader", "dai": "reader"})
+        kept = tuple(builder.add_grant("bo.phone", "chen", "writer").id for _ in range(3))
+        dropped = builder.add_grant("bo.phone", "dai", "writer")
+        builder.add_post("key_notice", "bo.phone", parents=(dropped.id,), kept=kept)
+        seen = builder.get_view().create_seen_list("bo", False, {dropped.id})
+        builder.add_removal(OWNER_KEY, "bo", **seen._asdict())
+        posts = [builder.add_post("content", key) for key in ("chen.phone", "dai.phone")]
+        self.assertEqual([builder.replica.is_valid(post) for post in posts], [True, False])
 
     def test_restored_member_survives_admin_that_owner_never_saw(self) -> None:
         """The offline, honest admin chen promotes bo while the owner removes bo, and bo backdates a removal."""
