@@ -27,6 +27,27 @@ always means damage. Its sync replaces the one that confirmed an own commit, so 
 
 Erasure has the opposite order: the copy is durably zeroed before the commit that erases. Recovery then needs no rule for it.
 
+## Cost
+
+A daemon with three local relays published encrypted posts of 200 bytes. The dev builds ran alternately, three times each, on ext4 and
+a busy shared machine, so the times are only indications. System calls were counted with `strace`, and disk writes by `/proc/PID/io`.
+
+| | Before | With the copy |
+| --- | --- | --- |
+| `fdatasync` calls for 100 saved posts | 203 | 203 |
+| `pwrite64` calls for them | 488 to 498 | 693 to 701 |
+| Bytes written to the disk for a saved post | 25,300 | 16,800 to 17,200 |
+| Median time of a publish | 2.5, 9.7 and 10.3 ms | 3.7, 6.0 and 4.8 ms |
+| Publishing 20,000 posts offline | 0.93, 1.57 and 1.38 s | 1.30, 1.49 and 1.26 s |
+| Disk space of an unsaved post's copy | 0 | 716 bytes |
+| Memory growth for each of those posts | 585 to 589 bytes | 803 to 808 bytes |
+| `tangle status` with 20,000 unsaved posts | 39, 100 and 58 ms | 144, 128 and 84 ms |
+
+The memory is the index of the records. A start reads the file to build it, except for payloads above 64 KiB.
+
+Without the head copies, a new store's index flushes fell at other sizes, and a test of the bytes for each post failed by 0.5%. Those
+early flushes exist for the values that a device is created with, so they now end at 16 KiB.
+
 ## Repairs
 
 `plan_repair` turns stranded posts into drafts and lost actions, and nothing is signed until the user names a draft. Filtering the changes

@@ -8,7 +8,7 @@
 
 **Fix.** A browser writes it too, as an empty named file. That changes only the padded table of names, so it needs no quota.
 
-**Still open.** Zeroing frees no quota, so the failed commit keeps failing until a reload discards it, as in
+**Later.** Zeroing frees no quota, so the failed commit kept failing until a reload discarded it, as in
 [short_texts_keep_disk_full](short-texts-keep-disk-full.md). The page offers only to leave a feed, which is a post, so the unfollow
 needs the API.
 

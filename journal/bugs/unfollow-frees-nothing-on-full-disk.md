@@ -11,7 +11,7 @@ necessary. Their bytes are then zeroed, and adjacent slots as one range. The swe
 
 **Cost.** Each early eviction is written and zeroed twice. No format changes.
 
-**Still open.** [short_texts_keep_disk_full](short-texts-keep-disk-full.md).
+**Fixed later.** [short_texts_keep_disk_full](short-texts-keep-disk-full.md).
 
 **Test.** `tests/cases/storage/unfollow_frees_nothing_on_full_disk.py`, and the last test in `crates/tangle-store/tests/store/space.rs`, which
 crashes at each disk call.

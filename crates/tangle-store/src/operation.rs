@@ -53,6 +53,18 @@ impl Operation {
         matches!(self, Self::Entries(PendingEntries { has_own_posts: true, .. }))
     }
 
+    /// Returns the tangle whose contents the operation changes. That excludes a drop.
+    pub fn get_tangle(&self) -> Option<TangleNumber> {
+        match *self {
+            Self::Entries(PendingEntries { tangle, .. })
+            | Self::Tangle { tangle, .. }
+            | Self::Held { tangle, .. }
+            | Self::Blobs { tangle, .. }
+            | Self::Bare(RecordKind::ClearHeld { tangle } | RecordKind::AppliedChanges { tangle, .. }) => Some(tangle),
+            Self::Bare(_) => None,
+        }
+    }
+
     pub fn is_drop(&self) -> bool {
         matches!(self, Self::Bare(RecordKind::DropTangle { .. }))
     }

@@ -1,5 +1,4 @@
 # Requires: root
-# Expected failure: a post is still refused 20 s after the unfollow
 """Unfollowing a feed of short texts frees too little of the disk that it has filled.
 
 Steps: a member's data directory is an 8 MiB tmpfs in a private mount namespace. Another member sends 120,000 posts of 20

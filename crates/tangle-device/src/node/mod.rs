@@ -19,6 +19,7 @@ mod eviction;
 mod feed_list;
 mod feed_names;
 mod final_heads;
+mod full_disk;
 pub(crate) mod gateway;
 mod idempotency;
 mod identity;
@@ -89,6 +90,7 @@ pub struct DeviceNode {
     pub(crate) outbox: Outbox,
     audit: audit::Audit,
     damage_log: damage::DamageLog,
+    full_disk: full_disk::FullDisk,
     idempotency: idempotency::IdempotencyKeys,
     access: access::Access,
     key_repair: key_repair::KeyRepair,

@@ -158,6 +158,7 @@ impl DeviceNode {
             outbox: super::outbox::Outbox::load(&mut context),
             audit: Default::default(),
             first_sync: None,
+            full_disk: Default::default(),
             damage_log: damage::DamageLog::new(context.get_store()),
             idempotency: Default::default(),
             access: super::access::Access::load(context.get_store()),

@@ -656,3 +656,37 @@ fn a_repair_resumes_when_the_read_errors_end() {
     assert!(!is_control_pending, "the repair fails without read errors");
     assert!(!is_pending, "the repair is still pending 10 s after the read errors");
 }
+
+#[test]
+fn a_large_unfollowed_feed_is_deleted_on_a_full_disk_and_returns_with_a_follow() {
+    let mut world = World::start();
+    let (author, member, feed) = world.create_shared_feed(Role::Writer);
+    let other_feed = world.create_feed(member);
+    let own_id = world.publish(member, feed, 1).unwrap()[0];
+    world.wait_until_settled(member);
+    let disk = world.devices[&member].1.clone();
+    disk.set_capacity(Some(disk.get_used_bytes() + (1 << 20)));
+    for _ in 0..16 {
+        world.publish(author, feed, 1000).unwrap();
+        world.wait_until_settled(author);
+    }
+    world.network.run_for(10 * SECOND);
+    assert!(
+        world.get_node(member).get_store().is_disk_full() && world.get_node(member).get_store().contains_tangle(&feed)
+    );
+
+    world.call(member, |node, now| node.unfollow_feed(now, feed)).unwrap();
+    world.network.run_for(15 * SECOND);
+    world.publish(member, other_feed, 1).unwrap();
+    world.wait_until_settled(member);
+    assert!(!world.get_node(member).get_store().contains_tangle(&feed));
+    assert_eq!(world.count_relay_copies(feed, own_id), 3);
+
+    disk.set_capacity(None);
+    world.restart_device(member, true);
+    assert_eq!(world.get_node(member).get_damage_time_ms(), None);
+    world.call(member, |node, now| node.follow_feed(now, feed)).unwrap();
+    world.wait_for_post_count(member, feed, 16_001);
+    world.publish(member, feed, 1).unwrap();
+    world.wait_for_post_count(author, feed, 16_002);
+}

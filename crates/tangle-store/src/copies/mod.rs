@@ -109,6 +109,10 @@ impl Copies {
         self.tangles.keys().copied().collect()
     }
 
+    pub fn has_unsaved_posts(&self, tangle: &TangleId) -> bool {
+        self.tangles.contains_key(tangle) || self.due_posts.contains_key(tangle)
+    }
+
     pub fn list_items(&self, tangle: &TangleId, post: PostId) -> BTreeSet<Item> {
         self.iterate_records(tangle, post).map(|(key, _)| key.item).collect()
     }

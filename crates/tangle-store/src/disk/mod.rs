@@ -194,6 +194,10 @@ pub(crate) fn is_data_loss(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof)
 }
 
+pub(crate) fn is_out_of_space(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
 /// Reads from `offset` to the end, or returns `None` if the file is missing or too short.
 pub(crate) fn read_if_intact(disk: &dyn Disk, name: FileName, offset: u64) -> io::Result<Option<Vec<u8>>> {
     match disk.read_to_end(name, offset) {

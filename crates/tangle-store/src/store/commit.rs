@@ -6,6 +6,7 @@ use std::ops::Range;
 use tangle_core::{Post, TangleId, VerifiedPost};
 
 use super::Store;
+use crate::disk::is_out_of_space;
 use crate::entry::encode_metadata;
 use crate::index::change::Change;
 use crate::index::schema::Truncations;
@@ -52,6 +53,8 @@ pub(super) struct CommitQueue {
     appends: Option<Vec<(TangleId, Range<u32>)>>,
     barrier_count: u64,
     write_error: Option<String>,
+    /// Whether `write_error` is for lack of space.
+    is_disk_full: bool,
     is_awaiting_retry: bool,
 }
 
@@ -126,6 +129,36 @@ impl CommitQueue {
             Some(commit) if commit_number <= self.started_number => commit.events.push(event),
             _ => self.open.events.push(event),
         }
+    }
+
+    pub fn count_queued_bytes(&self, tangle: TangleNumber) -> usize {
+        self.operations
+            .iter()
+            .filter(|operation| operation.get_tangle() == Some(tangle))
+            .map(Operation::estimate_bytes)
+            .sum()
+    }
+
+    /// Takes the records and events of a tangle out of the failed commit. Returns false while a retry is in flight.
+    pub fn discard_tangle(&mut self, id: &TangleId, number: TangleNumber) -> bool {
+        if self.in_flight.is_some() {
+            return false;
+        }
+        self.operations.retain(|operation| operation.get_tangle() != Some(number));
+        self.open.bytes = self.open.bytes.min(self.operations.iter().map(Operation::estimate_bytes).sum());
+        self.appends.iter_mut().for_each(|appends| appends.retain(|(tangle, _)| tangle != id));
+        self.open.events.retain_mut(|event| match event {
+            StoreEvent::Committed { tangle, .. }
+            | StoreEvent::BodiesCommitted { tangle, .. }
+            | StoreEvent::PartsCommitted { tangle, .. } => tangle != id,
+            StoreEvent::Ingested { tangle, report, .. } if tangle == id => {
+                report.refused_count +=
+                    std::mem::take(&mut report.accepted_count) + std::mem::take(&mut report.held_count);
+                true
+            }
+            _ => true,
+        });
+        true
     }
 
     /// Returns the record that entry `index` of `tangle` goes into.
@@ -205,6 +238,11 @@ impl Store {
     /// Returns the error of the last commit if it failed. The owner must then call `retry_writes` on a timer.
     pub fn get_write_error(&self) -> Option<&str> {
         self.commits.write_error.as_deref()
+    }
+
+    /// Tells whether the last commit has failed for lack of space.
+    pub fn is_disk_full(&self) -> bool {
+        self.commits.write_error.is_some() && self.commits.is_disk_full
     }
 
     /// Lets `poll_job` return a failed commit again.
@@ -328,7 +366,10 @@ impl Store {
         self.maintenance.record_commit();
         match outcome {
             Ok(changes) => self.finish_commit(changes),
-            Err((operations, error)) => self.requeue_commit(operations, error.to_string()),
+            Err((operations, error)) => {
+                self.commits.is_disk_full = is_out_of_space(&error);
+                self.requeue_commit(operations, error.to_string());
+            }
         }
         self.early_erasures.handle_commit(self.commits.durable_number);
     }

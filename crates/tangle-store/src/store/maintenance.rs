@@ -9,7 +9,7 @@ use super::repair::Repair;
 use super::scrubbing::Scrub;
 use super::stale_values::StaleValueRemoval;
 use crate::StoreEvent;
-use crate::disk::{Disk, FileName, TreeName};
+use crate::disk::{Disk, FileName, TreeName, is_out_of_space};
 use crate::job::Task;
 use crate::tree::MergeTask;
 
@@ -44,6 +44,8 @@ pub(super) struct Maintenance {
     pub is_flush_requested: bool,
     /// Commits that must end before maintenance is tried again.
     pub backoff_commit_count: u64,
+    /// Whether the last task that failed did so for lack of space.
+    pub lacks_space: bool,
     /// Whether an erasure has failed in this backoff. Only then do erasures wait for `backoff_commit_count`.
     pub has_erasure_failed: bool,
     /// The index is ahead of the log until this commit is durable, and must not be flushed.
@@ -84,6 +86,7 @@ impl Store {
         if let Err(error) = completion(self) {
             tracing::warn!(%error, "maintenance of the store failed; it is retried after {COMMITS_AFTER_FAILURE} commits");
             self.maintenance.backoff_commit_count = COMMITS_AFTER_FAILURE;
+            self.maintenance.lacks_space = is_out_of_space(&error);
         }
     }
 
@@ -96,7 +99,8 @@ impl Store {
             return Some(task);
         } else if self.maintenance.backoff_commit_count > 0 {
             // These need no free space. Each cancels the compaction, whose pack may then await its removal.
-            return self.start_stale_record_erasure().or_else(|| self.start_erasure()).or_else(|| self.start_removal());
+            let task = self.start_forced_removal().or_else(|| self.start_stale_record_erasure());
+            return task.or_else(|| self.start_erasure()).or_else(|| self.start_removal());
         }
         self.advance_stale_value_removal();
         self.maintenance.has_erasure_failed = false;

@@ -7,6 +7,7 @@ mod commit;
 pub(crate) mod content;
 mod disk_health;
 mod first_appends;
+mod full_disk;
 mod graph_cache;
 mod graph_opening;
 mod graphs;
@@ -215,12 +216,14 @@ impl Store {
     }
 
     /// Forgets a tangle; its space is reclaimed later. Fails with `TangleInUse` while any of its posts is pending.
+    /// On a device's full disk, it discards the received posts that await their commit instead.
     pub fn drop_tangle(&mut self, tangle: &TangleId) -> Result<()> {
         let Some(state) = self.tangles.get(tangle) else { return Ok(()) };
-        if !self.is_settled(state) {
+        let number = state.number;
+        if !self.is_settled(state) && !self.discard_uncommitted_writes(tangle) {
             return Err(StoreError::TangleInUse { tangle: *tangle });
         }
-        if let Some(number) = state.number {
+        if let Some(number) = number {
             self.commits.push_operation(Operation::Bare(RecordKind::DropTangle { tangle: number }), 0);
             self.forget_lost_posts(number);
             self.forget_periods(number);

@@ -62,6 +62,10 @@ impl Reclamation {
         (self.is_catalog_requested, self.is_selection_due) = (true, true);
     }
 
+    pub fn has_compacted_files(&self) -> bool {
+        !self.compacted_files.is_empty()
+    }
+
     pub fn is_compacting(&self) -> bool {
         !matches!(self.state, CompactionState::Idle)
     }
@@ -254,9 +258,24 @@ impl Store {
 
     /// Schedules the removal of the files that the flushed index no longer needs.
     pub(super) fn retire_compacted_files(&mut self) {
-        let files = &mut self.maintenance.reclamation.compacted_files;
-        if !files.is_empty() && !self.index.tree.has_frozen_rows() {
-            self.index.tree.retire_files(files.drain(..).map(LogFile::get_name).collect());
+        if !self.index.tree.has_frozen_rows() {
+            self.force_retirement_of_compacted_files();
+        }
+    }
+
+    pub(super) fn force_retirement_of_compacted_files(&mut self) {
+        let files = std::mem::take(&mut self.maintenance.reclamation.compacted_files);
+        self.retire_log_files(files);
+    }
+
+    pub(super) fn retire_unused_files(&mut self) {
+        let files = std::mem::take(&mut self.maintenance.reclamation.unused_files);
+        self.retire_log_files(files);
+    }
+
+    fn retire_log_files(&mut self, files: Vec<LogFile>) {
+        if !files.is_empty() {
+            self.index.tree.retire_files(files.into_iter().map(LogFile::get_name).collect());
         }
     }
 }

@@ -277,3 +277,39 @@ fn an_erasure_without_room_for_a_compaction_zeroes_a_damaged_copy() {
     assert!(!erase_damaged_body(1 << 30));
     assert!(!erase_damaged_body(50_000), "the damaged copy is still on the full disk");
 }
+
+#[test]
+fn an_erasure_ends_if_the_disk_fills_at_any_step_of_a_compaction() {
+    let mut feed = Feed::new(1, 300, 10);
+    feed.posts.push(feed.sign_content(vec![feed.id], ERASED_TEXT.to_vec()));
+    for (job_count, is_restarted) in (1..9).flat_map(|count| [(count, false), (count, true)]) {
+        let disk = create_disk();
+        let mut store = open_store(&disk);
+        ingest_posts(&mut store, feed.id, feed.get_posts(..));
+        store.put_value(b"makes a compaction due", vec![1; 100_000]);
+        for _ in 0..job_count {
+            store.poll_job().into_iter().for_each(|job| store.complete_job(job.run()));
+        }
+        if is_restarted {
+            drop(store);
+            store = open_store(&disk);
+        }
+        disk.set_capacity(Some(0));
+        store.erase_bodies(&feed.id, &[feed.posts.len() as u32 - 1]).unwrap();
+        let context = format!("{job_count} jobs, is_restarted {is_restarted}");
+        store.run_until_idle().unwrap_err();
+        // There is room for the commits of the erasure, and for nothing else.
+        disk.set_capacity(Some(disk.get_used_bytes() + 400));
+        store.run_until_idle().unwrap();
+        assert_eq!(find_bytes(&disk, ERASED_TEXT), None, "{context}");
+
+        drop(store);
+        disk.set_capacity(None);
+        disk.crash(job_count);
+        for disk in [copy_without_index(&disk), disk] {
+            let mut store = open_store(&disk);
+            assert!(!store.get_open_report().is_damaged, "{context}");
+            assert_eq!(read_all_posts(&mut store, feed.id)[..303], feed.get_posts(..303), "{context}");
+        }
+    }
+}

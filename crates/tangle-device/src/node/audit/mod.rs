@@ -29,7 +29,7 @@ const SAVED_RECEIPT_COUNT: usize = 2;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Goal {
     KeepOwnPostsSaved,
-    /// The person has left the feed. Own posts are kept saved until it can be deleted.
+    /// The person has left the feed, or it is unfollowed and fills the disk. Own posts are kept saved until it can be deleted.
     Delete,
 }
 

@@ -153,7 +153,7 @@ impl Audit {
                     self.due.insert(tangle);
                 }
                 // No receipt covers the posts that have arrived meanwhile.
-                _ if context.get_store().get_uncommitted_count(&tangle) != entry_count => _ = self.due.insert(tangle),
+                _ if context.get_store().count_accepted_entries(&tangle) != entry_count => _ = self.due.insert(tangle),
                 _ => findings.push(Finding::Deletable(tangle)),
             }
         }

@@ -38,15 +38,8 @@ impl DeviceNode {
                         self.context.engine.close_tangle(io, &feed, tangle_sync::CloseReason::NotFollowed);
                     }
                     let audited_count = self.get_store().get_committed_log(&feed).len();
-                    self.run_step(now, feed, "delete a feed that was left", move |node, _| {
-                        // The feed may have changed while this step was parked.
-                        let entry_count =
-                            node.get_store_mut().read_uncommitted_graph(&feed, tangle_core::Graph::len)?;
-                        if entry_count == audited_count && node.feed_list.is_left(&feed) {
-                            node.delete_feed(feed)
-                        } else {
-                            Ok(())
-                        }
+                    self.run_step(now, feed, "delete a feed", move |node, _| {
+                        node.delete_audited_feed(feed, audited_count)
                     })
                 }
             }
@@ -63,6 +56,12 @@ impl DeviceNode {
             &self.outbox,
             &self.subscriptions,
         );
+    }
+
+    /// Deletes `feed` unless it has changed since three relays had all of its `audited_count` entries.
+    pub(in crate::node) fn delete_audited_feed(&mut self, feed: TangleId, audited_count: u32) -> Result<()> {
+        let is_unchanged = self.get_store().count_accepted_entries(&feed) == audited_count;
+        if is_unchanged && self.is_feed_deletable(&feed) { self.delete_feed(feed) } else { Ok(()) }
     }
 
     /// A feed that is still in use, or has posts in retention, stays until the next audit.

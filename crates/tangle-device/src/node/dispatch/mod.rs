@@ -172,17 +172,21 @@ impl DeviceNode {
     }
 
     /// Tells whether the texts of `feed` are to be evicted because it is unfollowed.
-    fn is_feed_evictable(&self, feed: &TangleId) -> bool {
+    pub(in crate::node) fn is_feed_evictable(&self, feed: &TangleId) -> bool {
         // Without relays, this device may have the only other copy. A feed that was left is deleted instead.
         self.gateway.network.is_some() && !self.is_tangle_followed(feed) && !self.feed_list.is_left(feed)
+    }
+
+    fn is_feed_deletable(&self, feed: &TangleId) -> bool {
+        self.feed_list.is_left(feed) || (self.full_disk.needs_deletion(feed) && self.is_feed_evictable(feed))
     }
 
     /// Starts or stops syncing `tangle`, after a change to any of the reasons for it.
     pub(in crate::node) fn update_subscription(&mut self, tangle: TangleId) {
         let has_unsaved_posts = self.outbox.has_unsaved_posts(&tangle);
         let is_followed = self.is_tangle_followed(&tangle);
-        let is_left = self.feed_list.is_left(&tangle) && self.get_store().contains_tangle(&tangle);
-        let goal = if is_left && !self.invites.joins.leaves.needs_feed(&tangle) {
+        let is_deletable = self.is_feed_deletable(&tangle) && self.get_store().contains_tangle(&tangle);
+        let goal = if is_deletable && !self.invites.joins.leaves.needs_feed(&tangle) {
             Some(Goal::Delete)
         } else {
             self.outbox.has_own_posts(&tangle).then_some(Goal::KeepOwnPostsSaved)

@@ -64,6 +64,10 @@ impl DeviceNode {
                 self.access.notices.handle_load();
                 self.repeat_parked_steps(now);
             }
+            event @ (StoreEvent::WriteFailed { .. } | StoreEvent::WriteRecovered) => {
+                self.commits.handle_store_event(&mut self.context, now, event);
+                self.update_full_disk(now);
+            }
             event => self.commits.handle_store_event(&mut self.context, now, event),
         }
         self.propagate_changes(now);

@@ -17,6 +17,8 @@ pub enum Damage {
     InvertedByte,
     /// Destroys one content or merge post, each of which has a checksum of its own.
     ZeroedSignature,
+    /// The same, for a post that is in the outbox of the damaged device.
+    ZeroedUnsavedSignature,
     /// May span several records.
     ZeroedRange,
 }
@@ -38,12 +40,16 @@ impl World {
         let find_id = |start: usize| bytes[start..].first_chunk().and_then(|signature| ids.get(signature));
 
         let is_content = |id| self.ledger.model.get_valid_post(id).is_some_and(|post| !post.kind().is_control());
-        let offsets = (0..bytes.len())
-            .filter(|offset| damage != Damage::ZeroedSignature || find_id(*offset).is_some_and(is_content));
+        let is_unsaved = |id: &_| machine.unsaved_posts.iter().any(|(_, unsaved_id)| unsaved_id == id);
+        let offsets = (0..bytes.len()).filter(|offset| match damage {
+            Damage::ZeroedSignature => find_id(*offset).is_some_and(is_content),
+            Damage::ZeroedUnsavedSignature => find_id(*offset).is_some_and(|id| is_content(id) && is_unsaved(id)),
+            Damage::InvertedByte | Damage::ZeroedRange => true,
+        });
         let Some(start) = offsets.choose(&mut self.rng) else { return Ok(()) };
         let length = match damage {
             Damage::InvertedByte => 1,
-            Damage::ZeroedSignature => SIGNATURE_BYTES,
+            Damage::ZeroedSignature | Damage::ZeroedUnsavedSignature => SIGNATURE_BYTES,
             Damage::ZeroedRange => self.rng.random_range(8..=512),
         };
         let mut replacement = vec![0; length.min(bytes.len() - start)];

@@ -231,6 +231,7 @@ impl World {
         self.record_action("full_disk", host, ());
         let disk = &self.machines[host.0].disk;
         disk.set_capacity(Some(disk.get_used_bytes() + self.rng.random_range(0..1000)));
+        self.ledger.full_hosts.insert(host);
         Ok(())
     }
 

@@ -20,7 +20,7 @@ pub type Entry = (TangleId, Post);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Retention<'a> {
     /// A device: that its person has left the feed, and three relays have stored all of it.
-    UntilLeft { identity: IdentityId },
+    UntilLeft,
     /// A relay: a handoff to three other relays, of which the dishonest ones may confirm what they lack.
     UntilHandoff { dishonest_relays: &'a [HostId] },
     /// A dishonest relay, which may corrupt its own handoff: anything, but its store must stay readable.
@@ -48,6 +48,8 @@ pub struct Ledger {
     relay_holders: BTreeMap<(TangleId, PostId), BTreeMap<HostId, bool>>,
     /// The feeds that each person has ever asked to leave.
     pub left_feeds: BTreeSet<(IdentityId, TangleId)>,
+    /// The machines whose disks have been full. Such a device may delete an unfollowed feed like one that was left.
+    pub full_hosts: BTreeSet<HostId>,
     /// The feeds that each person has ever asked to unfollow.
     pub unfollowed_feeds: BTreeSet<(IdentityId, TangleId)>,
     /// By device, the posts that it has deleted with a left feed since its disk was last replaced.
@@ -121,15 +123,19 @@ impl Ledger {
                 }
                 entries.push((*tangle, post));
             }
-            if let Retention::UntilLeft { identity } = retention
+            let is_deletable = identity.map(|identity| (identity, *tangle)).is_some_and(|key| {
+                self.left_feeds.contains(&key)
+                    || self.full_hosts.contains(&host) && self.unfollowed_feeds.contains(&key)
+            });
+            if let Retention::UntilLeft = retention
                 && let Some(id) = previous.ids.difference(&log.ids).next()
             {
                 ensure!(
-                    log.ids.is_empty() && self.left_feeds.contains(&(identity, *tangle)),
+                    log.ids.is_empty() && is_deletable,
                     "promise 4: shown post {id} of tangle {tangle} disappeared"
                 );
             }
-            if log.ids.is_empty() && identity.is_some_and(|identity| self.left_feeds.contains(&(identity, *tangle))) {
+            if log.ids.is_empty() && is_deletable {
                 self.deleted_posts.entry(host).or_default().extend(&previous.ids);
             }
             for id in previous.ids.difference(&log.ids) {
@@ -260,7 +266,7 @@ impl Ledger {
             relays.iter().filter(|relay| !other_holders.contains(relay)).collect::<BTreeSet<_>>().len()
         };
         match retention {
-            Retention::UntilLeft { .. } if other_count < HOME_COUNT => {
+            Retention::UntilLeft if other_count < HOME_COUNT => {
                 bail!(
                     "promise 1: post {id} of the left feed {tangle} was deleted when only {other_count} relays had stored it"
                 )

@@ -53,7 +53,7 @@ impl World {
         let machine = &mut self.machines[host.0];
         let retention = match machine.person {
             _ if machine.is_damaged => Retention::Damaged,
-            Some(person) => Retention::UntilLeft { identity: self.people[person].identity },
+            Some(_) => Retention::UntilLeft,
             None if dishonest_relays.contains(&host) => Retention::Dishonest,
             None => Retention::UntilHandoff { dishonest_relays: &dishonest_relays },
         };

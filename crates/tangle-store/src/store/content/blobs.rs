@@ -25,6 +25,10 @@ pub(in crate::store) struct PendingBlobs {
 }
 
 impl PendingBlobs {
+    pub fn discard_tangle(&mut self, tangle: TangleNumber) {
+        self.tangles.remove(&tangle);
+    }
+
     pub fn get_snapshot(&self, tangle: TangleNumber) -> Option<Arc<TangleBlobs>> {
         self.tangles.get(&tangle).cloned()
     }

@@ -59,6 +59,14 @@ pub(in crate::store) struct EarlyErasures {
 }
 
 impl EarlyErasures {
+    pub fn is_in_progress(&self) -> bool {
+        !matches!(self.stage, Stage::Queued | Stage::Failed)
+    }
+
+    pub(super) fn discard_tangle(&mut self, tangle: TangleNumber) {
+        self.queue.retain(|erasure| erasure.tangle != tangle);
+    }
+
     pub fn is_writing(&self) -> bool {
         matches!(self.stage, Stage::Writing(_))
     }

@@ -128,6 +128,13 @@ impl Store {
         }
     }
 
+    /// Forgets the erasures of `tangle`, which is being dropped, that are not durable.
+    pub(in crate::store) fn discard_uncommitted_erasures(&mut self, tangle: TangleNumber) {
+        let prefix = build_erasure_prefix(tangle);
+        self.commits.values.retain(|key, _| !key.starts_with(&prefix) || self.index.values.contains_key(key));
+        self.early_erasures.discard_tangle(tangle);
+    }
+
     /// Zeroes the bytes of some durable erasures. It comes last, so that no rebuilt index can find another copy.
     pub(in crate::store) fn start_erasure(&mut self) -> Option<MaintenanceTask> {
         let keys = list_with_prefix(&self.index.values, ERASURE_PREFIX).map(|(key, _)| key);

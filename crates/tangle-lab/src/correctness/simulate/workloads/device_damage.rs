@@ -65,7 +65,13 @@ fn damage_device(world: &mut World) -> Result<()> {
         true => world.stop_machine(host, Stop::Kill),
         false => drop(world.network.stop_node(host, Stop::Kill)),
     }
-    let damage = if world.rng.random() { Damage::InvertedByte } else { Damage::ZeroedSignature };
+    let damage = match world.rng.random() {
+        true => Damage::InvertedByte,
+        false if !world.machines[host.0].unsaved_posts.is_empty() && world.rng.random() => {
+            Damage::ZeroedUnsavedSignature
+        }
+        false => Damage::ZeroedSignature,
+    };
     world.inject_damage(host, damage)?;
     let (machine, state) = (&mut world.machines[host.0], &mut world.state.device_damage);
     // If the power loss took the frame that confirms the last commit, damage to that commit looks like a tear.
