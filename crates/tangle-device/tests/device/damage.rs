@@ -690,3 +690,29 @@ fn a_large_unfollowed_feed_is_deleted_on_a_full_disk_and_returns_with_a_follow()
     world.publish(member, feed, 1).unwrap();
     world.wait_for_post_count(author, feed, 16_002);
 }
+
+/// An expected failure: journal/bugs/lost-post-repeats-event-for-other-client.md.
+#[test]
+#[should_panic(expected = "a `post` event is repeated")]
+fn lost_post_repeats_event_for_other_client() {
+    let mut world = World::start();
+    let (author, reader, feed) = world.create_shared_feed(Role::Writer);
+    let id = publish_texts(&mut world, author, feed, &["lost", "later"])[0];
+    world.wait_for_post_count(reader, feed, 2);
+    let first_batch = world.call(reader, |node, _| node.list_events(0, Some(&[feed]))).unwrap();
+    assert_eq!(first_batch.events.len(), 2);
+    let posts = world.get_node(reader).get_store_mut().read_posts(&feed, 0..u32::MAX, usize::MAX).unwrap();
+    world.network.stop_node(reader, Stop::Kill);
+    let disk = world.devices[&reader].1.clone();
+    let (name, offset) = find_bytes(&disk, &posts.iter().find(|post| post.id() == id).unwrap().signature().0);
+    disk.write_at(name, offset, &[0; 64]).unwrap();
+
+    world.start_device(reader, false);
+    world.call(reader, |node, _| node.get_store_mut().continue_scrub());
+    world.network.run_for(SECOND);
+    assert_eq!(world.call(reader, |node, _| node.list_events(0, Some(&[feed]))).unwrap().events.len(), 0);
+    world.set_online(reader, true);
+    world.wait_for_post_count(reader, feed, 2);
+    let events = world.call(reader, |node, _| node.list_events(first_batch.sequence, Some(&[feed]))).unwrap().events;
+    assert!(events.iter().all(|event| event.kind != EventKind::Post), "a `post` event is repeated");
+}
