@@ -151,6 +151,7 @@ fn run_outage(world: &mut World) -> Result<()> {
     let mut exclusions = Vec::new();
     for step in 0..12 {
         world.perform_weighted(&OUTAGE_ACTIONS)?;
+        list_busy_devices(world);
         if step % 4 == 1 {
             exclusions.extend(exclude_reader(world, largest_feed, step == 5)?);
         }
@@ -166,10 +167,29 @@ fn run_outage(world: &mut World) -> Result<()> {
     world.run_until(CONVERGENCE_TIMEOUT, check_feeds)?.context("promise 5 without an uplink")?;
     let elapsed = world.network.get_elapsed() - start_time;
     world.outcome.max_convergence_time = world.outcome.max_convergence_time.max(elapsed);
+    if world.round.dishonest_hosts.is_empty() {
+        let mut busy_hosts = world.list_hosts(Machine::is_awake_device);
+        let check_exchanges = |world: &mut World| {
+            let hosts = list_busy_devices(world);
+            busy_hosts.retain(|host| hosts.contains(host));
+            ensure!(busy_hosts.is_empty(), "the exchange of {busy_hosts:?} with their peers has not ended");
+            Ok(())
+        };
+        world.run_until(CONVERGENCE_TIMEOUT, check_exchanges)?.context("`sync` without an uplink")?;
+    }
     check_exclusions(world, largest_feed, exclusions)?;
     world.heal_faults()?;
     world.run_hooks(|workload| workload.after_healing)?;
     world.check_convergence().context("after the uplink has returned")
+}
+
+/// Polls each device's exchange with its peers, as `sync` does. Lists those in which a round is under way.
+fn list_busy_devices(world: &mut World) -> Vec<HostId> {
+    let mut hosts = world.list_hosts(Machine::is_awake_device);
+    hosts.retain(|&host| {
+        !world.network.call_node(host, |node: &mut DeviceNode, _, _| node.poll_local_progress()).is_idle
+    });
+    hosts
 }
 
 /// Makes one reader the only bridge between two groups, or some withhold posts. Returns the feeds that must converge.
