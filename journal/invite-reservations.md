@@ -35,6 +35,7 @@ Letting the issuer keep a tenth of a large invite for outages was considered. Th
 | In a conflict the least key waits 3 s | With equal treatment, two devices on slow links could collide for ever. |
 
 A model of three devices runs the shipped rule on 5,000 random schedules, and each admits exactly the limit. Without the quorum read it exceeds it.
+The simulator checks the limit too, but that is weak evidence: with the rule removed, 400 seeds of its `invites` workload still kept the limit.
 
 ## An admin who cannot decide
 
@@ -45,4 +46,4 @@ admin. But a newcomer cannot see revocations, so a demoted admin could then read
 authenticates only this one reply. A standing notice would outlive its cause by 14 days, so the newcomer asks with a probe after 5 s.
 
 At 90e0eba8, seeds 12018966, 13016528 and 14002866 wiped an issuer whose announcement had arrived without its envelopes. In the traces of the last two, no
-other device ever watches the request's mailbox. Envelopes are now signed in the announcement's commit, but an upload can still end between them.
+other device ever watches the request's mailbox. The announcement's commit now waits for the reads that its envelopes need, but an upload can still end between them.

@@ -33,7 +33,8 @@ Only the chosen options were built. The others were rejected by reasoning, and h
 
 ## What the simulator had found
 
-Seed 13002729 at 90e0eba8 had a request without an answer. Its trace shows the cancellation reach the admin before the leave was committed.
-The device then restarted without the leave, and repeated a request that the admin dropped. Requests and cancellations now wait for their commit.
+Seed 13002729 at 90e0eba8 had a request without an answer. In its trace, a second message reaches the admin at the moment of a leave. The device's
+connection closes 16 ms later, and it then repeats the request, which the admin drops. The inference is that a restart undid the leave after its
+cancellation had been sent. `a_leave_that_a_power_loss_undoes_has_not_cancelled_the_request` has that order. Requests and cancellations now wait for their commit.
 
-The first guess was that the issuer lacked the request, because a relay had just crashed. It had received it seven times.
+With the departure removed from `plan_feed`, the simulator's check of leaves failed in 1 of 400 seeds of the `invites` workload.
