@@ -43,5 +43,13 @@ and that neither the order of arrival nor a thief's records change the result.
 ## The wait for a confirmation
 
 A revocation waited 10 s for all feeds. It now counts the feeds that still need a sync, a notice, an upload or a receipt, and each new minimum
-restarts the 10 s. Bytes sent would not do, since a thief can cause traffic without end. With 400 feeds at 20 kB/s on the virtual network, the command
-is confirmed after 35 s.
+restarts the 10 s. Bytes sent would not do, since a thief can cause traffic without end. That passed with 400 feeds at 20 kB/s, and still failed with 1,000 at 50 kB/s, on the virtual network:
+
+| Change, each on top of the earlier ones | 1,000 feeds | 3,000 feeds, with a cascade |
+| --- | --- | --- |
+| Progress by receipts alone | Unconfirmed after 15 s | Unconfirmed after 10 s |
+| An acknowledged upload is progress, also a small one among many. A revocation's requests follow its upload | Confirmed after 70 s | Unconfirmed after 15 s |
+| The outbox paces its requests above 256 tangles. It had repeated 64 bytes for each tangle every second, which exceeded the link | Confirmed after 44 s | Unconfirmed after 32 s |
+
+In both sizes the device still stops being current during the upload, probably by replacing its gateway. That is untraced. With 3,000 feeds, it then
+makes no new progress within 10 s.

@@ -256,9 +256,11 @@ fn a_key_revocation_waits_while_its_notices_are_uploaded() {
     let phone = world.add_person();
     let laptop = world.link_device(phone);
     world.set_online(laptop, false);
-    (0..400).for_each(|_| _ = world.create_feed(phone));
-    world.wait_until_settled(phone);
-    world.network.set_bandwidth(phone, 20_000);
+    for _ in 0..10 {
+        (0..100).for_each(|_| _ = world.create_feed(phone));
+        world.wait_until_settled(phone);
+    }
+    world.network.set_bandwidth(phone, 50_000);
     let change = AccessChange::RevokeKeys { keys: vec![world.get_node(laptop).get_key()], is_cascading: false };
     let id = world.call(phone, |node, now| node.start_access_change(now, change)).unwrap();
     let (seconds, result) = (0..300)

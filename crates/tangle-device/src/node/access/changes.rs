@@ -10,6 +10,7 @@ use tangle_sync::Time;
 use tangle_sync::placement::list_homes;
 
 use super::cascade_records::create_request;
+use super::delivery::is_uploaded;
 use super::{Access, AccessChange, AccessChangeId, AccessReport, Membership, keys, members};
 use crate::error::{DiskError, log_failure};
 use crate::limits::{CATCH_UP_TIMEOUT, CONFIRMATION_TIMEOUT};
@@ -278,7 +279,8 @@ impl DeviceNode {
     fn count_remaining_steps(&self, unsynced: &[TangleId]) -> usize {
         let Access { notices, deliveries, pending_cascades, .. } = &self.access;
         let unsigned_count = notices.iterate_pending_feeds().len() + pending_cascades.count_feeds();
-        unsynced.len() + 3 * unsigned_count + deliveries.count_tangles() + self.outbox.list_tangles().count()
+        let count_steps = |tangle| 1 + usize::from(!is_uploaded(&self.context, &self.subscriptions, tangle));
+        unsynced.len() + 3 * unsigned_count + deliveries.iterate_tangles().map(count_steps).sum::<usize>()
     }
 
     fn is_waiting(&self, now: Time, operation: &mut Operation) -> bool {

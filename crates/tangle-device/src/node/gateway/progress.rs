@@ -14,6 +14,8 @@ use crate::node::transfer::{LinkProgress, UploadTarget};
 
 /// A smaller upload takes no noticeable time on any link.
 const MIN_UPLOAD_BYTES: u64 = 4096;
+/// The small uploads of this many awaited tangles add up to a large one, and the requests for receipts wait behind them.
+const MIN_UPLOAD_TANGLES: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(in crate::node) enum ProgressKind {
@@ -120,7 +122,9 @@ impl ProgressTracker {
             return false;
         };
         if self.uploads.get(&tangle).is_none_or(|upload| upload.0 != channel) {
-            let is_large = offsets.sent_bytes >= offsets.acknowledged_bytes + MIN_UPLOAD_BYTES;
+            let is_large = offsets.sent_bytes >= offsets.acknowledged_bytes + MIN_UPLOAD_BYTES
+                || self.awaited_end_indexes.len() >= MIN_UPLOAD_TANGLES
+                    && self.awaited_end_indexes.contains_key(&tangle);
             if !is_large && offsets.first_unsent_index >= offsets.log_length {
                 return false;
             }

@@ -30,6 +30,12 @@ use super::{Context, DeviceNode, take_due_timer};
 use crate::limits::{READ_RETRY_INTERVAL, RECEIPT_RETRY_INTERVAL};
 use crate::{Error, OwnPostState, Result};
 
+/// With more unsaved tangles, repeating all requests each second would fill a narrow link. They then go in batches of this size,
+/// while the send queue is below [`MAX_PACED_QUEUE_BYTES`]. Otherwise [`MIN_REQUEST_BATCH`] go at each retry.
+const MAX_REQUEST_BATCH: usize = 256;
+const MIN_REQUEST_BATCH: usize = 32;
+const MAX_PACED_QUEUE_BYTES: usize = 16 << 10;
+
 /// The stored bounds include at most this many needless log entries, which a start after a crash visits.
 const MAX_BOUNDS_LAG: u32 = 1024;
 /// Bounds the search of [`Outbox::is_recent_post`].
@@ -52,6 +58,8 @@ pub(crate) struct Outbox {
     /// The tangles that could not be searched for unsaved posts. Their bounds stay until a search succeeds.
     unread_tangles: BTreeMap<TangleId, UnreadTangle>,
     read_retry_time: Option<Duration>,
+    /// Whether `due_tangles` has the rest of a repetition.
+    is_repeating: bool,
     due_tangles: BTreeSet<TangleId>,
     /// The tangles whose `details` have grown since the last flush.
     grown_tangles: BTreeSet<TangleId>,
@@ -265,13 +273,22 @@ impl Outbox {
             self.repeat_time = None;
             return;
         };
-        let is_repeat = take_due_timer(&mut self.repeat_time, now);
-        if is_repeat {
+        let (is_timer_due, is_paced) =
+            (take_due_timer(&mut self.repeat_time, now), self.tangles.len() > MAX_REQUEST_BATCH);
+        if is_timer_due && (!is_paced || self.due_tangles.is_empty()) {
             self.due_tangles.extend(self.tangles.keys());
+            self.is_repeating = true;
         }
         self.repeat_time.get_or_insert(now.monotonic + RECEIPT_RETRY_INTERVAL);
-        let mut requested_tangles = Vec::new();
-        for &tangle in std::mem::take(&mut self.due_tangles).difference(&self.deferred_tangles) {
+        let batch_size = match is_paced {
+            false => usize::MAX,
+            true if io.get_queued_bytes(gateway) < MAX_PACED_QUEUE_BYTES => MAX_REQUEST_BATCH,
+            true => MIN_REQUEST_BATCH * usize::from(is_timer_due),
+        };
+        let batch = BTreeSet::from_iter(std::iter::from_fn(|| self.due_tangles.pop_first()).take(batch_size));
+        let (is_repeat, mut requested_tangles) = (self.is_repeating, Vec::new());
+        self.is_repeating &= !self.due_tangles.is_empty();
+        for &tangle in batch.difference(&self.deferred_tangles) {
             let Some(outbox) = self.tangles.get_mut(&tangle) else { continue };
             let is_committed = |&channel: &ChannelId| {
                 let offsets = context.engine.get_stream_offsets(channel).filter(|_| channel.connection == gateway);

@@ -35,6 +35,9 @@ use crate::node::{Context, take_due_timer};
 const RECORDS: Table<Record> = Table::new("revocation/1/");
 /// The interval between requests doubles this many times.
 const MAX_BACKOFF_EXPONENT: u32 = 2;
+/// With more pending tangles, the requests would crowd out the uploads on a narrow link. A request then follows its tangle's
+/// upload, and one retry repeats only this many.
+const MAX_EAGER_REQUESTS: usize = 256;
 
 /// The unconfirmed revocations of one tangle.
 #[derive(Serialize, Deserialize)]
@@ -87,6 +90,14 @@ pub(in crate::node) struct Deliveries {
     pub confirmations: Vec<(TangleId, BTreeSet<PublicKey>)>,
     retry_time: Option<Duration>,
     retry_count: u32,
+    /// The last tangle of the previous retry.
+    retry_cursor: Option<TangleId>,
+}
+
+/// Tells whether the gateway has committed all posts of `tangle`, including those that this device is still writing.
+pub(super) fn is_uploaded(context: &Context, subscriptions: &Subscriptions, tangle: &TangleId) -> bool {
+    subscriptions.is_delivered(&context.engine, tangle)
+        && context.get_store().get_uncommitted_count(tangle) == context.get_store().get_committed_log(tangle).len()
 }
 
 impl Deliveries {
@@ -119,8 +130,8 @@ impl Deliveries {
             .is_some_and(|delivery| !delivery.are_copies_confirmed && !delivery.is_at_reachable_homes())
     }
 
-    pub fn count_tangles(&self) -> usize {
-        self.tangles.len()
+    pub fn iterate_tangles(&self) -> impl Iterator<Item = &TangleId> {
+        self.tangles.keys()
     }
 
     pub fn is_any_in_progress(&self) -> bool {
@@ -319,13 +330,25 @@ impl Deliveries {
             return;
         };
         if take_due_timer(&mut self.retry_time, now) {
-            self.due_requests.extend(self.tangles.keys());
+            let (earlier, later): (Vec<_>, Vec<_>) =
+                self.tangles.keys().copied().partition(|tangle| Some(*tangle) <= self.retry_cursor);
+            for tangle in later.into_iter().chain(earlier).take(MAX_EAGER_REQUESTS) {
+                self.due_requests.insert(tangle);
+                self.retry_cursor = Some(tangle);
+            }
             self.retry_count += 1;
         }
         self.retry_time.get_or_insert(
             now.monotonic + RECEIPT_RETRY_INTERVAL * (1 << (self.retry_count / 4).min(MAX_BACKOFF_EXPONENT)),
         );
-        let tangles = std::mem::take(&mut self.due_requests).into_iter();
+        let is_uploading = |tangle: &TangleId| {
+            self.tangles.len() > MAX_EAGER_REQUESTS
+                && *tangle != context.identity.id
+                && self.tangles.get(tangle).is_some_and(|delivery| !delivery.is_short)
+                && !subscriptions.is_blocked(tangle)
+                && !is_uploaded(context, subscriptions, tangle)
+        };
+        let tangles = self.due_requests.extract_if(.., |tangle| !is_uploading(tangle));
         let requests: Vec<_> = tangles.filter_map(|tangle| Some((tangle, self.tangles.get(&tangle)?.post))).collect();
         for requests in requests.chunks(MAX_RECEIPT_REQUEST_IDS) {
             let tangles: Vec<_> = requests.iter().map(|(tangle, _)| *tangle).collect();
