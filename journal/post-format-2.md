@@ -2,7 +2,7 @@
 
 This is a design with [an executable model](../models/format2/README.md), which states the rules. Nothing is implemented. It is the second design: a review found that
 [the first](#the-rejected-design-lazy-identity-logs) broke promise 3. [The review of this one](#review-of-the-second-design) repaired 13 counterexamples and left 10.
-**The bytes cannot be fixed until three of those are decided.**
+[The last decisions](#the-last-decisions) resolve those, and have had no independent review. Where earlier sections differ from them, they describe the design before them.
 
 ## The problem
 
@@ -70,7 +70,7 @@ No attacker gains a choice of parents: it could always cite an old past. The ris
   One difference is exempt: a label for a revoked key waits for its notice, where in format 1 any link to the `revoke_key` can cause it.
 - The recovery property holds when the owner has only part of the history, and the old keys then sign with arbitrary parents and lists.
 
-All random tests passed on 1,000 seeds before the review. After it, the comparison with format 1 passed on 400, and those of verdicts, windows and epochs on 150. CI runs 20. The model reproduces format 1's 45 vectors. Each of 64 planted bugs fails a named test.
+All random tests passed on 1,000 seeds before the review. After it, the comparison with format 1 passed on 400, and those of verdicts, windows and epochs on 150. CI runs 20. The model reproduces format 1's 45 vectors. Each of 71 planted bugs fails a named test.
 Signatures, hashes, ciphers, erasure, admission, receipts, the byte layout, the limits of 256 parents and 1,024 spans, and timing are not modelled.
 
 The review's sketch of sparse parents, and the first attempts here, failed like this:
@@ -96,7 +96,7 @@ Since no arrival changes the order of two posts, the order is one fixed relation
 those, so some valid post by a writer is the last. Its validity rests on bounded evidence, so a member can sign it, without first making a long chain. An honest
 author who sees it can sign nothing later. The argument leaves out proofs of sequential work, which would bound the attacker's speed instead.
 
-The chosen exception, which [is wider than the argument forces](#the-argument-about-the-order-key), is posts dated over a day ahead of both its clock and its relays. It includes an honest post with such a clock. A member who keeps
+The exception that was chosen first, which [was wider than the argument forces](#the-argument-about-the-order-key), is posts dated over a day ahead of both its clock and its relays. It includes an honest post with such a clock. A member who keeps
 posting at the horizon makes the others' posts sort by their clocks, so that two posts within a clock's error can swap. It changes no size, and no post moves.
 
 ## The 13 open counterexamples of the first design
@@ -156,9 +156,9 @@ The scenarios of `test_revoked_access.py` run in both formats, and format 1 pass
 | The same history: a mirror restored that member in the old feed | Mirrors wait |
 | Conversion: an admin who was removed in the old feed grants an accomplice in the successor, and the copy keeps that grant | A copy keeps only what its source had seen |
 
-### Open
+### Left open by the review
 
-Each is an expected failure. The first three need a decision before any byte is fixed, since their repairs may change fields or validity.
+Each was an expected failure until [the last decisions](#the-last-decisions).
 
 | Counterexample | Options |
 | --- | --- |
@@ -194,17 +194,89 @@ order into a counter for good, so that concurrent posts no longer sort by time. 
 - The 5.5 MB before a new device can write left out the announcements, which are control posts too. At 250 bytes for each of 4,225 revocations, it is 6.6 MB and 10.5 s after a year, 23 MB after five and 43 MB after ten.
   The identity epochs that a rotation needs are extra. Until then the device cannot publish in an encrypted feed that it already shows, and no target covers this.
 
+## The last decisions
+
+All ten expected failures pass. The header gained an era and a grant's `seniors`. Everything else is a policy, which can change later without a new format.
+
+### Encryption: a private epoch
+
+The review suggested that an announcement states whom it excludes. That was rejected by reasoning, and not built. The list is cumulative, 4,225 entries after a year, and must arrive before the page is shown. A false one can exclude everybody, and
+whoever repairs that gap must honour the list or leak. So its worst case is a reply that only its author can open, and the chosen rule does just that, with no list: a device that has opened an unverified epoch writes under a private one, and shares it once verified.
+
+This equals format 1. The author of a shown post held only revocations that are in the past of the dense post with its secret, so a device that has verified that post holds them too.
+
+The same rule lets a new device write **with only its own bundle, in place of 6.6 MB.** Its post is saved at once, but others still read it only after that download. Sealing earlier would rest on someone's claim of who the members are.
+
+One cost is forced. A device that shows a post early cannot tell a relay that withholds a removal from a writer whose announcement has an ancestor that does not exist. It must withhold its reply in the first case, so it does in the second, until the user dismisses that epoch.
+Only a device that is loading a page ahead of the control posts is exposed. The alternative, showing nothing early, costs the first page 9 s.
+
+### Identity logs: sparse too
+
+Honest posts cited all heads of a log, so any flood became an ancestor of the person's next post. They now cite the live keys and one canceller of each dead key, and a recovery cites only what the phrase signed.
+No validity rule changed, and no kept list was needed: a log has few live keys, so they can be parents. A flood stays only in grants and keys that were signed on top of it, until they are replaced.
+A revoked `manage` key can still put a flood under its backdated revocation of a live key, which a recovery ends. The price: a revocation no longer has its subject's app keys in its past, so they share the grace period of unknown keys.
+
+### Order: an era
+
+| Option | Result |
+| --- | --- |
+| A horizon of one day | Wrong clocks break the order |
+| A horizon of 2^63 ms | One wrong clock makes the order a counter for good |
+| Format 1's four timestamps, signed | 32 bytes, and still a counter after four wrong clocks. Not modelled |
+| **An era and a time** | The post after a wrong clock starts an era, and posts sort by time again. One more byte in a stream |
+
+An honest post raises the era by at most 1, so honest devices alone stay within every horizon for 2^32 posts, with any clocks. The remaining exception needs a hostile writer, and [is forced](#the-argument-about-the-order-key).
+It extends to honest posts that follow a hostile one: a device follows finitely many orders, the writer signs the last, and an honest reply is then beyond the horizon of any device with the same clock. This horizon moves, and reaches the reply a millisecond later.
+The cost of an era is that a post written offline in an earlier one sorts before all posts of later ones.
+
+### What one member adds to the newest page
+
+- **A writer** fills at most half of it, and its bundles are sent after all smaller ones. So it adds no byte before another author's smaller bundle, also with scheduled posts. Two writers can fill a page, as they can by just posting.
+- **An admin and all of its appointees** add at most three budgets of about 128 kB to a post: revocations, key revocations and a summary. Each grant on the post's proof chain can carry as much from its own time. The owner's budgets are 16 times that.
+  An admin can still delay single posts, by a large grant or change, but it could also remove their authors or hide them.
+- **The price is forced.** A removed admin's change of a later post is rejected only if a revocation is in that post's past. One admin can appoint and remove any number of others, one `revoke` each. So either a past is unbounded, or some
+  of them can change later posts. The bound is a fixed requirement, and the other is not: such a change is labelled, and an admin overrides it. They can also cancel later grants of `admin` to their own appointees. The owner's removal is cited first, and ends both.
+
+### The other two
+
+- **The unseen promotion.** A grant below `admin` is now followed by a dense one, which has format 1's past. An encrypted feed needed a dense post for each grant anyway, to seal its epochs. No rule on the `revoke` helps, since its signer can cite the sparse grant.
+  A grant of `admin` needs no second one: only seniors can cancel it, and they are known admins. The promoted member can still make labelled changes of posts whose authors lacked the promotion.
+- **Seniority after a conversion** is listed in the owner's grant. Waiting for each appointer to grant again would have needed them online. R3 no longer links an appointee to its appointer there, which matters only for grants that a removal has not seen.
+
+### Sizes
+
+The second grants double the kept lists, and the `identity_merge` posts leave the pasts. These are for seed 0, with every member granted twice.
+
+| First page | Before | Now | Target |
+| --- | --- | --- | --- |
+| 2,000 members, 1 year, 50 posts | 0.24 MB | 0.30 MB, 0.5 s | 2 s |
+| 10 years, 50 posts | 0.77 MB | 0.90 MB, 1.4 s | 2 s |
+| Three weeks away, the open feed, 50 posts | 0.05 MB | 0.05 MB, 0.1 s | 1 s |
+| Three weeks away, 30 feeds, 20 posts | 0.55 to 0.66 MB | 0.55 MB, 0.9 s | 3 s |
+| A new device, 30 feeds, 20 posts | 3.2 MB | **3.2 MB, 5.1 s** | 5 s, still missed |
+
+### Changes to the tests
+
+The review's edits of existing tests were compared with their originals. All are as strict or stricter. One of its new tests was too weak: the one for wrong clocks passed if either of its two cases did, and now needs both.
+
+| Test | Change |
+| --- | --- |
+| The withheld removal | The owner's post names its epoch, a field that the model lacked |
+| Three floods by admins | Their scenarios and limits are unchanged, but they run with a budget of 30, since 60 posts fit in the real one. A new test exceeds the real one |
+| The second resignation, the dropped grant and the thief's order | Their inputs were adapted, so that they still reach the rule that they test. Their planted bugs fail them |
+
 ## Implementation plan
 
+**Build steps 1 and 2 first.** They hold every byte and every verdict, and have vectors. With step 3 and dense parents, a feed works from end to end. The policies of step 4 should be attacked again before they ship.
 A graph has one format, and its insertion, held posts, authority and changes work as they are. Each step can land on its own. The vectors of `generate_vectors.py` check steps 1 and 2.
 
 | Step | Crate | Work |
 | --- | --- | --- |
-| 1 | `tangle-core` | `post/` and `codec/`: the version, fields and `control_merge`. `graph/`: the parent rule, the signed order as the display position, and heads among control posts only. `authorization/`: a table from a kept ID to the posts that list it, and each revocation's set of adopted posts, for the one `retain` in `update_cancellers`; copies in `is_cancelled_directly`; generations in `permissions.rs` |
+| 1 | `tangle-core` | `post/` and `codec/`: the version, fields and `control_merge`. `graph/`: the parent rule, the signed order as the display position, and heads among control posts only. `authorization/`: a table from a kept ID to the posts that list it, and each revocation's set of adopted posts, for the one `retain` in `update_cancellers`; copies in `is_cancelled_directly`; `seniors`; generations in `permissions.rs` |
 | 2 | `tangle-core`, `tangle-lab` | Runs in the chains table, and spans in `graph/label.rs`. `compose/` with dense control parents. Replay of the vectors |
-| 3 | `tangle-core`, `tangle-device` | The `epoch` reference, and key posts as `control_merge`. Usability already reads `get_next_past`. Opening an envelope of a held announcement. An opt-in flag for new feeds |
-| 4 | `tangle-core` | `compose/sparse.rs`, from `citation.py`, with the test against format 1. It changes no verdict |
-| 5 | `tangle-sync`, `tangle-relay`, `tangle-device` | A feature bit, a request for a page, and bundles. Reconciliation by posts over a range, because a peer no longer holds a prefix of each chain. Detached identity bodies. `has_newest_page`. Then the first page can be measured |
+| 3 | `tangle-core`, `tangle-device` | The `epoch` reference, and key posts as `control_merge`. Usability already reads `get_next_past`. An opt-in flag for new feeds |
+| 4 | `tangle-core` | `compose/sparse.rs`, from `citation.py`, with budgets, second grants, sparse identity logs and the test against format 1. It changes no verdict |
+| 5 | `tangle-sync`, `tangle-relay`, `tangle-device` | A feature bit, a request for a page, and bundles. Reconciliation by posts over a range, because a peer no longer holds a prefix of each chain. Detached identity bodies. Opening held announcements, which must land together with private epochs. `has_newest_page`. Then the first page can be measured |
 | 6 | `tangle-device` | Conversion, copies and mirrors. Read markers as spans |
 | 7 | `tangle-store`, `tangle-browser` | Eviction, which rewrites a tangle's log, with runs and tombstones |
 

@@ -166,7 +166,7 @@ class Authority:
     def has_seniority(self, revocation: Post, grant: Grant) -> bool:
         if grant.rank < ADMIN:
             return True
-        while revocation.identity != grant.subject:
+        while revocation.identity not in (grant.subject, *grant.post.seniors):
             if grant.post.kind == "feed_root":
                 return False
             grant = self.get_role_grant(grant.post)

@@ -1,5 +1,6 @@
 """What an honest device cites and lists in format 2. This is a policy: no verdict depends on it."""
 
+from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -8,6 +9,9 @@ from authority import Grant
 from posts import ADMIN, APP, CONTENT_KINDS, History, Post, Span
 from replica import Replica
 from spans import Run, extend_runs
+
+CITATION_BUDGET = 512  # for one appointee of the owner, in the units of compute_size: about 128 kB
+OWNER_BUDGET_FACTOR = 16
 
 
 class SeenList(NamedTuple):
@@ -24,6 +28,8 @@ class View:
     feed: str
     held: History
     evicted_runs: tuple[Run, ...] = ()
+    has_control_posts: bool = True  # whether the device has ever caught up on the feed's control posts
+    unopened_epoch_ids: History = frozenset()  # It shows no post under these, or sealed them privately itself.
 
     def __post_init__(self) -> None:
         self.authority = self.replica.authority
@@ -38,6 +44,25 @@ class View:
 
     def list_tangle_heads(self, tangle: str) -> tuple[str, ...]:
         return self.list_heads(post.id for post in self.list_posts(tangle))
+
+    def list_key_grants(self, identity: str) -> list[Grant]:
+        return [Grant(post, post.subjects[0]) for post in self.list_posts(identity) if post.kind == "add_key"]
+
+    def select_log_heads(self, identity: str, key: str = "", revoked_keys: tuple[str, ...] = ()) -> tuple[str, ...]:
+        """Returns what a sparse post signed by key cites of a log. revoked_keys are the subjects of a revoke_key."""
+        authority, grants = self.authority, self.list_key_grants(identity)
+        if identity not in self.held:
+            return ()
+        own_grants = [grant for grant in grants if grant.subject == key]
+        cited = [identity, *(grant.post.id for grant in grants if grant.post.key_proof == identity)]
+        if key == authority.posts[identity].key and not revoked_keys:
+            return self.list_heads(cited)
+        cited += [post.id for grant in own_grants for post in authority.list_cancellers(grant, self.held)]
+        for grant in grants:
+            is_live = grant.rank > APP and not authority.is_cancelled(grant, self.held)
+            if is_live or grant.subject in (key, *revoked_keys):
+                cited.append(grant.post.id)
+        return self.list_heads(cited if revoked_keys else self.add_cancellers(cited, grants))
 
     def list_control_heads(self) -> tuple[str, ...]:
         """Returns the parents of a dense post."""
@@ -102,15 +127,38 @@ class View:
                     is_needed &= all(other.kind != "revoke" for other in self.list_timely_revocations(post))
                 if is_needed and not self.is_dropped(post):
                     cited.append(post.id)
-        return self.add_cancellers(cited, grants)
+        cited = self.select_within_budget(cited)
+        extended = self.add_cancellers(cited, grants)
+        return cited if extended == cited else self.select_within_budget(extended)
 
-    def list_admin_key_revocations(self, cited: Iterable[str]) -> tuple[str, ...]:
-        """Returns the heads of the live admins' revoke_key posts that the history of cited lacks."""
-        authority = self.authority
-        missing = self.held - authority.get_history(cited)
-        grants = (grant for grant in self.list_admin_grants() if not authority.is_cancelled(grant, self.held))
-        names = dict.fromkeys(grant.subject for grant in grants)
-        return self.list_heads(post.id for name in names for post in authority.list_revocations(name, name, missing))
+    def list_appointers(self, grant: Grant) -> list[str]:
+        """Returns the subjects along the proof chain of grant, from the owner's appointee down. The owner has none."""
+        if grant.post.role_proof is None:
+            return []
+        return [*self.list_appointers(self.authority.get_role_grant(grant.post)), grant.subject]
+
+    def select_within_budget(self, candidates: list[str], cited: Iterable[str] = ()) -> list[str]:
+        """Charges what each candidate adds to the history of cited to the owner's appointee above its author."""
+        authority, chains = self.authority, dict[str, list[str]]()
+        for post in (authority.posts[post_id] for post_id in candidates):
+            proof = authority.get_role_grant(post) if post.role_proof else self.select_role_proof(post.identity)
+            chains[post.id] = self.list_appointers(proof) if proof else [post.identity]
+        history, totals, selected = set(authority.get_history(cited)), Counter[tuple[str, ...]](), set()
+        posts = [authority.posts[post_id] for post_id in chains]
+        for post in sorted(posts, key=lambda p: (len(chains[p.id]), p.kind != "revoke", len(authority.get_past(p)))):
+            added, account = (authority.get_past(post) | {post.id}) - history, tuple(chains[post.id][:1])
+            size = sum(compute_size(authority.posts[post_id]) for post_id in added)
+            if totals[account] + size <= CITATION_BUDGET * (1 if account else OWNER_BUDGET_FACTOR):
+                totals[account] += size
+                history |= added
+                selected.add(post.id)
+        return [post_id for post_id in candidates if post_id in selected]
+
+    def list_admin_key_revocations(self, cited: tuple[str, ...]) -> tuple[str, ...]:
+        """Returns the revoke_key posts that cancel the live admins' dead keys, where the history of cited does not."""
+        grants = (grant for grant in self.list_admin_grants() if not self.authority.is_cancelled(grant, self.held))
+        keys = [key for name in dict.fromkeys(grant.subject for grant in grants) for key in self.list_key_grants(name)]
+        return self.list_heads(self.select_within_budget(self.add_cancellers(list(cited), keys)[len(cited) :], cited))
 
     def add_summary(self, cited: list[str]) -> list[str]:
         """Adds the control_merge of a live admin that replaces the most heads and adds no other feed post."""
@@ -127,7 +175,8 @@ class View:
             and all(authority.posts[link].tangle == post.identity for link in post.links)
             and not authority.list_ending_revocations(post, self.held)
         ]
-        best = max(summaries, key=lambda post: len(heads.intersection(post.parents)), default=None)
+        summaries.sort(key=lambda post: -len(heads.intersection(post.parents)))
+        best = next((post for post in summaries if self.select_within_budget([post.id], heads)), None)
         return [*cited, best.id] if best else cited
 
     def select_parents(self, post: Post) -> tuple[str, ...]:
@@ -153,9 +202,8 @@ class View:
     def is_compact(self, revocation: Post, identity: str, entry_count: int) -> bool:
         """Whether revocation adds at most entry_count posts to a past, besides those that concern identity anyway."""
         authority, proof = self.authority, self.select_role_proof(identity)
-        known = authority.get_history([proof.post.id] if proof else [])
-        added = authority.get_history([revocation.id]) - known
-        return sum(authority.posts[post_id].tangle == self.feed for post_id in added) <= entry_count
+        known = authority.get_history([*self.select_log_heads(identity), *([proof.post.id] if proof else [])])
+        return len(authority.get_history([revocation.id]) - known) <= entry_count
 
     def create_seen_list(self, identity: str, is_notice: bool, dropped_ids: History = frozenset()) -> SeenList:
         """Returns what a revocation about identity lists: only posts that this device has verified."""
@@ -181,6 +229,12 @@ class View:
             tuple(span for span in spans if span not in inherited),
             adopted,
         )
+
+
+def compute_size(post: Post) -> int:
+    """Returns the size of a header in units of about 256 bytes."""
+    id_lists = (post.parents, post.links, post.subjects, post.scope, post.seniors, post.kept, post.spans)
+    return 1 + sum(map(len, id_lists)) // 8
 
 
 def needs_keeping(post: Post, admins: set[str]) -> bool:

@@ -31,6 +31,15 @@ def list_converted_roles(old: View) -> dict[str, str | None]:
     return {name: ROLE_NAMES[rank] for name, rank in ranks.items() if 0 < rank < OWNER}
 
 
+def list_converted_seniors(old: View, member: str) -> tuple[str, ...]:
+    """Returns the other admins who may remove the admin member in the old feed, without the owner."""
+    authority, roles = old.authority, list_converted_roles(old)
+    grants = authority.list_live_grants(old.feed, member, old.held)
+    admins = [name for name, role in roles.items() if role == roles[member] == "admin" and name != member]
+    removals = (Post("", "revoke", old.feed, name) for name in admins)
+    return tuple(post.identity for post in removals if all(authority.has_seniority(post, grant) for grant in grants))
+
+
 def get_base_history(old: View, new: View) -> History:
     return old.authority.get_history([str(new.replica.posts[new.feed].base)])
 

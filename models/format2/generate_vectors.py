@@ -1,7 +1,7 @@
 """Prints test vectors of format 2, one JSON object a line: generate_vectors.py FIRST_SEED [COUNT].
 
 Posts are in topological order, and an absent field has its default. An ID that names no post is missing.
-A span is [head, first_sequence]. An order can exceed 2**53. Ties in the display order compare the symbolic IDs.
+A span is [head, first_sequence]. An order has 128 bits. Ties in the display order compare the symbolic IDs.
 """
 
 import argparse

@@ -5,6 +5,7 @@ from dataclasses import replace
 from typing import Any
 
 from citation import SeenList, View
+from epochs import list_held_revocations
 from posts import CONTENT_KINDS, IDENTITY_KINDS, ROOT_KINDS, History, Post
 from replica import Replica
 from timeline import CHANGE_TYPES, MAX_ORDER, compute_next_order, list_changes
@@ -57,11 +58,12 @@ class Builder:
             grants = self.authority.list_grants(identity, key, view.held)
             post = replace(post, key_proof=grants[0].post.id if grants else identity)
         if kind == "feed_root":
-            post = replace(post, tangle=post.id, links=view.list_tangle_heads(identity))
+            post = replace(post, tangle=post.id, links=view.select_log_heads(identity, key))
         elif kind not in IDENTITY_KINDS:
             post = self.complete_feed_post(post, view, fields)
         elif kind not in ROOT_KINDS and "parents" not in fields:
-            post = replace(post, parents=view.list_tangle_heads(identity))
+            parents = view.select_log_heads(identity, key, post.subjects if kind == "revoke_key" else ())
+            post = replace(post, parents=view.list_tangle_heads(identity) if kind == "identity_merge" else parents)
         self.replica.add_post(post)
         if self.replica.is_valid(post) and kind == "add_key":
             self.keys += post.subjects
@@ -74,9 +76,10 @@ class Builder:
             proof = view.select_role_proof(post.identity) or (grants[-1] if grants else None)
             post = replace(post, role_proof=proof.post.id if proof else view.feed)
         linked = dict.fromkeys([post.identity, *(post.subjects if post.kind == "grant" else ())])
-        post = replace(post, links=tuple(head for name in linked for head in view.list_tangle_heads(name)))
+        post = replace(post, links=tuple(head for name in linked for head in view.select_log_heads(name, post.key)))
         if post.version == 1:
-            return replace(replace(post, parents=view.list_tangle_heads(view.feed)), **fields)
+            links = tuple(head for name in linked for head in view.list_tangle_heads(name))
+            return replace(replace(post, parents=view.list_tangle_heads(view.feed), links=links), **fields)
         if post.kind in ("revoke", "key_notice") and "kept" not in fields:
             seen = view.create_seen_list((*post.subjects, post.identity)[0], post.kind == "key_notice")
             post = replace(post, **self.split_seen_list(post, seen)._asdict())
@@ -109,7 +112,14 @@ class Builder:
         return seen
 
     def add_grant(self, key: str, subject: str, role: str, view: View | None = None, **fields: Any) -> Post:
-        return self.add_post("grant", key, view, subjects=(subject,), level=role, **fields)
+        """Returns the sparse grant. Below admin, a dense one follows if the sparse past lacks a held revocation."""
+        view = view or self.get_view()
+        grant = self.add_post("grant", key, view, subjects=(subject,), level=role, **fields)
+        if grant.version == 2 and role != "admin" and self.replica.is_valid(grant):
+            past = self.authority.get_past(grant)
+            if any(post.id not in past for post in list_held_revocations(view)):
+                self.add_dense_post("grant", key, view, subjects=(subject,), level=role)
+        return grant
 
     def add_removal(self, key: str, subject: str, view: View | None = None, **fields: Any) -> Post:
         return self.add_post("revoke", key, view, subjects=(subject,), **fields)
@@ -126,11 +136,13 @@ class Builder:
     def restore_member(self, key: str, subject: str, role: str) -> None:
         """The dense grant is out of every removed member's reach. The sparse one keeps the subject's posts cheap."""
         self.add_dense_post("grant", key, subjects=(subject,), level=role)
-        self.add_grant(key, subject, role)
+        self.add_post("grant", key, subjects=(subject,), level=role)
 
     def recover_identity(self, name: str) -> None:
-        keys = tuple(post.subjects[0] for post in self.get_view().list_posts(name) if post.kind == "add_key")
-        self.add_post("revoke_key", f"{name}.recovery", subjects=keys)
+        """Revokes the keys that the recovery key added, and cites no other. All others lapse by R3."""
+        view, key = self.get_view(), f"{name}.recovery"
+        keys = tuple(grant.subject for grant in view.list_key_grants(name) if grant.post.key == key)
+        self.add_post("revoke_key", key, subjects=keys, parents=view.select_log_heads(name, key))
         self.add_post("add_key", f"{name}.recovery", subjects=(f"{name}.new",), level="manage", version=2)
 
     def sample_view(self, key: str) -> View:

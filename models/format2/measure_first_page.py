@@ -96,14 +96,16 @@ class Feed:
         builder, name, admin_key = self.builder, event.subject, self.keys[event.admin]
         if name not in self.signed_names:
             if event.kind == "join":
-                self.add_unrelated_post("grant", event.admin, (name,))
+                for _ in ("sparse", "dense"):
+                    self.add_unrelated_post("grant", event.admin, (name,))
         elif event.kind == "join":
             builder.add_identity(name)
             key = self.keys[name] = f"{name}.phone"
             for device in ("tablet", "desktop"):
                 builder.add_post("add_key", key, subjects=(f"{name}.{device}",), level="standard")
             builder.add_post("identity_merge", key)
-            builder.add_grant(admin_key, name, "writer")
+            self.add_unrelated_post("grant", event.admin, (f"{name}/dense",))
+            builder.add_post("grant", admin_key, subjects=(name,), level="writer")
         elif event.kind == "promote":
             builder.add_grant(admin_key, name, "admin")
         elif event.kind == "dismiss":
@@ -136,7 +138,7 @@ class Feed:
 
         sizes = []
         for post in (post for post in self.builder.replica.posts.values() if post.id in post_ids):
-            size = 14 + SIGNATURE_BYTES * (2 if post.kind == "add_key" else 1) + 4 * (post.version == 2)
+            size = 14 + SIGNATURE_BYTES * (2 if post.kind == "add_key" else 1) + 5 * (post.version == 2)
             size += count_values(post.identity, post.key, post.key_proof, post.role_proof, *post.parents, *post.links)
             size += HASH_BYTES * (len(post.subjects) + len(post.kept) + (post.kind == "revoke")) + 36 * len(post.spans)
             if post.kind in CONTENT_KINDS:  # previous, skip, the epoch and the text
@@ -162,7 +164,7 @@ class Feed:
         event_counts = self.missed_event_counts if is_returning else self.event_counts
         joins, keys, removals = (event_counts[kind] for kind in ("join", "key", "leave"))
         counts = {"identity_root": joins, "add_key": 4 * joins + keys, "identity_merge": joins + keys}
-        counts |= {"revoke_key": keys, "key_notice": keys, "grant": joins + removals}  # A revoke costs about a grant.
+        counts |= {"revoke_key": keys, "key_notice": keys, "grant": 2 * joins + removals}  # A revoke is as large.
         return int(
             sum(count * mean(size for post, size in sizes if post.kind == kind) for kind, count in counts.items())
         )

@@ -51,16 +51,19 @@ class Post:
     order: int = 0
     predecessor: str | None = None  # feed_root: the converted feed
     operation: str | None = None  # revoke: shared by the copies of one removal
+    seniors: tuple[str, ...] = ()  # grant of admin by the owner: identities that also have seniority over it
     kept: tuple[str, ...] = ()  # control posts that count as seen, although they are not ancestors
     spans: tuple[Span, ...] = ()  # content and merge posts that count as seen
     adopted: str | None = None  # a parent whose kept and spans count too
     sequence: int = 0  # content and merge: the index in the chain of the signing key, from 1
     previous: str | None = None  # the chain's post at sequence - 1
     skip: str | None = None  # the chain's post at sequence & (sequence - 1)
+    epoch: str | None = None  # the announcement of the epoch that encrypts the body, or that a share seals
     # Bodies, which no verdict reads
     change: str | None = None
     successor: str | None = None  # merge of format 1: the root of the converted feed
     base: str | None = None  # feed_root: the post of the predecessor whose history gave the first roles
+    is_private: bool = False  # announcement: sealed only to its signing key and the recovery key
     is_mirror: bool = False  # grant or revoke of format 1: it repeats a role of the successor
 
 
@@ -97,6 +100,7 @@ def has_valid_fields(post: Post) -> bool:
         post.version == 2 and len(post.subjects) > 1,
         post.version == 2 and is_identity_post and (post.kind != "add_key" or post.key_proof != post.tangle),
         post.version == 2 and post.target not in (None, *post.parents),
+        bool(post.seniors) and (post.version, post.level, post.role_proof) != (2, "admin", post.tangle),
         post.adopted not in (None, *post.parents),
     ]
     return not any(violations)

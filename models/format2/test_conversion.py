@@ -1,13 +1,14 @@
 """Conversion of a feed of format 1, and the removals that follow it in either tangle."""
 
 import itertools
-from unittest import TestCase, expectedFailure
+from unittest import TestCase
 
 from citation import View
 from conversion import (
     create_copy_seen_list,
     find_conversion,
     list_converted_roles,
+    list_converted_seniors,
     list_mirror_posts,
     list_pending_removals,
 )
@@ -27,7 +28,8 @@ def convert_feed(builder: Builder, key: str, old: View, root_id: str = SUCCESSOR
     base = builder.add_post("merge", key, old)
     builder.add_post("feed_root", key, old, id=root_id, version=2, predecessor=FEED, base=base.id)
     for member, role in list_converted_roles(old).items():
-        builder.add_grant(key, member, str(role), View(builder.replica, root_id, builder.replica.valid_ids))
+        new = View(builder.replica, root_id, builder.replica.valid_ids)
+        builder.add_grant(key, member, str(role), new, seniors=list_converted_seniors(old, member))
     return builder.add_post("merge", key, old, successor=root_id)
 
 
@@ -180,7 +182,11 @@ class ConversionTest(TestCase):
         synchronize_roles(builder, OWNER_KEY, old, new)
         self.assertFalse(builder.replica.is_valid(builder.add_post("content", "dai.phone", new)))
 
-    @expectedFailure
     def test_conversion_keeps_seniority(self) -> None:
         builder, _, new = create_feed_with_appointee()
         self.assertTrue(builder.replica.is_valid(builder.add_removal("bo.phone", "chen", new)))
+
+    def test_conversion_adds_no_seniority(self) -> None:
+        builder, _, new = create_feed_with_appointee()
+        self.assertFalse(builder.replica.is_valid(builder.add_removal("chen.phone", "bo", new)))
+        self.assertFalse(builder.replica.is_valid(builder.add_grant("bo.phone", "chen", "admin", new, seniors=("bo",))))

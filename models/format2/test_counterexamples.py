@@ -1,14 +1,17 @@
 """Attacks on the size of a page and on keys, and the counterexample to a handover of ownership."""
 
-from unittest import TestCase, expectedFailure
+from unittest import TestCase
+from unittest.mock import patch
 
 from authority import Authority, Grant
+from citation import CITATION_BUDGET, compute_size
 from histories import FEED, OWNER_KEY, Builder
 from posts import Post, Verdict
 from timeline import MAX_ORDER
 from windows import collect_bundle, list_page
 
 FLOOD_COUNT = 60
+scale_budget = patch("citation.CITATION_BUDGET", FLOOD_COUNT // 2)  # for floods that are below the real budget
 
 
 def count_page_entries(builder: Builder, post: Post) -> int:
@@ -94,7 +97,6 @@ class FloodTest(TestCase):
             notice = builder.add_post("key_notice", OWNER_KEY)
             self.assertLess(len(builder.authority.get_past(notice)), 20)
 
-    @expectedFailure
     def test_writer_cannot_inflate_newest_page(self) -> None:
         """bo signs a whole page of posts on a flood, so the page has no small bundle to send first."""
         builder = Builder({"bo": "writer", "chen": "writer"})
@@ -104,14 +106,14 @@ class FloodTest(TestCase):
             builder.add_post("content", "bo.phone", parents=parents)
         self.assertLess(count_page_entries(builder, list_page(builder.replica, FEED, MAX_ORDER, 20)[0]), FLOOD_COUNT)
 
-    @expectedFailure
+    @scale_budget
     def test_live_admin_cannot_enlarge_pages_of_others(self) -> None:
         """One dense notice suffices, without a flood."""
         builder = Builder({"bo": "admin"} | {f"member{index}": "writer" for index in range(20)})
         builder.add_dense_post("key_notice", "bo.phone")
         self.assertLess(count_page_entries(builder, builder.add_post("content", "member0.phone")), 20)
 
-    @expectedFailure
+    @scale_budget
     def test_flood_of_admin_does_not_survive_in_notice_of_other_admin(self) -> None:
         builder = Builder({"bo": "admin", "chen": "writer", "dai": "writer"})
         add_notice_chain(builder, "bo.phone")
@@ -121,7 +123,7 @@ class FloodTest(TestCase):
         builder.add_grant(OWNER_KEY, "chen", "admin")
         self.assertLess(count_page_entries(builder, builder.add_post("content", "dai.phone")), FLOOD_COUNT)
 
-    @expectedFailure
+    @scale_budget
     def test_removed_admin_cannot_attach_flood_to_removal_of_its_appointee(self) -> None:
         builder = Builder({"bo": "admin", "chen": "writer", "dai": "writer"})
         promotion = builder.add_grant("bo.phone", "chen", "admin")
@@ -132,7 +134,6 @@ class FloodTest(TestCase):
         builder.add_removal("bo.phone", "chen", offline, parents=(parent.id,))
         self.assertLess(count_page_entries(builder, builder.add_post("content", "dai.phone")), FLOOD_COUNT)
 
-    @expectedFailure
     def test_revoked_key_of_owner_cannot_enlarge_later_pages(self) -> None:
         """The standard key floods the identity log after its revocation, the recovery and the notice."""
         builder = Builder({"chen": "writer"})
@@ -143,6 +144,63 @@ class FloodTest(TestCase):
             parents = (builder.add_post("identity_merge", "owner.laptop", parents=parents).id,)
         builder.add_post("revoke_key", "owner.laptop", subjects=("owner.laptop",), parents=parents)
         self.assertLess(count_page_entries(builder, builder.add_post("content", "chen.phone")), FLOOD_COUNT)
+
+    def test_admin_and_its_appointees_share_real_budget(self) -> None:
+        names = [f"member{index}" for index in range(4)]
+        builder = Builder({"bo": "admin", "chen": "writer"} | dict.fromkeys(names, "reader"))
+
+        def measure_past() -> int:
+            past = builder.authority.get_past(builder.add_post("content", "chen.phone"))
+            return sum(compute_size(builder.replica.posts[post_id]) for post_id in past)
+
+        initial_size = measure_past()
+        for name in names:
+            builder.add_grant("bo.phone", name, "admin")
+            for _ in range(4):
+                builder.add_post("key_notice", f"{name}.phone", kept=tuple(map(str, range(800))))
+        self.assertLessEqual(measure_past(), initial_size + CITATION_BUDGET)
+        removal = builder.add_removal("bo.phone", names[0])
+        self.assertIn(removal.id, builder.authority.get_past(builder.add_post("content", "chen.phone")))
+
+    def test_identity_flood_does_not_enter_later_identity_posts(self) -> None:
+        """The owner holds the flood when it revokes the key, and then adds a key that grants a member."""
+        builder = Builder({"chen": "reader"})
+        for index in range(FLOOD_COUNT // 3):
+            keys = (f"owner.app{index}",)
+            builder.add_post("identity_merge", "owner.laptop")
+            builder.add_post("add_key", "owner.laptop", subjects=keys, level="app")
+            heads = builder.get_view().list_tangle_heads("owner")
+            builder.add_post("revoke_key", "owner.laptop", subjects=keys, parents=heads)
+        builder.add_post("revoke_key", "owner.laptop", subjects=("owner.laptop",), parents=heads)
+        revocation = builder.add_post("revoke_key", OWNER_KEY, subjects=("owner.laptop",))
+        builder.add_post("identity_merge", OWNER_KEY)
+        builder.add_post("key_notice", OWNER_KEY)
+        builder.add_post("add_key", OWNER_KEY, subjects=("owner.new",), level="standard")
+        builder.add_grant("owner.new", "chen", "writer")
+        post = builder.add_post("content", "chen.phone")
+        self.assertIn(revocation.id, builder.authority.get_past(post))
+        self.assertLess(count_page_entries(builder, post), 20)
+
+    def test_recovery_ends_flood_of_manage_key(self) -> None:
+        """The thief adds a chain of live keys, and links it in a notice that the owner could adopt."""
+        builder = Builder({"chen": "writer"})
+        for index in range(FLOOD_COUNT):
+            builder.add_post("add_key", OWNER_KEY, subjects=(f"owner.key{index}",), level="manage")
+        flood = builder.add_post("key_notice", OWNER_KEY, kept=(builder.authority.grants[FEED, "chen"][0].post.id,))
+        builder.recover_identity("owner")
+        builder.add_post(
+            "key_notice", "owner.new", **builder.get_view().create_seen_list("owner", True, {flood.id})._asdict()
+        )
+        self.assertLess(count_page_entries(builder, builder.add_post("content", "chen.phone")), 20)
+        self.assertFalse(builder.replica.is_valid(builder.add_post("content", "owner.key9")))
+
+    def test_revocation_does_not_adopt_identity_flood(self) -> None:
+        builder = Builder({"chen": "reader"})
+        grant = builder.add_grant("owner.laptop", "chen", "writer")
+        flood = [builder.add_post("identity_merge", "owner.laptop") for _ in range(FLOOD_COUNT)]
+        builder.add_post("key_notice", "owner.laptop", kept=(grant.id,), links=(flood[-1].id,))
+        builder.add_post("revoke_key", OWNER_KEY, subjects=("owner.laptop",))
+        self.assertLess(len(builder.authority.get_past(builder.add_post("key_notice", OWNER_KEY))), 20)
 
     def test_false_link_holds_only_its_own_post(self) -> None:
         builder = Builder({"bo": "admin", "chen": "admin", "dai": "reader"})

@@ -87,7 +87,7 @@ PLANTED_BUGS: list[tuple[Callable[..., Any], str, str, str]] = [
     (View.select_parents, "self.list_admin_revocations()", "[]", LATER_POSTS),
     (View.select_parents, 'post.kind == "grant"', "False", TWINS),
     (View.select_parents, 'post.kind != "key_notice"', "True", FLOODS + "flood_of_admin_ends_with_its_removal"),
-    (View.list_admin_key_revocations, "name, name, missing", "name, name, set()", LATER_POSTS),
+    (View.list_admin_key_revocations, "list(cited), keys", "list(cited), ()", LATER_POSTS),
     (
         View.list_admin_revocations,
         "not self.is_dropped(post)",
@@ -133,7 +133,7 @@ PLANTED_BUGS: list[tuple[Callable[..., Any], str, str, str]] = [
         timeline.compute_horizon,
         "max(clock_ms, relay_time_ms)",
         "clock_ms",
-        ORDER + "honest_post_sorts_after_all_seen_posts_up_to_horizon",
+        ORDER + "device_with_reset_clock_follows_post_at_horizon_of_relays",
     ),
     (windows.collect_bundle, "(target, *list_changes(replica, target))", "[target]", BUNDLES),
     (windows.collect_bundle, "find_chain_path(replica, span, post)", "()", BUNDLES),
@@ -241,6 +241,23 @@ PLANTED_BUGS: list[tuple[Callable[..., Any], str, str, str]] = [
         "if False",
         CONVERSION + "mirror_does_not_cancel_unconfirmed_promotion",
     ),
+    (timeline.compute_next_order, "(era + 1)", "era", ORDER + "honest_orders_increase_with_arbitrary_clocks"),
+    (windows.list_page, "2 * author_post_count", "0", FLOODS + "writer_cannot_inflate_newest_page"),
+    (View.select_within_budget, "[:1]", "[-1:]", FLOODS + "admin_and_its_appointees_share_real_budget"),
+    (
+        View.select_log_heads,
+        "cited if revoked_keys",
+        "cited if False",
+        FLOODS + "identity_flood_does_not_enter_later_identity_posts",
+    ),
+    (
+        epochs.is_epoch_verified,
+        "is_shared or",
+        "True or",
+        EPOCHS + "new_device_writes_with_its_bundle_and_shares_later",
+    ),
+    (epochs.may_seal_to_members, "all(", "True or all(", EPOCHS + "reply_excludes_every_key_that_shown_post_excludes"),
+    (conversion.list_converted_seniors, "if all(", "if True or all(", CONVERSION + "conversion_adds_no_seniority"),
 ]
 
 

@@ -1,14 +1,15 @@
 """Histories in which format 2 gave a removed member or a stolen key more than format 1 does.
 
-Each scenario returns whether the honest outcome holds. An expected failure is one that the rules do not repair.
+Each scenario returns whether the honest outcome holds.
 """
 
 from collections.abc import Callable
-from unittest import TestCase, expectedFailure
+from unittest import TestCase
 
 from epochs import is_epoch_usable, list_recipient_keys
 from histories import FEED, OWNER_KEY, Builder
 from posts import Post
+from timeline import MAX_ORDER
 
 
 def has_role(builder: Builder, name: str) -> bool:
@@ -35,7 +36,7 @@ def run_role_proof_after_recovery(version: int) -> bool:
     """The owner's stolen key revokes the old grant of chen, whom the owner has granted again."""
     builder = Builder({"chen": "admin"}, version=version)
     offline = builder.create_snapshot()
-    builder.add_grant(OWNER_KEY, "chen", "admin", order=2**64 - 1)
+    builder.add_grant(OWNER_KEY, "chen", "admin", order=MAX_ORDER)
     builder.recover_identity("owner")
     builder.add_post("key_notice", "owner.new")
     builder.restore_member("owner.new", "chen", "admin")
@@ -78,7 +79,7 @@ def run_second_resignation(version: int) -> bool:
     def resign_with_larger_past() -> Post:
         for _ in range(20):
             builder.add_post("identity_merge", "bo.phone")
-        return builder.add_removal("bo.phone", "bo")
+        return builder.add_removal("bo.phone", "bo", links=builder.get_view().list_tangle_heads("bo"))
 
     return resists_withheld_admin(builder, "bo.phone", resign_with_larger_past)
 
@@ -110,8 +111,7 @@ def run_withheld_removal(version: int) -> bool:
     kind = "merge" if version == 1 else "control_merge"
     old_epoch = builder.add_dense_post(kind, OWNER_KEY)
     removal = builder.add_removal(OWNER_KEY, "bo")
-    builder.add_dense_post(kind, OWNER_KEY)
-    post = builder.add_post("content", OWNER_KEY)
+    post = builder.add_post("content", OWNER_KEY, epoch=builder.add_dense_post(kind, OWNER_KEY).id)
     device = builder.replica.copy_subset(builder.replica.valid_ids - {removal.id})
     assert "bo.phone" in list_recipient_keys(builder.replica, old_epoch)
     return not (device.is_valid(post) and is_epoch_usable(builder.get_view(device.valid_ids), old_epoch))
@@ -136,13 +136,11 @@ class RevokedAccessTest(TestCase):
     def test_resignation_is_no_copy_of_removal(self) -> None:
         self.assert_holds_in_both_formats(run_copy_by_subject)
 
-    def test_format_1_resists_open_counterexamples(self) -> None:
+    def test_format_1_resists_unseen_promotion_and_withheld_removal(self) -> None:
         self.assertEqual([run_unseen_promotion(1), run_withheld_removal(1)], [True, True])
 
-    @expectedFailure
     def test_removed_writer_cannot_cancel_later_grant(self) -> None:
         self.assertTrue(run_unseen_promotion(2))
 
-    @expectedFailure
     def test_removed_member_cannot_read_reply_to_later_post(self) -> None:
         self.assertTrue(run_withheld_removal(2))

@@ -2,16 +2,25 @@
 
 import random
 from dataclasses import replace
-from unittest import TestCase, expectedFailure
+from unittest import TestCase
 
 from citation import View
-from epochs import is_epoch_usable, list_recipient_keys
+from epochs import is_epoch_usable, list_recipient_keys, may_seal_to_members
 from histories import FEED, OWNER_KEY, Builder, generate_history
 from posts import Post
 from replica import Replica
 from spans import extend_runs, find_chain_path, is_in_spans
 from test_verdicts import SEEDS
-from timeline import MAX_LEAD_MS, MAX_ORDER, compute_horizon, compute_next_order, get_outcome, is_labelled, list_content
+from timeline import (
+    ERA_SIZE,
+    MAX_LEAD_MS,
+    MAX_ORDER,
+    compute_horizon,
+    compute_next_order,
+    get_outcome,
+    is_labelled,
+    list_content,
+)
 from windows import collect_bundle, evict_posts, list_arrivals, list_page, reconcile_windows
 
 
@@ -35,14 +44,12 @@ class OrderTest(TestCase):
         self.assertEqual(list_page(builder.replica, FEED, compute_horizon(post.timestamp, 0), 1), [post])
         self.assertEqual(list_content(builder.replica, FEED), [post, *future])
 
-    @expectedFailure
     def test_honest_post_sorts_after_seen_post_with_wrong_clock(self) -> None:
         """The clock of the first author is two days ahead, or that of the second is reset after three weeks offline."""
         now_ms = 10**12
         cases = [(now_ms + 2 * MAX_LEAD_MS, now_ms, now_ms), (now_ms, 0, now_ms - 21 * MAX_LEAD_MS)]
-        self.assertTrue(any(compute_next_order([seen], clock, relay) > seen for seen, clock, relay in cases))
+        self.assertTrue(all(compute_next_order([seen], clock, relay) > seen for seen, clock, relay in cases))
 
-    @expectedFailure
     def test_removed_member_cannot_schedule_newest_page(self) -> None:
         """The posts of bo have no label, and enter the newest page a day after its removal."""
         builder = Builder({"bo": "writer"})
@@ -52,6 +59,30 @@ class OrderTest(TestCase):
         builder.add_removal(OWNER_KEY, "bo")
         post = builder.add_post("content", OWNER_KEY)
         self.assertIn(post, list_page(builder.replica, FEED, compute_horizon(now_ms + MAX_LEAD_MS, 0), 20))
+
+    def test_honest_orders_increase_with_arbitrary_clocks(self) -> None:
+        rng, orders = random.Random(0), [0]
+        for _ in range(500):
+            clock_ms, relay_time_ms = (rng.choice([0, 10**12, rng.randrange(ERA_SIZE), ERA_SIZE - 1]) for _ in range(2))
+            orders.append(compute_next_order(orders, clock_ms, relay_time_ms))
+        self.assertEqual(orders, sorted(set(orders)))
+
+    def test_concurrent_posts_sort_by_time_after_wrong_clock(self) -> None:
+        orders = [compute_next_order([10**15], 10**12 + offset, 0) for offset in range(3)]
+        self.assertEqual([divmod(order, ERA_SIZE) for order in orders], [(1, 10**12 + offset) for offset in range(3)])
+
+    def test_device_with_reset_clock_follows_post_at_horizon_of_relays(self) -> None:
+        horizon = compute_horizon(10**12, 0)
+        order = compute_next_order([horizon], 0, 10**12)
+        self.assertTrue(horizon < order <= compute_horizon(10**12 + 1, 0))
+
+    def test_posts_scheduled_beyond_horizon_fill_at_most_half_of_page(self) -> None:
+        builder = Builder({"bo": "writer"})
+        posts = [builder.add_post("content", OWNER_KEY) for _ in range(10)]
+        horizon = compute_horizon(posts[0].timestamp + MAX_LEAD_MS, 0)
+        for _ in range(20):
+            builder.add_post("content", "bo.phone", order=horizon)
+        self.assertLessEqual(set(posts), set(list_page(builder.replica, FEED, horizon, 20)))
 
 
 class LabelTest(TestCase):
@@ -201,3 +232,44 @@ class EpochTest(TestCase):
         self.assertFalse(is_epoch_usable(builder.get_view(), old))
         keys = list_recipient_keys(builder.replica, builder.add_dense_post("control_merge", "chen.phone"))
         self.assertEqual(keys & {"bo.phone", "bo.laptop"}, {"bo.phone"})
+
+    def test_reply_excludes_every_key_that_shown_post_excludes(self) -> None:
+        """The device lacks a random revocation, and every post that has it as an ancestor."""
+        for seed in SEEDS:
+            names = [f"member{index}" for index in range(4)]
+            builder = Builder(dict.fromkeys([*names, "chen"], "writer"), seed)
+            epochs, revocations = [builder.add_dense_post("control_merge", OWNER_KEY)], []
+            for name in names:
+                if builder.random.random() < 0.5:
+                    revocations.append(builder.add_removal(OWNER_KEY, name))
+                else:
+                    revocations.append(builder.add_post("revoke_key", f"{name}.phone", subjects=(f"{name}.laptop",)))
+                epochs.append(builder.add_dense_post("control_merge", OWNER_KEY))
+            post = builder.add_post("content", OWNER_KEY, epoch=epochs[-1].id)
+            device = builder.replica.copy_subset(builder.replica.valid_ids - {builder.random.choice(revocations).id})
+            view = builder.get_view(device.valid_ids)
+            self.assertTrue(device.is_valid(post))
+            self.assertFalse(may_seal_to_members(view) or any(is_epoch_usable(view, epoch) for epoch in epochs), seed)
+            self.assertEqual([epoch for epoch in epochs if is_epoch_usable(builder.get_view(), epoch)], epochs[-1:])
+
+    def test_new_device_writes_with_its_bundle_and_shares_later(self) -> None:
+        builder = Builder({"bo": "writer", "chen": "writer", "dai": "writer"})
+        old_epoch, proof = builder.add_dense_post("control_merge", OWNER_KEY), builder.authority.grants[FEED, "chen"][0]
+        removal = builder.add_removal(OWNER_KEY, "bo")
+        view = View(builder.replica, FEED, builder.authority.get_history([proof.post.id]), has_control_posts=False)
+        self.assertFalse(may_seal_to_members(view))
+        epoch = builder.add_post("control_merge", "chen.phone", view, is_private=True)
+        self.assertTrue(builder.replica.is_valid(builder.add_post("content", "chen.phone", view, epoch=epoch.id)))
+        self.assertEqual(list_recipient_keys(builder.replica, epoch), {"chen.phone", "chen.recovery"})
+        self.assertTrue(may_seal_to_members(replace(builder.get_view(), unopened_epoch_ids={epoch.id})))
+        share = builder.add_dense_post("control_merge", "chen.phone", epoch=epoch.id)
+        self.assertEqual(list_recipient_keys(builder.replica, share) & {"bo.phone", "dai.phone"}, {"dai.phone"})
+        reader = builder.replica.copy_subset(builder.replica.valid_ids - {removal.id})
+        self.assertFalse(is_epoch_usable(builder.get_view(reader.valid_ids), old_epoch))
+        self.assertTrue(may_seal_to_members(builder.get_view()))
+
+    def test_unopened_false_epoch_does_not_block_writer(self) -> None:
+        builder = Builder({"bo": "writer"})
+        epoch = builder.add_dense_post("control_merge", OWNER_KEY)
+        builder.add_post("content", "bo.phone", epoch="missing")
+        self.assertTrue(is_epoch_usable(replace(builder.get_view(), unopened_epoch_ids={"missing"}), epoch))

@@ -182,7 +182,7 @@ class RecoveryTest(TestCase):
 
     def test_removal_does_not_adopt_descendant_of_dropped_grant(self) -> None:
         builder = Builder({"bo": "admin", "chen": "reader", "dai": "reader"})
-        kept = tuple(builder.add_grant("bo.phone", "chen", "writer").id for _ in range(3))
+        kept = tuple(builder.add_grant("bo.phone", "chen", "writer").id for _ in range(8))
         dropped = builder.add_grant("bo.phone", "dai", "writer")
         builder.add_post("key_notice", "bo.phone", parents=(dropped.id,), kept=kept)
         seen = builder.get_view().create_seen_list("bo", False, {dropped.id})

@@ -6,19 +6,26 @@ from posts import ADMIN, APP, READER, WRITER, Post
 from replica import Replica
 from spans import is_in_spans
 
-MAX_ORDER = 2**64 - 1
+ERA_SIZE = 2**64  # An order is era * ERA_SIZE + time_ms.
+MAX_ORDER = ERA_SIZE**2 - 1
+BASE_ERA_LIMIT = 2**32
 MAX_LEAD_MS = 24 * 3600 * 1000
 CHANGE_TYPES = {"text": ["edit"], "deletion": ["restore", "delete"], "visibility": ["show", "hide", "remove"]}
 
 
 def compute_horizon(clock_ms: int, relay_time_ms: int) -> int:
     """Returns the greatest order that a device follows. relay_time_ms is the last time that its relays agreed on."""
-    return min(max(clock_ms, relay_time_ms) + MAX_LEAD_MS, MAX_ORDER - 1)
+    era = min(BASE_ERA_LIMIT + max(clock_ms, relay_time_ms), ERA_SIZE - 2)
+    return (era + 1) * ERA_SIZE - 1
 
 
 def compute_next_order(seen_orders: Iterable[int], clock_ms: int, relay_time_ms: int) -> int:
-    horizon = compute_horizon(clock_ms, relay_time_ms)
-    return max([clock_ms, *(order + 1 for order in seen_orders if order <= horizon)])
+    """Starts a new era if the greatest seen time is over MAX_LEAD_MS ahead, so that later posts sort by time again."""
+    horizon, clock_ms = compute_horizon(clock_ms, relay_time_ms), min(clock_ms, ERA_SIZE - 1)
+    era, time_ms = divmod(max((order + 1 for order in seen_orders if order <= horizon), default=0), ERA_SIZE)
+    if time_ms > clock_ms + MAX_LEAD_MS:
+        return (era + 1) * ERA_SIZE + clock_ms
+    return era * ERA_SIZE + max(time_ms, clock_ms)
 
 
 def list_in_display_order(replica: Replica, feed: str) -> list[Post]:

@@ -48,8 +48,12 @@ def collect_bundle(replica: Replica, targets: Iterable[Post]) -> Bundle:
 
 
 def list_page(replica: Replica, feed: str, end: int, post_count: int) -> list[Post]:
-    """Returns the last post_count posts up to the order end, in sending order. The newest page ends at the horizon."""
-    page = [post for post in list_content(replica, feed) if post.order <= end][-post_count:]
+    """Returns the last post_count posts up to the order end, at most half of them by one author, in sending order."""
+    page: list[Post] = []
+    for post in reversed(list_content(replica, feed)):
+        author_post_count = sum(other.identity == post.identity for other in page)
+        if post.order <= end and len(page) < post_count and 2 * author_post_count < post_count:
+            page.append(post)
     return sorted(page, key=lambda post: len(collect_bundle(replica, [post]).post_ids))
 
 
