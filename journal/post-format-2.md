@@ -236,6 +236,10 @@ The cost of an era is that a post written offline in an earlier one sorts before
   An admin can still delay single posts, by a large grant or change, but it could also remove their authors or hide them.
 - **The price is forced.** A removed admin's change of a later post is rejected only if a revocation is in that post's past. One admin can appoint and remove any number of others, one `revoke` each. So either a past is unbounded, or some
   of them can change later posts. The bound is a fixed requirement, and the other is not: such a change is labelled, and an admin overrides it. They can also cancel later grants of `admin` to their own appointees. The owner's removal is cited first, and ends both.
+  If a hostile appointer made its appointee's grant too large to cite, the owner removes the appointer and drops that grant.
+
+The budgets cut none of the 184 admin revocations of the ten-year feed. Nor do a quarter of an appointee's or half of the owner's, and a quarter of the owner's cuts 13.
+The first attempt took candidates by their count of ancestors, so a few long lists displaced the owner's removal of their author. They are now taken by size.
 
 ### The other two
 
@@ -264,6 +268,9 @@ The review's edits of existing tests were compared with their originals. All are
 | The withheld removal | The owner's post names its epoch, a field that the model lacked |
 | Three floods by admins | Their scenarios and limits are unchanged, but they run with a budget of 30, since 60 posts fit in the real one. A new test exceeds the real one |
 | The second resignation, the dropped grant and the thief's order | Their inputs were adapted, so that they still reach the rule that they test. Their planted bugs fail them |
+
+The random tests of verdicts, windows, epochs and the comparison with format 1 passed on 200 seeds. They have no floods, and the comparison signs no second grants.
+Not modelled: the automatic new grants and removals, the refusal of a large identity log, signing settings again, and the order of sending across feeds.
 
 ## Implementation plan
 

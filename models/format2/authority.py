@@ -17,6 +17,7 @@ from posts import (
     WRITER,
     History,
     Post,
+    compute_size,
 )
 
 
@@ -41,6 +42,7 @@ class Authority:
     def __init__(self) -> None:
         self.posts: dict[str, Post] = {}
         self.pasts: dict[str, frozenset[str]] = {}
+        self.history_sizes: dict[str, int] = {}
         self.grants: dict[tuple[str, str], list[Grant]] = {}
         self.revocations: dict[tuple[str, str], list[Post]] = {}  # by tangle, and the identity that they are about
         self.cancellations: dict[tuple[str, str, str], bool] = {}
@@ -62,6 +64,11 @@ class Authority:
         """Returns post_ids and their pasts."""
         heads = frozenset(post_ids)
         return heads.union(*(self.get_past(self.posts[head]) for head in heads))
+
+    def get_history_size(self, post: Post) -> int:
+        if post.id not in self.history_sizes:
+            self.history_sizes[post.id] = sum(compute_size(self.posts[other]) for other in self.get_history([post.id]))
+        return self.history_sizes[post.id]
 
     def list_grants(self, tangle: str, subject: str, history: History) -> list[Grant]:
         return [grant for grant in self.grants.get((tangle, subject), []) if grant.post.id in history]

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from authority import Grant
-from posts import ADMIN, APP, CONTENT_KINDS, History, Post, Span
+from posts import ADMIN, APP, CONTENT_KINDS, History, Post, Span, compute_size
 from replica import Replica
 from spans import Run, extend_runs
 
@@ -145,7 +145,7 @@ class View:
             chains[post.id] = self.list_appointers(proof) if proof else [post.identity]
         history, totals, selected = set(authority.get_history(cited)), Counter[tuple[str, ...]](), set()
         posts = [authority.posts[post_id] for post_id in chains]
-        for post in sorted(posts, key=lambda p: (len(chains[p.id]), p.kind != "revoke", len(authority.get_past(p)))):
+        for post in sorted(posts, key=lambda p: (len(chains[p.id]), p.kind != "revoke", authority.get_history_size(p))):
             added, account = (authority.get_past(post) | {post.id}) - history, tuple(chains[post.id][:1])
             size = sum(compute_size(authority.posts[post_id]) for post_id in added)
             if totals[account] + size <= CITATION_BUDGET * (1 if account else OWNER_BUDGET_FACTOR):
@@ -229,12 +229,6 @@ class View:
             tuple(span for span in spans if span not in inherited),
             adopted,
         )
-
-
-def compute_size(post: Post) -> int:
-    """Returns the size of a header in units of about 256 bytes."""
-    id_lists = (post.parents, post.links, post.subjects, post.scope, post.seniors, post.kept, post.spans)
-    return 1 + sum(map(len, id_lists)) // 8
 
 
 def needs_keeping(post: Post, admins: set[str]) -> bool:

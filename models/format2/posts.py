@@ -104,3 +104,9 @@ def has_valid_fields(post: Post) -> bool:
         post.adopted not in (None, *post.parents),
     ]
     return not any(violations)
+
+
+def compute_size(post: Post) -> int:
+    """Returns the size of a header in units of about 256 bytes."""
+    id_lists = (post.parents, post.links, post.subjects, post.scope, post.seniors, post.kept, post.spans)
+    return 1 + sum(map(len, id_lists)) // 8

@@ -4,9 +4,9 @@ from unittest import TestCase
 from unittest.mock import patch
 
 from authority import Authority, Grant
-from citation import CITATION_BUDGET, compute_size
+from citation import CITATION_BUDGET
 from histories import FEED, OWNER_KEY, Builder
-from posts import Post, Verdict
+from posts import Post, Span, Verdict, compute_size
 from timeline import MAX_ORDER
 from windows import collect_bundle, list_page
 
@@ -201,6 +201,23 @@ class FloodTest(TestCase):
         builder.add_post("key_notice", "owner.laptop", kept=(grant.id,), links=(flood[-1].id,))
         builder.add_post("revoke_key", OWNER_KEY, subjects=("owner.laptop",))
         self.assertLess(len(builder.authority.get_past(builder.add_post("key_notice", OWNER_KEY))), 20)
+
+    def test_large_grant_does_not_displace_removal_from_budget_of_owner(self) -> None:
+        """The removal of dai must cite a grant whose past has few posts, with lists that nearly fill the budget."""
+        builder = Builder({"bo": "admin", "chen": "writer"})
+        builder.add_identity("dai")
+        for index in range(10):
+            builder.add_post("add_key", OWNER_KEY, subjects=(f"owner.key{index}",), level="standard")
+        links, parents = (
+            builder.authority.grants[FEED, "bo"][0].post.links,
+            (builder.authority.grants[FEED, "bo"][0].post.id,),
+        )
+        with patch("citation.CITATION_BUDGET", 8):
+            flood = builder.add_post("control_merge", "bo.phone", parents=parents, kept=tuple(map(str, range(800))))
+            builder.add_grant("bo.phone", "dai", "admin", parents=(flood.id,), links=links)
+            builder.add_removal(OWNER_KEY, "dai", links=())
+            removal = builder.add_removal(OWNER_KEY, "bo", spans=tuple(Span(str(index), 1) for index in range(120)))
+            self.assertIn(removal.id, builder.authority.get_past(builder.add_post("content", "chen.phone")))
 
     def test_false_link_holds_only_its_own_post(self) -> None:
         builder = Builder({"bo": "admin", "chen": "admin", "dai": "reader"})
