@@ -140,7 +140,8 @@ impl DeviceNode {
             }
             Ok(None)
         })?;
-        for &(feed, _, index) in &targets {
+        // In log order, the requests of adjacent entries merge.
+        for (feed, index) in BTreeSet::from_iter(targets.iter().map(|&(feed, _, index)| (feed, index))) {
             self.get_store_mut().request_retained_copy(&feed, index)?;
         }
         Ok(targets.into_iter().map(|(feed, id, _)| (feed, id)).collect())

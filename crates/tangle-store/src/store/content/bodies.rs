@@ -107,15 +107,27 @@ impl Store {
     pub fn list_missing_bodies(
         &mut self,
         tangle: &TangleId,
-        mut end_index: u32,
+        end_index: u32,
         max_count: usize,
     ) -> Result<Vec<MissingBody>> {
+        self.list_missing_bodies_in(tangle, 0..end_index, max_count)
+    }
+
+    /// Like [`list_missing_bodies`](Self::list_missing_bodies), but reads no entry outside `range`.
+    pub fn list_missing_bodies_in(
+        &mut self,
+        tangle: &TangleId,
+        range: std::ops::Range<u32>,
+        max_count: usize,
+    ) -> Result<Vec<MissingBody>> {
+        let mut end_index = range.end;
         let (own_identity, mut missing) = (self.own_identity, Vec::new());
         self.apply_changes(tangle)?;
         while missing.is_empty() && self.load_newest_missing_body(tangle, u32::MAX)?.is_some() {
             let scan = move |reader: &TangleReader| reader.scan_missing_indexes(end_index).take(max_count).collect();
-            let indexes: Vec<u32> = self.read_content(tangle, scan)?;
+            let mut indexes: Vec<u32> = self.read_content(tangle, scan)?;
             self.remember_complete_ranges(tangle, end_index, &indexes, indexes.len() < max_count);
+            indexes.retain(|index| *index >= range.start);
             let Some(&oldest_index) = indexes.last() else { break };
             let mut complete_indexes = Vec::new();
             for state in self.read_states(tangle, indexes, usize::MAX)?.into_iter().rev() {

@@ -128,9 +128,7 @@ impl BodyFetch {
     ) -> Result<Option<NextRequest>> {
         let queue = &mut self.queues[urgency as usize];
         let Some(range) = queue.ranges.last_mut() else { return Ok(None) };
-        let Some(newest) =
-            store.list_missing_bodies(tangle, range.end, 1)?.pop().filter(|body| body.index >= range.start)
-        else {
+        let Some(newest) = store.list_missing_bodies_in(tangle, range.clone(), 1)?.pop() else {
             queue.ranges.pop();
             return Ok(None);
         };
@@ -158,11 +156,11 @@ impl BodyFetch {
         // Listing an entry reads it, so this assumes typical bodies rather than the shortest.
         let max_count = (max_bytes as usize / 192).min(range.len()).clamp(1, MAX_FETCH_IDS);
         let (mut indexes, mut prefixes, mut erasures, mut byte_count) = (Vec::new(), Vec::new(), Vec::new(), 0);
-        for body in store.list_missing_bodies(tangle, newest.index + 1, max_count)? {
+        for body in store.list_missing_bodies_in(tangle, range.start..newest.index + 1, max_count)? {
             let is_alike = body.parts.is_none()
                 && body.includes_retained == newest.includes_retained
                 && body.erasure.is_some() == newest.erasure.is_some();
-            if !is_alike || body.index < range.start || byte_count >= max_bytes {
+            if !is_alike || byte_count >= max_bytes {
                 break;
             }
             byte_count += u64::from(body.digest.length);
