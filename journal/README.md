@@ -51,7 +51,7 @@ code of its time; [docs/](../docs) describes the present. [bugs/](bugs) has one 
 
 ## Relays
 
-- [How a relay knows that a feed is current](relay-currentness.md)
+- [The fleet log](fleet-log.md), which replaced [the inference of currentness](relay-currentness.md)
 - [A second home for each read](quorum-reads.md)
 - [The gateway's share of a reconnect](relay-gateway.md)
 - [Links between relays](relay-links.md)

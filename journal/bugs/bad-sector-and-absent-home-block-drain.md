@@ -1,11 +1,7 @@
-# bad_sector_and_absent_home_block_drain (open)
+# bad_sector_and_absent_home_block_drain
 
-**Found by** a model that tested the fixes of refills and `remove-relay`.
+**Symptom and cause.** A home with an unreadable sector did not drain while a second home was down, because only it sent the feed to the substitute.
 
-**Symptom.** A home with an unreadable sector does not drain while a second home is down, although the third has the feed.
+**Fix.** A home that hears of a draining relay's handoff offers its own copy to the substitute.
 
-**Cause**, by reading. Only the draining relay sends the feed to the substitute.
-
-**Open.** No fix was attempted. By the code, the stall ends after 15 minutes of that absence; that was not measured.
-
-**Test.** `tests/cases/fleet/bad_sector_and_absent_home_block_drain.py`, an expected failure.
+**Test.** `tests/cases/fleet/bad_sector_and_absent_home_block_drain.py`.

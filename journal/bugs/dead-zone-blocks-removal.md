@@ -1,11 +1,7 @@
-# dead_zone_blocks_removal (open)
+# dead_zone_blocks_removal
 
-**Found by** a model that tested the fixes of `remove-relay`.
+**Symptom and cause.** Both relays of a zone died 6 s apart, and others were added. `remove-relay` waited, because added relays could not vouch for each other.
 
-**Symptom.** Both relays of a zone are dead, and another is added or restarted. `remove-relay` then waits, and the status warns, although nothing is at risk.
+**Fix.** The [fleet log](../fleet-log.md). The checkpoint after each exclusion shows that the others have copied the dead relay's partners.
 
-**Cause**, by reading. That relay has a gap for the two dead ones, and one relay's report suffices.
-
-**Open.** No fix was attempted. [The change that caused it](removal-drops-post-saved-with-substitute.md) stays, since it prevents a loss.
-
-**Test.** `tests/cases/fleet/dead_zone_blocks_removal.py`, an expected failure.
+**Test.** `tests/cases/fleet/dead_zone_blocks_removal.py`.

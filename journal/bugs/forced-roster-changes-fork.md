@@ -1,4 +1,6 @@
-# Forced roster changes fork the roster (partly open)
+# Forced roster changes fork the roster (a limit)
+
+**With the [fleet log](../fleet-log.md).** The argument stands: neither roster says which one the operator intends. [relays.md](../../docs/relays.md#currentness) states the limit. The rest of this file describes the inference before the log.
 
 - **Found by:** A model that tested roster changes.
 - **Symptom:** Two copies of the network directory each signed version 2 with `--without-majority`, while they reached disjoint relays. After the partition, the relays called feeds current with two placements.

@@ -1,4 +1,6 @@
-# A hung home and a new disk block currentness (open)
+# A hung home and a new disk block currentness (a limit)
+
+**With the [fleet log](../fleet-log.md).** The wait is now needed only if the disk is lost before the hung home is excluded, which takes 2 s. [relays.md](../../docs/relays.md#currentness) states the limit. The rest of this file describes the inference before the log.
 
 Found by a model that tested the core. If one home hangs and a second is wiped within 3 s, the third does not vouch for them, and
 their feeds are not current until the first returns or is removed.

@@ -1,4 +1,6 @@
-# A new machine trusts the roster of its configuration (partly open)
+# A new machine trusts the roster of its configuration (a limit)
+
+**With the [fleet log](../fleet-log.md).** A new machine now needs all relays of its configuration's roster to be new too, where half sufficed. For a first roster of one relay that is the same state as its first start. [relays.md](../../docs/relays.md#currentness) states the limit. The rest of this file describes the inference before the log.
 
 - **Found by:** A model that fixed `wiped_first_relay_claims_current`.
 - **Symptom:** The first relay of a network that began with one relay lost its disk and run file while the others were down. Devices were current without saved posts.

@@ -1,11 +1,7 @@
 # reissue_keeps_unstarted_relay
 
-**Found by** a model that tested the fixes of commands and roster forks.
+**Symptom and cause.** After `reissue-roster`, feeds with two homes that had never run stayed not current.
 
-**Symptom.** After a reissue, the feeds whose homes include two added relays that never ran stay not current.
+**Fix.** The [fleet log](../fleet-log.md). A relay that never ran was never included, so no interval has it.
 
-**Cause.** [The reissue now keeps the other side's added relay](reissue-of-equal-fork-drops-saved-posts.md), and nothing tells a relay that never ran from a stopped one with saved posts. The stall itself was not traced.
-
-**Open.** The earlier behaviour lost posts, so the fix stays.
-
-**Test.** `tests/cases/fleet/reissue_keeps_unstarted_relay.py`, an expected failure.
+**Test.** `tests/cases/fleet/reissue_keeps_unstarted_relay.py`.

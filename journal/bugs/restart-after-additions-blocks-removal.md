@@ -1,11 +1,7 @@
-# restart_after_additions_blocks_removal (open)
+# restart_after_additions_blocks_removal
 
-**Found by** a model that tested the fixes of `remove-relay`.
+**Symptom and cause.** One relay was dead, two were added, and all restarted. `remove-relay` waited, because only running witnesses remembered the additions.
 
-**Symptom.** One relay is dead, two are added together, and all restart. `remove-relay` of the dead one then waits needlessly.
+**Fix.** The [fleet log](../fleet-log.md). The additions and their checkpoints are in the log.
 
-**Cause**, by reading. The witnesses remember an addition only in memory.
-
-**Open.** No fix was attempted. [The change that caused it](removal-drops-post-saved-with-substitute.md) stays, since it prevents a loss.
-
-**Test.** `tests/cases/fleet/restart_after_additions_blocks_removal.py`, an expected failure.
+**Test.** `tests/cases/fleet/restart_after_additions_blocks_removal.py`.

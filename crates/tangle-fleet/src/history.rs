@@ -19,16 +19,17 @@ pub enum Change {
     Roster(Roster),
     /// Sets the store of each relay, and whether it is included.
     Stores(Vec<(PublicKey, StoreId, bool)>),
-    Checkpoint,
+    /// Each included store has copied the others, and also these excluded ones, under the present membership.
+    Checkpoint(Vec<StoreId>),
 }
 
-/// The memberships between two checkpoints, in which two stores that no checkpoint has included since may have saved posts.
+/// The memberships between two checkpoints, in which two stores that no checkpoint has copied since may have saved posts.
 #[derive(Clone, PartialEq, Eq)]
 pub(crate) struct Gap {
     pub memberships: Vec<Membership>,
-    /// The stores that one of `memberships` includes, and no later checkpoint.
+    /// The stores that one of `memberships` includes, and that no later checkpoint has copied.
     pub uncopied_stores: BTreeSet<StoreId>,
-    /// The relays that one of `memberships` lists, and of which no later checkpoint includes any store.
+    /// The relays that one of `memberships` lists, and of which no later checkpoint has copied any store.
     pub uncopied_relays: BTreeSet<PublicKey>,
 }
 
@@ -40,9 +41,14 @@ impl Gap {
     }
 
     /// Applies a checkpoint of `membership`, and tells whether the gap is still open.
-    fn apply_checkpoint(&mut self, membership: &Membership) -> bool {
-        membership.iterate_included_stores().for_each(|store| _ = self.uncopied_stores.remove(&store));
-        self.uncopied_relays.retain(|key| membership.find_member(key).is_some_and(|member| !member.is_included));
+    fn apply_checkpoint(&mut self, membership: &Membership, excluded_sources: &[StoreId]) -> bool {
+        let is_copied = |member: &Member| member.is_included || excluded_sources.contains(&member.store);
+        membership
+            .members
+            .iter()
+            .filter(|member| is_copied(member))
+            .for_each(|member| _ = self.uncopied_stores.remove(&member.store));
+        self.uncopied_relays.retain(|key| membership.find_member(key).is_some_and(|member| !is_copied(member)));
         !self.uncopied_relays.is_empty() && self.has_pair(|store| self.uncopied_stores.contains(&store))
     }
 
@@ -95,8 +101,24 @@ impl History {
         self.memberships.len() - 1
     }
 
+    /// Tells whether a store in service is included. A checkpoint needs one that takes over the earlier views' posts.
+    pub fn is_checkpoint_possible(&self) -> bool {
+        self.get_membership().iterate_members().any(|(relay, member)| member.is_included && !relay.is_draining)
+    }
+
+    /// Lists the present stores of the relays for which a gap waits.
+    pub fn list_awaited_stores(&self) -> BTreeSet<StoreId> {
+        let keys = self.gaps.iter().flat_map(|gap| &gap.uncopied_relays);
+        keys.filter_map(|key| Some(self.get_membership().find_member(key)?.store)).collect()
+    }
+
     pub fn count_gaps(&self) -> usize {
         self.gaps.len()
+    }
+
+    pub(crate) fn compute_digest(&self) -> u64 {
+        let hash = blake3::hash(&postcard::to_stdvec(self).expect("writing to a Vec cannot fail"));
+        u64::from_le_bytes(hash.as_bytes().as_chunks().0[0])
     }
 
     /// Starts the next view.
@@ -104,7 +126,10 @@ impl History {
         self.view += 1;
         let (view, mut next) = (self.view, self.get_membership().clone());
         match change {
-            Change::Checkpoint => return self.apply_checkpoint(next),
+            Change::Checkpoint(sources) if self.is_checkpoint_possible() => {
+                return self.apply_checkpoint(next, sources);
+            }
+            Change::Checkpoint(_) => return,
             Change::Roster(roster) => {
                 let added =
                     Member { store: StoreId::UNKNOWN, is_included: false, has_checkpoint: false, change_view: view };
@@ -126,18 +151,18 @@ impl History {
         self.memberships.push(next);
     }
 
-    fn apply_checkpoint(&mut self, mut membership: Membership) {
+    fn apply_checkpoint(&mut self, mut membership: Membership, excluded_sources: &[StoreId]) {
         self.memberships.pop();
         self.gaps.push(Gap::new(std::mem::take(&mut self.memberships)));
-        self.gaps.retain_mut(|gap| gap.apply_checkpoint(&membership));
+        self.gaps.retain_mut(|gap| gap.apply_checkpoint(&membership, excluded_sources));
         membership.members.iter_mut().for_each(|member| member.has_checkpoint |= member.is_included);
         (self.memberships, self.checkpoint_view) = (vec![membership], self.view);
     }
 
-    /// Tells whether the rule can still use a copy that was listed in `view`.
-    pub fn is_view_retained(&self, view: u64) -> bool {
-        let mut memberships = self.gaps.iter().flat_map(|gap| &gap.memberships).chain(&self.memberships);
-        memberships.any(|membership| (membership.first_view..membership.end_view).contains(&view))
+    /// Lists the stores whose copies the rule can still use.
+    pub fn list_stores(&self) -> BTreeSet<StoreId> {
+        let memberships = self.gaps.iter().flat_map(|gap| &gap.memberships).chain(&self.memberships);
+        memberships.flat_map(|membership| &membership.members).map(|member| member.store).collect()
     }
 
     /// Tells whether the relay `key` has a store that has copied everything that its earlier ones may have saved.

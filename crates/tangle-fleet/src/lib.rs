@@ -16,5 +16,5 @@ mod rule;
 pub use history::{Change, History};
 pub use log::{FleetLog, FleetStatus, LocalState};
 pub use membership::{Member, Membership, StoreId};
-pub use message::{FleetMessage, LogId, Position};
+pub use message::{Adoption, FleetMessage, LogId, Position};
 pub use rule::{Intervals, SourceCopy, Stamp, is_save_counted};

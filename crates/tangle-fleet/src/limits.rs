@@ -5,11 +5,17 @@ use std::time::Duration;
 pub(crate) const MAX_VOTERS: usize = 7;
 /// The Raft ticks in one timeout of a peer connection. The leader sends a heartbeat in each.
 pub(crate) const TICKS_PER_PEER_TIMEOUT: u32 = 8;
-/// The ticks without a leader after which the first voter in rank starts an election. Each further voter waits one more.
+/// The ticks without a leader after which a voter grants votes. In each further tick, the next in rank starts an election.
 /// It then ends before the connections to a silent leader time out, so the leader's loss delays no exclusion.
 pub(crate) const ELECTION_TICKS: usize = 4;
-/// How long a relay whose connection has closed stays included. One that timed out is excluded at once.
+/// The delay of the next tick after the connection to the leader has ended, in which the other voters notice that too.
+pub(crate) const LEADER_LOSS_DELAY: Duration = Duration::from_millis(50);
+/// How long a relay stays included that cannot write or has yet to join the log. A disconnected one is excluded at once.
 pub(crate) const EXCLUSION_DELAY: Duration = Duration::from_millis(500);
+/// How long a relay expects the exclusion of one that it has lost: without a reachable quorum, for an election among
+/// voters that it does not know, and with one, also for a voter that has just started.
+pub(crate) const MIN_EXCLUSION_WAIT: Duration = Duration::from_millis(750);
+pub(crate) const MAX_EXCLUSION_WAIT: Duration = Duration::from_secs(4);
 /// How long two included relays may lack a connection before one of them is excluded.
 pub(crate) const CUT_LINK_DELAY: Duration = Duration::from_secs(5);
 pub(crate) const VOTER_REPLACEMENT_DELAY: Duration = Duration::from_secs(1);

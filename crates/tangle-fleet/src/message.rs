@@ -41,14 +41,26 @@ pub struct Position {
     pub view: u64,
     pub store: StoreId,
     pub(crate) member: MemberId,
+    /// Of the history in `view`. It differs only after a dishonest relay's message or an undetected rollback of a voter.
+    pub(crate) digest: u64,
+}
+
+/// The last view that a store may act in. The relay records it outside the store, before the store adopts the view.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Adoption {
+    pub(crate) store: StoreId,
+    pub(crate) log: Option<LogId>,
+    pub(crate) view: u64,
+    /// Whether the store has adopted the view in memory alone, because it cannot write.
+    pub(crate) is_volatile: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Role {
     Learner,
     Voter {
-        /// False if most of the voters that it knows of have lost their stores or have left the roster.
-        is_quorum_possible: bool,
+        /// Whether it reaches no quorum, and a voter that it knows of has lost its store or has left the roster.
+        has_lost_quorum: bool,
     },
     Leader {
         voters: Vec<MemberId>,
@@ -62,6 +74,12 @@ pub(crate) struct Announcement {
     pub role: Role,
     pub is_writable: bool,
     pub is_caught_up: bool,
+    /// Whether the store of `position` votes.
+    pub is_voting: bool,
+    /// The last view of the relay's previous store, if the relay has lost that since it last started.
+    pub lost_adoption: Option<Adoption>,
+    /// The relay that it would let start the first log.
+    pub nominee: Option<PublicKey>,
 }
 
 /// What a relay tells the leader.
@@ -69,6 +87,8 @@ pub(crate) struct Announcement {
 pub(crate) struct Report {
     /// The store, and the first view of the membership under which it has copied all included stores.
     pub synced: Option<(StoreId, u64)>,
+    /// The excluded stores for which a gap waits, and that it has copied under that membership too.
+    pub excluded_sources: Vec<StoreId>,
     /// Ascending.
     pub unavailable_relays: Vec<PublicKey>,
 }

@@ -8,12 +8,13 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tangle_core::PublicKey;
+use tangle_sync::placement::RelaySet;
 
 use crate::history::{Gap, History};
 use crate::membership::{Membership, PAIR_SIZE, StoreId};
 
 /// What a store states with a vote or a receipt. It captures this before it lists its posts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Stamp {
     pub store: StoreId,
     /// The views from `first_view` to `view` are in one interval. The store has durably adopted `view`.
@@ -77,12 +78,14 @@ struct Segment {
 }
 
 impl Segment {
-    fn new(memberships: &[Membership], name: &[u8; 32]) -> Self {
+    /// `cache` has the homes under the last roster, since ranking the relays is most of the work.
+    fn new<'a>(memberships: &'a [Membership], name: &[u8; 32], cache: &mut Option<(&'a Membership, RelaySet)>) -> Self {
         let mut segment = Self::default();
         for run in memberships.chunk_by(|left, right| Arc::ptr_eq(&left.roster, &right.roster)) {
-            let homes = run[0].select_homes(name);
+            cache.take_if(|(cached, _)| !Arc::ptr_eq(&cached.roster, &run[0].roster));
+            let (_, homes) = &*cache.get_or_insert_with(|| (&run[0], run[0].select_homes(name)));
             for membership @ &Membership { first_view, end_view, .. } in run {
-                let acting = membership.select_acting(name, &homes);
+                let acting = membership.select_acting(name, homes);
                 let mut stores = SmallVec::from_iter(acting.iter().map(|id| membership.members[id.to_index()].store));
                 stores.sort_unstable();
                 match segment.intervals.last_mut() {
@@ -115,8 +118,10 @@ impl<'a> Intervals<'a> {
             let is_copied = |store| !gap.uncopied_stores.contains(&store);
             !segment.intervals.iter().all(|interval| interval.meets_every_pair(is_copied))
         };
-        let gaps = history.gaps.iter().map(|gap| (gap, Segment::new(&gap.memberships, name))).filter(is_affected);
-        Self { history, recent: Segment::new(&history.memberships, name), gaps: gaps.collect() }
+        let mut cache = None;
+        let gaps = history.gaps.iter().map(|gap| (gap, Segment::new(&gap.memberships, name, &mut cache)));
+        let gaps = gaps.filter(is_affected).collect();
+        Self { history, recent: Segment::new(&history.memberships, name, &mut cache), gaps }
     }
 
     fn get_present(&self) -> &Interval {
@@ -125,6 +130,16 @@ impl<'a> Intervals<'a> {
 
     fn iterate_intervals(&self) -> impl Iterator<Item = &Interval> {
         self.gaps.iter().flat_map(|(_, segment)| &segment.intervals).chain(&self.recent.intervals)
+    }
+
+    /// Returns the stores of the present acting set, ascending.
+    pub fn get_acting_stores(&self) -> &[StoreId] {
+        &self.get_present().stores
+    }
+
+    /// Tells whether two stores that acted together were lost between two checkpoints, and neither has been copied since.
+    pub fn has_gap(&self) -> bool {
+        !self.gaps.is_empty()
     }
 
     /// Tells whether `store` acted in `view`, and cannot have deleted its copy since.

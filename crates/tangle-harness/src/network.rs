@@ -66,8 +66,16 @@ impl Harness {
 
     /// Runs `network init` for free loopback ports, and starts no relay.
     pub fn create_network(&self, relay_count: usize) -> Result<Network> {
+        self.create_zoned_network(relay_count, 0)
+    }
+
+    /// Like [`Self::create_network`], with each relay in the zone of its index modulo `zone_count`, unless that is 0.
+    pub fn create_zoned_network(&self, relay_count: usize, zone_count: usize) -> Result<Network> {
         let ports = reserve_ports(relay_count)?;
-        let addresses: Vec<_> = ports.iter().map(|port| port.address.to_string()).collect();
+        let get_suffix =
+            |index: usize| index.checked_rem(zone_count).map_or(String::new(), |zone| format!("=zone{zone}"));
+        let addresses: Vec<_> =
+            ports.iter().zip(0..).map(|(port, index)| port.address.to_string() + &get_suffix(index)).collect();
         let mut network = self.create_network_at(&addresses)?;
         for (relay, port) in network.relays.iter_mut().zip(ports) {
             relay.reserved_port = Some(port);
@@ -82,6 +90,7 @@ impl Harness {
         let invocation = Invocation::new(["network", "init", "--json", "--output-dir"]).with_arguments([&directory]);
         let ticket = get_string(&self.run_command(invocation.with_arguments(addresses))?.into_json()?, "network")?;
         let create_relay = |(index, address): (usize, &String)| {
+            let address = address.split_once('=').map_or(&address[..], |(address, _)| address);
             self.create_relay(address, &directory.join(format!("relay-{index}.toml")))
         };
         let relays = addresses.iter().enumerate().map(create_relay).collect();

@@ -32,10 +32,9 @@ pub use limits::RelayLimits;
 pub use node::RelayNode;
 pub use options::RelayOptions;
 pub use placement::list_homes;
-pub use server::{
-    RelayServer, RunRecord, ServerError, back_up_relay, check_relay, record_run, record_unwritable_run_file,
-};
+pub use server::{RelayServer, RunRecord, ServerError, back_up_relay, check_relay, record_run};
 pub use shard::{ShardBatch, ShardDriver, ShardNode, ShardReport};
 pub use slowness::SlowResource;
 pub use status::{Counters, DuplicateRelay, RelayStatus, StatusDetails};
+pub use tangle_fleet::{FleetStatus, Stamp, is_save_counted};
 pub use tangle_sync::is_clock_wrong;

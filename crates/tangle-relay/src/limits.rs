@@ -234,17 +234,21 @@ pub const SMALL_TANGLE_BYTES: u64 = 64 << 10;
 pub const SMALL_COPY_DELAY: Duration = Duration::from_secs(10);
 /// The absences of a relay within this period add up.
 pub const ABSENCE_PERIOD: Duration = Duration::from_secs(24 * 3600);
-/// A relay reports new absences to the others while at most this many relays are absent, or this fraction of the roster.
-pub const MIN_REPORTED_ABSENCES: usize = 4;
-pub const REPORTED_ABSENCE_DIVISOR: usize = 8;
 /// The most earlier rosters by which a gateway tells the homes that are still fetching a tangle.
 pub const MAX_FORMER_PLACEMENTS: usize = 8;
 /// After a start, no other relay counts as absent for this long, so that a fleet can start in any order.
 pub const STARTUP_COPY_DELAY: Duration = Duration::from_secs(9);
-/// Two relays whose connections time out within this time may be behind one partition.
-pub const JOINT_SILENCE_WINDOW: Duration = Duration::from_secs(3);
-/// An incomplete store takes no relay's word for an unreachable one until the connection timeout and this have passed.
-pub const VOUCHER_DELAY_MARGIN: Duration = Duration::from_millis(500);
+/// How long the receipts of two acting stores wait for one of those to become complete, which takes a round trip after
+/// a new view unless a source is unreachable.
+pub const INCOMPLETE_SAVE_DELAY: Duration = Duration::from_secs(1);
+/// How long a relay that starts waits for a connection to an excluded one, which is probably down.
+pub const EXCLUDED_RELAY_WAIT: Duration = Duration::from_millis(750);
+/// The most posts, and the most receipts, that a gateway tracks until their saves count.
+pub const MAX_TRACKED_SAVES: usize = 100_000;
+/// The most receipts of that period that a home signs again without a request.
+pub const MAX_RECENT_STAMPS: usize = 1024;
+/// How long a synced channel may take to bring the posts of a listing, before it is opened again.
+pub const LISTED_POSTS_TIMEOUT: Duration = Duration::from_millis(250);
 /// The longest wait for the run file's sync in a roster change. A longer one would time out the peer connections.
 pub const ROSTER_SYNC_TIMEOUT: Duration = Duration::from_secs(1);
 /// A relay whose commit takes this long counts as unable to write.
@@ -293,8 +297,6 @@ pub const SIGNER_LOG_WATCH_TIME: Duration = Duration::from_secs(10);
 pub const PROGRESS_REPORTS_PER_TICK: usize = 10;
 /// The most earlier runs that a disk accounts for. A relay that remembers an older one causes a needless catch-up.
 pub const MAX_REMEMBERED_RUNS: usize = 256;
-/// The most relays that a relay remembers as removed without a handoff.
-pub const MAX_REMEMBERED_REMOVALS: usize = 256;
 /// The pause between two passes of the scrub, which reads 1 MiB of the store in each tick.
 pub const SCRUB_INTERVAL: Duration = Duration::from_secs(3600);
 /// The most tangles that are repaired or handed off in the background at one time.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tangle_core::{IdentityId, PostId, PublicKey, Receipt, SignedRoster, TangleId};
+use tangle_fleet::{FleetMessage, FleetStatus, Stamp};
 use tangle_sync::{Features, MailboxId, MailboxRemoval, Reader, Refusal};
 
 use crate::replication::RepairMessage;
@@ -65,6 +66,11 @@ pub(crate) enum RelayMessage {
     RevokedKeys(FilterMessage),
     /// Precedes `Status`, whose encoding cannot grow within protocol 3.
     StatusDetails(StatusDetails),
+    Fleet(FleetMessage),
+    /// Precedes `Status` too.
+    FleetStatus(FleetStatus),
+    /// From the operator: the unreachable relays do not continue the fleet log, so the others may replace it.
+    RecoverLog,
     /// A message of a later release, which the receiver skips.
     #[serde(other)]
     Unknown,
@@ -142,6 +148,12 @@ pub(crate) enum SessionResponse {
     AdminFeeds {
         feeds: Vec<TangleId>,
         relay_count: u32,
+    },
+    /// Replaces `Receipt` between relays with the fleet log. `tangles` are those of its posts, which all have `stamp`.
+    StampedReceipt {
+        receipt: Receipt,
+        tangles: Vec<TangleId>,
+        stamp: Stamp,
     },
     /// A message of a later release, which the receiver skips.
     #[serde(other)]

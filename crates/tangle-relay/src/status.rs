@@ -4,6 +4,7 @@ use std::net::IpAddr;
 
 use serde::{Deserialize, Serialize};
 use tangle_core::{PublicKey, SignedRoster};
+use tangle_fleet::FleetStatus;
 use tangle_sync::Refusal;
 
 use crate::slowness::SlowResource;
@@ -63,6 +64,9 @@ pub struct RelayStatus {
     pub counters: Counters,
     #[serde(skip)]
     pub details: StatusDetails,
+    /// It has a message of its own too. `None` for a relay of the release before the fleet log.
+    #[serde(skip)]
+    pub fleet: Option<FleetStatus>,
 }
 
 /// The part of a status that has a message of its own. It has its default for a relay that does not send it.

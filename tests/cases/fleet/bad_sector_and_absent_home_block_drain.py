@@ -1,4 +1,3 @@
-# Expected failure: remove-relay did not end within
 # Racy: it depends on which relay sends the feed first
 # Requires: cc
 """One unreadable sector keeps `remove-relay` waiting while a second home is down, although the third has the feed.

@@ -1,5 +1,3 @@
-# Expected failure: remove-relay still waits
-# Racy: it depends on the order in which the relays reconnect
 """`remove-relay` needs `--force` for a dead relay without an only copy, after the operator has added replacements.
 
 Steps: six relays in three zones have all copies. The two of one zone die 6 s apart. The operator adds two relays to

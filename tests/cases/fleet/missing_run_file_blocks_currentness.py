@@ -1,4 +1,3 @@
-# Expected failure: the feed is current after the restart
 """A plain restart without `CONFIG.run`, on an intact disk, ends currentness for as long as another relay is absent.
 
 Steps: three relays. Relay 0 is killed, and stays down. Relay 1 is stopped with

@@ -1,8 +1,7 @@
-# Expected failure: every feed is current
 """After reissue-roster, feeds stay not current if neither side of the fork has started its added relay.
 
 Steps: those of forced_roster_changes_fork, with 60 feeds. Then run reissue-roster with --force, as the errors advise.
-Expected (README.md, forced_roster_changes_fork): every feed is current, since every relay that ever had a post runs.
+Expected: every feed is current, since every relay that ever had a post runs.
 With the bug: about a third of the feeds stay not current. --control starts the second side's added relay.
 """
 

@@ -1,5 +1,3 @@
-# Expected failure: remove-relay still waits
-# Racy: it depends on the order in which the relays reconnect
 """`remove-relay` needs `--force` for the only dead relay, after two additions in its zone and a rolling restart.
 
 Steps: six relays in three zones have all copies. One dies. The operator adds two relays to its zone together, restarts

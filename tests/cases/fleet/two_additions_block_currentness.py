@@ -1,5 +1,3 @@
-# Expected failure: feeds are not current after
-# Racy: the failure depends on timing
 """Feeds stop being current if two relays are added together while one is down.
 
 Steps: five relays have all copies of 200 feeds. One dies. 10 s later the operator adds and starts two relays.

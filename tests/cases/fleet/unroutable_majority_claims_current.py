@@ -1,13 +1,14 @@
 # Requires: root nft
-"""Two of five relays call feeds current under an old roster, if the others fail by "unreachable" instead of a timeout.
+"""Both sides of a partition call a feed current, if the larger one changes the roster and no connection times out.
 
 Steps: site A has relays 0 and 1 and a reader, and site B has three relays and an author. Requires root.
 1. Site B's relays stop, and the link between the sites goes down, as in a power cut. The relays start again, but the
 link stays down, so each connection attempt fails at once with ENETUNREACH.
 2. The operator adds two relays at site B, where the majority is. The author saves a second post in each feed.
 3. The reader starts at site A.
-Expected: no feed is current there, since site A is the smaller side of a partition.
-With the bug: feeds have is_current true without their saved second post.
+Expected: the feeds with two homes at site A are current only there, where saves count. All others are current only at
+site B, with their second post.
+With the bug: a feed is current at both sites, and lacks its saved second post at site A.
 --control keeps site B's relays running, so that their connections time out.
 """
 
@@ -88,13 +89,15 @@ with tempfile.TemporaryDirectory() as directory_name:
             time.sleep(5)
             states = {feed: reader.get_feed(feed) for feed in feeds}
 
-        def count_site_b_homes(feed):
-            homes = run_json("network", "homes", "--network-dir", config, "--offline", feed)["homes"]
-            return sum(home["address"].startswith(HOST_B) for home in homes)
-
-        stale_feeds = [feed for feed, state in states.items() if state["is_current"] and state["post_count"] < 2]
-        stale_count = sum(count_site_b_homes(feed) >= 2 for feed in stale_feeds)
-        require(not stale_count, f"{stale_count} of {FEED_COUNT} feeds are current without a post that two homes saved")
+        reachable_feeds = [feed for feed, state in states.items() if state["is_current"]]
+        other_feeds = [feed for feed in feeds if feed not in reachable_feeds]
+        require(reachable_feeds and other_feeds, f"{len(reachable_feeds)} of {FEED_COUNT} feeds are current at site A")
+        author.set_online(False)
+        author.set_online(True)
+        wait_until(lambda: all(author.get_feed(feed)["is_current"] for feed in other_feeds), "site B is current", 20)
+        time.sleep(5)
+        split_count = sum(author.get_feed(feed)["is_current"] for feed in reachable_feeds)
+        require(not split_count, f"{split_count} of {FEED_COUNT} feeds are current at both sites")
     finally:
         for node in nodes:
             node.kill()

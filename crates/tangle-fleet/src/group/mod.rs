@@ -98,8 +98,15 @@ impl Group {
     /// `rank` is the number of reachable voters that start an election before this one.
     pub fn handle_tick(&mut self, rank: usize) {
         // The library draws its timeouts from an unseeded generator, and reads them only in `tick`.
-        self.node.raft.set_randomized_election_timeout(ELECTION_TICKS + rank.min(MAX_VOTERS));
+        self.node.raft.set_randomized_election_timeout(ELECTION_TICKS + 1 + rank.min(MAX_VOTERS - 1));
         self.node.tick();
+    }
+
+    /// Ends the wait for the leader's heartbeats. A majority must do so for an election to start.
+    pub fn expire_leader(&mut self) {
+        if self.node.raft.state == StateRole::Follower {
+            self.node.raft.election_elapsed = self.node.raft.election_elapsed.max(ELECTION_TICKS);
+        }
     }
 
     pub fn start_election(&mut self) {

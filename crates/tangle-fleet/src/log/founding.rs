@@ -5,12 +5,13 @@
 
 use std::time::Duration;
 
-use tangle_core::PROVISIONAL_ROSTER_VERSION;
+use tangle_core::{PROVISIONAL_ROSTER_VERSION, PublicKey};
 use tangle_sync::Time;
 
 use super::FleetLog;
 use crate::limits::{FOUNDING_DELAY, LEADERLESS_TIMEOUT, MAX_ANCESTOR_LOGS, RECOVERY_REQUEST_TIMEOUT};
-use crate::message::{LogHeader, LogId, Role};
+use crate::membership::PAIR_SIZE;
+use crate::message::{Adoption, Announcement, LogHeader, LogId, Role};
 use crate::{History, StoreId};
 
 #[derive(Default)]
@@ -63,7 +64,8 @@ impl FleetLog {
             self.log.iter_mut().for_each(|log| log.group.start_election());
             self.process_group_output(now);
         }
-        self.founding.recovery_timeout.take_if(|timeout| *timeout <= now);
+        let has_leader = self.find_leader().is_some();
+        self.founding.recovery_timeout.take_if(|timeout| *timeout <= now || has_leader);
         let Some(delay) = self.find_founding_delay() else { return self.founding.ready_time = None };
         if now < *self.founding.ready_time.get_or_insert(now) + delay {
             return;
@@ -85,36 +87,62 @@ impl FleetLog {
         self.founding.is_election_due = true;
     }
 
+    /// Tells whether the store that the history has for a connected relay is known to have adopted no later view.
+    fn has_no_later_view(&self, (key, announcement): &(PublicKey, &Announcement)) -> bool {
+        let store = self.history.get_membership().find_member(key).map(|member| member.store);
+        let is_known = |lost: Adoption| {
+            (Some(lost.store), lost.log) == (store, self.get_log_id()) && lost.view <= self.history.get_view()
+        };
+        store == Some(announcement.position.store) || announcement.lost_adoption.is_some_and(is_known)
+    }
+
+    /// Yields the connected relays that may start a log.
+    fn iterate_candidates(&self) -> impl Iterator<Item = (PublicKey, &Announcement)> {
+        let needs_initial_store = self.log.is_none() && self.founding.recovery_timeout.is_none();
+        self.iterate_announcements().filter(move |(key, found)| {
+            found.is_writable
+                && (!needs_initial_store || found.position.store == StoreId::derive_initial(key, self.roster.version))
+        })
+    }
+
+    /// Returns the first of the candidates that have the last view.
+    pub(super) fn choose_founder(&self) -> Option<PublicKey> {
+        let last_view = self.iterate_announcements().map(|(_, found)| found.position.view).max()?;
+        self.iterate_candidates().filter(|(_, found)| found.position.view == last_view).map(|(key, _)| key).min()
+    }
+
     /// Returns how long to wait before this relay starts a log, if it is the one that should.
     fn find_founding_delay(&self) -> Option<Duration> {
+        if self.find_leader().is_some() {
+            return None;
+        }
         let (log, relay_count) = (self.get_log_id(), self.roster.relays.len());
         let announcements = Vec::from_iter(self.iterate_announcements());
         let is_ready = self.roster.version != PROVISIONAL_ROSTER_VERSION
             && self.local.is_store_checked
             && self.get_adopted_view() == Some(self.history.get_view())
-            && announcements.iter().all(|(_, found)| found.position.log == log)
-            && self.find_leader().is_none();
-        let is_initial = |key, store| store == StoreId::derive_initial(key, self.roster.version);
-        let is_requested = self.founding.recovery_timeout.is_some();
-        let candidates = announcements.iter().filter(|(_, found)| is_ready && found.is_writable);
-        let candidates =
-            candidates.filter(|(key, found)| log.is_some() || is_requested || is_initial(key, found.position.store));
-        let last_view = announcements.iter().map(|(_, found)| found.position.view).max();
-        let founder =
-            candidates.clone().filter(|(_, found)| Some(found.position.view) == last_view).map(|(key, _)| *key).min();
-        if founder != Some(self.key) {
+            && announcements.iter().all(|(_, found)| found.position.log == log);
+        if !is_ready || self.choose_founder() != Some(self.key) {
             None
-        } else if is_requested {
+        } else if self.founding.recovery_timeout.is_some() {
             Some(FOUNDING_DELAY)
         } else if log.is_some() {
-            // Every store that still exists is connected, so this relay has the last view that any of them has adopted.
-            let is_lost = |role: &Role| matches!(role, Role::Learner | Role::Voter { is_quorum_possible: false });
-            let is_dead = announcements.iter().all(|(_, found)| is_lost(&found.role));
-            (announcements.len() == relay_count).then_some(if is_dead { FOUNDING_DELAY } else { LEADERLESS_TIMEOUT })
+            let has_quorum = |role: &Role| matches!(role, Role::Voter { has_lost_quorum: false });
+            let is_dead = !announcements.iter().any(|(_, found)| has_quorum(&found.role));
+            match relay_count - announcements.len() {
+                // This relay has the last view that any store has adopted, of those that still exist.
+                0 => Some(if is_dead { FOUNDING_DELAY } else { LEADERLESS_TIMEOUT }),
+                // No save counts in a view that only the unreachable store has adopted.
+                1 => (is_dead
+                    && relay_count > PAIR_SIZE
+                    && announcements.iter().all(|found| self.has_no_later_view(found)))
+                .then_some(FOUNDING_DELAY),
+                _ => None,
+            }
         } else {
             // A relay of the earlier release would be excluded.
             let are_all_upgraded = self.peers.values().all(|peer| !peer.is_connected || peer.announcement.is_some());
-            let initial_count = candidates.count();
+            let initial_count = self.iterate_candidates().filter(|(_, found)| found.nominee == Some(self.key)).count();
             let delay = if initial_count == relay_count { Duration::ZERO } else { FOUNDING_DELAY };
             (are_all_upgraded && 2 * initial_count > relay_count).then_some(delay)
         }

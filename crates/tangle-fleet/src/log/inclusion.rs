@@ -8,8 +8,8 @@ use tangle_core::{PublicKey, RelayInfo};
 use super::FleetLog;
 use crate::group::Command;
 use crate::limits::{
-    CUT_LINK_DELAY, EXCLUSION_DELAY, FLAP_WINDOW, MAX_INCLUSION_DELAY, MAX_PENDING_MEMBERSHIPS, MIN_INCLUSION_DELAY,
-    UNDAMPED_EXCLUSION_COUNT,
+    CUT_LINK_DELAY, EXCLUSION_DELAY, FLAP_WINDOW, MAX_EXCLUSION_WAIT, MAX_INCLUSION_DELAY, MAX_PENDING_MEMBERSHIPS,
+    MIN_EXCLUSION_WAIT, MIN_INCLUSION_DELAY, UNDAMPED_EXCLUSION_COUNT,
 };
 use crate::membership::PAIR_SIZE;
 use crate::message::Report;
@@ -38,7 +38,7 @@ impl InclusionState {
     }
 
     /// Tells whether `key` was excluded so often that it must stay excluded at `now`.
-    pub fn is_damped(&self, key: &PublicKey, now: Duration) -> bool {
+    fn is_damped(&self, key: &PublicKey, now: Duration) -> bool {
         let Some(times) = self.exclusion_times.get(key) else { return false };
         let Some(exponent) = times.len().checked_sub(UNDAMPED_EXCLUSION_COUNT + 1) else { return false };
         let delay = (MIN_INCLUSION_DELAY * (1 << exponent.min(16))).min(MAX_INCLUSION_DELAY);
@@ -64,6 +64,19 @@ impl FleetLog {
         }
     }
 
+    /// A new store is included all the same, since its relay may have failed only for its old disk.
+    pub(super) fn is_damped(&self, key: &PublicKey, now: Duration) -> bool {
+        self.history.get_membership().find_member(key).is_some_and(|member| member.has_checkpoint)
+            && self.inclusion.is_damped(key, now)
+    }
+
+    /// Tells whether the relay `key` has just become unavailable, so that a view without it may be about to follow.
+    pub fn is_exclusion_expected(&self, key: &PublicKey, now: Duration) -> bool {
+        let Some((time, _)) = self.peers.get(key).and_then(|peer| peer.absence) else { return false };
+        let has_quorum = self.find_leader().is_some() || self.has_reachable_quorum();
+        now < time + if has_quorum { MAX_EXCLUSION_WAIT } else { MIN_EXCLUSION_WAIT }
+    }
+
     pub(super) fn lead_group(&mut self, now: Duration) {
         if !self.log.as_ref().is_some_and(|log| log.group.is_leader()) {
             return self.inclusion.cut_times.clear();
@@ -75,7 +88,7 @@ impl FleetLog {
         let cut_times = self.list_cut_links(now, &reports);
         let cut_relay = choose_cut_relay(&cut_times, now, &self.key);
         let can_propose = self.log.as_ref().is_some_and(|log| log.group.can_propose())
-            && self.get_adopted_view() == Some(self.history.get_view());
+            && self.durable_position == Some(self.get_position());
         let should_resign = cut_relay == Some(self.key) || !self.local.is_writable || self.is_draining(&self.key);
         let successor = (can_propose && should_resign).then(|| self.choose_successor(&reports)).flatten();
         let change = (can_propose && successor.is_none()).then(|| self.choose_change(now, &reports, cut_relay));
@@ -110,16 +123,10 @@ impl FleetLog {
         cut_relay: Option<PublicKey>,
     ) -> Option<Change> {
         let membership = self.history.get_membership();
-        let is_synced =
-            |key, store| reports.get(key).is_some_and(|found| found.synced == Some((store, membership.first_view)));
-        if self.history.count_pending_memberships() > 0
-            && membership
-                .iterate_members()
-                .all(|(relay, member)| !member.is_included || is_synced(&relay.key, member.store))
-        {
-            return Some(Change::Checkpoint);
+        if let Some(checkpoint) = self.choose_checkpoint(reports) {
+            return Some(checkpoint);
         }
-        if self.roster.version > membership.get_roster().version {
+        if self.roster.version >= membership.get_roster().version && self.roster != *membership.get_roster() {
             return Some(Change::Roster(self.roster.clone()));
         }
         let mut choices = Vec::new();
@@ -140,13 +147,25 @@ impl FleetLog {
         (!stores.is_empty()).then_some(Change::Stores(stores))
     }
 
+    fn choose_checkpoint(&self, reports: &BTreeMap<PublicKey, &Report>) -> Option<Change> {
+        let membership = self.history.get_membership();
+        let mut sources = self.history.list_awaited_stores();
+        for (relay, member) in membership.iterate_members().filter(|(_, member)| member.is_included) {
+            let report =
+                reports.get(&relay.key).filter(|found| found.synced == Some((member.store, membership.first_view)))?;
+            sources.retain(|store| report.excluded_sources.contains(store));
+        }
+        let is_useful = self.history.count_pending_memberships() > 0 || !sources.is_empty();
+        (is_useful && self.history.is_checkpoint_possible()).then(|| Change::Checkpoint(Vec::from_iter(sources)))
+    }
+
     /// Most of the reporting voters must miss the relay too, so that a leader with bad connections excludes nobody.
     fn is_exclusion_due(&self, now: Duration, key: &PublicKey, reports: &BTreeMap<PublicKey, &Report>) -> bool {
-        let Some((time, is_timeout)) = self.peers.get(key).and_then(|peer| peer.absence) else { return false };
+        let Some((time, is_disconnected)) = self.peers.get(key).and_then(|peer| peer.absence) else { return false };
         let voters = self.log.iter().flat_map(|log| log.group.get_voters());
         let voter_reports = Vec::from_iter(voters.filter_map(|&voter| reports.get(&self.find_voter_key(voter)?)));
         let missing_count = voter_reports.iter().filter(|report| report.unavailable_relays.contains(key)).count();
-        (is_timeout || now >= time + EXCLUSION_DELAY) && 2 * missing_count > voter_reports.len()
+        (is_disconnected || now >= time + EXCLUSION_DELAY) && 2 * missing_count > voter_reports.len()
     }
 
     /// A store that has caught up and reaches the included ones is complete a round trip after its inclusion.
@@ -157,7 +176,7 @@ impl FleetLog {
         };
         self.find_available(key).is_some_and(|found| found.is_caught_up)
             && reports.get(key).is_some_and(|report| !report.unavailable_relays.iter().any(is_needed))
-            && !self.inclusion.is_damped(key, now)
+            && !self.is_damped(key, now)
             && self.history.count_pending_memberships() < MAX_PENDING_MEMBERSHIPS
     }
 }

@@ -16,6 +16,10 @@ impl FleetLog {
         if self.view_source.is_some() {
             return;
         }
+        if let Some(leader) = self.find_diverged_leader() {
+            self.view_source = Some(leader);
+            return self.send_message(leader, Message::ViewRequest(None, 0));
+        }
         let (log, view) = (self.get_log_id(), self.history.get_view());
         let is_ahead = |position: &Position| {
             position.log.is_some_and(|id| id.replaces(log.as_ref()) || (Some(id) == log && position.view > view))
@@ -24,6 +28,13 @@ impl FleetLog {
         let sources = Vec::from_iter(sources.map(|(key, _)| key));
         self.view_source = rand::seq::IndexedRandom::choose(&sources[..], &mut self.rng).copied();
         self.view_source.into_iter().for_each(|source| self.send_message(source, Message::ViewRequest(log, view)));
+    }
+
+    /// Returns the leader, if its history differs from the local one in the same view.
+    fn find_diverged_leader(&self) -> Option<PublicKey> {
+        let ((leader, _), local) = (self.find_leader()?, self.get_position());
+        let position = self.find_position(&leader)?;
+        (leader != self.key && position.view == local.view && position.digest != local.digest).then_some(leader)
     }
 
     pub(super) fn send_views(&mut self, key: PublicKey, known_log: Option<LogId>, known_view: u64) {
@@ -54,13 +65,15 @@ impl FleetLog {
         let Some(log) = self.log.as_mut().filter(|_| view == self.history.get_view() + 1) else { return };
         self.inclusion.record_exclusions(now, self.history.get_membership(), &change);
         self.history.apply_change(&change);
+        log.history_digest = self.history.compute_digest();
         log.recent_changes.push_back(change);
         log.recent_changes.drain(..log.recent_changes.len().saturating_sub(MAX_RECENT_CHANGES));
         (self.is_write_due, self.has_input) = (true, true);
     }
 
-    pub(super) fn handle_history(&mut self, header: LogHeader, history: History) {
+    pub(super) fn handle_history(&mut self, sender: PublicKey, header: LogHeader, history: History) {
         let (local_log, local_view) = (self.get_log_id(), self.history.get_view());
+        let is_diverged = self.find_diverged_leader() == Some(sender);
         if header.id.replaces(local_log.as_ref()) {
             // Under views that the new log lacks, the store may have deleted copies on which that log counts.
             let is_prefix = header.ancestors.iter().any(|&(id, view)| Some(id) == local_log && local_view <= view);
@@ -68,10 +81,15 @@ impl FleetLog {
                 self.replace_store();
             }
             self.join_log(header, history);
-        } else if let Some(log) =
-            self.log.as_mut().filter(|log| log.header.id == header.id && history.get_view() > local_view)
+        } else if Some(header.id) == local_log
+            && (history.get_view() > local_view || (is_diverged && history.get_view() == local_view))
         {
-            log.recent_changes.clear();
+            if is_diverged && history != self.history {
+                self.replace_store();
+            }
+            if let Some(log) = &mut self.log {
+                (log.history_digest, log.recent_changes) = (history.compute_digest(), Default::default());
+            }
             self.history = history;
         } else {
             return;

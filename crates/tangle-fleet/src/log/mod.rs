@@ -2,7 +2,9 @@
 //!
 //! Up to seven voters order the views in a Raft `group`, whose leader decides on `inclusion` and on the `voters`. All
 //! relays learn the views from any relay that has adopted them (`learning`). `founding` starts a log, or replaces one.
+//! Nothing is announced before its `durability`.
 
+mod durability;
 mod founding;
 mod inclusion;
 mod learning;
@@ -22,12 +24,12 @@ use self::founding::Founding;
 use self::inclusion::InclusionState;
 pub use self::status::FleetStatus;
 use crate::group::{Group, MemberId, RaftMessage, RaftStorage};
-use crate::limits::{MAX_HELD_MESSAGES, TICKS_PER_PEER_TIMEOUT};
-use crate::message::{Announcement, FleetMessage, LogHeader, LogId, Message, Position, Report, Role};
+use crate::limits::{LEADER_LOSS_DELAY, TICKS_PER_PEER_TIMEOUT};
+use crate::message::{Adoption, Announcement, FleetMessage, LogHeader, LogId, Message, Position, Report, Role};
 use crate::{Change, History, StoreId};
 
 /// What the relay knows of itself.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct LocalState {
     /// Whether the reachable relays have had the chance to show a rollback of the store.
     pub is_store_checked: bool,
@@ -36,6 +38,8 @@ pub struct LocalState {
     pub is_caught_up: bool,
     /// The first view of the membership under which the store has copied all included ones.
     pub synced_view: Option<u64>,
+    /// The stores of [`History::list_awaited_stores`] that it has copied under that membership.
+    pub excluded_sources: Vec<StoreId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -49,6 +53,7 @@ struct StoredState {
 struct Log {
     header: LogHeader,
     group: Group,
+    history_digest: u64,
     /// Those of the last views.
     recent_changes: VecDeque<Change>,
     /// Whether the last leader did not list this member. The group tells a removed voter nothing.
@@ -62,7 +67,7 @@ struct Peer {
     announcement: Option<Announcement>,
     report: Option<Report>,
     sent_report: Option<Report>,
-    /// Since when the relay is unavailable, and whether its connection timed out.
+    /// Since when the relay is unavailable, and whether that began with the end of a connection.
     absence: Option<(Duration, bool)>,
 }
 
@@ -80,6 +85,7 @@ pub struct FleetLog {
     peers: BTreeMap<PublicKey, Peer>,
     /// `None` until the first state is durable.
     durable_position: Option<Position>,
+    lost_adoption: Option<Adoption>,
     announcement: Option<Announcement>,
     is_write_due: bool,
     /// The position in the running write, and the messages that wait for it.
@@ -113,6 +119,7 @@ impl FleetLog {
             local: LocalState::default(),
             peers: BTreeMap::new(),
             durable_position: None,
+            lost_adoption: None,
             announcement: None,
             is_write_due: stored.is_none(),
             running_write: None,
@@ -135,7 +142,13 @@ impl FleetLog {
 
     fn start_log(&mut self, header: LogHeader, history: History, storage: RaftStorage) {
         let group = Group::new(self.member, storage);
-        self.log = Some(Log { header, group, recent_changes: VecDeque::new(), is_demoted: false });
+        self.log = Some(Log {
+            header,
+            group,
+            history_digest: history.compute_digest(),
+            recent_changes: VecDeque::new(),
+            is_demoted: false,
+        });
         (self.history, self.founding, self.local.synced_view) = (history, Founding::default(), None);
         self.held_messages.clear();
         self.peers.values_mut().for_each(|peer| peer.sent_report = None);
@@ -153,10 +166,9 @@ impl FleetLog {
         self.log.as_ref().map(|log| log.header.id)
     }
 
-    /// Returns the view that the present store has durably adopted in the present log.
-    pub fn get_adopted_view(&self) -> Option<u64> {
-        let position = self.durable_position?;
-        ((position.log, position.store) == (self.get_log_id(), self.store)).then_some(position.view)
+    /// Tells whether the connected relay `key` gives votes for the store of its position.
+    pub fn is_voting(&self, key: &PublicKey) -> bool {
+        self.find_announcement(key).is_some_and(|found| found.is_voting)
     }
 
     /// Returns the position of the connected relay `key`, if its views are those of the local log.
@@ -164,8 +176,20 @@ impl FleetLog {
         self.find_announcement(key).map(|found| found.position).filter(|position| position.log == self.get_log_id())
     }
 
+    /// Returns the log that the connected relay `key` has announced.
+    pub fn find_log_id(&self, key: &PublicKey) -> Option<LogId> {
+        self.find_announcement(key)?.position.log
+    }
+
     fn get_position(&self) -> Position {
-        Position { log: self.get_log_id(), view: self.history.get_view(), store: self.store, member: self.member }
+        let digest = self.log.as_ref().map_or(0, |log| log.history_digest);
+        Position {
+            log: self.get_log_id(),
+            view: self.history.get_view(),
+            store: self.store,
+            member: self.member,
+            digest,
+        }
     }
 
     fn find_announcement(&self, key: &PublicKey) -> Option<&Announcement> {
@@ -203,7 +227,8 @@ impl FleetLog {
     }
 
     pub fn set_local_state(&mut self, local: LocalState) {
-        self.has_input |= std::mem::replace(&mut self.local, local) != local;
+        self.has_input |= self.local != local;
+        self.local = local;
     }
 
     /// Gives the store a new ID, since it may have lost posts. It counts for nothing until the log includes that.
@@ -232,9 +257,13 @@ impl FleetLog {
         }
     }
 
-    pub fn handle_disconnected(&mut self, now: Duration, key: PublicKey, is_timeout: bool) {
+    pub fn handle_disconnected(&mut self, now: Duration, key: PublicKey) {
+        if self.find_leader().is_some_and(|(leader, _)| leader == key) {
+            self.log.iter_mut().for_each(|log| log.group.expire_leader());
+            self.tick_time = now + LEADER_LOSS_DELAY;
+        }
         if let Some(peer) = self.peers.get_mut(&key) {
-            *peer = Peer { absence: peer.absence.or(Some((now, is_timeout))), ..Peer::default() };
+            *peer = Peer { absence: peer.absence.or(Some((now, true))), ..Peer::default() };
             self.outbox.retain(|(recipient, _)| *recipient != key);
             self.view_source.take_if(|source| *source == key);
             self.has_input = true;
@@ -265,7 +294,7 @@ impl FleetLog {
             }
             Message::ViewRequest(log, view) => self.send_views(key, log, view),
             Message::Changes { log, first_view, changes } => self.handle_changes(now, (log, first_view), changes),
-            Message::History(header, history) => self.handle_history(header, history),
+            Message::History(header, history) => self.handle_history(key, header, history),
             Message::Unknown => {}
         }
     }
@@ -278,59 +307,9 @@ impl FleetLog {
         std::mem::take(&mut self.outbox)
     }
 
-    /// Returns the state to store, unless nothing has changed or a write is running. Call [`Self::finish_write`] once
-    /// it is durable.
-    pub fn start_write(&mut self) -> Option<Vec<u8>> {
-        if self.running_write.is_some() || !std::mem::take(&mut self.is_write_due) {
-            return None;
-        }
-        self.running_write = Some((self.get_position(), std::mem::take(&mut self.held_messages)));
-        Some(self.encode_state())
-    }
-
-    /// Returns the state of the next write.
-    pub fn encode_state(&self) -> Vec<u8> {
-        let log =
-            self.log.as_ref().map(|log| (log.header.clone(), self.history.clone(), log.group.get_storage().clone()));
-        let state = StoredState { key: self.key, store: self.store, member: self.member, log };
-        postcard::to_stdvec(&state).expect("writing to a Vec cannot fail")
-    }
-
-    pub fn finish_write(&mut self) {
-        let Some((position, messages)) = self.running_write.take() else { return };
-        (self.durable_position, self.has_input) = (Some(position), true);
-        self.update_announcement();
-        if (position.log, position.member) == (self.get_log_id(), self.member) {
-            self.send_raft_messages(messages);
-        }
-    }
-
-    fn send_raft_messages(&mut self, messages: Vec<RaftMessage>) {
-        for message in messages {
-            if let Some(key) = self.find_voter_key(message.recipient).filter(|key| self.find_position(key).is_some()) {
-                self.send_message(key, Message::Raft(message));
-            }
-        }
-    }
-
-    fn process_group_output(&mut self, now: Duration) {
-        let Some(log) = &mut self.log else { return };
-        let Ok(output) = log.group.take_output() else { return self.replace_member() };
-        let was_leader = self.announcement.as_ref().is_some_and(|found| matches!(found.role, Role::Leader { .. }));
-        self.has_input |= output.has_storage_changed || log.group.is_leader() != was_leader;
-        self.is_write_due |= output.has_storage_changed;
-        output.views.into_iter().for_each(|(view, change)| self.apply_change(now, view, change));
-        let queue = match &mut self.running_write {
-            _ if self.is_write_due => &mut self.held_messages,
-            Some((_, messages)) => messages,
-            None => return self.send_raft_messages(output.messages),
-        };
-        queue.extend(output.messages);
-        queue.truncate(MAX_HELD_MESSAGES);
-    }
-
     pub fn get_next_timeout(&self) -> Duration {
-        if self.has_input { Duration::ZERO } else { self.tick_time }
+        let has_write = self.is_write_due && self.running_write.is_none();
+        if self.has_input || has_write { Duration::ZERO } else { self.tick_time }
     }
 
     /// Does what the inputs and the time call for. `peer_timeout` is that of a silent connection.
@@ -357,20 +336,33 @@ impl FleetLog {
 
     fn update_announcement(&mut self) {
         let Some(position) = self.durable_position else { return };
-        let LocalState { is_writable, is_caught_up, .. } = self.local;
-        let announcement = Announcement { position, role: self.update_role(), is_writable, is_caught_up };
+        let (adopted_view, role) = (self.get_adopted_view(), self.update_role());
+        let announcement = Announcement {
+            position: if adopted_view == Some(self.history.get_view()) {
+                Position { member: position.member, ..self.get_position() }
+            } else {
+                position
+            },
+            role,
+            is_writable: self.local.is_writable,
+            is_caught_up: self.local.is_caught_up,
+            is_voting: self.local.is_store_checked && adopted_view.is_some(),
+            lost_adoption: self.lost_adoption,
+            nominee: self.log.is_none().then(|| self.choose_founder()).flatten(),
+        };
         if self.announcement.as_ref() != Some(&announcement) {
             let recipients = self.peers.iter().filter(|(_, peer)| peer.is_connected);
             self.outbox
                 .extend(recipients.map(|(key, _)| (*key, FleetMessage(Message::Announcement(announcement.clone())))));
-            self.announcement = Some(announcement);
+            (self.announcement, self.has_input) = (Some(announcement), true);
         }
     }
 
     fn create_report(&self) -> Report {
         let unavailable_relays =
             self.peers.iter().filter(|(_, peer)| peer.absence.is_some()).map(|(key, _)| *key).collect();
-        Report { synced: self.local.synced_view.map(|view| (self.store, view)), unavailable_relays }
+        let synced = self.local.synced_view.map(|view| (self.store, view));
+        Report { synced, excluded_sources: self.local.excluded_sources.clone(), unavailable_relays }
     }
 
     /// Reports to each relay that claims to lead, since a deposed leader may not know that yet.

@@ -20,8 +20,8 @@ pub struct FleetStatus {
     pub voters: Vec<PublicKey>,
     /// Whether the view includes this relay's store.
     pub is_included: bool,
-    /// Whether the relay stays excluded for a while, because it was excluded too often.
-    pub is_damped: bool,
+    /// The relays that stay excluded for a while, by the exclusions that this one has seen since its start.
+    pub damped_relays: Vec<PublicKey>,
     /// Whether the present membership has its checkpoint.
     pub has_checkpoint: bool,
     /// The periods of which some feeds wait for one of two relays that were lost together.
@@ -41,7 +41,13 @@ impl FleetLog {
             is_included: membership
                 .find_member(&self.key)
                 .is_some_and(|found| found.is_included && found.store == self.store),
-            is_damped: self.inclusion.is_damped(&self.key, now),
+            damped_relays: self
+                .roster
+                .relays
+                .iter()
+                .map(|relay| relay.key)
+                .filter(|key| self.is_damped(key, now))
+                .collect(),
             has_checkpoint: self.history.count_pending_memberships() == 0,
             gap_count: self.history.count_gaps() as u64,
         }

@@ -59,14 +59,15 @@ impl FleetLog {
     pub(super) fn update_role(&mut self) -> Role {
         let is_listed =
             self.find_leader().filter(|(key, _)| *key != self.key).map(|(_, voters)| voters.contains(&self.member));
-        let destroyed_count = self.get_voters().iter().filter(|&&voter| self.is_voter_destroyed(voter)).count();
+        let has_lost_quorum =
+            self.get_voters().iter().any(|&voter| self.is_voter_destroyed(voter)) && !self.has_reachable_quorum();
         let Some(log) = &mut self.log else { return Role::Learner };
         log.is_demoted = is_listed.map_or(log.is_demoted, |is_listed| !is_listed);
         let voters = log.group.get_voters();
         if log.group.is_leader() {
             Role::Leader { voters: voters.to_vec() }
         } else if voters.contains(&self.member) && !log.is_demoted {
-            Role::Voter { is_quorum_possible: 2 * destroyed_count < voters.len() }
+            Role::Voter { has_lost_quorum }
         } else {
             Role::Learner
         }

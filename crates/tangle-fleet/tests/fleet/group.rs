@@ -95,7 +95,7 @@ impl Network {
             let (cut_time, log) = (self.cut_times.get(&pair), &mut self.hosts[first].log);
             if !are_running || cut_time.is_some_and(|time| self.now >= *time + PEER_TIMEOUT) {
                 if let Some((log, _)) = log.as_mut().zip(self.queues.remove(&pair)) {
-                    log.handle_disconnected(self.now, get_key(second), are_running);
+                    log.handle_disconnected(self.now, get_key(second));
                 }
             } else if cut_time.is_none() && !self.queues.contains_key(&pair) {
                 self.queues.insert(pair, VecDeque::new());
@@ -131,6 +131,7 @@ impl Network {
                 is_writable: true,
                 is_caught_up: true,
                 synced_view,
+                excluded_sources: Vec::new(),
             });
             log.advance(Time { monotonic: self.now, unix_ms: self.now.as_millis() as u64 }, PEER_TIMEOUT);
             host.running_write = host.running_write.take().or_else(|| log.start_write());
@@ -172,10 +173,13 @@ impl Network {
 
     fn is_settled(&self) -> bool {
         let statuses = self.list_statuses();
-        let is_settled = |status: &FleetStatus| {
-            status.leader.is_some() && status.has_checkpoint && (status.is_included || status.is_damped)
-        };
-        statuses.iter().all(|status| is_settled(status) && status.view == statuses[0].view)
+        let is_damped = |index| statuses.iter().any(|status| status.damped_relays.contains(&get_key(index)));
+        (0..self.hosts.len()).filter(|&index| self.hosts[index].log.is_some()).zip(&statuses).all(|(index, status)| {
+            status.leader.is_some()
+                && status.has_checkpoint
+                && status.view == statuses[0].view
+                && (status.is_included || is_damped(index))
+        })
     }
 
     /// Lists the relays that the view of `observer` excludes.

@@ -158,8 +158,8 @@ impl Model {
         member.is_some_and(|member| member.is_included && member.store == self.stores[relay].id)
     }
 
-    /// Tells whether each included store would report that it has copied all others under the present membership.
-    fn is_checkpoint_due(&self) -> bool {
+    /// Tells whether each included store would report that it has copied all others and `sources` under the present membership.
+    fn is_checkpoint_due(&self, sources: &[StoreId]) -> bool {
         let membership = self.get_history().get_membership();
         let (first_view, intervals) = (membership.get_first_view(), Intervals::new(self.get_history(), NAME));
         let has_copy = |store: &Store, source| {
@@ -169,7 +169,10 @@ impl Model {
             store.view as u64 >= first_view
                 && (!intervals.has_acted(store.id, first_view)
                     || self.has_bug(Bug::EarlyCheckpoint)
-                    || membership.iterate_included_stores().all(|source| has_copy(store, source)))
+                    || membership
+                        .iterate_included_stores()
+                        .chain(sources.iter().copied())
+                        .all(|source| has_copy(store, source)))
         };
         membership
             .iterate_included_stores()
@@ -243,7 +246,12 @@ impl Model {
                 self.append_change(Change::Stores(vec![(key, store.id, action == Action::Include)]));
             }
             Action::Drain | Action::Remove => self.change_roster(relay, action == Action::Remove),
-            Action::Checkpoint if self.is_checkpoint_due() => self.append_change(Change::Checkpoint),
+            Action::Checkpoint if self.is_checkpoint_due(&[]) => {
+                let awaited = self.get_history().list_awaited_stores().into_iter();
+                self.append_change(Change::Checkpoint(
+                    awaited.filter(|&store| self.is_checkpoint_due(&[store])).collect(),
+                ));
+            }
             Action::Checkpoint => {}
             Action::Recover => self.recover_log(store.view),
             Action::Wipe => {

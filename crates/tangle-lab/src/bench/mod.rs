@@ -3,6 +3,7 @@
 pub mod adversarial;
 pub mod aged;
 pub mod backlog;
+pub mod churn;
 pub mod city;
 pub mod failover;
 pub mod fanout;
@@ -43,6 +44,8 @@ pub enum Benchmark {
     Pairing(aged::pairing::Args),
     /// The time to get over killed, frozen and cut-off relays, partitions and lost disks.
     Failover(failover::Args),
+    /// Reconnects while a tenth of the relays is down at every moment.
+    Churn(churn::Args),
     /// Convergence after a partition, a one-way cut and a blackout of any length, in network namespaces.
     Outage(outage::Args),
     /// A hundred daemons on one local network without relays, in network namespaces.
@@ -75,6 +78,7 @@ pub fn run(benchmark: Benchmark, output: Output) -> anyhow::Result<()> {
         Benchmark::AgedRelay(args) => aged::relay::run(args, output),
         Benchmark::AgedDevice(args) => aged::device::run(args, output),
         Benchmark::Pairing(args) => aged::pairing::run(args, output),
+        Benchmark::Churn(args) => churn::run(args, output),
         Benchmark::Failover(args) => failover::run(args, output),
         Benchmark::Outage(args) => outage::run(args, output),
         Benchmark::Lan(args) => lan::run(args, output),

@@ -11,6 +11,7 @@ mod requests;
 mod rerouting;
 mod roster;
 mod routes;
+mod saves;
 mod session;
 mod speculation;
 mod votes;
@@ -26,6 +27,7 @@ use self::rate_limit::RateLimiter;
 pub(crate) use self::rate_limit::get_limited_address;
 use self::rerouting::FleetChanges;
 use self::routes::RouteTable;
+use self::saves::HeldReceipts;
 use self::session::Session;
 use self::votes::VoteRequests;
 use crate::context::Context;
@@ -41,6 +43,7 @@ pub(crate) struct Gateway {
     closed_connections: Vec<ConnectionId>,
     routes: RouteTable,
     vote_requests: VoteRequests,
+    held_receipts: HeldReceipts,
     /// While set, sessions wait for the first peer connections, so that they are not routed to substitutes.
     start_timeout: Option<Duration>,
     changes: FleetChanges,
@@ -131,6 +134,7 @@ impl Gateway {
         }
         self.reroute_sessions(context);
         self.vote_requests.send_requests(context);
+        self.release_receipts(context);
     }
 
     /// Enforces the timeouts of sessions and the bounds of their send queues.
@@ -138,6 +142,7 @@ impl Gateway {
         self.expire_pending_sessions(context);
         self.update_shedding(context);
         self.send_paced_rosters(context);
+        self.repeat_receipt_requests(context);
         let (shards, io) = context.io.split_shards();
         shards.check_send_queues(io, context.options.limits.max_send_queue_bytes);
     }

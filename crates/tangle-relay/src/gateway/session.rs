@@ -250,6 +250,9 @@ impl Gateway {
             SessionResponse::Authenticated(_) | SessionResponse::AuthenticationFailed(_) | SessionResponse::Unknown => {
                 return;
             }
+            SessionResponse::StampedReceipt { receipt, tangles, stamp } => {
+                return self.hold_receipt(context, (relay, connection), (receipt, tangles, stamp));
+            }
             SessionResponse::Receipt(receipt) => ControlMessage::Receipt(receipt),
             SessionResponse::MailboxMessage { mailbox, message } => ControlMessage::MailboxMessage { mailbox, message },
             SessionResponse::AdminFeeds { feeds, relay_count } => ControlMessage::AdminFeeds { feeds, relay_count },

@@ -26,7 +26,12 @@ impl VoteRequests {
         let Some(peer_connection) = mesh.get_connection(server) else { return };
         let request = (mesh.get_key(server), *tangle, Ballot::Read(peer_connection.get_read_id(channel_number)));
         let voters = || homes.iter().copied().filter(|&home| home != server);
-        let is_fast = |home| mesh.is_available(home) && mesh.get_health(home).is_caught_up && !mesh.is_avoided(home);
+        let is_fast = |home| {
+            mesh.is_available(home)
+                && mesh.is_included(home)
+                && mesh.get_health(home).is_caught_up
+                && !mesh.is_avoided(home)
+        };
         let has_fast_voter = voters().any(is_fast);
         for home in voters().filter(|&home| !has_fast_voter || !mesh.is_avoided(home)) {
             self.requests.entry(home).or_default().push(request);

@@ -86,8 +86,7 @@ impl Authenticator {
         let is_confirmed = matches!(watch.answer, Some(Some(Reader::Key(_))))
             // Like a device on the local network, it knows only the revocations that devices bring.
             || context.mesh.is_provisional()
-            || replication.is_copy_current(context.mesh, &watch.identity)
-            || replication.find_retained_partner(context.mesh, &watch.identity).is_some();
+            || replication.is_copy_current(context.mesh, &watch.identity);
         // Another home may hold a revocation of this key that this one is still fetching.
         if !is_confirmed
             && watch.answer.is_none()

@@ -16,6 +16,7 @@ mod mailbox_confirmations;
 mod mailbox_repair;
 mod mailbox_usage;
 mod receipts;
+mod recent_stamps;
 mod signer_logs;
 mod storage_quota;
 
@@ -185,11 +186,7 @@ impl Home {
             context.engine.close_channel(context.io, channel, CloseReason::Resync);
             replication.handle_closed(context, &tangle, channel, &CloseReason::Resync);
         }
-        self.receipts.send_receipts(context, key);
-    }
-
-    pub fn release_deferred_receipts(&mut self, context: &mut Context) {
-        self.receipts.release_deferred_tangles(context);
+        self.receipts.send_receipts(context, replication, key);
     }
 
     pub fn handle_tick(&mut self, context: &mut Context, replication: &mut Replication) {
@@ -198,7 +195,6 @@ impl Home {
         self.mailboxes.send_offers(context);
         self.update_retention(context);
         self.signer_logs.handle_tick(context, replication);
-        self.release_deferred_receipts(context);
         self.receipts.remove_expired_requests(context.now.monotonic);
         self.admission.handle_tick(context.engine.get_store_mut(), (context.now, &context.options.limits));
     }

@@ -1,6 +1,6 @@
 //! Receipts: signed only for posts in the durable prefix of a log, which includes their causal pasts.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::task::{Poll, ready};
 use std::time::Duration;
@@ -8,13 +8,16 @@ use std::time::Duration;
 use foldhash::HashMap;
 use smallvec::SmallVec;
 use tangle_core::{Coverage, Graph, PostId, Receipt, SecretKey, TangleId};
+use tangle_fleet::{Intervals, Stamp, StoreId};
 use tangle_store::Store;
 use tangle_sync::limits::MAX_RECEIPT_REQUEST_IDS;
 
 use super::Client;
+use super::recent_stamps::RecentStamps;
 use crate::context::Context;
 use crate::limits::{MAX_PENDING_RECEIPT_REQUESTS, RECEIPT_REQUEST_TIMEOUT, RECEIPT_TRANSFER_TIMEOUT};
 use crate::message::SessionResponse;
+use crate::replication::Replication;
 
 /// The most requests of one client that wait at a time, so that it cannot use up the relay's share.
 const MAX_CLIENT_REQUESTS: usize = 4 * MAX_RECEIPT_REQUEST_IDS;
@@ -59,18 +62,34 @@ impl Generation {
     }
 }
 
+/// The posts of a receipt have one acting set, so a gateway holds none for the sake of another tangle's partner.
+type DraftKey = (Coverage, Stamp, SmallVec<[StoreId; 3]>);
+
+#[derive(Default)]
 struct ReceiptDraft {
-    coverage: Coverage,
     post_ids: Vec<PostId>,
+    tangles: Vec<TangleId>,
 }
 
 impl ReceiptDraft {
     /// Signs the draft unless it is empty, and empties it.
-    fn send_receipt(&mut self, context: &mut Context, client: Client, key: &SecretKey) {
-        if !self.post_ids.is_empty() {
+    fn send_receipt(
+        &mut self,
+        context: &mut Context,
+        client: Client,
+        &(coverage, stamp, _): &DraftKey,
+        key: &SecretKey,
+    ) {
+        let Self { post_ids, tangles } = std::mem::take(self);
+        if !post_ids.is_empty() {
             context.counters.receipt_count += 1;
-            let receipt = Receipt::sign_with_coverage(std::mem::take(&mut self.post_ids), self.coverage, key);
-            client.send_response(context, SessionResponse::Receipt(receipt));
+            let receipt = Receipt::sign_with_coverage(post_ids, coverage, key);
+            let gateway = context.mesh.find_connected_relay(client.peer_connection);
+            let response = match gateway.is_some_and(|relay| context.mesh.has_fleet_log_feature(relay)) {
+                true => SessionResponse::StampedReceipt { receipt, tangles, stamp },
+                false => SessionResponse::Receipt(receipt),
+            };
+            client.send_response(context, response);
         }
     }
 }
@@ -82,8 +101,7 @@ pub(super) struct ReceiptIssuer {
     rotation_time: Duration,
     /// The durable posts that the next flush signs for.
     due_posts: DuePosts,
-    /// The tangles whose requests are parked because former homes may still call them current.
-    deferred_tangles: BTreeSet<TangleId>,
+    recent_stamps: RecentStamps,
 }
 
 impl ReceiptIssuer {
@@ -140,26 +158,14 @@ impl ReceiptIssuer {
         }
     }
 
-    /// Checks the parked requests of the `deferred_tangles` whose former homes are no longer a quorum.
-    pub fn release_deferred_tangles(&mut self, context: &mut Context) {
-        let is_released = |tangle: &TangleId| !context.mesh.may_have_former_quorum(&tangle.0);
-        for tangle in Vec::from_iter(self.deferred_tangles.iter().copied().filter(is_released)) {
-            self.deferred_tangles.remove(&tangle);
-            self.check_loaded_tangle(context, &tangle);
+    /// Signs one receipt for each group of `due_posts`, coverage and acting set.
+    pub fn send_receipts(&mut self, context: &mut Context, replication: &mut Replication, key: &SecretKey) {
+        for (client, request) in self.recent_stamps.take_outdated_requests(context.mesh, replication) {
+            self.add_requests(context, client, vec![request]);
         }
-    }
-
-    /// Signs one receipt for each group of `due_posts` and each coverage.
-    pub fn send_receipts(&mut self, context: &mut Context, key: &SecretKey) {
         for ((client, _), posts) in std::mem::take(&mut self.due_posts) {
-            let mut drafts = [Coverage::CausalPast, Coverage::NamedPosts, Coverage::Headers]
-                .map(|coverage| ReceiptDraft { coverage, post_ids: Vec::new() });
+            let mut drafts = BTreeMap::<DraftKey, ReceiptDraft>::new();
             for (tangle, post) in posts {
-                if context.mesh.may_have_former_quorum(&tangle.0) {
-                    self.deferred_tangles.insert(tangle);
-                    self.generations[0].add_request(client, (tangle, post), true);
-                    continue;
-                }
                 let coverage = match poll_coverage(context, &tangle, &post) {
                     Poll::Ready(Ok(Some(result))) => result,
                     // The author asks again.
@@ -176,17 +182,23 @@ impl ReceiptIssuer {
                     // The bytes may still arrive, and then get a receipt of their own.
                     self.generations[0].add_request(client, (tangle, post), true);
                 }
-                let draft = &mut drafts[coverage as usize];
+                let intervals = Intervals::new(context.mesh.fleet.get_history(), &tangle.0);
+                let stamp = replication.create_receipt_stamp(context.mesh, &tangle, &intervals);
+                self.recent_stamps.add_stamp(context.now.monotonic, (client, (tangle, post)), stamp);
+                let draft_key = (coverage, stamp, SmallVec::from_slice(intervals.get_acting_stores()));
+                let draft = drafts.entry(draft_key.clone()).or_default();
                 if draft.post_ids.len() >= MAX_RECEIPT_REQUEST_IDS {
-                    draft.send_receipt(context, client, key);
+                    draft.send_receipt(context, client, &draft_key, key);
                 }
                 draft.post_ids.push(post);
+                draft.tangles.push(tangle);
             }
-            drafts.iter_mut().for_each(|draft| draft.send_receipt(context, client, key));
+            drafts.iter_mut().for_each(|(draft_key, draft)| draft.send_receipt(context, client, draft_key, key));
         }
     }
 
     pub fn remove_expired_requests(&mut self, now: Duration) {
+        self.recent_stamps.remove_expired_stamps(now);
         if now >= self.rotation_time {
             self.rotation_time = now + RECEIPT_REQUEST_TIMEOUT / 2;
             self.generations[1] = std::mem::take(&mut self.generations[0]);

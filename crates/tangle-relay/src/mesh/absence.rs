@@ -26,6 +26,8 @@ pub(super) struct Absence {
     earlier_duration: Duration,
     period_start_time: Duration,
     expected_return_time: Duration,
+    /// Whether another relay has called the present absence long.
+    pub is_reported_long: bool,
 }
 
 impl Absence {
@@ -45,7 +47,7 @@ impl Absence {
 
     pub fn end(&mut self, now: Duration) {
         self.earlier_duration += self.start_time.take().map_or(Duration::ZERO, |time| now.saturating_sub(time));
-        self.stage = AbsenceStage::None;
+        (self.stage, self.is_reported_long) = (AbsenceStage::None, false);
     }
 
     /// Starts or continues an absence, and returns the time of its next stage.

@@ -6,6 +6,7 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 use tangle_sync::{ConnectionId, ConnectionInfo, DisconnectReason, Features, Io, Keepalive, send_relay_message};
 
+use super::absence::AbsenceStage;
 use super::duplicates::Verdict;
 use super::{Attempt, Mesh, MeshEvent, Peer, PeerConnection};
 use crate::limits::{MAX_DIAL_DELAY, MIN_CONCURRENT_DIALS, MIN_DIAL_DELAY, SECONDARY_DIAL_DELAY};
@@ -80,12 +81,16 @@ impl Mesh {
     fn advance_absences(&mut self, now: Duration, options: &RelayOptions) -> Option<Duration> {
         let mut next_time = None;
         for &relay in &self.roster_relays {
+            let is_resolved = self.is_resolved(relay);
             let (is_available, absence) = (self.is_available(relay), &mut self.peers[relay.to_index()].absence);
             if is_available {
                 absence.end(now);
                 continue;
             }
             let previous_stage = absence.stage;
+            if absence.is_reported_long && is_resolved {
+                absence.stage = AbsenceStage::Long;
+            }
             next_time = absence.advance(now, options.substitute_delay).into_iter().chain(next_time).min();
             self.events.extend((absence.stage != previous_stage).then_some(MeshEvent::Changed(relay)));
         }
@@ -198,7 +203,6 @@ impl Mesh {
         if let Some(previous) = peer.peer_connection {
             io.close(previous.id);
             self.connections.remove(&previous.id);
-            peer.may_have_lost_frames = previous.incarnation != incarnation;
             self.events.push_back(MeshEvent::Disconnected(relay, previous.id));
         } else {
             tracing::info!(relay = %peer.key, address = peer.address, "peer connection established");
@@ -247,8 +251,6 @@ impl Mesh {
             if peer.failure_count == 0 {
                 tracing::info!(relay = %peer.key, address = peer.address, %reason, "relay is unreachable");
             }
-            // A relay that has closed its connection and refuses the next one has stopped.
-            peer.silence_time.take_if(|_| !is_timeout && !peer.is_silent);
             peer.failure_count += 1;
             // A relay that closes after the handshake runs. It refuses this one until the previous connection has ended.
             let is_unreachable = is_timeout || matches!(attempt, Attempt::Connecting(_));
@@ -257,10 +259,7 @@ impl Mesh {
             }
         } else {
             tracing::info!(relay = %peer.key, address = peer.address, %reason, "peer connection lost");
-            // After a close, the next attempt tells whether the relay has stopped.
-            let silence_time = if is_timeout { now } else { now + 3 * MIN_DIAL_DELAY };
-            (peer.peer_connection, peer.silence_time) = (None, Some(silence_time));
-            peer.may_have_lost_frames = *reason != DisconnectReason::ClosedByPeer && peer.address.is_some();
+            peer.peer_connection = None;
             self.events.push_back(MeshEvent::Disconnected(relay, connection));
         }
         peer.is_silent |= is_timeout;

@@ -1,10 +1,10 @@
 //! The roster, and the peer connections to the relays in it: one relay's view of the fleet.
 
 mod absence;
+mod acting;
 mod connections;
 mod duplicates;
 mod latency;
-mod roster_transition;
 mod selection;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -14,14 +14,14 @@ use foldhash::HashMap;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 use tangle_core::{PublicKey, SignedRoster};
+use tangle_fleet::FleetLog;
 use tangle_sync::{ConnectionId, Features, Io, Salt, send_relay_message};
 
 use self::absence::{Absence, AbsenceStage};
 use self::duplicates::DuplicateDetector;
 use self::latency::{LocalLatency, PeerLatency};
-use self::roster_transition::RosterTransition;
 pub(crate) use self::selection::{CachedHomes, CopyReason, Targets};
-use crate::limits::{HOME_COUNT, JOINT_SILENCE_WINDOW, MAX_FORMER_PLACEMENTS};
+use crate::limits::{HOME_COUNT, MAX_FORMER_PLACEMENTS};
 use crate::message::{Health, RelayMessage};
 use crate::placement::{Placement, RelayId};
 
@@ -82,8 +82,8 @@ struct Peer {
     is_draining: bool,
     peer_connection: Option<PeerConnection>,
     health: Health,
-    /// The roster version that the relay last reported; 0 before its first report.
-    roster_version: u64,
+    /// Whether the view of the fleet log includes a store of the relay.
+    is_included: bool,
     attempt: Option<Attempt>,
     /// The timeout of `attempt` or, without one, the time of the next.
     dial_time: Duration,
@@ -92,10 +92,6 @@ struct Peer {
     is_resolved: bool,
     /// Whether the relay was lost by a timeout, so that it may be running behind a partition.
     is_silent: bool,
-    /// Since when the relay has been silent after its last connection, unless it is known to have stopped.
-    silence_time: Option<Duration>,
-    /// Whether the last connection ended without an orderly close, so that the relay's last frames may be lost.
-    may_have_lost_frames: bool,
     absence: Absence,
     latency: PeerLatency,
     duplicates: DuplicateDetector,
@@ -104,11 +100,11 @@ struct Peer {
 }
 
 pub(crate) struct Mesh {
+    pub fleet: FleetLog,
     roster: SignedRoster,
     roster_generation: u32,
     /// The versions of the rosters that this relay has used before since its start, with their placements.
     former_placements: VecDeque<(u64, Placement)>,
-    roster_transitions: Vec<RosterTransition>,
     /// The relays that the last roster change has put into service, or into another zone.
     added_relays: Vec<RelayId>,
     /// In roster order.
@@ -136,14 +132,12 @@ impl Peer {
             is_draining: false,
             peer_connection: None,
             health: Health::default(),
-            roster_version: 0,
+            is_included: false,
             attempt: None,
             dial_time: now,
             failure_count: 0,
             is_resolved: false,
             is_silent: false,
-            silence_time: None,
-            may_have_lost_frames: false,
             absence,
             latency: PeerLatency::default(),
             duplicates: DuplicateDetector::default(),
@@ -153,7 +147,7 @@ impl Peer {
 }
 
 impl Mesh {
-    pub fn new(key: PublicKey, roster: SignedRoster, mut rng: ChaCha8Rng) -> Self {
+    pub fn new(key: PublicKey, roster: SignedRoster, fleet: FleetLog, mut rng: ChaCha8Rng) -> Self {
         let peer_connection =
             PeerConnection::new(ConnectionId::LOOPBACK, rng.random(), (0, Features::SUPPORTED_BY_RELAYS), true);
         let health = Health { is_writable: true, ..Health::default() };
@@ -164,6 +158,7 @@ impl Mesh {
             ..Peer::new(key, Duration::ZERO)
         };
         let mut mesh = Self {
+            fleet,
             roster,
             placement: Placement::default(),
             peers: vec![local],
@@ -171,7 +166,6 @@ impl Mesh {
             connections: HashMap::from_iter([(ConnectionId::LOOPBACK, RelayId::LOCAL)]),
             roster_generation: 1,
             former_placements: VecDeque::new(),
-            roster_transitions: Vec::new(),
             added_relays: Vec::new(),
             roster_relays: Vec::new(),
             incarnation: rng.random(),
@@ -203,7 +197,7 @@ impl Mesh {
         self.former_placements.push_back((previous.version, std::mem::take(&mut self.placement)));
         self.former_placements.drain(..self.former_placements.len().saturating_sub(MAX_FORMER_PLACEMENTS));
         self.roster_generation += 1;
-        self.start_roster_transition(now);
+        self.fleet.set_roster(&self.roster.roster);
         self.index_roster(now);
         let in_service = previous.relays.iter().filter(|relay| !relay.is_draining);
         let zones: BTreeMap<_, _> = in_service.map(|relay| (relay.key, &relay.zone)).collect();
@@ -234,6 +228,7 @@ impl Mesh {
         }
         self.roster_relays = members.iter().map(|(id, _)| *id).collect();
         self.placement = Placement::new(members);
+        self.index_membership();
         self.next_timeout = Some(now);
     }
 
@@ -357,30 +352,12 @@ impl Mesh {
         }
     }
 
-    /// Takes the other relays' word that `relay` has long been absent, unless this one reaches it or has yet to try.
-    pub fn adopt_long_absence(&mut self, relay: RelayId) {
-        if self.is_resolved(relay) && !self.is_available(relay) && self.get_absence(relay) != AbsenceStage::Long {
-            self.peers[relay.to_index()].absence.stage = AbsenceStage::Long;
-            self.events.push_back(MeshEvent::Changed(relay));
+    /// Takes another relay's word that the relays with `keys` have long been absent, unless this one reaches them.
+    pub fn adopt_long_absences(&mut self, keys: &[PublicKey]) {
+        for relay in keys.iter().filter_map(|key| self.ids.get(key)) {
+            self.peers[relay.to_index()].absence.is_reported_long = true;
+            self.next_timeout = Some(Duration::ZERO);
         }
-    }
-
-    /// Tells whether `second` is still unreachable after it fell silent at about the same time as `first`.
-    pub fn are_silent_together(&self, now: Duration, first: RelayId, second: RelayId) -> bool {
-        let times = self.get_peer(first).silence_time.zip(self.get_peer(second).silence_time);
-        first != second
-            && self.get_connection(second).is_none()
-            && times.is_some_and(|(first, second)| {
-                first.max(second) <= now && first.abs_diff(second) <= JOINT_SILENCE_WINDOW
-            })
-    }
-
-    pub fn is_silent(&self, relay: RelayId) -> bool {
-        self.get_peer(relay).is_silent
-    }
-
-    pub fn may_have_lost_frames(&self, relay: RelayId) -> bool {
-        self.get_peer(relay).may_have_lost_frames
     }
 
     pub fn is_resolved(&self, relay: RelayId) -> bool {
@@ -391,11 +368,6 @@ impl Mesh {
     /// A relay whose port refuses connections is not running, and is no sign of a partition.
     pub fn is_isolated(&self) -> bool {
         2 * self.count_silent_relays() >= self.get_relay_count()
-    }
-
-    /// Tells whether the silent relays suffice for a roster change.
-    pub fn is_majority_silent(&self) -> bool {
-        2 * self.count_silent_relays() > self.get_relay_count()
     }
 
     fn count_silent_relays(&self) -> usize {
@@ -410,9 +382,5 @@ impl Mesh {
     /// Returns the number of copies that the roster provides for.
     pub fn get_expected_copy_count(&self) -> usize {
         self.roster.roster.relays.iter().filter(|relay| !relay.is_draining).take(HOME_COUNT).count()
-    }
-
-    pub fn get_placement(&self) -> &Placement {
-        &self.placement
     }
 }

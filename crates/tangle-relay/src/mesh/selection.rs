@@ -22,13 +22,9 @@ impl CachedHomes {
         self.homes == other.homes
     }
 
-    /// Yields the relays that have been homes under every roster since `generation`.
-    pub fn iterate_homes_since(&self, generation: u32) -> impl Iterator<Item = RelayId> {
-        self.homes
-            .iter()
-            .zip(self.home_generations)
-            .filter(move |(_, first)| *first <= generation)
-            .map(|(home, _)| *home)
+    /// Tells whether the local relay has been a home under every roster since `generation`.
+    pub fn is_home_since(&self, generation: u32) -> bool {
+        self.homes.iter().zip(self.home_generations).any(|(home, first)| *home == RelayId::LOCAL && first <= generation)
     }
 
     /// Yields the homes that may not have been homes under the previous roster.
@@ -88,15 +84,21 @@ impl Mesh {
             *version == health.fetched_roster_version && placement.select_relays(name, |_| true).contains(&relay)
         };
         !health.is_caught_up
+            || !self.is_included(relay)
             || (health.fetched_roster_version < self.get_roster_version()
                 && !self.former_placements.iter().any(was_home))
     }
 
-    /// Returns the relays that take new posts: the available homes, with substitutes if those cannot save a post.
+    /// Returns the relays that take new posts: the available ones of the homes and of the acting set, with substitutes
+    /// if those homes cannot save a post.
     pub fn list_active(&self, name: &[u8; 32], cache: &mut CachedHomes) -> RelaySet {
         let homes = self.get_homes(name, cache);
+        let mut substitutes = self.list_acting_substitutes(name, homes);
         let available: RelaySet = homes.iter().copied().filter(|&home| self.is_available(home)).collect();
-        if available.len() >= QUORUM_COUNT { available } else { self.list_available(name, cache) }
+        let mut active = if available.len() >= QUORUM_COUNT { available } else { self.list_available(name, cache) };
+        substitutes.retain(|relay| self.is_available(*relay) && !active.contains(relay));
+        active.extend(substitutes);
+        active
     }
 
     /// Returns the first three available relays in the rank of `name`.

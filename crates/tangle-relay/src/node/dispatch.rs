@@ -5,6 +5,7 @@ use std::cmp::Ordering;
 use bytes::Bytes;
 use smallvec::SmallVec;
 use tangle_core::TangleId;
+use tangle_fleet::FleetLog;
 use tangle_store::Store;
 use tangle_sync::{
     Admission, ChannelId, ChannelMessage, CloseReason, ConnectionId, ConnectionInfo, ControlMessage, DisconnectReason,
@@ -12,6 +13,7 @@ use tangle_sync::{
 };
 
 use super::Roles;
+use super::fleet::send_fleet_messages;
 use crate::clock::FleetClock;
 use crate::context::Context;
 use crate::limits::ROSTER_RESERVATION_TIMEOUT;
@@ -94,7 +96,6 @@ impl Roles {
                 if let Some(relay) = relay
                     && context.mesh.accept_peer(context.now.monotonic, io, options, relay, (connection, &info), hello)
                 {
-                    self.record_roster_version(context, relay, roster_version);
                     self.connections.remove_connection(connection);
                 }
                 compare_roster_versions(context, connection, roster_version);
@@ -127,6 +128,7 @@ impl Roles {
                     self.roster_reservation.get_or_insert((reservation_id, timeout));
                 }
             }
+            RelayMessage::RecoverLog if is_operator => context.mesh.fleet.request_recovery(context.now.monotonic),
             RelayMessage::Bootstrap if is_operator => {
                 self.replication.bootstrap_disk(context);
                 self.bootstrap_connections.insert(connection);
@@ -147,6 +149,10 @@ impl Roles {
             send_relay_message(context.io, connection, &RelayMessage::Roster(roster.clone()));
         }
         send_relay_message(context.io, connection, &RelayMessage::StatusDetails(status.details.clone()));
+        status
+            .fleet
+            .iter()
+            .for_each(|fleet| send_relay_message(context.io, connection, &RelayMessage::FleetStatus(fleet.clone())));
         send_relay_message(context.io, connection, &RelayMessage::Status(Box::new(status)));
     }
 
@@ -196,14 +202,18 @@ impl Roles {
             RelayMessage::ProbeAnswer { typical_round_trip } => {
                 context.mesh.handle_probe_answer(context.now.monotonic, relay, typical_round_trip);
             }
-            RelayMessage::Health(health) => {
-                context.mesh.set_health(context.io, relay, health);
-                self.replication.apply_health(context.mesh, relay);
-            }
+            RelayMessage::Health(health) => context.mesh.set_health(context.io, relay, health),
             RelayMessage::Unknown => {}
-            RelayMessage::RosterVersion(version) => {
-                self.record_roster_version(context, relay, version);
-                compare_roster_versions(context, peer_connection, version);
+            RelayMessage::RosterVersion(version) => compare_roster_versions(context, peer_connection, version),
+            RelayMessage::Fleet(message) => {
+                let key = context.mesh.get_key(relay);
+                let get_state = |fleet: &FleetLog| (fleet.find_position(&key), fleet.is_voting(&key));
+                let state = get_state(&context.mesh.fleet);
+                context.mesh.fleet.handle_message(context.now.monotonic, key, message);
+                self.apply_fleet_changes(context);
+                if get_state(&context.mesh.fleet) != state {
+                    self.replication.handle_position_change();
+                }
             }
             RelayMessage::Roster(roster) => drop(self.offer_roster(context, roster)?),
             RelayMessage::PeerHello { .. }
@@ -212,6 +222,8 @@ impl Roles {
             | RelayMessage::StatusRequest
             | RelayMessage::Status(_)
             | RelayMessage::StatusDetails(_)
+            | RelayMessage::FleetStatus(_)
+            | RelayMessage::RecoverLog
             | RelayMessage::ReserveRoster { .. }
             | RelayMessage::Bootstrap => {
                 return Err(Violation::Unexpected);
@@ -290,17 +302,15 @@ impl Roles {
                 MeshEvent::Connected(relay) => {
                     FleetClock::send_report(context, relay);
                     self.revoked_keys.send_summary(context, relay);
-                    let previous_count = self.replication.get_return_count();
+                    context.mesh.fleet.handle_connected(context.mesh.get_key(relay));
+                    send_fleet_messages(context);
                     self.replication.handle_connected(context, relay);
-                    let return_count = self.replication.get_return_count();
-                    if let Some(recorder) = self.return_recorder.as_ref().filter(|_| return_count > previous_count) {
-                        recorder(return_count);
-                    }
                     self.home.handle_connected(context, &self.replication, relay);
                     relay
                 }
                 MeshEvent::Disconnected(relay, peer_connection) => {
                     context.counters.lost_link_count += 1;
+                    context.mesh.fleet.handle_disconnected(context.now.monotonic, context.mesh.get_key(relay));
                     self.gateway.handle_disconnected(context, relay, peer_connection);
                     self.home.handle_disconnected(&mut self.replication, relay, peer_connection);
                     self.replication.handle_disconnected(context, relay, peer_connection);
@@ -331,6 +341,7 @@ impl Roles {
                 EngineEvent::Store(event) => {
                     self.monitor.handle_store_event(context.now.monotonic, &event);
                     self.update_disk_state(context);
+                    self.fleet.handle_store_event(context, &event);
                     self.replication.handle_store_event(context, &event);
                     self.revoked_keys.handle_store_event(context, &event);
                     self.home.handle_store_event(context, &mut self.replication, &event);

@@ -2,6 +2,7 @@
 
 mod connections;
 mod dispatch;
+mod fleet;
 mod monitor;
 mod provisional;
 mod read_monitor;
@@ -15,11 +16,13 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tangle_core::{PublicKey, RosterError, SecretKey, SignedRoster, TangleId};
+use tangle_fleet::{Adoption, FleetLog, Intervals, Stamp};
 use tangle_store::Store;
 use tangle_sync::limits::STORE_RETRY_DELAY;
 use tangle_sync::{ConnectionId, Engine, Event, Io, Node, Reader, Time};
 
 use self::connections::ConnectionTable;
+use self::fleet::FleetDriver;
 use self::monitor::ResourceMonitor;
 use self::read_monitor::ReadMonitor;
 use self::revocation_wait::{RevocationWait, is_wait_required};
@@ -34,7 +37,7 @@ use crate::limits::{
 use crate::loopback::LoopbackQueue;
 use crate::mesh::Mesh;
 use crate::options::RelayOptions;
-use crate::replication::{Replication, record_removed_relays};
+use crate::replication::{Replication, load_fleet_log};
 use crate::revoked_keys::{RevokedKeys, set_filter_complete};
 use crate::shard::{ShardDriver, ShardRouter};
 use crate::status::{Counters, RelayStatus};
@@ -62,6 +65,7 @@ struct Roles {
     connections: ConnectionTable,
     monitor: ResourceMonitor,
     read_monitor: ReadMonitor,
+    fleet: FleetDriver,
     gateway: Gateway,
     home: Home,
     clock: FleetClock,
@@ -76,8 +80,6 @@ struct Roles {
     roster_reservation: Option<(u64, Duration)>,
     /// Gets each roster version before the relay uses that roster.
     roster_recorder: Option<Box<dyn Fn(u64) + Send>>,
-    /// Gets each new count of returns before the relay handles a frame of the relay that has returned.
-    return_recorder: Option<Box<dyn Fn(u64) + Send>>,
     /// The operator's connections that get the status once their bootstrap is durable.
     bootstrap_connections: BTreeSet<ConnectionId>,
     /// The time of the last call; `None` before the first.
@@ -99,25 +101,26 @@ impl RelayNode {
         seed: u64,
     ) -> Result<Self, RosterError> {
         roster.verify(&roster.operator_key)?;
-        // Each relay's configuration has the roster that added it.
-        let is_founder = roster.roster.version == 1;
-        let roster = match read_value::<SignedRoster>(&store, ROSTER_KEY) {
+        let stored_roster = read_value::<SignedRoster>(&store, ROSTER_KEY);
+        let stored_version = stored_roster.as_ref().map(|stored| stored.roster.version);
+        let roster = match stored_roster {
             // A data directory of another network fails here.
             Some(stored) if stored.verify(&roster.operator_key)?.version >= roster.roster.version => stored,
             stored => {
-                if let Some(stored) = stored {
-                    record_removed_relays(&mut store, (&stored.roster, &roster.roster), |_| false);
-                } else if !is_founder {
+                // Each relay's configuration has the roster that added it.
+                if stored.is_none() && roster.roster.version != 1 {
                     set_filter_complete(&mut store, false);
                 }
                 write_value(&mut store, ROSTER_KEY, &roster);
                 roster
             }
         };
-        let mut mesh = Mesh::new(key.public_key(), roster, ChaCha8Rng::seed_from_u64(seed));
+        // Relays may share a seed, but not the IDs that they draw.
+        let fleet_seed = seed ^ u64::from_le_bytes(key.public_key().0.as_chunks().0[0]);
+        let fleet = load_fleet_log(&mut store, key.public_key(), (&roster.roster, stored_version), fleet_seed);
+        let mut mesh = Mesh::new(key.public_key(), roster, fleet, ChaCha8Rng::seed_from_u64(seed));
         let absences: Vec<(PublicKey, bool)> = read_value(&store, ABSENT_RELAYS_KEY).unwrap_or_default();
         mesh.restore_absences(&absences);
-        let absent_keys: Vec<_> = absences.iter().map(|(key, _)| *key).collect();
         store.set_revocation_filter(needs_signer_log);
         let revoked_keys = RevokedKeys::load(&store);
         let revocation_wait = match is_wait_required(&mesh) {
@@ -125,13 +128,14 @@ impl RelayNode {
             false => RevocationWait::Ended,
         };
         let roles = Roles {
-            replication: Replication::new(&mut store, &mesh, (is_founder, &absent_keys), seed),
+            replication: Replication::new(&mut store, &mesh, seed),
             revoked_keys,
             revocation_wait,
             key,
             connections: ConnectionTable::default(),
             monitor: ResourceMonitor::default(),
             read_monitor: ReadMonitor::new(seed),
+            fleet: FleetDriver::default(),
             gateway: Gateway::default(),
             home: Home::load(&mut store),
             clock: FleetClock::default(),
@@ -139,7 +143,6 @@ impl RelayNode {
             absences,
             roster_reservation: None,
             roster_recorder: None,
-            return_recorder: None,
             bootstrap_connections: BTreeSet::new(),
             call_time: None,
             tick_time: Duration::ZERO,
@@ -168,13 +171,14 @@ impl RelayNode {
         self.roles.roster_recorder = Some(Box::new(recorder));
     }
 
-    pub(crate) fn set_return_recorder(&mut self, recorder: impl Fn(u64) + Send + 'static) {
-        self.roles.return_recorder = Some(Box::new(recorder));
+    pub(crate) fn set_adoption_recorder(&mut self, recorder: impl Fn(Adoption) + Send + 'static) {
+        self.roles.fleet.recorder = Some(Box::new(recorder));
     }
 
-    /// Returns how often this run has connected to a relay that it had reported as absent.
-    pub(crate) fn get_return_count(&self) -> u64 {
-        self.roles.replication.get_return_count()
+    /// Returns the stamp that a receipt for a post of `tangle` would have now.
+    pub fn create_stamp(&self, tangle: &TangleId) -> Stamp {
+        let intervals = Intervals::new(self.mesh.fleet.get_history(), &tangle.0);
+        self.roles.replication.create_receipt_stamp(&self.mesh, tangle, &intervals)
     }
 
     pub fn get_roster(&self) -> &SignedRoster {
@@ -210,7 +214,7 @@ impl RelayNode {
 
     /// Tells whether the relay would report `tangle` as current to a device that asked now.
     pub fn is_current(&mut self, tangle: &TangleId) -> bool {
-        self.roles.replication.is_current(&self.mesh, tangle)
+        self.roles.replication.is_copy_current(&self.mesh, tangle)
     }
 
     /// Returns the number of relays that this one has a peer connection to, including itself.
@@ -234,6 +238,16 @@ impl RelayNode {
     /// Takes the operator's word that the network is new, as `tangle network bootstrap` gives it.
     pub fn bootstrap_disk(&mut self, now: Time, io: &mut dyn Io) {
         self.run_roles(now, io, |roles, context| roles.replication.bootstrap_disk(context));
+    }
+
+    /// Takes the operator's word that the unreachable relays do not continue the fleet log, as `tangle network recover` gives it.
+    pub fn recover_log(&mut self, now: Time, io: &mut dyn Io) {
+        self.run_roles(now, io, |_, context| context.mesh.fleet.request_recovery(context.now.monotonic));
+    }
+
+    /// Returns the views of the fleet log that the relay knows, and the ID of its store.
+    pub fn get_fleet_log(&self) -> &FleetLog {
+        &self.mesh.fleet
     }
 
     /// Tells the other relays to wait for a restart before they copy anything.
@@ -323,6 +337,7 @@ impl Node for RelayNode {
         let timeouts = [
             Some(roles.tick_time),
             self.mesh.get_next_timeout(),
+            Some(self.mesh.fleet.get_next_timeout()),
             self.engine.get_next_timeout(),
             self.shards.get_next_timeout(),
             roles.gateway.get_next_timeout(),
@@ -348,15 +363,13 @@ impl Roles {
         let now = context.now.monotonic;
         if let Some(time) = previous_call_time {
             tracing::warn!(duration = ?(now - time), "the relay was paused; catching up before it calls anything current");
-        } else {
-            context.mesh.start_roster_transition(now);
         }
         context.mesh.restart_connections(now, context.io);
         self.monitor.restart();
         self.read_monitor.restart();
         self.tick_time = now;
         self.gateway.await_peers(now);
-        self.replication.forget_currentness(context);
+        self.replication.handle_restart(context);
         self.handle_mesh_events(context);
     }
 
@@ -369,10 +382,9 @@ impl Roles {
         let lateness = now - std::mem::replace(&mut self.tick_time, now + TICK_INTERVAL);
         self.update_slowness(context, lateness);
         self.roster_reservation.take_if(|(_, timeout)| *timeout <= now);
-        context.mesh.expire_roster_transitions(now, context.options);
         self.read_monitor.handle_tick(now, context.engine.get_store_mut(), context.mesh);
         self.update_disk_state(context);
-        if self.replication.is_completeness_durable() {
+        if context.mesh.fleet.get_adopted_view().is_some() {
             for connection in std::mem::take(&mut self.bootstrap_connections) {
                 self.send_status(context, connection);
             }
@@ -391,7 +403,7 @@ impl Roles {
         let spare_bytes = SPARE_MEMORY_BYTES.saturating_sub(tangle_count * MEMORY_BYTES_PER_TANGLE);
         context.engine.get_store_mut().set_cold_graph_budget(spare_bytes.max(MIN_COLD_GRAPH_BYTES));
         self.gateway.handle_tick(context);
-        self.revoked_keys.handle_tick(context, |context| self.replication.is_store_complete(context.mesh));
+        self.revoked_keys.handle_tick(context, |context| context.mesh.is_store_complete());
         self.home.handle_tick(context, &mut self.replication);
         self.replication.handle_tick(context);
         self.advance_revocation_wait(context);
@@ -414,6 +426,7 @@ impl Roles {
     fn flush(&mut self, context: &mut Context) -> bool {
         self.gateway.flush(context);
         self.replication.flush(context);
+        let has_fleet_changed = self.run_fleet_log(context);
         self.answer_link_offers(context);
         self.home.flush(context, &mut self.replication, &self.key);
         for connection in self.gateway.take_closed_connections() {
@@ -421,6 +434,6 @@ impl Roles {
         }
         self.monitor.watch_writes(context.engine.get_store_mut(), context.now.monotonic);
         context.engine.flush(context.now, context.io);
-        self.handle_engine_events(context)
+        self.handle_engine_events(context) || has_fleet_changed
     }
 }

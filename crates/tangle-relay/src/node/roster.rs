@@ -4,15 +4,9 @@ use tangle_core::{RosterError, SignedRoster};
 
 use super::{ROSTER_KEY, Roles, provisional};
 use crate::context::Context;
-use crate::placement::RelayId;
 use crate::values::write_value;
 
 impl Roles {
-    pub(super) fn record_roster_version(&mut self, context: &mut Context, relay: RelayId, version: u64) {
-        context.mesh.record_roster_version(relay, version);
-        self.home.release_deferred_receipts(context);
-    }
-
     pub(super) fn offer_roster(&mut self, context: &mut Context, roster: SignedRoster) -> Result<bool, RosterError> {
         let precedes_admission =
             context.mesh.is_provisional() && roster.roster.find_relay(&self.key.public_key()).is_none();

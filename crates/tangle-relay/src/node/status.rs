@@ -43,8 +43,6 @@ impl Roles {
         } else if is_writable {
             // The channels stay open, so that a fleet whose disks are all overloaded gets no further work.
             self.replication.start_epoch(context, None);
-        } else {
-            self.replication.stop_vouching(context.mesh);
         }
     }
 
@@ -145,6 +143,7 @@ impl Roles {
             write_failure_count: statistics.write_failure_count,
             damage_count: statistics.damage_count,
             counters,
+            fleet: Some(mesh.fleet.get_status(now)),
             details: StatusDetails {
                 is_copying_mailboxes: self.home.is_copying_mailboxes(mesh),
                 irreplaceable_relays: self.replication.list_irreplaceable_relays(mesh),

@@ -10,7 +10,7 @@ use tangle_sync::{ConnectionId, Event, Frame, Io, Node, Time, send_relay_message
 
 use super::{NetworkStatus, RelayReport};
 use crate::message::RelayMessage;
-use crate::{RelayStatus, StatusDetails};
+use crate::{FleetStatus, RelayStatus, StatusDetails};
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(4);
 
@@ -27,7 +27,7 @@ struct OperatorNode {
     /// The roster index of each connection; `None` before the first flush.
     indexes: Option<BTreeMap<ConnectionId, usize>>,
     /// What each connection has sent ahead of its status.
-    details: BTreeMap<ConnectionId, StatusDetails>,
+    details: BTreeMap<ConnectionId, (StatusDetails, Option<FleetStatus>)>,
     answers: mpsc::Sender<Answer>,
 }
 
@@ -39,12 +39,15 @@ impl Node for OperatorNode {
                 let Ok(Frame::Relay(payload)) = Frame::decode(connection, &frame) else { return };
                 match postcard::from_bytes(&payload) {
                     Ok(RelayMessage::Status(mut status)) if status.roster_version >= self.roster.roster.version => {
-                        status.details = self.details.remove(&connection).unwrap_or_default();
+                        (status.details, status.fleet) = self.details.remove(&connection).unwrap_or_default();
                         (connection, Ok(status))
                     }
                     Ok(RelayMessage::StatusDetails(mut details)) => {
                         details.device_roster.take_if(|roster| roster.verify(&self.roster.operator_key).is_err());
-                        return drop(self.details.insert(connection, details));
+                        return self.details.entry(connection).or_default().0 = details;
+                    }
+                    Ok(RelayMessage::FleetStatus(fleet)) => {
+                        return self.details.entry(connection).or_default().1 = Some(fleet);
                     }
                     Ok(RelayMessage::RosterVersion(_)) => {
                         send_relay_message(io, connection, &RelayMessage::Roster(self.roster.clone()));

@@ -229,6 +229,9 @@ impl NetworkDirectory {
         if 2 * status.relays.iter().filter(is_informed).count() <= voter_count {
             return Err(OperatorError::NotDistributed(version));
         }
+        if !self.needs_majority && !answers.has_leader() {
+            self.request_recovery()?;
+        }
         Ok(())
     }
 
@@ -255,6 +258,11 @@ impl NetworkDirectory {
     /// Tells the reachable relays that the network is new, so that they do not wait for those that never started.
     pub fn bootstrap_relays(&self) -> Result<NetworkStatus, OperatorError> {
         Ok(send_command(&self.operator_key, &self.roster, |_| Some(RelayMessage::Bootstrap))?.0)
+    }
+
+    /// Tells the reachable relays to replace the fleet log unless they reach its leader. That takes them a second.
+    pub fn request_recovery(&self) -> Result<NetworkStatus, OperatorError> {
+        Ok(send_command(&self.operator_key, &self.roster, |_| Some(RelayMessage::RecoverLog))?.0)
     }
 
     /// Signs a roster with one more relay, and writes its configuration. Returns that file and the relay's key.

@@ -14,7 +14,7 @@ use tangle_net::NetError;
 pub use self::client::query_relays;
 pub use self::directory::{NetworkDirectory, RelayAddress};
 pub use self::provisional::{CERTIFICATE_LIFETIME, ProvisionalRelay};
-pub use self::status::{NetworkStatus, RelayReport};
+pub use self::status::{FleetLogStatus, NetworkStatus, RelayReport};
 use crate::ConfigError;
 
 #[derive(Debug, thiserror::Error)]

@@ -8,7 +8,7 @@ use tangle_core::{PublicKey, RelayInfo, Roster};
 use super::OperatorError;
 use crate::limits::MAX_COUNTED_COPY_LAG;
 use crate::placement::can_hold_all_copies;
-use crate::{DuplicateRelay, RelayStatus};
+use crate::{DuplicateRelay, FleetStatus, RelayStatus};
 
 #[derive(Clone, Debug, Serialize)]
 pub struct RelayReport {
@@ -34,6 +34,55 @@ impl RelayStatus {
 }
 
 #[derive(Clone, Debug, Serialize)]
+pub struct FleetLogStatus {
+    /// The number of recoveries.
+    pub generation: u32,
+    pub view: u64,
+    /// `None` if no answering relay leads the log, so that the view cannot change.
+    pub leader: Option<PublicKey>,
+    pub voters: Vec<PublicKey>,
+    /// The answering relays whose stores the view does not include.
+    pub excluded_relays: Vec<PublicKey>,
+    /// The relays that stay excluded for a while, because they were excluded too often.
+    pub damped_relays: Vec<PublicKey>,
+    /// The periods of which some feeds wait for one of two relays that were lost together.
+    pub gap_count: u64,
+    /// Whether all answering relays have the view, and no further one is due.
+    pub is_settled: bool,
+}
+
+impl FleetLogStatus {
+    fn from_reports(roster: &Roster, relays: &[RelayReport]) -> Option<Self> {
+        let statuses = relays.iter().filter_map(|report| {
+            let status = report.status.as_ref()?;
+            Some((report.relay.key, status.is_writable, status.fleet.as_ref()?))
+        });
+        let get_position = |fleet: &FleetStatus| (fleet.generation, fleet.view);
+        let (key, _, last) =
+            statuses.clone().max_by_key(|(key, _, fleet)| (get_position(fleet), fleet.leader == Some(*key)))?;
+        let is_settled = |(key, is_writable, fleet): (_, bool, &FleetStatus)| {
+            !is_writable
+                || (get_position(fleet) == get_position(last)
+                    && (fleet.is_included || last.damped_relays.contains(&key)))
+        };
+        let leader = last.leader.filter(|leader| *leader == key);
+        Some(Self {
+            generation: last.generation?,
+            view: last.view,
+            leader,
+            voters: last.voters.clone(),
+            excluded_relays: statuses.clone().filter(|(.., fleet)| !fleet.is_included).map(|(key, ..)| key).collect(),
+            damped_relays: last.damped_relays.clone(),
+            gap_count: last.gap_count,
+            is_settled: leader.is_some()
+                && last.has_checkpoint
+                && last.roster_version == roster.version
+                && statuses.clone().all(is_settled),
+        })
+    }
+}
+
+#[derive(Clone, Debug, Serialize)]
 pub struct NetworkStatus {
     pub roster_version: u64,
     /// The version of a newer roster that devices have, and no answering relay.
@@ -54,6 +103,8 @@ pub struct NetworkStatus {
     pub has_unverified_retained_copies: bool,
     /// Whether `is_fully_replicated` is false only for the retained copies that those relays cannot exchange.
     pub is_awaiting_upgrade: bool,
+    /// The fleet log by the relay with its last view; `None` before it has started.
+    pub fleet_log: Option<FleetLogStatus>,
     /// The processes that run with the key of another one.
     pub duplicates: BTreeSet<DuplicateRelay>,
     pub relays: Vec<RelayReport>,
@@ -78,6 +129,10 @@ impl NetworkStatus {
 
     pub fn has_irreplaceable_relay(&self) -> bool {
         self.relays.iter().any(|report| report.status.is_none() && self.is_irreplaceable(&report.relay.key))
+    }
+
+    pub fn has_leader(&self) -> bool {
+        self.fleet_log.as_ref().is_some_and(|log| log.leader.is_some())
     }
 
     pub fn count_saving_relays(&self) -> usize {
@@ -108,7 +163,11 @@ impl NetworkStatus {
         let kept_keys: BTreeSet<_> = relays.iter().filter(is_store_complete).map(|report| report.relay.key).collect();
         let may_have_unreachable_tangles =
             reachable_count < relays.len() && can_hold_all_copies(roster, |relay| !kept_keys.contains(&relay.key));
-        let are_counts_valid = !may_have_unreachable_tangles && relays.iter().all(is_settled);
+        let fleet_log = FleetLogStatus::from_reports(roster, &relays);
+        // The log starts once most stores are complete, and no relay runs the release before it.
+        let is_log_due = 2 * kept_keys.len() > relays.len() && statuses().all(|status| status.fleet.is_some());
+        let is_log_settled = fleet_log.as_ref().map_or(!is_log_due, |log| log.is_settled);
+        let are_counts_valid = !may_have_unreachable_tangles && is_log_settled && relays.iter().all(is_settled);
         let is_fully_replicated = under_replicated_count == 0 && are_counts_valid;
         let lacks_only_upgrade = |status: &RelayStatus| {
             (status.under_replicated_count, status.pending_repair_count) == (status.details.awaiting_upgrade_count, 0)
@@ -126,6 +185,7 @@ impl NetworkStatus {
             is_fully_replicated,
             has_unverified_retained_copies: statuses().any(|status| status.details.has_unverified_retained_copies),
             is_awaiting_upgrade: under_replicated_count > 0 && are_counts_valid && statuses().all(lacks_only_upgrade),
+            fleet_log,
             duplicates: statuses().flat_map(|status| &status.duplicates).cloned().collect(),
             relays,
         }

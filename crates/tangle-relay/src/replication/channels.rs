@@ -2,8 +2,8 @@
 
 use tangle_core::TangleId;
 use tangle_sync::{
-    AcceptOptions, Access, ChannelId, ChannelMessage, CloseReason, Open, OpenOptions, Reader, Readiness, SyncStatus,
-    send_channel_message,
+    AcceptOptions, Access, ChannelId, ChannelMessage, CloseReason, Engine, Open, OpenOptions, Reader, Readiness,
+    SyncStatus, send_channel_message,
 };
 
 use super::Replication;
@@ -11,6 +11,11 @@ use super::tangles::{Direction, LocalCopy};
 use crate::context::Context;
 use crate::limits::{MAX_BACKGROUND_TRANSFERS, REPLICA_RETRY_DELAY};
 use crate::placement::RelayId;
+
+/// Tells whether the peer of `channel` has acknowledged the whole committed log as durable, with its content.
+pub(super) fn has_delivered_log(engine: &mut Engine, channel: ChannelId) -> bool {
+    engine.has_delivered_content(channel) && engine.get_stream_offsets(channel).is_some_and(|found| found.has_sent_log)
+}
 
 impl Replication {
     /// Opens the missing channels to the tangle's active relays, so that the next commit goes to them at once.
@@ -45,7 +50,7 @@ impl Replication {
         let state = self.tangles.get_or_add_state(tangle);
         let mut relays = context.mesh.list_active(&tangle.0, &mut state.homes);
         let homes = context.mesh.get_homes(&tangle.0, &mut state.homes);
-        if self.epoch.is_isolated && !self.local.is_damaged(tangle) && homes.contains(&RelayId::LOCAL) {
+        if self.epoch.is_isolated && !self.damaged_tangles.contains(tangle) && homes.contains(&RelayId::LOCAL) {
             relays.retain(|relay| homes.contains(relay));
         }
         for relay in relays {
@@ -148,6 +153,7 @@ impl Replication {
         state.activity_time = context.now.monotonic;
         let replica = state.get_or_add_replica(relay);
         (replica.channel, replica.is_synced, replica.unacknowledged) = (Some(channel), false, None);
+        (replica.is_source_current, replica.late_offer_time) = (false, None);
         replica.direction = if sends_posts { Direction::Both } else { Direction::Inbound };
         replica.opened_count = Some(context.engine.get_store().get_committed_log(tangle).len());
         replica.content.iter_mut().for_each(|content| content.is_awaited = false);
@@ -187,23 +193,20 @@ impl Replication {
     }
 
     pub(super) fn close_channel(&mut self, context: &mut Context, tangle: &TangleId, channel: ChannelId) {
+        let is_delivered = has_delivered_log(context.engine, channel);
         context.engine.close_channel(context.io, channel, CloseReason::Finished);
-        self.remove_channel(tangle, channel);
+        if let Some(relay) = self.remove_channel(tangle, channel).filter(|_| is_delivered) {
+            self.tangles.get_or_add_state(tangle).unoffered_homes.retain(|home| *home != relay);
+        }
     }
 
-    /// Closes the synced channels of the stale `tangle` if a voucher was ignored, or a roster change has voided it, so
-    /// that new ones repeat it.
-    pub(super) fn renew_ignored_vouchers(&mut self, context: &mut Context, tangle: &TangleId) {
-        let state = self.tangles.get_or_add_state(tangle);
-        if state.inherited_epoch < self.epoch.number && self.epoch.find_generation(state.inherited_epoch).is_some() {
-            (state.inherited_epoch, state.has_ignored_voucher) = (0, true);
-        }
-        if self.epoch.accepts_vouchers() && std::mem::take(&mut state.has_ignored_voucher) {
-            let channels = state.peers.iter().filter(|peer| peer.is_synced).filter_map(|peer| peer.channel);
-            for channel in Vec::from_iter(channels) {
-                context.engine.close_channel(context.io, channel, CloseReason::Resync);
-                self.remove_channel(tangle, channel);
-            }
+    /// Closes the channels that have not brought the posts of a late offer, so that new ones compare the whole logs.
+    pub(super) fn close_late_channels(&mut self, context: &mut Context, tangle: &TangleId) {
+        let (state, now) = (self.tangles.get_or_add_state(tangle), context.now.monotonic);
+        let late =
+            state.peers.iter().filter(|peer| peer.find_late_offer_timeout().is_some_and(|timeout| now >= timeout));
+        for channel in Vec::from_iter(late.filter_map(|peer| peer.channel)) {
+            self.close_channel(context, tangle, channel);
         }
     }
 
@@ -226,10 +229,8 @@ impl Replication {
         replica.is_synced = status.access == Access::Full;
         if !replica.is_synced {
             replica.direction = Direction::Outbound;
-        } else if status.is_current {
-            state.has_ignored_voucher = !self.epoch.accepts_vouchers();
-            self.inherit_currentness(tangle);
         }
+        replica.is_source_current = status.is_current;
         self.renew_votes(context, relay, tangle);
         self.schedule.mark_due(tangle);
     }
@@ -265,7 +266,6 @@ impl Replication {
         let state = self.tangles.get_or_add_state(tangle);
         if !matches!(reason, CloseReason::Finished | CloseReason::Resync) {
             tracing::debug!(%tangle, %reason, "a replica channel failed");
-            self.peers[relay.to_index()].lag_time = Some(context.now.monotonic);
             state.get_or_add_replica(relay).failure_time = Some(context.now.monotonic);
             state.retry_time = context.now.monotonic + REPLICA_RETRY_DELAY;
         }

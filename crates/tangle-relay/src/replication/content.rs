@@ -2,7 +2,7 @@
 //!
 //! An offer has two stages. Its posts and the content that every reader needs make the tangle current. The copy is whole
 //! only after the second stage, in which this relay asks the offering one for everything else that it lacks. That stage
-//! ends with the answers, so a part that no relay has delays nothing. Confirmations, claims, readiness and the status
+//! ends with the answers, so a part that no relay has delays nothing. Confirmations, checkpoints, readiness and the status
 //! all wait for it.
 
 use std::time::Duration;
@@ -15,7 +15,7 @@ use super::Replication;
 use super::message::OfferKind;
 use super::tangles::{Direction, LocalCopy, Replica};
 use crate::context::Context;
-use crate::limits::{JOINT_SILENCE_WINDOW, MAX_COUNTED_COPY_LAG};
+use crate::limits::MAX_COUNTED_COPY_LAG;
 use crate::mesh::Mesh;
 use crate::placement::RelayId;
 
@@ -24,8 +24,8 @@ use crate::placement::RelayId;
 pub(super) struct ContentFetch {
     pub kind: OfferKind,
     /// Whether the other relay awaits a confirmation.
-    is_offered: bool,
-    start_time: Duration,
+    pub is_offered: bool,
+    pub start_time: Duration,
     /// Whether the present channel has been told to report the end of its fetch.
     pub is_awaited: bool,
 }
@@ -154,20 +154,5 @@ impl Replication {
         let state = self.tangles.get_or_add_state(tangle);
         state.peers.iter_mut().for_each(|replica| replica.opened_count = None);
         self.offer_copy(context, tangle);
-    }
-
-    /// Follows the loss of `relay` while content from it was under way. This relay then cannot vouch for what that one
-    /// has saved, also together with a relay that was lost just before.
-    pub(super) fn doubt_content(&mut self, context: &Context, relay: RelayId) {
-        for other in context.mesh.list_peers() {
-            let peer = &mut self.peers[other.to_index()];
-            if other == relay || peer.loss_time.is_some_and(|time| context.now.monotonic <= time + JOINT_SILENCE_WINDOW)
-            {
-                // A relay that has returned has offered its content again, and may send no further claim.
-                let lacks_content = other == relay || !peer.has_inventory();
-                peer.evidence.iter_mut().for_each(|evidence| evidence.lacks_content |= lacks_content);
-                self.local.claim.current.set_unknown(other, true);
-            }
-        }
     }
 }

@@ -5,8 +5,10 @@
 //! with the retained copies that result.
 
 use tangle_core::TangleId;
+use tangle_fleet::Intervals;
 
 use super::Replication;
+use super::channels::has_delivered_log;
 use super::message::{OfferKind, RepairMessage};
 use super::retained::{RetainedMessage, accepts_retained_copies};
 use super::tangles::{ChangeFetch, Direction, LocalCopy, TangleState};
@@ -16,8 +18,8 @@ use crate::mesh::{Mesh, Targets};
 use crate::placement::{RelayId, RelaySet};
 
 impl TangleState {
-    /// Returns the relays that take this relay's copy, if it may be handed off. They include two homes, so that every
-    /// quorum read meets one of them.
+    /// Returns the relays that take this relay's copy, if it may be handed off. They include two homes. A store that has
+    /// acted for the tangle keeps its copy until a checkpoint shows that its successors are complete.
     pub fn list_recipients(&mut self, mesh: &Mesh, tangle: &TangleId) -> Option<RelaySet> {
         let holders = mesh.list_holders(&tangle.0, &mut self.homes);
         let homes = mesh.get_homes(&tangle.0, &mut self.homes);
@@ -25,7 +27,8 @@ impl TangleState {
         let is_possible = !homes.is_empty()
             && holders.len() == homes.len()
             && holders.iter().all(|&relay| relay != RelayId::LOCAL && mesh.is_available(relay))
-            && (home_count == homes.len() || (home_count >= QUORUM_COUNT && !mesh.is_healing()));
+            && (home_count == homes.len() || (home_count >= QUORUM_COUNT && !mesh.is_healing()))
+            && !Intervals::new(mesh.fleet.get_history(), &tangle.0).is_copy_needed(mesh.fleet.get_store());
         is_possible.then_some(holders)
     }
 }
@@ -71,10 +74,7 @@ impl Replication {
             return self.close_all_channels(context, tangle);
         }
         let is_confirmed = |relay: &RelayId| {
-            let channel = state.get_channel(*relay).filter(|&channel| context.engine.has_delivered_content(channel));
-            channel
-                .and_then(|channel| context.engine.get_stream_offsets(channel))
-                .is_some_and(|found| found.has_sent_log)
+            state.get_channel(*relay).is_some_and(|channel| has_delivered_log(context.engine, channel))
         };
         if !recipients.iter().all(is_confirmed) {
             return;
@@ -92,7 +92,7 @@ impl Replication {
         }
         tracing::debug!(%tangle, "handed off a copy");
         context.counters.handoff_count += 1;
-        state.forget_currentness();
+        state.caught_up_epoch = 0;
         state.copy = LocalCopy::HandedOff;
         self.close_all_channels(context, tangle);
         self.drop_handed_off_copy(context, tangle);
@@ -124,11 +124,26 @@ impl Replication {
         self.peers[relay.to_index()].announced_handoff = Some(*tangle);
         report_changes(context, relay, tangle);
         self.update_targets(context, tangle);
+        self.offer_to_substitute_recipients(context, relay, tangle);
         if let Some(state) = self.tangles.find_state_mut(tangle)
             && state.targets.relays.contains(&relay)
             && context.mesh.get_homes(&tangle.0, &mut state.homes).contains(&RelayId::LOCAL)
         {
             context.send_repair_message(relay, RepairMessage::Retain(*tangle));
+        }
+    }
+
+    /// A home offers its copy to the other recipients of the handoff from `sender`, whose own may be partly unreadable.
+    fn offer_to_substitute_recipients(&mut self, context: &Context, sender: RelayId, tangle: &TangleId) {
+        let Some(state) = self.tangles.find_state_mut(tangle).filter(|state| state.copy == LocalCopy::Stored) else {
+            return;
+        };
+        let holders = context.mesh.list_holders(&tangle.0, &mut state.homes);
+        let homes = context.mesh.get_homes(&tangle.0, &mut state.homes);
+        if homes.contains(&RelayId::LOCAL) && !context.mesh.is_in_service(sender) {
+            for relay in holders.into_iter().filter(|relay| !homes.contains(relay)) {
+                self.outbox.queue_offer(context, relay, tangle, OfferKind::Update);
+            }
         }
     }
 

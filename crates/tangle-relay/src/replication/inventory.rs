@@ -9,9 +9,9 @@ use tangle_store::Store;
 
 use super::Replication;
 use super::content::lacks_content;
-use super::former_homes::list_removed_relays;
+use super::disk::get_known_roster_version;
+use super::legacy::StoreClaim;
 use super::message::{InventoryRequest, Offer, OfferKind, RepairMessage};
-use super::peers::InventoryPhase;
 use crate::context::Context;
 use crate::limits::{BATCH_TANGLES, MAX_OFFER_HEADS, OFFER_QUEUE_BYTES};
 use crate::placement::RelayId;
@@ -23,9 +23,10 @@ impl Replication {
     pub(super) fn request_inventory(&mut self, context: &mut Context, relay: RelayId, base_version: Option<u64>) {
         self.send_roster_signature(context, relay);
         let peer = &mut self.peers[relay.to_index()];
-        let base_version = base_version.filter(|_| peer.has_inventory());
-        (peer.request_number, peer.inventory) = (peer.request_number + 1, InventoryPhase::Awaited);
-        let (number, roster_version) = (peer.request_number, self.get_known_roster_version(context));
+        let base_version = base_version.filter(|_| peer.has_inventory);
+        (peer.request_number, peer.has_inventory, peer.listing) = (peer.request_number + 1, false, None);
+        let (number, roster_version) =
+            (peer.request_number, get_known_roster_version(context.mesh, context.engine.get_store()));
         let remembered = self.history.get_report(context.engine.get_store(), &context.mesh.get_key(relay));
         let request = InventoryRequest { number, roster_version, base_version };
         context.send_repair_message(relay, RepairMessage::InventoryRequest { request, remembered });
@@ -36,12 +37,13 @@ impl Replication {
         let state = self.tangles.get_or_add_state(&tangle);
         state.demand_time = context.now.monotonic;
         if state.peers.is_empty() && has_offered_posts(context.engine.get_store_mut(), &offer) {
-            self.outbox.get_batch(relay).confirmations.push(tangle);
-            return self.accept_posts(&offer);
+            return self.outbox.get_batch(relay).confirmations.push(tangle);
         }
         let (replica, peer) = (state.get_or_add_replica(relay), &mut self.peers[relay.to_index()]);
-        peer.missing_count += usize::from(offer.kind == OfferKind::Inventory && !replica.has_inventory_offer());
-        peer.offered_tangles.insert(tangle);
+        if offer.kind == OfferKind::Inventory {
+            peer.inventory_tangles.insert(tangle);
+            replica.late_offer_time = replica.channel.and(replica.late_offer_time.or(Some(context.now.monotonic)));
+        }
         offer.kind = replica.offer.as_ref().map_or(offer.kind, |earlier| earlier.kind.min(offer.kind));
         let kind = replica.offer.insert(offer).kind;
         self.add_content_fetch(context.now.monotonic, (relay, &tangle), Some(kind));
@@ -52,35 +54,24 @@ impl Replication {
     /// Ends the first stage of the offers whose posts are here, or that a synced channel is bringing, and then the second.
     pub(super) fn resolve_offers(&mut self, context: &mut Context, tangle: &TangleId) {
         let Some(state) = self.tangles.find_state_mut(tangle) else { return };
-        let mut resolved = Vec::new();
         for replica in &mut state.peers {
             let store = context.engine.get_store_mut();
-            let offer = replica.offer.take_if(|offer| replica.is_synced || has_offered_posts(store, offer));
-            resolved.extend(offer.map(|offer| (replica.relay, offer)));
-        }
-        for (relay, offer) in resolved {
-            let peer = &mut self.peers[relay.to_index()];
-            peer.offered_tangles.remove(tangle);
-            if offer.kind == OfferKind::Inventory {
-                peer.missing_count -= 1;
-                self.epoch.is_progress_stale |= peer.missing_count == 0;
-            }
-            self.accept_posts(&offer);
+            let is_fetched = replica.is_synced && replica.late_offer_time.is_none();
+            let offer = replica.offer.take_if(|offer| is_fetched || has_offered_posts(store, offer));
+            replica.late_offer_time.take_if(|_| replica.offer.is_none());
+            let peer = &mut self.peers[replica.relay.to_index()];
+            self.epoch.is_progress_stale |=
+                offer.is_some() && peer.inventory_tangles.remove(tangle) && peer.inventory_tangles.is_empty();
         }
         self.resolve_content_fetches(context, tangle);
-    }
-
-    fn accept_posts(&mut self, offer: &Offer) {
-        if offer.is_current {
-            self.inherit_currentness(&offer.tangle);
-        }
     }
 
     /// Forgets the offer of `tangle` from `relay`, if `is_discarded` holds for its kind.
     pub(super) fn discard_offer(&mut self, relay: RelayId, tangle: &TangleId, is_discarded: fn(OfferKind) -> bool) {
         if self.remove_content_fetch((relay, tangle), is_discarded).is_some() {
-            self.tangles.get_or_add_state(tangle).get_or_add_replica(relay).offer = None;
-            self.peers[relay.to_index()].offered_tangles.remove(tangle);
+            let replica = self.tangles.get_or_add_state(tangle).get_or_add_replica(relay);
+            (replica.offer, replica.late_offer_time) = (None, None);
+            self.peers[relay.to_index()].inventory_tangles.remove(tangle);
             self.schedule.mark_due_in_background(tangle);
         }
     }
@@ -115,10 +106,11 @@ impl Replication {
                 context.send_repair_message(relay, RepairMessage::Offers(offers));
             }
             if let Some(number) = queue.inventory_end.take_if(|_| queue.inventory.is_empty()) {
-                let (roster_version, claim) =
-                    (context.mesh.get_roster_version(), self.local.encode_claim(context.mesh));
-                let removed_relays = list_removed_relays(context.engine.get_store());
-                let end = RepairMessage::InventoryEnd { number, roster_version, claim, removed_relays };
+                let (roster_version, claim) = (context.mesh.get_roster_version(), StoreClaim::new(context.mesh));
+                let end = RepairMessage::InventoryEnd { number, roster_version, claim, removed_relay_count: 0 };
+                context.send_repair_message(relay, end);
+            }
+            if let Some(end) = queue.listing_end.take_if(|_| queue.inventory.is_empty()) {
                 context.send_repair_message(relay, end);
             }
             if !queue.inventory.is_empty() || !queue.offers.is_empty() {
@@ -136,6 +128,12 @@ impl Replication {
         checkpoint: Option<Checkpoint>,
     ) -> Option<Offer> {
         let store = context.engine.get_store_mut();
+        // The receiver leaves any other offer to an open channel, and does not wait for the posts on their way.
+        if let Some(state) = self.tangles.find_state_mut(tangle)
+            && (kind == OfferKind::Inventory || state.get_channel(relay).is_none())
+        {
+            state.unoffered_homes.retain(|home| *home != relay);
+        }
         let Some(checkpoint) = checkpoint.filter(|found| found.count > 0) else {
             self.tangles.find_state_mut(tangle)?.unconfirmed.retain(|other| *other != relay);
             return None;
@@ -149,14 +147,17 @@ impl Replication {
         // An idle tangle's heads are not worth a read from the disk: its digests almost always match.
         let is_active = self.tangles.find_state(tangle).is_some_and(|state| !state.activity_time.is_zero());
         let heads = if is_active { store.read_graph(tangle, list_heads).ok().flatten() } else { None };
+        let homes =
+            self.tangles.find_state_mut(tangle).map(|state| context.mesh.get_homes(&tangle.0, &mut state.homes));
+        let is_paced = matches!(kind, OfferKind::Copy(_)) || homes.is_some_and(|homes| !homes.contains(&relay));
         Some(Offer {
             tangle: *tangle,
             kind,
             count: checkpoint.count,
             digest: checkpoint.digest,
             heads: heads.unwrap_or_default(),
-            byte_count: if matches!(kind, OfferKind::Copy(_)) { store.get_stored_bytes(tangle) } else { 0 },
-            is_current: self.is_copy_current(context.mesh, tangle),
+            byte_count: if is_paced { store.get_stored_bytes(tangle) } else { 0 },
+            is_current: false,
         })
     }
 }
@@ -167,12 +168,16 @@ fn has_offered_posts(store: &mut Store, offer: &Offer) -> bool {
     if lacks_content(store, &offer.tangle) {
         return false;
     }
-    if offer.heads.is_empty() || offer.count >= store.get_committed_log(&offer.tangle).len() {
-        return offer.count > 0 && has_prefix(store, &offer.tangle, offer.count, &offer.digest);
+    let count = store.get_committed_log(&offer.tangle).len();
+    if (offer.heads.is_empty() || offer.count >= count)
+        && offer.count > 0
+        && has_prefix(store, &offer.tangle, offer.count, &offer.digest)
+    {
+        return true;
     }
     let has_heads =
         |graph: &Graph| offer.heads.iter().all(|id| graph.get_index(id).is_some_and(|index| index < graph.len()));
-    store.read_graph(&offer.tangle, has_heads).ok() == Some(true)
+    !offer.heads.is_empty() && offer.count <= count && store.read_graph(&offer.tangle, has_heads).ok() == Some(true)
 }
 
 /// Tells whether the first `count` committed entries are known to have `digest`.

@@ -1,11 +1,10 @@
 //! What homes tell each other about the tangles that they hold.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use serde::{Deserialize, Serialize};
-use tangle_core::{PostId, PublicKey, RelayInfo, Signature, SignedRoster, TangleId};
+use tangle_core::{PostId, PublicKey, Signature, SignedRoster, TangleId};
+use tangle_fleet::{Stamp, StoreId};
 
-use super::coverage::EncodedCoverage;
+use super::legacy::StoreClaim;
 use super::retained::RetainedMessage;
 use crate::mesh::CopyReason;
 
@@ -22,18 +21,15 @@ pub(crate) enum RepairMessage {
         number: u64,
         /// The roster to which `claim` refers.
         roster_version: u64,
-        claim: StoreClaim<EncodedCoverage>,
-        /// The relays that left the roster without a handoff, as far as that still matters to the sender.
-        removed_relays: Vec<RelayInfo>,
+        claim: StoreClaim,
+        /// Always 0. The release before the fleet log reads it as an empty list.
+        removed_relay_count: u64,
     },
-    /// Replaces the claim of the last `InventoryEnd`. It is sent only while relays are absent, when claims decide.
-    Claim {
-        roster_version: u64,
-        claim: StoreClaim<EncodedCoverage>,
-    },
+    /// Like the other `Retired` variants, it keeps the index of a message of that release, whose fields are skipped.
+    RetiredClaim,
     Confirm(Vec<TangleId>),
     Progress(DiskProgress),
-    /// The sender's store was rolled back, so its earlier claims on this connection were wrong.
+    /// The sender's store was rolled back, so the claim of its last `InventoryEnd` was wrong.
     RolledBack,
     /// The sender's next `Open` hands this tangle off, and needs no posts in return.
     Handoff(TangleId),
@@ -44,15 +40,14 @@ pub(crate) enum RepairMessage {
     /// From a gateway. The receiver sends each vote to the relay with the paired key.
     ForwardVotes(Vec<(PublicKey, TangleId, Ballot)>),
     RequestVotes(Vec<(TangleId, Ballot)>),
+    /// From or to a relay without the fleet log.
     Votes {
         roster_version: u64,
         votes: Vec<Vote>,
     },
-    /// The changes of the absences that the sender sees. `None` means that the relay is available again.
-    Absences(BTreeMap<PublicKey, Option<AbsenceReport>>),
+    RetiredAbsences,
     Retained(RetainedMessage),
-    /// Replaces the last one on this connection.
-    Witness(WitnessReport),
+    RetiredWitness,
     /// Identifies the sender's roster. It precedes each `InventoryRequest`.
     RosterSignature {
         version: u64,
@@ -60,28 +55,20 @@ pub(crate) enum RepairMessage {
     },
     /// A roster that may have the version of the receiver's and other relays.
     ForkedRoster(SignedRoster),
-    /// Precedes the first `InventoryRequest` of a connection, and follows the end of each absence.
-    Run(RunReport),
+    RetiredRun,
     /// Reserves the discriminant of a message that no relay sends without protocol feature 19.
     RetiredContentQuery,
+    StampedVotes(Vec<(Vote, Stamp)>),
+    /// The offers so far have all that `store` had for the receiver after it adopted `view`.
+    ListingEnd {
+        store: StoreId,
+        view: u64,
+        roster_version: u64,
+    },
+    /// Starts a connection, so that a relay with a new disk agrees on the substitutes.
+    LongAbsences(Vec<PublicKey>),
     #[serde(other)]
     Unknown,
-}
-
-/// A point in a run of a relay, as its run file records it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct RunPosition {
-    pub id: String,
-    /// How often the run had connected to a relay that it had reported as absent.
-    pub return_count: u64,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct RunReport {
-    pub run: RunPosition,
-    /// What the run file last recorded of the store that the sender's present one has replaced. Without a run file,
-    /// it has an ID that no run has had.
-    pub lost_store: Option<RunPosition>,
 }
 
 /// Asks for an offer of every tangle that the sender should hold under `roster_version`, and then `InventoryEnd`.
@@ -91,35 +78,6 @@ pub(crate) struct InventoryRequest {
     pub roster_version: u64,
     /// The sender has had the inventory for this earlier roster, and needs only the tangles that it has gained.
     pub base_version: Option<u64>,
-}
-
-/// What a relay says of its store at the end of an inventory.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct StoreClaim<C> {
-    /// The tangles of which the store has every post that this relay has ever saved.
-    pub complete: C,
-    /// The tangles of which it also has what the other homes had saved when its epoch began.
-    pub current: C,
-    /// Whether the relay was in the first roster, so that it has displaced no other relay as a home.
-    pub is_founder: bool,
-    /// Whether the store has ever counted as replaced.
-    pub was_replaced: bool,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct AbsenceReport {
-    pub is_long: bool,
-    /// The absent relay's last `Progress`, as the sender remembers it.
-    pub progress: Option<DiskProgress>,
-}
-
-/// What the sender has seen without interruption, and the receiver may have missed.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct WitnessReport {
-    /// Whether the sender has run since the receiver was added, so that it would remember an earlier store of it.
-    pub has_seen_addition: bool,
-    /// By absent relay, the relays that have not reached it since they reported its absence.
-    pub separated_partners: BTreeMap<PublicKey, BTreeSet<PublicKey>>,
 }
 
 /// A point in the life of a relay's store.
@@ -134,7 +92,7 @@ pub(crate) struct DiskProgress {
 /// How soon the receiver of an offer fetches, most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum OfferKind {
-    /// The receiver does not call the tangle current meanwhile.
+    /// Part of an inventory or a listing.
     Inventory,
     Update,
     /// The receiver is a substitute, and paces its first copy.
@@ -152,6 +110,7 @@ pub(crate) struct Offer {
     pub heads: Box<[PostId]>,
     /// The size of the copy, for [`OfferKind::Copy`].
     pub byte_count: u64,
+    /// Only the release before the fleet log sets or reads it.
     pub is_current: bool,
 }
 
@@ -173,6 +132,7 @@ pub(crate) struct Vote {
     pub digest: [u8; 32],
     /// Where the replica channel to the receiver had carried that log, if it had.
     pub offset: Option<ChannelOffset>,
+    /// It stands for the stamp in `Votes`.
     pub currentness: Currentness,
 }
 

@@ -4,23 +4,20 @@
 //! checkpoints (`inventory`) to a tangle's `targets`, for which a `scan` visits the tangles that a change concerns.
 //! A copy includes the `content` of its posts. One idempotent step (`reconcile`) starts whatever a tangle needs, such as a repair or a `handoff`.
 //!
-//! `currentness` decides what the relay claims about its copy in an `epoch`. That depends on each relay's `disk`, whose
-//! `history` shows a rollback, on reported `absences` and on the tangle's `former_homes`. A device's read also needs a
-//! `quorum` of homes.
+//! After each membership of the fleet log, `listings` let the stores copy each other, and each records its `sources`.
+//! From those, `currentness` stamps votes and receipts by the rule of [`tangle_fleet`]. A device's read needs a `quorum`
+//! of votes. A relay catches up in an `epoch`, and the `history` of its `disk` shows a rollback.
 
-mod absences;
 mod channels;
 mod content;
-mod coverage;
 mod currentness;
 mod disk;
 mod epoch;
-mod former_homes;
-mod former_pairs;
 mod handoff;
 mod history;
 mod inventory;
-mod lost_stores;
+mod legacy;
+mod listings;
 mod message;
 mod outbox;
 mod peers;
@@ -30,41 +27,41 @@ mod reconcile;
 mod retained;
 mod retained_answers;
 mod retained_requests;
-mod roster_quorum;
+mod roster_forks;
 mod scan;
 mod schedule;
+mod sources;
 mod status;
 mod tangles;
 mod targets;
 mod transfers;
-mod witness;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tangle_core::{IdentityId, PublicKey, TangleId};
+use tangle_core::{IdentityId, TangleId};
 use tangle_store::{Source, Store, StoreEvent, SubmissionId};
 use tangle_sync::{ConnectionId, Readiness};
 
-use self::absences::Absences;
-use self::disk::LocalClaim;
-pub(crate) use self::disk::{describe_lost_roster, mark_disk_as_replaced, require_roster_version};
+pub(crate) use self::disk::{
+    FLEET_LOG_KEY, describe_lost_roster, load_fleet_log, mark_disk_as_replaced, require_roster_version,
+    set_recorded_adoption,
+};
 use self::epoch::Epoch;
-use self::former_homes::FormerHomes;
-pub(crate) use self::former_homes::record_removed_relays;
 use self::history::DiskHistory;
-pub(crate) use self::lost_stores::record_run_start;
-pub(crate) use self::message::{Ballot, RepairMessage, RunPosition};
-use self::message::{Currentness, Vote};
+use self::legacy::create_legacy_stamp;
+use self::listings::Listings;
+use self::message::Currentness;
+pub(crate) use self::message::{Ballot, RepairMessage};
 use self::outbox::Outbox;
 use self::peers::PeerState;
 use self::reads::ReadTable;
 use self::retained::{RetainedCopies, RetainedMessage};
 use self::scan::{Scan, Scope};
 use self::schedule::Schedule;
+use self::sources::{CopiedSources, Listing};
 use self::tangles::{LocalCopy, TangleTable};
 use self::transfers::{TransferKind, Transfers};
-use self::witness::Observations;
 use crate::context::Context;
 use crate::home::HOME_SOURCE;
 use crate::limits::{BATCH_TANGLES, ISOLATED_COST_FACTOR, MAX_OFFER_HEADS};
@@ -76,12 +73,15 @@ pub(crate) struct Replication {
     /// Indexed by [`RelayId`].
     peers: Vec<PeerState>,
     epoch: Epoch,
-    local: LocalClaim,
+    listings: Listings,
+    sources: CopiedSources,
+    /// The tangles that lost posts to a damaged record, until the reachable homes have sent them again.
+    damaged_tangles: BTreeSet<TangleId>,
     history: DiskHistory,
-    former_homes: FormerHomes,
-    absences: Absences,
-    observations: Observations,
-    return_count: u64,
+    /// Whether the store and the Raft member took their IDs since the start or the last pause.
+    is_store_new: bool,
+    /// Whether a stamp may have changed since the last [`Self::take_stamp_change`].
+    has_stamp_change: bool,
     reads: ReadTable,
     retained: RetainedCopies,
     /// The tangles whose posts from a lost relay await their commit. No other reachable home may have those.
@@ -96,8 +96,8 @@ pub(crate) struct Replication {
 }
 
 impl Replication {
-    /// `is_founder` tells whether the relay was in the first roster. `seed` must differ between starts.
-    pub fn new(store: &mut Store, mesh: &Mesh, (is_founder, absent_keys): (bool, &[PublicKey]), seed: u64) -> Self {
+    /// `seed` must differ between starts.
+    pub fn new(store: &mut Store, mesh: &Mesh, seed: u64) -> Self {
         let mut tangles = TangleTable::default();
         for tangle in store.list_tangles() {
             let has_posts = !store.get_committed_log(&tangle).is_empty();
@@ -107,12 +107,12 @@ impl Replication {
             tangles,
             peers: Vec::new(),
             epoch: Epoch::default(),
-            local: LocalClaim::load(store, mesh, is_founder, absent_keys),
+            listings: Listings::default(),
+            sources: CopiedSources::load(store),
+            damaged_tangles: BTreeSet::new(),
             history: DiskHistory::start_run(store, seed),
-            former_homes: FormerHomes::default(),
-            absences: Absences::load(store),
-            observations: Observations::default(),
-            return_count: 0,
+            is_store_new: !mesh.fleet.is_member_stored(),
+            has_stamp_change: false,
             reads: ReadTable::default(),
             retained: RetainedCopies::load(store),
             ingest_barriers: BTreeMap::new(),
@@ -126,32 +126,13 @@ impl Replication {
     }
 
     pub fn handle_connected(&mut self, context: &mut Context, relay: RelayId) {
-        self.handle_joint_silence(context, relay);
-        self.peers[relay.to_index()].connect_time = Some(context.now.monotonic);
-        self.send_run_report(context, relay);
-        self.observations.record_return(relay);
-        self.absences.clear_partners(&context.mesh.get_key(relay));
-        if self.absences.has_open_report(context.mesh, RelayId::LOCAL, relay) {
-            self.report_return(context);
-        }
-        let reports = self.absences.list_own_reports();
-        if !reports.is_empty() {
-            context.send_repair_message(relay, RepairMessage::Absences(reports));
-        }
+        let absences = context.mesh.list_absences().into_iter().filter(|(_, is_long)| *is_long);
+        context.send_repair_message(relay, RepairMessage::LongAbsences(absences.map(|(key, _)| key).collect()));
         self.request_inventory(context, relay, None);
     }
 
     pub fn handle_disconnected(&mut self, context: &mut Context, relay: RelayId, peer_connection: ConnectionId) {
-        let mut is_lagging =
-            context.mesh.may_have_lost_frames(relay) || !self.peers[relay.to_index()].offered_tangles.is_empty();
-        if !self.peers[relay.to_index()].content_tangles.is_empty()
-            || context.engine.is_fetching_from_relay(peer_connection)
-        {
-            self.doubt_content(context, relay);
-        }
         for (channel, tangle) in context.engine.remove_connection(peer_connection) {
-            let state = self.tangles.find_state(&tangle).filter(|state| state.get_channel(relay) == Some(channel));
-            is_lagging |= state.is_some_and(|state| !state.is_synced_with(relay));
             // A tangle's submissions end in order, so an empty one marks the end of what the relay has sent.
             if self.remove_channel(&tangle, channel).is_some()
                 && let Ok(submission) = context.engine.get_store_mut().submit(tangle, Vec::new(), Source::NONE)
@@ -159,10 +140,6 @@ impl Replication {
                 self.ingest_barriers.insert(tangle, submission);
             }
         }
-        if is_lagging {
-            self.peers[relay.to_index()].lag_time = Some(context.now.monotonic);
-        }
-        self.record_unfetched_pairs(context.mesh, relay, is_lagging);
         // A new connection starts with inventories.
         for tangle in self.peers[relay.to_index()].disconnect() {
             self.discard_offer(relay, &tangle, |_| true);
@@ -171,10 +148,26 @@ impl Replication {
         self.retained.handle_disconnected(relay);
         self.scan.cancel_request(relay);
         self.history.remove_recipient(relay);
-        self.handle_joint_loss(context, relay);
-        self.observe_loss(context.mesh, relay);
-        self.absences.remove_reporter(relay);
-        self.handle_joint_silence(context, relay);
+    }
+
+    /// Follows a new view, or its adoption. `is_new_identity` tells whether the log or the local store has another ID.
+    pub fn handle_view_change(&mut self, mesh: &Mesh, is_new_identity: bool) {
+        if is_new_identity {
+            self.listings.reset();
+            self.reads.discard_votes();
+        }
+        if mesh.fleet.get_history().count_pending_memberships() == 0 {
+            // A checkpoint may allow handoffs.
+            let tangles = self.tangles.list_dependents([TangleTable::ANY_RELAY].into_iter());
+            tangles.iter().for_each(|tangle| self.schedule.mark_due_in_background(tangle));
+        }
+        self.scan.request_scan(Scope::Dependents);
+        self.epoch.is_progress_stale = true;
+    }
+
+    /// Follows a change of another relay's store or view.
+    pub fn handle_position_change(&mut self) {
+        self.scan.request_scan(Scope::Dependents);
     }
 
     /// Follows any change of the availability of `relay`.
@@ -192,13 +185,10 @@ impl Replication {
     fn update_isolation(&mut self, context: &mut Context) {
         self.epoch.is_progress_stale = true;
         let was_isolated = std::mem::replace(&mut self.epoch.is_isolated, context.mesh.is_isolated());
-        if (self.epoch.is_isolated && !was_isolated)
-            || (self.epoch.was_roster_confirmed && context.mesh.is_majority_silent())
-        {
+        if self.epoch.is_isolated && !was_isolated {
             tracing::warn!("at least half of the relays are silent; this relay may be cut off");
             self.forget_currentness(context);
         }
-        self.confirm_roster(context);
     }
 
     pub fn handle_message(&mut self, context: &mut Context, relay: RelayId, message: RepairMessage) {
@@ -207,34 +197,35 @@ impl Replication {
         match message {
             RepairMessage::InventoryRequest { request, remembered } => {
                 if let Some(queue) = self.outbox.offer_queues.get_mut(&relay) {
-                    (queue.inventory, queue.inventory_end) = Default::default();
+                    // The answer to a request for what a roster has added does not repeat the queued offers.
+                    queue.inventory.retain(|_| request.base_version.is_some());
+                    (queue.inventory_end, queue.listing_end) = (None, None);
                 }
                 self.scan.add_request(relay, request);
                 self.check_disk(context, relay, remembered);
-                self.record_known_roster(context, relay, request.roster_version);
+                let peer = &mut self.peers[relay.to_index()];
+                (peer.known_roster_version, peer.queued_inventory_version) = (Some(request.roster_version), None);
+                self.epoch.is_progress_stale = true;
             }
             RepairMessage::Offers(offers) => {
                 for offer in offers.into_iter().filter(|offer| offer.heads.len() <= MAX_OFFER_HEADS) {
                     self.handle_offer(context, relay, offer);
                 }
             }
-            // A claim names relays by their indexes in its sender's roster.
-            RepairMessage::InventoryEnd { .. } if self.peers[relay.to_index()].has_other_roster => {}
-            RepairMessage::InventoryEnd { number, roster_version, claim, removed_relays } => {
-                let (mesh, peer) = (&*context.mesh, &self.peers[relay.to_index()]);
-                if (number, roster_version) != (peer.request_number, local_version) {
-                    return;
-                }
-                if !self.local.claim.complete.is_fetched(relay) {
-                    self.former_homes.merge_removed_relays(context.engine.get_store_mut(), mesh, removed_relays);
-                }
-                self.record_claim(mesh, relay, &claim);
-            }
-            RepairMessage::Claim { roster_version, claim } => {
-                if roster_version == local_version && self.peers[relay.to_index()].has_inventory() {
-                    self.record_claim(context.mesh, relay, &claim);
+            RepairMessage::InventoryEnd { number, roster_version, claim, .. } => {
+                let peer = &mut self.peers[relay.to_index()];
+                if (number, roster_version) == (peer.request_number, local_version) && !peer.has_other_roster {
+                    (peer.has_inventory, peer.has_any_inventory) = (true, true);
+                    peer.has_fetched_local_store = !claim.lacks_local_store(context.mesh);
+                    self.epoch.is_progress_stale = true;
+                    self.scan.request_scan(Scope::Awaited);
                 }
             }
+            RepairMessage::ListingEnd { store, view, roster_version } => {
+                let log = context.mesh.fleet.find_log_id(&context.mesh.get_key(relay));
+                self.handle_listing_end(context, relay, Listing { log, store, view, roster_version });
+            }
+            RepairMessage::LongAbsences(keys) => context.mesh.adopt_long_absences(&keys),
             RepairMessage::Confirm(tangles) => {
                 for tangle in tangles {
                     if let Some(state) = self.tangles.find_state_mut(&tangle) {
@@ -243,8 +234,7 @@ impl Replication {
                 }
             }
             RepairMessage::Progress(progress) => self.history.record_report(context.mesh.get_key(relay), progress),
-            RepairMessage::Run(report) => self.handle_run_report(context, relay, report),
-            RepairMessage::RolledBack => self.handle_rollback(context, relay),
+            RepairMessage::RolledBack => self.peers[relay.to_index()].has_fetched_local_store = false,
             RepairMessage::Handoff(tangle) => self.handle_handoff(context, relay, &tangle),
             RepairMessage::Retain(tangle) => self.handle_retain(relay, &tangle),
             RepairMessage::Release(tangles) => tangles.iter().for_each(|tangle| self.handle_release(relay, tangle)),
@@ -255,25 +245,32 @@ impl Replication {
                 requests.iter().for_each(|(tangle, ballot)| self.send_vote(context, relay, tangle, *ballot));
             }
             RepairMessage::Votes { roster_version, votes } => {
-                let limit =
-                    if roster_version == local_version { Currentness::Current } else { Currentness::OtherRoster };
                 for vote in votes {
-                    self.handle_vote(context, relay, Vote { currentness: vote.currentness.min(limit), ..vote });
+                    let is_complete = roster_version == local_version && vote.currentness == Currentness::Current;
+                    self.handle_vote(context, relay, (vote, create_legacy_stamp(context.mesh, relay, is_complete)));
                 }
             }
-            RepairMessage::Absences(reports) => self.record_absences(context.mesh, relay, reports),
+            // The views of another log say nothing about those of the local one.
+            RepairMessage::StampedVotes(_)
+                if context.mesh.fleet.find_position(&context.mesh.get_key(relay)).is_none()
+                    && relay != RelayId::LOCAL => {}
+            RepairMessage::StampedVotes(votes) => {
+                votes.into_iter().for_each(|vote| self.handle_vote(context, relay, vote))
+            }
             RepairMessage::Retained(RetainedMessage::HasChanges(tangle)) => self.handle_recipient_changes(&tangle),
             RepairMessage::Retained(message) => {
                 self.retained.handle_message(context, relay, message).inspect(|tangle| self.schedule.mark_due(tangle));
-            }
-            RepairMessage::Witness(report) => {
-                (self.peers[relay.to_index()].witness_report, self.epoch.is_progress_stale) = (report, true);
             }
             RepairMessage::RosterSignature { version, signature } => {
                 self.compare_roster_signature(context, relay, (version, signature));
             }
             RepairMessage::ForkedRoster(roster) => self.record_forked_roster(context, roster),
-            RepairMessage::RetiredContentQuery | RepairMessage::Unknown => {}
+            RepairMessage::RetiredContentQuery
+            | RepairMessage::RetiredClaim
+            | RepairMessage::RetiredAbsences
+            | RepairMessage::RetiredWitness
+            | RepairMessage::RetiredRun
+            | RepairMessage::Unknown => {}
         }
     }
 
@@ -308,10 +305,14 @@ impl Replication {
             }
             StoreEvent::Damaged { tangle } => {
                 tracing::error!(%tangle, "found a damaged record; fetching the tangle's posts from the other homes");
-                self.local.set_damaged(context.engine.get_store_mut(), context.mesh, tangle, true);
+                context.mesh.fleet.replace_store();
+                context.engine.get_store_mut().put_value(FLEET_LOG_KEY, context.mesh.fleet.encode_state());
+                self.damaged_tangles.insert(*tangle);
+                self.peers.iter_mut().for_each(|peer| peer.listing = None);
+                self.outbox.offer_queues.values_mut().for_each(|queue| queue.listing_end = None);
                 self.publish_health(context);
                 let state = self.tangles.get_or_add_state(tangle);
-                state.forget_currentness();
+                state.caught_up_epoch = 0;
                 state.readiness = Readiness::Syncing;
                 state.peers.iter_mut().for_each(|peer| peer.is_synced = false);
                 self.retained.handle_local_loss(context, tangle, &state.targets.relays);
@@ -319,10 +320,13 @@ impl Replication {
             }
             StoreEvent::BarrierReached { barrier } => {
                 self.history.rollback_barrier.take_if(|awaited| awaited == barrier);
-                self.local.growth_barrier.take_if(|awaited| awaited == barrier);
             }
             _ => {}
         }
+    }
+
+    pub fn take_stamp_change(&mut self) -> bool {
+        std::mem::take(&mut self.has_stamp_change)
     }
 
     pub fn take_caught_up_identities(&mut self) -> Vec<IdentityId> {
@@ -331,12 +335,12 @@ impl Replication {
 
     pub fn handle_tick(&mut self, context: &mut Context) {
         self.history.exchange_progress(context);
-        self.end_voucher_delay(context);
         self.reads.expire_early_votes();
         self.retained.handle_tick();
-        self.local.announce_claim(context);
-        self.report_absences(context);
-        self.update_covered_pairs(context);
+        // The tangles of a home may have arrived while those of a substitute have not.
+        self.epoch.is_progress_stale |= self.peers.iter().any(|peer| !peer.inventory_content_tangles.is_empty());
+        self.epoch.is_progress_stale |= !self.epoch.is_settled();
+        self.sources.save_records(context.engine.get_store_mut());
     }
 
     pub fn save_progress_reports(&mut self, store: &mut Store) {
@@ -355,6 +359,7 @@ impl Replication {
             self.retained.start_recheck();
         }
         self.advance_scan(context);
+        self.queue_listings(context);
         self.send_offers(context);
         self.retained.send_due_offers(context, &self.tangles);
         if self.transfers.get_next_timeout().is_some_and(|time| time <= now) {
@@ -375,7 +380,6 @@ impl Replication {
         self.retained.collect_changes(context, &self.tangles);
         self.outbox.send_batches(context);
         self.update_progress(context);
-        self.send_witness_reports(context);
     }
 
     /// Returns when the background work must run next; [`Duration::ZERO`] if at once.

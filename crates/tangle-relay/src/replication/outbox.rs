@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tangle_core::TangleId;
+use tangle_fleet::Stamp;
 
 use super::message::{Ballot, OfferKind, RepairMessage, Vote};
 use crate::context::Context;
@@ -16,6 +17,8 @@ pub(super) struct OfferQueue {
     /// The tangles of an inventory that are still to be offered, and the request number that ends it.
     pub inventory: VecDeque<TangleId>,
     pub inventory_end: Option<u64>,
+    /// The end of a listing, which follows those.
+    pub listing_end: Option<RepairMessage>,
     pub offers: BTreeMap<TangleId, OfferKind>,
 }
 
@@ -42,7 +45,7 @@ pub(super) struct Batch {
     pub confirmations: Vec<TangleId>,
     pub releases: Vec<TangleId>,
     pub vote_requests: Vec<(TangleId, Ballot)>,
-    pub votes: Vec<Vote>,
+    pub votes: Vec<(Vote, Stamp)>,
 }
 
 #[derive(Default)]
@@ -57,6 +60,7 @@ impl Outbox {
             send_time: now + OFFER_DELAY,
             inventory: VecDeque::new(),
             inventory_end: None,
+            listing_end: None,
             offers: BTreeMap::new(),
         })
     }
@@ -88,7 +92,13 @@ impl Outbox {
     pub fn send_batches(&mut self, context: &mut Context) {
         let roster_version = context.mesh.get_roster_version();
         for (relay, batch) in std::mem::take(&mut self.batches) {
-            let votes = split_items(&batch.votes).map(|votes| RepairMessage::Votes { roster_version, votes });
+            let has_stamps = context.mesh.has_fleet_log_feature(relay);
+            let votes = split_items(&batch.votes).map(|votes| match has_stamps {
+                true => RepairMessage::StampedVotes(votes),
+                false => {
+                    RepairMessage::Votes { roster_version, votes: votes.into_iter().map(|(vote, _)| vote).collect() }
+                }
+            });
             let messages = votes
                 .chain(split_items(&batch.vote_requests).map(RepairMessage::RequestVotes))
                 .chain(split_items(&batch.confirmations).map(RepairMessage::Confirm))

@@ -1,18 +1,19 @@
-//! Quorum reads: a device is told `is_current` only once its home has what a second home had after the read began.
+//! Quorum reads: a device is told `is_current` only once the votes of the acting stores satisfy the rule.
 //!
 //! The gateway asks the other homes to vote while it passes the `Open` on, so the votes arrive half a round trip after
 //! it, and the posts do not wait for them. A vote counts once its log is committed here, with the texts that the
 //! voter has.
 
 use tangle_core::{PublicKey, TangleId};
+use tangle_fleet::Intervals;
 use tangle_sync::{AcceptOptions, ChannelId, Features, Open, Reader, Readiness, Salt};
 
 use super::Replication;
 use super::inventory::has_prefix;
 use super::message::{Ballot, ChannelOffset, Currentness, Vote};
+use super::reads::{Read, StampedVote};
 use crate::context::Context;
-use crate::limits::{MAX_PENDING_VOTES, SYNCING_TIMEOUT, VOTE_RETRY_DELAY};
-use crate::mesh::{CachedHomes, Mesh};
+use crate::limits::{MAX_PENDING_VOTES, QUORUM_COUNT, SYNCING_TIMEOUT, VOTE_RETRY_DELAY};
 use crate::placement::{RelayId, RelaySet};
 
 impl Replication {
@@ -29,22 +30,25 @@ impl Replication {
         else {
             return;
         };
-        let (tangle, local_readiness) = (open.tangle, self.prepare_to_serve(context, &open.tangle));
+        let (tangle, local_readiness) = (open.tangle, self.prepare_to_serve(context, &open.tangle, true));
         // An unconfirmed key gets no posts of a feed, so its device must not call that feed current.
         let is_read = !matches!(&reader, Reader::UnconfirmedKey(principal) if principal.identity != tangle);
-        let readiness = local_readiness.min(match local_readiness {
-            Readiness::Current if is_read => Readiness::Unconfirmed,
-            _ => Readiness::Stale,
-        });
+        let readiness = local_readiness.min(if is_read { Readiness::Unconfirmed } else { Readiness::Stale });
         let options = AcceptOptions { tangle, reader, salt, gateway_features: Some(gateway_features), readiness };
         if context.engine.accept_channel(context.io, channel, open, options) && is_read {
-            let votes = self.reads.add_read(context.now.monotonic, &tangle, (channel, id), local_readiness);
+            let votes = self.reads.add_read(
+                (context.now.monotonic, context.mesh.fleet.get_history().get_view()),
+                &tangle,
+                (channel, id),
+                local_readiness,
+            );
             votes.into_iter().for_each(|(voter, vote)| self.handle_vote(context, voter, vote));
             // The gateway has asked only the homes.
-            if let (voters, true) = self.list_voters(context.mesh, &tangle) {
-                for voter in voters.into_iter().filter(|&voter| voter != RelayId::LOCAL) {
-                    self.outbox.get_batch(voter).vote_requests.push((tangle, Ballot::Read(id)));
-                }
+            let homes = context.mesh.get_homes(&tangle.0, &mut self.tangles.get_or_add_state(&tangle).homes);
+            for voter in
+                context.mesh.list_acting_substitutes(&tangle.0, homes).into_iter().filter(|&id| id != RelayId::LOCAL)
+            {
+                self.outbox.get_batch(voter).vote_requests.push((tangle, Ballot::Read(id)));
             }
             self.update_read(context, &tangle, channel);
         }
@@ -63,33 +67,42 @@ impl Replication {
         else {
             return;
         };
-        let currentness = if store.is_damaged(tangle) {
-            Currentness::Unknown
-        } else if self.is_copy_current(context.mesh, tangle) {
-            Currentness::Current
-        } else {
-            self.find_retained_partner(context.mesh, tangle).map_or(Currentness::Unknown, |_| Currentness::OtherRoster)
-        };
+        let intervals = Intervals::new(context.mesh.fleet.get_history(), &tangle.0);
+        let (mut stamp, _) = self.create_vote_stamp(context.mesh, tangle, &intervals);
+        // The event of the damage may still be queued.
+        if store.is_damaged(tangle) {
+            (stamp.is_acting, stamp.is_complete) = (false, false);
+        }
+        let currentness =
+            if stamp.is_acting && stamp.is_complete { Currentness::Current } else { Currentness::Unknown };
         let channel = self.tangles.find_state(tangle).and_then(|state| state.get_channel(server));
         let offset = channel.and_then(|channel| {
             let sent_bytes = context.engine.get_stream_offsets(channel).filter(|found| found.has_sent_log)?.sent_bytes;
             Some(ChannelOffset { is_opener: channel.is_opener, channel_number: channel.number, sent_bytes })
         });
         let (count, digest) = (checkpoint.count, checkpoint.digest);
-        self.outbox.get_batch(server).votes.push(Vote { tangle: *tangle, ballot, count, digest, offset, currentness });
+        self.outbox
+            .get_batch(server)
+            .votes
+            .push((Vote { tangle: *tangle, ballot, count, digest, offset, currentness }, stamp));
     }
 
-    pub(super) fn handle_vote(&mut self, context: &mut Context, voter: RelayId, mut vote: Vote) {
-        let tangle = vote.tangle;
-        if self.reads.list_channels(&tangle, vote.ballot).is_empty() {
+    pub(super) fn handle_vote(&mut self, context: &mut Context, voter: RelayId, mut vote: StampedVote) {
+        let (tangle, ballot) = (vote.0.tangle, vote.0.ballot);
+        if self.reads.list_channels(&tangle, ballot).is_empty() {
             return self.reads.keep_early_vote(voter, vote);
         }
         if self.count_vote(context, voter, &vote) {
             return;
         }
+        // A confirmation of the interval may suffice without the posts.
+        self.record_vote(context, voter, &vote, false);
+        if self.reads.list_channels(&tangle, ballot).is_empty() {
+            return;
+        }
         // The first transfer of a channel that is opened now includes the voter's log.
         if let Some(channel) = self.open_channel(context, &tangle, voter, None) {
-            vote.offset = Some(ChannelOffset { is_opener: false, channel_number: channel.number, sent_bytes: 0 });
+            vote.0.offset = Some(ChannelOffset { is_opener: false, channel_number: channel.number, sent_bytes: 0 });
         }
         if let Some(reads) = self.reads.find_reads(&tangle) {
             // The oldest votes stay, since this relay reaches their logs first.
@@ -99,8 +112,8 @@ impl Replication {
     }
 
     /// Applies `vote` to its reads if its log is committed here, and tells whether it did.
-    fn count_vote(&mut self, context: &mut Context, voter: RelayId, vote: &Vote) -> bool {
-        let tangle = &vote.tangle;
+    fn count_vote(&mut self, context: &mut Context, voter: RelayId, stamped: &StampedVote) -> bool {
+        let (vote, tangle) = (&stamped.0, &stamped.0.tangle);
         if self.ingest_barriers.contains_key(tangle) {
             return false;
         }
@@ -119,13 +132,22 @@ impl Replication {
         if replica.is_some_and(|replica| replica.awaits_required_content(context.engine, tangle)) {
             return false;
         }
-        for channel in self.reads.list_channels(tangle, vote.ballot) {
-            if let Some(read) = self.reads.find_reads(tangle).and_then(|found| found.reads.get_mut(&channel)) {
-                read.add_voter(voter, vote.currentness);
-                self.update_read(context, tangle, channel);
-            }
+        self.record_vote(context, voter, stamped, true);
+        // The voter's announcement of a later view may have overtaken the end of its transfer.
+        let position = context.mesh.fleet.find_position(&context.mesh.get_key(voter));
+        if self.reads.find_reads(tangle).is_some() && position.is_some_and(|found| found.view > stamped.1.view) {
+            self.handle_position_change();
         }
         true
+    }
+
+    fn record_vote(&mut self, context: &mut Context, voter: RelayId, (vote, stamp): &StampedVote, has_posts: bool) {
+        for channel in self.reads.list_channels(&vote.tangle, vote.ballot) {
+            if let Some(read) = self.reads.find_reads(&vote.tangle).and_then(|found| found.reads.get_mut(&channel)) {
+                read.add_vote(voter, *stamp, has_posts);
+                self.update_read(context, &vote.tangle, channel);
+            }
+        }
     }
 
     /// Counts the pending votes whose logs a commit has completed.
@@ -133,8 +155,8 @@ impl Replication {
         let Some(reads) = self.reads.find_reads(tangle) else { return };
         let mut votes = std::mem::take(&mut reads.pending_votes);
         votes.retain(|(voter, vote)| {
-            let is_awaited =
-                matches!(vote.ballot, Ballot::UpTo(_)) || !self.reads.list_channels(tangle, vote.ballot).is_empty();
+            let ballot = vote.0.ballot;
+            let is_awaited = matches!(ballot, Ballot::UpTo(_)) || !self.reads.list_channels(tangle, ballot).is_empty();
             is_awaited && !self.count_vote(context, *voter, vote)
         });
         if let Some(reads) = self.reads.find_reads(tangle) {
@@ -151,34 +173,26 @@ impl Replication {
         }
     }
 
-    /// Returns the relays of which a read needs a quorum, and whether substitutes are among them.
-    pub(super) fn list_voters(&mut self, mesh: &Mesh, tangle: &TangleId) -> (RelaySet, bool) {
-        let mut uncached_homes = CachedHomes::default();
-        let cache = self.tangles.find_state_mut(tangle).map_or(&mut uncached_homes, |state| &mut state.homes);
-        let homes = RelaySet::from_slice(mesh.get_homes(&tangle.0, cache));
-        let is_last_home = homes.iter().all(|&home| home == RelayId::LOCAL || mesh.get_connection(home).is_none());
-        match is_last_home && self.covers_partners(mesh, &homes) {
-            true => (mesh.list_available(&tangle.0, &mut CachedHomes::default()), true),
-            false => (homes, false),
-        }
-    }
-
     fn update_read(&mut self, context: &mut Context, tangle: &TangleId, channel: ChannelId) {
         let (mesh, now) = (&*context.mesh, context.now.monotonic);
-        let ((voters, _), partner) = (self.list_voters(mesh, tangle), self.find_retained_partner(mesh, tangle));
         let Some(read) = self.reads.find_reads(tangle).and_then(|found| found.reads.get(&channel)) else { return };
-        let mut readiness = read.evaluate(&voters, |relay| mesh.get_connection(relay).is_some(), now);
-        if partner.is_some_and(|partner| read.has_vote(partner, Currentness::OtherRoster)) {
-            readiness = Readiness::Current;
-        } else if readiness == Readiness::Current && self.reads.find_invalidated_read(tangle, channel).is_some() {
-            readiness = self.prepare_to_serve(context, tangle);
-            if let Some(read) = self.reads.find_invalidated_read(tangle, channel) {
-                read.local_readiness = readiness;
-            }
-        }
-        if partner.is_some() {
-            readiness = readiness.max(Readiness::Unconfirmed);
-        }
+        let (votes, local_readiness, timeout) =
+            (read.list_votes(), read.local_readiness, read.start_time + SYNCING_TIMEOUT);
+        let is_possible = || {
+            let homes = mesh.get_homes(&tangle.0, &mut self.tangles.get_or_add_state(tangle).homes).clone();
+            let voters = homes.iter().copied().chain(mesh.list_acting_substitutes(&tangle.0, &homes));
+            let connected_count = voters.filter(|&voter| mesh.get_connection(voter).is_some()).count();
+            mesh.is_available(RelayId::LOCAL) && connected_count >= QUORUM_COUNT.min(homes.len())
+        };
+        let pending_readiness =
+            if now < timeout && { is_possible }() { Readiness::Unconfirmed } else { Readiness::Stale };
+        let readiness = match local_readiness {
+            Readiness::Syncing => Readiness::Syncing,
+            // Without a vote, only a network's single relay can answer.
+            _ if votes.is_empty() && mesh.get_expected_copy_count() > 1 => pending_readiness,
+            _ if self.is_answer_current(mesh, tangle, &votes) => Readiness::Current,
+            _ => pending_readiness,
+        };
         context.engine.raise_readiness(context.io, channel, readiness);
         if readiness == Readiness::Current {
             self.reads.remove_read(tangle, channel);
@@ -195,20 +209,34 @@ impl Replication {
         }
     }
 
-    /// Asks the homes whose votes are overdue. The gateway may have another view or roster, or a vote may be lost.
+    /// Asks the acting stores whose votes are missing or outdated, or were not complete. The gateway may have another view.
     pub(super) fn retry_reads(&mut self, context: &mut Context, tangle: &TangleId) {
         self.update_reads(context, tangle, Readiness::Syncing);
-        let (ballot, now) = (self.reads.get_ballot(), context.now.monotonic);
-        let (voters, _) = self.list_voters(context.mesh, tangle);
-        let Some(reads) = self.reads.find_reads(tangle).map(|found| &found.reads) else { return };
-        let mut needs_timer = reads.values().any(|read| now < read.start_time + SYNCING_TIMEOUT);
-        for &home in voters.iter().filter(|&&home| context.mesh.get_connection(home).is_some()) {
-            if reads.values().any(|read| !read.has_voter(home) && now >= read.start_time + VOTE_RETRY_DELAY) {
-                self.outbox.get_batch(home).vote_requests.push((*tangle, ballot));
-                needs_timer = true;
+        let (mesh, ballot, now) = (&*context.mesh, self.reads.get_ballot(), context.now.monotonic);
+        let Some(reads) = self.reads.find_reads(tangle) else { return };
+        let voters: RelaySet =
+            mesh.list_acting(&tangle.0).into_iter().filter(|&voter| mesh.get_connection(voter).is_some()).collect();
+        let (view, is_recent) = (
+            mesh.fleet.get_history().get_view(),
+            reads.reads.values().any(|read| now < read.start_time + SYNCING_TIMEOUT),
+        );
+        // The reads of a tangle that waits for an absent relay may last for hours.
+        let is_overdue = now >= reads.request_time + if is_recent { VOTE_RETRY_DELAY } else { SYNCING_TIMEOUT / 2 };
+        for &voter in voters.iter().filter(|&&voter| voter != RelayId::LOCAL && voters.len() >= QUORUM_COUNT) {
+            let voter_view =
+                mesh.fleet.find_position(&mesh.get_key(voter)).map_or(0, |position| position.view.min(view));
+            let is_due = |read: &Read| {
+                let has_changed = read.request_view != view || read.has_outdated_vote(voter, voter_view);
+                !read.has_final_vote(voter, view)
+                    && (has_changed || (is_overdue && now >= read.start_time + VOTE_RETRY_DELAY))
+            };
+            if reads.reads.values().any(is_due) {
+                self.outbox.get_batch(voter).vote_requests.push((*tangle, ballot));
+                reads.request_time = now;
             }
         }
-        if needs_timer {
+        reads.reads.values_mut().for_each(|read| read.request_view = view);
+        if is_recent || voters.len() >= QUORUM_COUNT.min(mesh.get_expected_copy_count()) {
             self.reads.start_retry_timer(now, tangle);
         }
     }

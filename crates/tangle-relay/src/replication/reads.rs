@@ -6,57 +6,47 @@ use std::time::Duration;
 use foldhash::HashMap;
 use smallvec::SmallVec;
 use tangle_core::TangleId;
+use tangle_fleet::Stamp;
 use tangle_sync::{ChannelId, Readiness};
 
-use super::message::{Ballot, Currentness, Vote};
-use crate::limits::{MAX_EARLY_VOTES, QUORUM_COUNT, SYNCING_TIMEOUT, VOTE_RETRY_DELAY};
+use super::message::{Ballot, Vote};
+use crate::limits::{MAX_EARLY_VOTES, VOTE_RETRY_DELAY};
 use crate::placement::RelayId;
+
+pub(super) type StampedVote = (Vote, Stamp);
 
 pub(super) struct Read {
     id: u64,
     /// The value of `ReadTable::read_count` that this read raised it to.
     number: u64,
     pub start_time: Duration,
+    /// The view in which the gateway or this relay last asked for votes.
+    pub request_view: u64,
     /// The readiness of this relay's own copy when it was last evaluated.
     pub local_readiness: Readiness,
-    /// The homes whose logs, as of a time after the read began, are committed here.
-    voters: SmallVec<[(RelayId, Currentness); 4]>,
+    /// The stamps of the votes, each with whether the voter's log is committed here. A voter has at most one of each kind.
+    votes: SmallVec<[(RelayId, Stamp, bool); 4]>,
 }
 
 impl Read {
-    pub fn add_voter(&mut self, relay: RelayId, currentness: Currentness) {
-        if !self.voters.contains(&(relay, currentness)) {
-            self.voters.push((relay, currentness));
-        }
+    pub fn add_vote(&mut self, relay: RelayId, stamp: Stamp, has_posts: bool) {
+        self.votes.retain(|(voter, _, had_posts)| *voter != relay || (*had_posts && !has_posts));
+        self.votes.push((relay, stamp, has_posts));
     }
 
-    pub fn has_vote(&self, relay: RelayId, min_currentness: Currentness) -> bool {
-        self.voters.iter().any(|&(voter, currentness)| voter == relay && currentness >= min_currentness)
+    pub fn list_votes(&self) -> SmallVec<[(Stamp, bool); 4]> {
+        self.votes.iter().map(|&(_, stamp, has_posts)| (stamp, has_posts)).collect()
     }
 
-    pub fn has_voter(&self, relay: RelayId) -> bool {
-        relay == RelayId::LOCAL || self.has_vote(relay, Currentness::Unknown)
+    /// Tells whether the last vote of `relay` is from before it adopted `view`.
+    pub fn has_outdated_vote(&self, relay: RelayId, view: u64) -> bool {
+        self.votes.iter().rfind(|(voter, ..)| *voter == relay).is_some_and(|(_, stamp, _)| stamp.view < view)
     }
 
-    /// Returns what the device may be told. Any two homes include one of the two that saved a post.
-    pub fn evaluate(&self, homes: &[RelayId], is_reachable: impl Fn(RelayId) -> bool, now: Duration) -> Readiness {
-        if self.local_readiness != Readiness::Current {
-            return self.local_readiness;
-        }
-        let count_homes = |is_counted: &dyn Fn(RelayId) -> bool| homes.iter().filter(|&&home| is_counted(home)).count();
-        let quorum_count = QUORUM_COUNT.min(homes.len());
-        let current_count = count_homes(&|home| home == RelayId::LOCAL || self.has_vote(home, Currentness::Current));
-        let possible_count = count_homes(&|home| self.has_voter(home) || is_reachable(home));
-        // A home that is not current may have lost posts. Its vote suffices only if no other home can be asked.
-        if possible_count < quorum_count {
-            Readiness::Stale
-        } else if current_count >= quorum_count || count_homes(&|home| self.has_voter(home)) == possible_count {
-            Readiness::Current
-        } else if now < self.start_time + SYNCING_TIMEOUT {
-            Readiness::Unconfirmed
-        } else {
-            Readiness::Stale
-        }
+    /// Tells whether another vote of `relay` would add nothing in `view`.
+    pub fn has_final_vote(&self, relay: RelayId, view: u64) -> bool {
+        let is_final = |stamp: &Stamp| stamp.view >= view && stamp.is_acting && stamp.is_complete;
+        self.votes.iter().any(|(voter, stamp, has_posts)| *voter == relay && *has_posts && is_final(stamp))
     }
 }
 
@@ -64,7 +54,9 @@ impl Read {
 pub(super) struct TangleReads {
     pub reads: BTreeMap<ChannelId, Read>,
     /// The votes whose logs are not known to be committed here.
-    pub pending_votes: Vec<(RelayId, Vote)>,
+    pub pending_votes: Vec<(RelayId, StampedVote)>,
+    /// When this relay last asked for votes.
+    pub request_time: Duration,
     retry_time: Option<Duration>,
 }
 
@@ -73,25 +65,30 @@ pub(super) struct ReadTable {
     tangles: BTreeMap<TangleId, TangleReads>,
     channels: HashMap<u64, ChannelId>,
     /// The votes that overtook their read, by its ID: those since the last tick, then those of the tick before.
-    early_votes: [HashMap<u64, Vec<(RelayId, Vote)>>; 2],
+    early_votes: [HashMap<u64, Vec<(RelayId, StampedVote)>>; 2],
     /// Ascending, since all timers have one delay.
     retry_timers: VecDeque<(Duration, TangleId)>,
     read_count: u64,
-    /// The value of `read_count` when local copies last stopped being current.
-    invalidated_read_count: u64,
 }
 
 impl ReadTable {
     /// Returns the votes that have arrived for the read already.
     pub fn add_read(
         &mut self,
-        now: Duration,
+        (now, request_view): (Duration, u64),
         tangle: &TangleId,
         (channel, id): (ChannelId, u64),
         local_readiness: Readiness,
-    ) -> Vec<(RelayId, Vote)> {
+    ) -> Vec<(RelayId, StampedVote)> {
         self.read_count += 1;
-        let read = Read { id, number: self.read_count, start_time: now, local_readiness, voters: SmallVec::new() };
+        let read = Read {
+            id,
+            number: self.read_count,
+            start_time: now,
+            request_view,
+            local_readiness,
+            votes: SmallVec::new(),
+        };
         self.tangles.entry(*tangle).or_default().reads.insert(channel, read);
         self.channels.insert(id, channel);
         self.start_retry_timer(now, tangle);
@@ -112,14 +109,13 @@ impl ReadTable {
         self.tangles.get_mut(tangle)
     }
 
-    pub fn invalidate_local_readiness(&mut self) {
-        self.invalidated_read_count = self.read_count;
-    }
-
-    /// Returns the read of `channel` if its `local_readiness` may be too high.
-    pub fn find_invalidated_read(&mut self, tangle: &TangleId, channel: ChannelId) -> Option<&mut Read> {
-        let read = self.tangles.get_mut(tangle)?.reads.get_mut(&channel)?;
-        (read.number <= self.invalidated_read_count).then_some(read)
+    /// Follows a change of the log, whose views the stamps name.
+    pub fn discard_votes(&mut self) {
+        self.early_votes = Default::default();
+        for reads in self.tangles.values_mut() {
+            reads.pending_votes.clear();
+            reads.reads.values_mut().for_each(|read| read.votes.clear());
+        }
     }
 
     pub fn list_tangles(&self) -> Vec<TangleId> {
@@ -143,8 +139,8 @@ impl ReadTable {
     }
 
     /// Keeps a vote whose read may be about to arrive.
-    pub fn keep_early_vote(&mut self, relay: RelayId, vote: Vote) {
-        if let Ballot::Read(id) = vote.ballot
+    pub fn keep_early_vote(&mut self, relay: RelayId, vote: StampedVote) {
+        if let Ballot::Read(id) = vote.0.ballot
             && self.early_votes[0].len() < MAX_EARLY_VOTES
         {
             let votes = self.early_votes[0].entry(id).or_default();
@@ -182,28 +178,5 @@ impl ReadTable {
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
         self.retry_timers.front().map(|(time, _)| *time)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_read_needs_a_second_current_home_or_all_reachable_ones() {
-        let homes = [RelayId::LOCAL, RelayId(1), RelayId(2)];
-        let evaluate = |voters: &[(u16, bool)], reachable: &[u16], now| {
-            let convert = |is_current| if is_current { Currentness::Current } else { Currentness::Unknown };
-            let voters = voters.iter().map(|&(relay, is_current)| (RelayId(relay), convert(is_current))).collect();
-            let read =
-                Read { id: 0, number: 1, start_time: Duration::ZERO, local_readiness: Readiness::Current, voters };
-            read.evaluate(&homes, |relay| reachable.contains(&relay.0), now)
-        };
-        assert_eq!(evaluate(&[(1, true)], &[1, 2], Duration::ZERO), Readiness::Current);
-        assert_eq!(evaluate(&[(3, true)], &[1, 2, 3], Duration::ZERO), Readiness::Unconfirmed);
-        assert_eq!(evaluate(&[(1, false)], &[1, 2], Duration::ZERO), Readiness::Unconfirmed);
-        assert_eq!(evaluate(&[(1, false)], &[1], Duration::ZERO), Readiness::Current);
-        assert_eq!(evaluate(&[], &[1, 2], SYNCING_TIMEOUT), Readiness::Stale);
-        assert_eq!(evaluate(&[], &[], Duration::ZERO), Readiness::Stale);
     }
 }

@@ -6,12 +6,15 @@ use tangle_core::TangleId;
 use tangle_sync::Readiness;
 
 use super::Replication;
+use super::content::ContentFetch;
 use super::message::OfferKind;
 use super::tangles::{ChangeFetch, Direction, LocalCopy, Replica, TangleState};
 use super::transfers::TransferKind;
 use crate::context::Context;
-use crate::limits::{HANDOFF_DELAY, REPLICA_IDLE_TIMEOUT, REPLICA_RETRY_DELAY, SYNCING_TIMEOUT};
-use crate::mesh::Mesh;
+use crate::limits::{
+    HANDOFF_DELAY, REPLICA_IDLE_TIMEOUT, REPLICA_RETRY_DELAY, SMALL_COPY_DELAY, SYNCING_TIMEOUT, TICK_INTERVAL,
+};
+use crate::mesh::{CopyReason, Mesh};
 use crate::placement::RelayId;
 
 /// What a tangle needs channels for.
@@ -32,6 +35,8 @@ impl Replication {
             return self.transfers.release_slot(tangle);
         }
         self.resolve_offers(context, tangle);
+        self.close_late_channels(context, tangle);
+        self.finish_repair(context, tangle);
         self.raise_readiness(context, tangle);
         let need = self.find_need(context, tangle);
         tracing::trace!(%tangle, ?need, state = ?self.tangles.find_state(tangle), epoch = ?self.epoch, "reconciling");
@@ -43,9 +48,10 @@ impl Replication {
         {
             state.change_fetch = Some(ChangeFetch::Needed);
         }
+        let is_deferred = need == Need::Repair && state.is_copy_deferred(context.mesh, tangle, context.now.monotonic);
         let has_slot = match need {
             // Large files must not keep the slots from the posts of other tangles.
-            Need::Repair if state.peers.iter().any(Replica::needs_transfer) => {
+            Need::Repair if !is_deferred && state.peers.iter().any(Replica::needs_transfer) => {
                 let stored_count = context.engine.get_store().get_committed_log(tangle).len();
                 let (kind, byte_count) = state.classify_repair(context.mesh, tangle, stored_count);
                 self.transfers.request_slot(tangle, kind, byte_count)
@@ -79,7 +85,19 @@ impl Replication {
             }
             _ => {}
         }
-        self.schedule_next_reconciliation(context, tangle, need);
+        self.schedule_next_reconciliation(context, tangle, need, is_deferred);
+    }
+
+    /// Ends the repair of a damaged tangle once the reachable homes have sent it. The new store then copies all others.
+    fn finish_repair(&mut self, context: &mut Context, tangle: &TangleId) {
+        let is_repaired = self.damaged_tangles.contains(tangle)
+            && context.mesh.is_available(RelayId::LOCAL)
+            && !context.engine.get_store().is_damaged(tangle)
+            && !self.is_syncing(context.mesh, tangle);
+        if is_repaired && self.damaged_tangles.remove(tangle) && self.damaged_tangles.is_empty() {
+            self.publish_health(context);
+            self.start_epoch(context, None);
+        }
     }
 
     fn raise_readiness(&mut self, context: &mut Context, tangle: &TangleId) {
@@ -87,12 +105,6 @@ impl Replication {
             return;
         }
         let readiness = self.evaluate_readiness(context.mesh, tangle);
-        if readiness == Readiness::Current && self.local.is_damaged(tangle) {
-            self.local.set_damaged(context.engine.get_store_mut(), context.mesh, tangle, false);
-            self.publish_health(context);
-        } else if readiness == Readiness::Stale {
-            self.renew_ignored_vouchers(context, tangle);
-        }
         let state = self.tangles.get_or_add_state(tangle);
         let readiness = state.limit_syncing(readiness, context.now.monotonic);
         state.waiting_time.take_if(|_| readiness == Readiness::Current);
@@ -119,7 +131,7 @@ impl Replication {
             }
             state.waiting_time = None;
         }
-        if is_writable && self.local.is_damaged(tangle) {
+        if is_writable && self.damaged_tangles.contains(tangle) {
             return Need::Serving;
         }
         if is_writable && state.peers.iter().any(|peer| peer.content.is_some()) {
@@ -129,7 +141,7 @@ impl Replication {
             return Need::None;
         }
         if state.peers.iter().all(|peer| peer.channel.is_none() || peer.direction == Direction::Outbound) {
-            state.forget_currentness();
+            state.caught_up_epoch = 0;
         }
         if self.is_handoff_due(context, tangle) { Need::Handoff } else { Need::None }
     }
@@ -148,7 +160,13 @@ impl Replication {
     }
 
     /// Sets the tangle's timer, or forgets a tangle that is neither stored nor used.
-    fn schedule_next_reconciliation(&mut self, context: &mut Context, tangle: &TangleId, need: Need) {
+    fn schedule_next_reconciliation(
+        &mut self,
+        context: &mut Context,
+        tangle: &TangleId,
+        need: Need,
+        is_deferred: bool,
+    ) {
         let (state, now) = (self.tangles.get_or_add_state(tangle), context.now.monotonic);
         state.peers.retain(|peer| peer.channel.is_some() || peer.content.is_some());
         state.peers.shrink_to_fit();
@@ -157,12 +175,14 @@ impl Replication {
             || state.watcher_count > 0
             || !state.peers.is_empty()
             || context.engine.has_channels(tangle)
-            || self.local.is_damaged(tangle);
+            || self.damaged_tangles.contains(tangle);
         let is_home = context.mesh.get_homes(&tangle.0, &mut state.homes).contains(&RelayId::LOCAL);
         let get_future = |time: Duration| (time > now).then_some(time);
         let is_polled = !state.peers.is_empty() || (is_used && !is_stored) || state.copy == LocalCopy::HandedOff;
         let times = [
             state.waiting_time.and_then(|time| get_future(time + SYNCING_TIMEOUT)),
+            state.peers.iter().filter_map(Replica::find_late_offer_timeout).min().and_then(get_future),
+            is_deferred.then_some(now + TICK_INTERVAL),
             get_future(state.retry_time).filter(|_| need != Need::None),
             get_future(state.demand_time + HANDOFF_DELAY).filter(|_| is_stored && !is_home),
             (need == Need::Handoff && self.transfers.is_running(tangle)).then_some(now + REPLICA_RETRY_DELAY),
@@ -181,14 +201,25 @@ impl Replication {
 }
 
 impl TangleState {
+    /// Tells whether only listings offer the tangle to this substitute, and the homes' absence justifies no copy yet.
+    fn is_copy_deferred(&mut self, mesh: &Mesh, tangle: &TangleId, now: Duration) -> bool {
+        let is_recent_listing = |content: &ContentFetch| {
+            content.kind == OfferKind::Inventory && now < content.start_time + SMALL_COPY_DELAY
+        };
+        self.copy == LocalCopy::Empty
+            && self.peers.iter().filter_map(|peer| peer.content.as_ref()).all(is_recent_listing)
+            && !mesh.list_targets(&tangle.0, &mut self.homes, || false).relays.contains(&RelayId::LOCAL)
+    }
+
     /// Returns the kind and the size of the transfer that the open offers call for.
     fn classify_repair(&mut self, mesh: &Mesh, tangle: &TangleId, stored_count: u32) -> (TransferKind, u64) {
         let homes = mesh.get_homes(&tangle.0, &mut self.homes);
         let offer = self.peers.iter().filter_map(|peer| peer.offer.as_ref()).min_by_key(|offer| offer.kind);
         // A substitute that has most of the tangle is only keeping up with it.
         if let Some(offer) = offer.filter(|offer| !homes.contains(&RelayId::LOCAL) && stored_count <= offer.count / 2)
-            && let OfferKind::Copy(reason) = offer.kind
+            && offer.kind != OfferKind::Update
         {
+            let reason = if let OfferKind::Copy(reason) = offer.kind { reason } else { CopyReason::SingleCopy };
             return (TransferKind::Copy(reason), offer.byte_count);
         }
         let is_home_inventory = |peer: &Replica| peer.has_inventory_offer() && homes.contains(&peer.relay);

@@ -119,6 +119,10 @@ impl Replication {
             if remaining_count == 0 || queue.inventory.len() >= BATCH_TANGLES {
                 queue.send_time = now;
             }
+            if remaining_count == 0 {
+                self.peers[relay.to_index()].queued_inventory_version = Some(request.roster_version);
+                self.listings.due_relays.insert(relay);
+            }
         }
         self.scan.running = (remaining_count > 0).then_some(running);
     }
@@ -164,7 +168,7 @@ impl Replication {
     fn visit_tangle(&mut self, context: &Context, scan: &RunningScan, tangle: &TangleId) {
         self.update_targets(context, tangle);
         if scan.scope >= Scope::Moved && self.tangles.find_state(tangle).is_some() {
-            self.evaluate_readiness(context.mesh, tangle);
+            self.is_syncing(context.mesh, tangle);
         }
         let Some(state) = self.tangles.find_state_mut(tangle) else { return };
         let homes = RelaySet::from_slice(context.mesh.get_homes(&tangle.0, &mut state.homes));

@@ -9,7 +9,7 @@ use tangle_sync::{ChannelId, Readiness};
 
 use super::content::ContentFetch;
 use super::message::{Offer, OfferKind};
-use crate::limits::SYNCING_TIMEOUT;
+use crate::limits::{LISTED_POSTS_TIMEOUT, SYNCING_TIMEOUT};
 use crate::mesh::{CachedHomes, Mesh, Targets};
 use crate::placement::{RelayId, RelaySet};
 
@@ -30,6 +30,8 @@ pub(super) struct Replica {
     /// Whether this relay has got the posts that the peer had when `channel` was opened, and the content that every
     /// reader needs.
     pub is_synced: bool,
+    /// Whether the peer has reported its copy as current on `channel`.
+    pub is_source_current: bool,
     pub direction: Direction,
     /// The durable count here when `channel` was opened; `None` if content has been committed since.
     pub opened_count: Option<u32>,
@@ -37,6 +39,8 @@ pub(super) struct Replica {
     pub unacknowledged: Option<(Duration, u64)>,
     /// The peer's checkpoint, until this relay has its posts.
     pub offer: Option<Offer>,
+    /// When an offer of an inventory or a listing arrived on an open channel, whose first transfer may lack its posts.
+    pub late_offer_time: Option<Duration>,
     /// Set whenever `offer` is, and outlasts it.
     pub content: Option<ContentFetch>,
     /// When a channel to the peer last failed.
@@ -44,6 +48,12 @@ pub(super) struct Replica {
 }
 
 impl Replica {
+    /// Returns when the synced channel should have brought the posts of a late offer. Without heads, that cannot be seen.
+    pub fn find_late_offer_timeout(&self) -> Option<Duration> {
+        let (offer, time) = self.offer.as_ref().zip(self.late_offer_time).filter(|_| self.is_synced)?;
+        Some(if offer.heads.is_empty() { time } else { time + LISTED_POSTS_TIMEOUT })
+    }
+
     pub fn has_inventory_offer(&self) -> bool {
         self.offer.as_ref().is_some_and(|offer| offer.kind == OfferKind::Inventory)
     }
@@ -82,13 +92,11 @@ pub(super) struct TangleState {
     /// The relays under which [`TangleTable`] lists the tangle.
     indexed_relays: RelaySet,
     pub peers: Vec<Replica>,
-    /// The last epoch in which this relay was current, and in which it caught up with one that was; 0 for none.
-    pub current_epoch: u64,
-    pub inherited_epoch: u64,
-    /// The former homes that last kept a device waiting. Boxed, since few tangles have any.
-    pub missing_former_homes: Option<Box<RelaySet>>,
-    /// Whether a replica channel has reported `is_current` while that did not count. A channel reports it only once.
-    pub has_ignored_voucher: bool,
+    /// The last epoch, or 0, and the roster generation in which no reachable relay was about to send posts.
+    pub caught_up_epoch: u64,
+    pub caught_up_generation: u32,
+    /// The homes that have got no offer since the copy last grew.
+    pub unoffered_homes: RelaySet,
     /// The lowest readiness of any channel or watcher. `Current` means that none waits.
     pub readiness: Readiness,
     /// Since when a device waits for the tangle to become current.
@@ -113,10 +121,9 @@ impl Default for TangleState {
             unconfirmed: RelaySet::new(),
             indexed_relays: RelaySet::new(),
             peers: Vec::new(),
-            current_epoch: 0,
-            inherited_epoch: 0,
-            missing_former_homes: None,
-            has_ignored_voucher: false,
+            caught_up_epoch: 0,
+            caught_up_generation: 0,
+            unoffered_homes: RelaySet::new(),
             readiness: Readiness::Current,
             waiting_time: None,
             watcher_count: 0,
@@ -128,10 +135,6 @@ impl Default for TangleState {
 }
 
 impl TangleState {
-    pub fn forget_currentness(&mut self) {
-        (self.current_epoch, self.inherited_epoch) = (0, 0);
-    }
-
     pub fn find_replica(&self, relay: RelayId) -> Option<&Replica> {
         self.peers.iter().find(|peer| peer.relay == relay)
     }
@@ -143,6 +146,8 @@ impl TangleState {
                 relay,
                 channel: None,
                 is_synced: false,
+                is_source_current: false,
+                late_offer_time: None,
                 direction: Direction::Both,
                 opened_count: None,
                 unacknowledged: None,

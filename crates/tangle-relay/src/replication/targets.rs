@@ -73,12 +73,16 @@ impl Replication {
     pub(super) fn offer_copy(&mut self, context: &mut Context, tangle: &TangleId) {
         let state = self.tangles.get_or_add_state(tangle);
         state.activity_time = context.now.monotonic;
+        state.unoffered_homes = context.mesh.get_homes(&tangle.0, &mut state.homes).clone();
+        if state.peers.iter().any(|peer| peer.late_offer_time.is_some()) {
+            self.schedule.mark_due(tangle);
+        }
         if matches!(state.copy, LocalCopy::Empty | LocalCopy::HandedOff) {
             if std::mem::replace(&mut state.copy, LocalCopy::Stored) == LocalCopy::HandedOff {
                 self.schedule.mark_due(tangle);
             }
             self.update_targets(context, tangle);
-            self.evaluate_readiness(context.mesh, tangle);
+            self.is_syncing(context.mesh, tangle);
         }
         let state = self.tangles.get_or_add_state(tangle);
         let mut relays = context.mesh.list_active(&tangle.0, &mut state.homes);

@@ -66,6 +66,7 @@ async fn get_metrics(State(handle): State<Handle>) -> Result<impl IntoResponse, 
 }
 
 fn format_metrics(status: &RelayStatus, traffic: &TrafficCounters) -> String {
+    let fleet = status.fleet.clone().unwrap_or_default();
     let counters = &status.counters;
     #[rustfmt::skip]
     let metrics = [
@@ -73,6 +74,10 @@ fn format_metrics(status: &RelayStatus, traffic: &TrafficCounters) -> String {
         ("roster_version", "Version of the roster in use", status.roster_version),
         ("roster_relays", "Relays in the roster", status.roster_relay_count),
         ("linked_relays", "Reachable relays, including this one", status.connected_relay_count),
+        ("fleet_log_view", "Last view of the fleet log", fleet.view),
+        ("fleet_log_has_leader", "1 if the relay reaches a leader of the fleet log", u64::from(fleet.leader.is_some())),
+        ("fleet_log_included", "1 if the view includes this relay's store", u64::from(fleet.is_included)),
+        ("fleet_log_gaps", "Periods of which feeds wait for one of two relays that were lost together", fleet.gap_count),
         ("connections", "Connected devices", status.connection_count),
         ("sharded_connections", "Connected devices that other threads than the main one serve", status.sharded_connection_count),
         ("subscriptions", "Device channels that the gateway proxies", status.subscription_count),

@@ -17,7 +17,7 @@ use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 
 use self::run_file::RunFile;
-pub use self::run_file::{RunRecord, record_run, record_unwritable_run_file};
+pub use self::run_file::{RunRecord, record_run};
 use self::shards::ShardThreads;
 use crate::limits::MAX_SHARDS;
 use crate::replication::mark_disk_as_replaced;
@@ -68,7 +68,7 @@ impl RelayServer {
         let recorder = run_file.clone();
         node.set_roster_recorder(move |version| recorder.save_roster_version(version));
         let recorder = run_file.clone();
-        node.set_return_recorder(move |count| recorder.save_return_count(count));
+        node.set_adoption_recorder(move |adoption| recorder.save_adoption(adoption));
 
         let (exit_sender, exit) = oneshot::channel();
         let transport = Transport::bind(TransportOptions {

@@ -8,13 +8,15 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::Sender;
 use std::sync::{Arc, Mutex};
 
+use data_encoding::HEXLOWER;
 use tangle_core::PublicKey;
+use tangle_fleet::Adoption;
 use tangle_net::NodeHandle;
 use tangle_store::Store;
 
 use crate::RelayNode;
 use crate::limits::{ROSTER_SYNC_TIMEOUT, TICK_INTERVAL};
-use crate::replication::{RunPosition, mark_disk_as_replaced, record_run_start, require_roster_version};
+use crate::replication::{mark_disk_as_replaced, require_roster_version, set_recorded_adoption};
 use crate::revoked_keys::set_filter_complete;
 use crate::values::{read_value, write_value};
 
@@ -32,8 +34,8 @@ pub struct RunRecord {
     roster_version: u64,
     /// The public key of the relay that had this roster.
     relay_key: Option<PublicKey>,
-    /// See [`RunPosition::return_count`].
-    return_count: u64,
+    /// The last view of the fleet log that the relay may have acted in.
+    adoption: Option<Adoption>,
 }
 
 impl RunRecord {
@@ -44,27 +46,24 @@ impl RunRecord {
         let mut parse_number = || lines.next().and_then(|line| line.parse().ok()).unwrap_or(0);
         let (sequence, roster_version) = (parse_number(), parse_number());
         let relay_key = lines.next().and_then(|line| line.parse().ok());
-        let return_count = lines.next().and_then(|line| line.parse().ok()).unwrap_or(0);
-        Self { id, sequence, roster_version, relay_key, return_count }
+        let adoption = lines.next().and_then(|line| postcard::from_bytes(&HEXLOWER.decode(line.as_bytes()).ok()?).ok());
+        Self { id, sequence, roster_version, relay_key, adoption }
     }
 
     fn encode_text(&self) -> String {
         let key = self.relay_key.map(|key| key.to_string()).unwrap_or_default();
-        format!("{}\n{}\n{}\n{key}\n{}\n", self.id, self.sequence, self.roster_version, self.return_count)
+        let adoption =
+            HEXLOWER.encode(&self.adoption.and_then(|found| postcard::to_stdvec(&found).ok()).unwrap_or_default());
+        format!("{}\n{}\n{}\n{key}\n{adoption}\n", self.id, self.sequence, self.roster_version)
     }
 
     fn encode_id(&self) -> Vec<u8> {
         if self.id.is_empty() { Vec::new() } else { format!("{}\n", self.id).into_bytes() }
     }
 
-    /// Returns a position that no relay has seen, for an earlier run of which there is no record.
-    fn describe_unknown_predecessor(&self) -> RunPosition {
-        RunPosition { id: format!("before {}", self.id), return_count: 0 }
-    }
-
     pub fn update_progress(&mut self, node: &RelayNode) {
         self.sequence = node.get_store().get_last_sequence();
-        self.return_count = node.get_return_count();
+        self.adoption = Some(node.get_fleet_log().get_adoption());
         self.roster_version = self.roster_version.max(node.get_roster().roster.version);
     }
 }
@@ -72,34 +71,24 @@ impl RunRecord {
 /// Marks the disk as replaced if `store` is not the one that `last_run` describes, or lacks posts that it had then.
 /// Returns the record of the run with the unique `id`, which the caller must store after the next commit.
 pub fn record_run(store: &mut Store, last_run: &RunRecord, id: String) -> RunRecord {
-    let run = RunRecord { id, sequence: store.get_last_sequence(), return_count: 0, ..last_run.clone() };
+    let run = RunRecord { id, sequence: store.get_last_sequence(), ..last_run.clone() };
     let (known_ids, last_id) = (read_value::<[Vec<u8>; 2]>(store, RUN_FILE_KEY), last_run.encode_id());
     if known_ids.is_none() && last_id.is_empty() && store.get_open_report().was_empty {
         // No key of a new network is revoked. An added relay takes this back.
         set_filter_complete(store, true);
     }
-    let is_same_store = known_ids.map_or(last_id.is_empty(), |ids| !last_id.is_empty() && ids.contains(&last_id));
-    let is_replaced = !is_same_store || run.sequence < last_run.sequence;
-    let lost_store = match last_id.is_empty() {
-        true => run.describe_unknown_predecessor(),
-        false => RunPosition { id: last_run.id.clone(), return_count: last_run.return_count },
-    };
-    record_run_start(store, &run.id, (is_replaced || last_id.is_empty()).then_some(lost_store));
-    if is_replaced {
+    // A missing file shows nothing. A run on another store had another ID, so this store was merely absent meanwhile.
+    let is_same_store = last_id.is_empty() || known_ids.is_some_and(|ids| ids.contains(&last_id));
+    if !is_same_store || run.sequence < last_run.sequence {
         tracing::info!(
             "the last run used another or a newer store; this one counts as replaced until it has caught up"
         );
         mark_disk_as_replaced(store);
     }
     require_roster_version(store, last_run.roster_version);
+    set_recorded_adoption(store, last_run.adoption);
     write_value(store, RUN_FILE_KEY, &[last_id, run.encode_id()]);
     run
-}
-
-/// Follows [`record_run`] if its result `record` cannot be stored. Earlier runs may then be missing from the file too.
-pub fn record_unwritable_run_file(store: &mut Store, record: &RunRecord) {
-    mark_disk_as_replaced(store);
-    record_run_start(store, &record.id, Some(record.describe_unknown_predecessor()));
 }
 
 pub(super) struct RunFile {
@@ -125,29 +114,24 @@ impl RunFile {
         let result = tangle_store::write_secret_file(path, record.encode_text().as_bytes());
         if let Err(error) = result.or_else(|error| overwrite_record(path, &record).or(Err(error))?.sync_data()) {
             let path = path.display();
-            tracing::warn!(%path, %error, "cannot record this run, so the store counts as replaced after each start");
-            record_unwritable_run_file(store, &record);
+            tracing::warn!(%path, %error, "cannot record this run, so only other relays can notice a restored data directory");
+            // The file may have missed earlier runs too.
+            set_recorded_adoption(store, None);
         }
         Arc::new(Self { path: path.to_owned(), record: Mutex::new(record), has_failed: AtomicBool::new(false) })
     }
 
-    fn get_record(&self) -> RunRecord {
-        self.record.lock().expect("no holder of the lock panics").clone()
-    }
-
-    /// Writes the numbers of `record` that are ahead of the file. After a failure, the next call tries again.
+    /// Applies `update` to the file. After a failure, the next call tries again.
     ///
     /// The lock and `write_guard` are dropped before the sync, so that a slow sync delays no later write.
-    fn save_record(&self, record: RunRecord, write_guard: Option<Sender<()>>) {
+    fn update_record(&self, update: impl FnOnce(&mut RunRecord), write_guard: Option<Sender<()>>) {
         let mut saved = self.record.lock().expect("no holder of the lock panics");
-        let (sequence, roster_version) =
-            (record.sequence.max(saved.sequence), record.roster_version.max(saved.roster_version));
-        let return_count = record.return_count.max(saved.return_count);
-        let record = RunRecord { sequence, roster_version, return_count, ..record };
-        if !self.has_failed.swap(false, Ordering::Relaxed) && record == *saved {
+        let previous = saved.clone();
+        update(&mut saved);
+        if !self.has_failed.swap(false, Ordering::Relaxed) && previous == *saved {
             return;
         }
-        let result = overwrite_record(&self.path, &record).inspect(|_| *saved = record);
+        let result = overwrite_record(&self.path, &saved);
         drop((saved, write_guard));
         if let Err(error) = result.and_then(|file| file.sync_data()) {
             self.has_failed.store(true, Ordering::Relaxed);
@@ -159,39 +143,28 @@ impl RunFile {
     pub fn save_roster_version(self: &Arc<Self>, roster_version: u64) {
         let (run_file, (sender, receiver)) = (self.clone(), std::sync::mpsc::channel::<()>());
         std::thread::spawn(move || {
-            run_file.save_record(RunRecord { roster_version, ..run_file.get_record() }, None);
+            run_file.update_record(|record| record.roster_version = record.roster_version.max(roster_version), None);
             drop(sender);
         });
         let _ = receiver.recv_timeout(ROSTER_SYNC_TIMEOUT);
     }
 
-    /// Returns once `return_count` is written, or after [`TICK_INTERVAL`]. The sync follows in the background, since
-    /// the other relays doubt a machine that falls silent.
-    pub fn save_return_count(self: &Arc<Self>, return_count: u64) {
+    /// Returns once `adoption` is written, or after [`TICK_INTERVAL`]. The sync follows in the background.
+    pub fn save_adoption(self: &Arc<Self>, adoption: Adoption) {
         let (run_file, (sender, receiver)) = (self.clone(), std::sync::mpsc::channel());
-        std::thread::spawn(move || {
-            run_file.save_record(RunRecord { return_count, ..run_file.get_record() }, Some(sender))
-        });
+        std::thread::spawn(move || run_file.update_record(|record| record.adoption = Some(adoption), Some(sender)));
         let _ = receiver.recv_timeout(TICK_INTERVAL);
     }
 
     pub fn save_progress(&self, node: &RelayNode) {
-        let mut record = self.get_record();
-        record.update_progress(node);
-        self.save_record(record, None);
+        self.update_record(|record| record.update_progress(node), None);
     }
 
     /// Starts a thread that saves the progress of `node` once a tick, until the node stops.
     pub fn track_progress(self: Arc<Self>, node: NodeHandle<RelayNode>) {
         std::thread::spawn(move || {
-            loop {
-                let mut record = self.get_record();
-                let result = node.call(move |node, _, _| {
-                    record.update_progress(node);
-                    record
-                });
-                let Ok(record) = result else { return };
-                self.save_record(record, None);
+            while let Ok(sequence) = node.call(|node, _, _| node.get_store().get_last_sequence()) {
+                self.update_record(|record| record.sequence = record.sequence.max(sequence), None);
                 std::thread::sleep(TICK_INTERVAL);
             }
         });

@@ -49,15 +49,16 @@ fn one_complete_store_is_not_enough_and_two_are() {
 }
 
 #[test]
-fn the_last_running_home_is_current_again_with_a_wiped_partner() {
+fn the_last_running_home_is_current_again_once_both_partners_have_new_disks() {
     let (mut fleet, tangle) = (Fleet::start(3), get_tangle(0));
     fleet.save_posts(&[0, 1, 2], create_posts(0, &[1]));
     (1..3).for_each(|index| fleet.wipe_relay(index));
     fleet.network.run_for(Duration::from_millis(100));
     fleet.assert_never_current(&[0], &tangle);
     fleet.start_relay(1);
-    fleet.wait_until(|fleet| fleet.is_current(1, &tangle));
-    assert_eq!(fleet.get_post_count(1, &tangle), 2);
+    fleet.assert_never_current(&[0, 1], &tangle);
+    fleet.start_relay(2);
+    (0..3).for_each(|index| fleet.wait_until_current(index, &tangle, 2));
 }
 
 #[test]
@@ -108,21 +109,23 @@ fn a_device_is_not_current_by_a_gateway_with_an_older_roster() {
     assert_eq!(fleet.count_shown_posts(reader, &feeds), 1);
 }
 
-/// An expected failure: journal/bugs/currentness-misses-unseen-saves.md.
+/// A limit in docs/relays.md: the reader's side cannot tell the substitutes from two stopped relays.
 #[test]
-#[should_panic(expected = "the reader is current without the saved post")]
-fn two_substitutes_behind_a_partition_hide_no_saved_post() {
+fn a_save_by_two_substitutes_behind_a_partition_reaches_readers_only_after_healing() {
     let mut fleet = Fleet::start(5);
     let (author, feeds) = fleet.start_author(1);
-    let substitutes = fleet.rank_relays(&feeds[0])[3..].to_vec();
+    let (reader, substitutes) = (fleet.start_follower(&feeds), fleet.rank_relays(&feeds[0])[3..].to_vec());
+    fleet.set_online(reader, false);
     fleet.network.partition_hosts(&[author, fleet.hosts[substitutes[0]], fleet.hosts[substitutes[1]]]);
     fleet.network.run_for(CONVERGENCE_TIMEOUT);
     fleet.publish_post(author, feeds[0], 10);
     fleet.wait_until_saved(author);
-    let reader = fleet.start_follower(&feeds);
-    fleet.network.run_for(CONVERGENCE_TIMEOUT);
-    let feed = fleet.get_device(reader).get_feed(feeds[0]).unwrap();
-    assert!(!feed.is_current || feed.post_count == 1, "the reader is current without the saved post");
+    assert!(!fleet.get_device(author).is_tangle_current(&feeds[0]));
+    fleet.set_online(reader, true);
+    fleet.wait_until(|fleet| fleet.get_device(reader).is_tangle_current(&feeds[0]));
+    assert_eq!(fleet.count_shown_posts(reader, &feeds), 0);
+    fleet.network.heal_links();
+    fleet.wait_until(|fleet| fleet.count_shown_posts(reader, &feeds) == 1);
 }
 
 /// The gateway and a second relay are half of the old roster, so they go on calling feeds current.

@@ -25,9 +25,9 @@ fn a_wiped_relay_and_one_that_was_away_are_not_current_without_the_third() {
 
 #[test]
 fn a_wiped_relay_keeps_its_disk_once_it_has_refilled_from_a_current_one() {
-    let (mut fleet, tangle) = (Fleet::start(3), get_tangle(0));
+    let (mut fleet, tangle) = (Fleet::start_with_run_files(3), get_tangle(0));
     fleet.save_posts(&[0, 1, 2], create_posts(0, &[1]));
-    fleet.kill_relay(2);
+    fleet.kill_and_exclude_relay(2);
     fleet.wipe_relay(0);
     fleet.start_relay(0);
     fleet.network.run_for(Duration::from_secs(5));

@@ -10,12 +10,14 @@ use tangle_core::{
     create_identity_root, sign_post,
 };
 use tangle_relay::{
-    RelayNode, RelayOptions, RelayStatus, RunRecord, list_homes, record_run, record_unwritable_run_file,
+    FleetStatus, RelayNode, RelayOptions, RelayStatus, RunRecord, is_save_counted, list_homes, record_run,
 };
 use tangle_store::{MemoryDisk, Source, Store, StoreOptions};
 use tangle_virtual::{HostId, Network, NetworkOptions, Stop};
 
 pub const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The longest time from a failure to the checkpoint without the relay, if no substitute has to copy much.
+pub const EXCLUSION_TIME: Duration = Duration::from_secs(4);
 
 pub struct Fleet {
     pub network: Network,
@@ -25,8 +27,6 @@ pub struct Fleet {
     pub roster: SignedRoster,
     /// The contents of each relay's run file. A relay without one starts as on a new machine.
     pub run_records: BTreeMap<usize, RunRecord>,
-    /// The contents of the run files that their relays cannot write.
-    pub read_only_run_records: BTreeMap<usize, RunRecord>,
     configured_rosters: Vec<SignedRoster>,
     start_count: u64,
     pub device_count: u64,
@@ -81,7 +81,6 @@ impl Fleet {
             configured_rosters: vec![roster.clone(); relay_count],
             roster,
             run_records: BTreeMap::new(),
-            read_only_run_records: BTreeMap::new(),
             keys,
             start_count: 0,
             device_count: 0,
@@ -92,6 +91,14 @@ impl Fleet {
     /// Starts `relay_count` relays, and runs until all are ready.
     pub fn start(relay_count: usize) -> Self {
         let mut fleet = Self::create(relay_count);
+        fleet.start_relays();
+        fleet
+    }
+
+    /// Like [`Self::start`], on machines that keep a run file.
+    pub fn start_with_run_files(relay_count: usize) -> Self {
+        let mut fleet = Self::create(relay_count);
+        fleet.run_records.extend((0..relay_count).map(|index| (index, RunRecord::default())));
         fleet.start_relays();
         fleet
     }
@@ -154,10 +161,6 @@ impl Fleet {
         if let Some(record) = self.run_records.get_mut(&index) {
             *record = record_run(&mut store, record, self.start_count.to_string());
             store.run_until_idle().unwrap();
-        } else if let Some(record) = self.read_only_run_records.get(&index) {
-            let record = record_run(&mut store, record, self.start_count.to_string());
-            record_unwritable_run_file(&mut store, &record);
-            store.run_until_idle().unwrap();
         }
         let node = RelayNode::new(
             key.clone(),
@@ -174,6 +177,23 @@ impl Fleet {
             record.update_progress(self.network.get_node(self.hosts[index]));
         }
         self.network.stop_node(self.hosts[index], Stop::Kill);
+    }
+
+    /// Kills the relay, and runs until the others have excluded it and have copied each other.
+    pub fn kill_and_exclude_relay(&mut self, index: usize) {
+        self.kill_relay(index);
+        self.network.run_for(EXCLUSION_TIME);
+    }
+
+    pub fn recover_log(&mut self) {
+        for host in self.hosts.clone().into_iter().filter(|&host| self.network.is_running(host)).collect::<Vec<_>>() {
+            self.network.call_node(host, |node: &mut RelayNode, now, io| node.recover_log(now, io));
+        }
+    }
+
+    /// Tells whether a post that all of `signers` signed now would count.
+    pub fn is_save_counted(&mut self, signers: &[usize], tangle: &TangleId) -> bool {
+        is_save_counted(&Vec::from_iter(signers.iter().map(|&index| self.get_node(index).create_stamp(tangle))))
     }
 
     pub fn wipe_relay(&mut self, index: usize) {
@@ -275,7 +295,26 @@ impl Fleet {
     pub fn wait_until(&mut self, mut condition: impl FnMut(&mut Self) -> bool) {
         let deadline = self.network.get_elapsed() + CONVERGENCE_TIMEOUT;
         while !condition(self) {
-            assert!(self.network.run_step(deadline).is_some(), "the condition is false after {CONVERGENCE_TIMEOUT:?}");
+            if self.network.run_step(deadline).is_none() {
+                self.print_fleet_logs();
+                panic!("the condition is false after {CONVERGENCE_TIMEOUT:?}");
+            }
+        }
+    }
+
+    fn print_fleet_logs(&mut self) {
+        for index in
+            (0..self.hosts.len()).filter(|&index| self.network.is_running(self.hosts[index])).collect::<Vec<_>>()
+        {
+            let status = self.get_status(index);
+            let FleetStatus { generation, view, leader, is_included, has_checkpoint, gap_count, .. } =
+                status.fleet.unwrap();
+            let leader = self.keys.iter().position(|key| Some(*key) == leader);
+            let state = format!("included {is_included}, checkpoint {has_checkpoint}, {gap_count} gaps");
+            println!(
+                "relay {index}: log {generation:?}, view {view}, leader {leader:?}, {state}, {:?}",
+                status.problem
+            );
         }
     }
 

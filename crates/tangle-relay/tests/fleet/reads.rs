@@ -5,7 +5,7 @@ use std::time::Duration;
 use tangle_core::TangleId;
 use tangle_virtual::{DutyCycle, HostId, Stop};
 
-use crate::fleet::{CONVERGENCE_TIMEOUT, Fleet, create_posts, get_tangle};
+use crate::fleet::{CONVERGENCE_TIMEOUT, EXCLUSION_TIME, Fleet, create_posts, get_tangle};
 
 const SUSPENSION_TIME: Duration = Duration::from_secs(16 * 60);
 
@@ -94,6 +94,7 @@ fn replaced_disks_count_as_complete_while_two_other_relays_stay_absent() {
     fleet.set_online(author, false);
     let (absent, present): (Vec<_>, Vec<_>) = (0..12).partition(|index| [6, 9].contains(index));
     absent.iter().for_each(|&index| fleet.kill_relay(index));
+    fleet.network.run_for(EXCLUSION_TIME);
     for index in [1, 2] {
         fleet.wipe_relay(index);
         fleet.start_relay(index);
@@ -108,7 +109,7 @@ fn replaced_disks_count_as_complete_while_two_other_relays_stay_absent() {
 }
 
 #[test]
-fn a_home_commits_what_two_lost_homes_had_sent_before_it_accepts_an_empty_ones_vote() {
+fn a_slow_home_is_current_only_with_the_post_of_two_lost_stores() {
     let mut fleet = Fleet::start(3);
     let (author, feeds) = fleet.start_author(1);
     let follower = fleet.start_follower(&feeds);
@@ -124,7 +125,11 @@ fn a_home_commits_what_two_lost_homes_had_sent_before_it_accepts_an_empty_ones_v
     fleet.wipe_relay(2);
     fleet.start_relay(2);
     fleet.set_online(follower, true);
-    fleet.wait_until(|fleet| fleet.get_device(follower).get_feed(feeds[0]).unwrap().is_current);
+    let is_current = |fleet: &mut Fleet| fleet.get_device(follower).get_feed(feeds[0]).unwrap().is_current;
+    fleet.assert_during(CONVERGENCE_TIMEOUT, |fleet| !is_current(fleet));
+    fleet.network.set_disk_delay(fleet.hosts[0], Duration::ZERO);
+    fleet.start_relay(1);
+    fleet.wait_until(is_current);
     assert_eq!(fleet.count_shown_posts(follower, &feeds), 2);
 }
 
@@ -143,7 +148,7 @@ fn lose_two_homes(interval: Duration) -> (Fleet, HostId, TangleId, Vec<usize>) {
 }
 
 #[test]
-fn a_feed_with_two_absent_homes_is_current_once_one_of_them_is_suspended() {
+fn a_feed_with_two_absent_homes_is_current_if_they_failed_one_after_the_other() {
     for interval in [Duration::from_secs(10), SUSPENSION_TIME - Duration::from_secs(10)] {
         let (mut fleet, _, feed, relays) = lose_two_homes(interval);
         for _ in 0..2 {
@@ -154,30 +159,6 @@ fn a_feed_with_two_absent_homes_is_current_once_one_of_them_is_suspended() {
             relays[2..].iter().for_each(|&index| fleet.start_relay(index));
         }
     }
-}
-
-/// The known issue `substitute_saves_claim_current`, with a suspended home as the substitute.
-#[test]
-#[should_panic(expected = "the reader is current without the saved post")]
-fn a_suspended_home_that_returns_behind_a_partition_hides_no_saved_post() {
-    let mut fleet = Fleet::start(5);
-    let (author, feeds) = fleet.start_author(1);
-    let relays = fleet.rank_relays(&feeds[0]);
-    fleet.network.run_for(Duration::from_secs(1));
-    fleet.kill_relay(relays[0]);
-    fleet.network.run_for(SUSPENSION_TIME);
-    let partitioned_hosts = [author, fleet.hosts[relays[0]], fleet.hosts[relays[1]]];
-    fleet.network.partition_hosts(&partitioned_hosts);
-    fleet.start_relay(relays[0]);
-    fleet.network.run_for(CONVERGENCE_TIMEOUT);
-    fleet.publish_post(author, feeds[0], 10);
-    fleet.wait_until_saved(author);
-    let reader = fleet.start_follower(&feeds);
-    // The first call has not cut the links of the reader.
-    fleet.network.partition_hosts(&partitioned_hosts);
-    fleet.network.run_for(CONVERGENCE_TIMEOUT);
-    let feed = fleet.get_device(reader).get_feed(feeds[0]).unwrap();
-    assert!(!feed.is_current || feed.post_count == 1, "the reader is current without the saved post");
 }
 
 #[test]
@@ -196,15 +177,16 @@ fn a_feed_is_not_current_while_two_absent_homes_may_have_the_only_copies_of_a_po
     fleet.assert_never_current(&relays[2..], &feed);
 }
 
-/// The second home would offer the post to the first only 200 ms after its commit.
+/// The exclusion of one end of the cut link has not happened yet, so the other two homes still save posts that count.
 #[test]
-fn a_home_does_not_vouch_for_a_lost_one_that_still_reached_the_silent_third() {
+fn a_home_is_not_current_without_a_lost_one_that_still_reached_the_silent_third() {
     let (mut fleet, tangle) = (Fleet::start(5), get_tangle(0));
     let [first, second, third, ..] = fleet.rank_relays(&tangle)[..] else { unreachable!() };
     fleet.network.cut_links([(fleet.hosts[first], fleet.hosts[third]), (fleet.hosts[third], fleet.hosts[first])]);
-    fleet.network.run_for(Duration::from_secs(8));
+    fleet.network.run_for(Duration::from_secs(4));
     fleet.insert_posts(third, create_posts(0, &[1]));
     fleet.wait_until(|fleet| fleet.get_post_count(second, &tangle) == 2);
+    assert!(fleet.is_save_counted(&[second, third], &tangle));
     fleet.kill_relay(third);
     fleet.wipe_relay(second);
     fleet.start_relay(second);
@@ -215,67 +197,36 @@ fn a_home_does_not_vouch_for_a_lost_one_that_still_reached_the_silent_third() {
     fleet.wait_until_current(first, &tangle, 2);
 }
 
-/// A partition keeps a drain from two homes. With `restarts_new_homes`, those restart before the save.
-fn check_former_homes(restarts_new_homes: bool) {
-    let mut fleet = Fleet::start(5);
-    let (author, feeds) = fleet.start_author(10);
-    let readers = [(); 10].map(|()| fleet.start_follower(&feeds));
-    fleet.network.run_for(Duration::from_secs(10));
-    let find_gateway = |fleet: &mut Fleet, device| {
-        let address = fleet.get_device(device).get_status().relay_address.unwrap();
-        (0..5).find(|&index| crate::fleet::create_relay_info(index).address == address).unwrap()
-    };
-    let gateway = find_gateway(&mut fleet, author);
-    let feed =
-        feeds.into_iter().find(|feed| fleet.rank_relays(feed)[..3].contains(&gateway) != restarts_new_homes).unwrap();
-    let minority =
-        Vec::from_iter(fleet.rank_relays(&feed).into_iter().take(3).rev().filter(|&index| index != gateway).take(2));
-    let reader = readers.into_iter().find(|&reader| minority.contains(&find_gateway(&mut fleet, reader))).unwrap();
-    fleet.set_online(reader, false);
-    fleet.network.partition_hosts(&[fleet.hosts[minority[0]], fleet.hosts[minority[1]], reader]);
-    let drained_key = crate::fleet::create_relay_info(minority[0]).key;
-    fleet.change_roster_on(&[gateway], |relays| {
+/// A partition keeps a drain from two homes, which still form an acting pair. No save on the other side may count.
+#[test]
+fn no_save_counts_under_a_roster_that_two_acting_homes_have_missed() {
+    let (mut fleet, tangle) = (Fleet::start(5), get_tangle(0));
+    let relays = fleet.rank_relays(&tangle);
+    let (minority, majority) = relays.split_at(2);
+    fleet.partition_relays(minority);
+    let drained_key = fleet.keys[minority[0]];
+    fleet.change_roster_on(majority, |relays| {
         relays.iter_mut().for_each(|relay| relay.is_draining = relay.key == drained_key)
     });
-    fleet.network.run_for(Duration::from_millis(300));
-    for index in (0..5).filter(|index| restarts_new_homes && *index != gateway && !minority.contains(index)) {
-        fleet.kill_relay(index);
-        fleet.start_relay(index);
-        fleet.network.run_for(Duration::from_millis(300));
-    }
-    fleet.publish_post(author, feed, 10);
-    fleet.wait_until_saved(author);
-
-    fleet.set_online(reader, true);
-    fleet.assert_during(Duration::from_secs(10), |fleet| {
-        let is_stale =
-            fleet.get_device(reader).is_tangle_current(&feed) && fleet.count_shown_posts(reader, &[feed]) == 0;
-        assert!(!is_stale, "the former homes call the feed current without the saved post");
-        true
-    });
+    fleet.assert_during(CONVERGENCE_TIMEOUT, |fleet| !fleet.is_save_counted(majority, &tangle));
+    assert!(fleet.is_save_counted(minority, &tangle));
+    fleet.save_posts(minority, create_posts(0, &[1]));
+    fleet.assert_never_current(majority, &tangle);
+    fleet.network.heal_links();
+    fleet.wait_until_current(majority[0], &tangle, 2);
 }
 
 #[test]
-fn former_homes_are_not_current_without_a_post_that_the_new_homes_have_saved() {
-    check_former_homes(false);
-}
-
-#[test]
-fn former_homes_are_not_current_without_a_post_that_restarted_new_homes_have_saved() {
-    check_former_homes(true);
-}
-
-#[test]
-fn a_roster_change_delays_saves_only_if_two_former_homes_miss_it() {
-    for (absent_count, max_delay_ms) in [(0, 150), (1, 150), (2, 3400)] {
+fn a_roster_change_delays_no_save_while_homes_are_absent() {
+    for absent_count in 0..3 {
         let mut fleet = Fleet::start(6);
         let (author, feeds) = fleet.start_author(1);
         let relays = fleet.rank_relays(&feeds[0]);
-        relays[..absent_count].iter().for_each(|&index| fleet.kill_relay(index));
+        relays[..absent_count].iter().for_each(|&index| fleet.kill_and_exclude_relay(index));
         fleet.network.run_for(Duration::from_secs(20));
         fleet.change_roster(|_| {});
         fleet.publish_post(author, feeds[0], 10);
-        fleet.network.run_for(Duration::from_millis(max_delay_ms));
+        fleet.network.run_for(Duration::from_millis(150));
         assert_eq!(fleet.get_device(author).get_unsaved_count(), 0, "absent_count {absent_count}");
     }
 }

@@ -30,7 +30,7 @@ fn a_dead_relay_is_irreplaceable_if_its_partner_has_a_new_disk_and_the_third_hom
     }
 }
 
-/// Two homes save a file and stop. The third one has the post, and perhaps not yet the file.
+/// Two homes save a file and stop, one after the other. The third one has the post, and perhaps not yet the file.
 #[test]
 fn dead_relays_are_irreplaceable_if_their_file_had_not_reached_the_third_home() {
     for (delay, expected) in [(Duration::from_millis(500), true), (Duration::from_secs(10), false)] {
@@ -43,7 +43,10 @@ fn dead_relays_are_irreplaceable_if_their_file_had_not_reached_the_third_home() 
         fleet.wait_until_saved(author);
         fleet.set_online(author, false);
         fleet.network.run_for(delay);
-        homes[..2].iter().for_each(|&index| fleet.kill_relay(index));
+        for &index in &homes[..2] {
+            fleet.kill_relay(index);
+            fleet.network.run_for(delay);
+        }
         fleet.network.run_for(Duration::from_secs(20));
         assert_eq!(is_irreplaceable(&mut fleet, homes[0]), expected);
         fleet.remove_relay(homes[0]);
@@ -81,9 +84,9 @@ fn a_dead_relay_stays_irreplaceable_after_a_relay_is_added_in_a_new_zone() {
     }
 }
 
-/// No running relay was a home together with the dead one and both removed ones, so none can vouch for their posts.
+/// The two removed relays were never included, so they have saved nothing with the dead one.
 #[test]
-fn a_dead_relay_is_irreplaceable_while_a_device_waits_for_it_as_a_former_home() {
+fn a_dead_relay_stays_replaceable_after_two_relays_that_never_ran_are_removed() {
     let mut fleet = Fleet::start(4);
     let (author, _) = fleet.start_author(120);
     fleet.set_online(author, false);
@@ -96,13 +99,6 @@ fn a_dead_relay_is_irreplaceable_while_a_device_waits_for_it_as_a_former_home() 
     (0..3).for_each(|index| fleet.start_relay(index));
     fleet.set_online(author, true);
     fleet.network.run_for(Duration::from_secs(20));
-    assert!(!fleet.get_device(author).is_current());
-    assert!(is_irreplaceable(&mut fleet, 3));
-
-    fleet.start_relay(3);
-    fleet.network.run_for(Duration::from_secs(8));
-    fleet.kill_relay(3);
-    fleet.network.run_for(Duration::from_secs(8));
     assert!(fleet.get_device(author).is_current());
     assert!(!is_irreplaceable(&mut fleet, 3));
 }

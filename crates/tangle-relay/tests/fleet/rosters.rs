@@ -55,17 +55,18 @@ fn removing_the_last_former_home_ends_the_wait_for_it() {
     fleet.wait_until_current(others[0], &tangle, 0);
 }
 
-/// The two may be saving posts behind a partition, until the operator gives up one of them.
+/// The two may be saving posts behind a partition, until the operator gives up both.
 #[test]
-fn a_home_whose_two_partners_are_dead_is_current_once_one_of_them_is_removed() {
+fn a_home_whose_two_partners_are_dead_is_current_once_both_are_removed() {
     let (mut fleet, tangle, homes, _) = start_with_posts();
     homes[..2].iter().for_each(|&home| fleet.wipe_relay(home));
     homes[..2].iter().for_each(|&home| fleet.drain_relay(home));
-    fleet.assert_never_current(&homes[2..], &tangle);
     for &home in &homes[..2] {
+        fleet.network.run_for(Duration::from_millis(100));
+        fleet.assert_never_current(&homes[2..], &tangle);
         fleet.remove_relay(home);
-        fleet.wait_until_current(homes[2], &tangle, 2);
     }
+    fleet.wait_until_current(homes[2], &tangle, 2);
 }
 
 /// No relay can catch up with the whole fleet, so the added ones never count as having kept their disks.

@@ -28,14 +28,12 @@ impl Features {
     pub const MAILBOX_CONFIRMATIONS: Self = Self(1 << 8);
     /// A relay answers offers of the retained copies of deleted posts. It is set in `PeerHello` alone.
     pub const RETAINED_COPIES: Self = Self(1 << 10);
-    /// A relay takes reports of what another one saw during its downtime. It is set in `PeerHello` alone.
-    pub const WITNESS_REPORTS: Self = Self(1 << 12);
     /// A relay compares its roster with another one of the same version. It is set in `PeerHello` alone.
     pub const ROSTER_SIGNATURES: Self = Self(1 << 13);
-    /// A relay takes reports of another one's run and lost store. It is set in `PeerHello` alone.
-    pub const RUN_REPORTS: Self = Self(1 << 17);
     /// A relay answers in which feeds an identity has acted as an admin. It is set in `Welcome` and `PeerHello` alone.
     pub const ADMIN_FEEDS: Self = Self(1 << 26);
+    /// A relay takes part in the fleet log. It is set in `PeerHello` alone. Bits 12 and 17 are those of what it replaced.
+    pub const FLEET_LOG: Self = Self(1 << 28);
     /// The features of this release.
     pub const SUPPORTED: Self =
         Self::REFERENCES.union(Self::HEADERS_FIRST).union(Self::RESTORED_PARTS).union(Self::FINAL_HEADS);
@@ -44,8 +42,7 @@ impl Features {
         .union(Self::ADMIN_FEEDS)
         .union(Self::MAILBOX_CONFIRMATIONS)
         .union(Self::RETAINED_COPIES)
-        .union(Self::WITNESS_REPORTS)
-        .union(Self::RUN_REPORTS)
+        .union(Self::FLEET_LOG)
         .union(Self::ROSTER_SIGNATURES);
 
     pub const fn contains(self, other: Self) -> bool {

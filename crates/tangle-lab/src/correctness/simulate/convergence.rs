@@ -140,7 +140,7 @@ impl World {
                     tracing::info!("{:.3?} converged", self.network.get_elapsed());
                     return Ok(fleet_posts);
                 }
-                // The open bug `absence_and_second_fault_block_currentness`, whose test fails by this count.
+                // The limit that the test `absence_and_second_fault_block_currentness` shows by this count.
                 Err(error) if elapsed >= CONVERGENCE_TIMEOUT && is_stalled_by_absence => {
                     self.record_action("absence_stalls", HostId(0), error.to_string());
                     self.check_absence_stall(&stale_tangles).context("promise 5, 10 s after healing")?;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use tangle_core::{Post, PostId, TangleId};
 use tangle_device::DeviceNode;
-use tangle_relay::RelayNode;
+use tangle_relay::{RelayNode, Stamp, is_save_counted};
 use tangle_virtual::HostId;
 
 use super::ledger::Entry;
@@ -15,9 +15,9 @@ use super::world::World;
 use crate::correctness::reference::History;
 
 struct Replication {
-    /// When two homes first had the post on disk.
+    /// When a save of the post first would have counted.
     time: Duration,
-    /// Those of the two that have not lost their disks since.
+    /// Those of its signers that have not lost their disks since.
     holders: Vec<HostId>,
 }
 
@@ -42,20 +42,25 @@ impl ReplicatedPosts {
 
 impl World {
     pub fn record_replicated_posts(&mut self, host: HostId, entries: &[Entry]) {
-        // The rule assumes that each roster change reaches a majority, which the operator's commands wait for.
-        if !self.machines[host.0].is_relay()
-            || self.round.has_forced_roster_change
-            || !self.has_majority_adopted_roster()
-        {
+        // A forced roster change may replace the fleet log on one side of a partition.
+        if !self.machines[host.0].is_relay() || self.round.has_forced_roster_change {
             return;
         }
+        let mut relays = self.list_hosts(|machine, network| machine.is_relay() && machine.is_running(network));
+        if !relays.contains(&host) {
+            return;
+        }
+        let log = self.network.get_node::<RelayNode>(host).get_fleet_log().get_log_id();
+        relays.retain(|&relay| self.network.get_node::<RelayNode>(relay).get_fleet_log().get_log_id() == log);
         for entries in entries.chunk_by(|left, right| left.0 == right.0) {
             let (tangle, time) = (entries[0].0, self.network.get_elapsed());
-            let homes = self.list_home_hosts(&tangle);
+            let stamps =
+                relays.iter().map(|&relay| (relay, self.network.get_node::<RelayNode>(relay).create_stamp(&tangle)));
+            let signers = Vec::from_iter(stamps.filter(|(_, stamp)| stamp.is_acting));
             for (_, post) in entries {
-                let has_post = |home: &&HostId| self.ledger.get_ids(**home, &tangle).contains(&post.id());
-                let holders: Vec<_> = homes.iter().filter(has_post).copied().collect();
-                if holders.len() >= 2 {
+                let has_post = |(relay, _): &(HostId, Stamp)| self.ledger.get_ids(*relay, &tangle).contains(&post.id());
+                let (holders, stamps): (Vec<_>, Vec<_>) = signers.iter().copied().filter(has_post).unzip();
+                if is_save_counted(&stamps) {
                     let posts = self.replicated_posts.0.entry(tangle).or_default();
                     posts.entry(post.id()).or_insert(Replication { time, holders });
                 }
@@ -101,7 +106,7 @@ impl World {
     }
 
     /// A device that calls a tangle current must have what all of its homes had before this round's faults, and what
-    /// two of them had when its connection began.
+    /// two acting stores had in one interval, one of them complete, when its connection began.
     pub fn check_current_claims(&mut self, host: HostId) -> Result<()> {
         if self.may_mislead_relays() || self.machines[host.0].is_dishonest_device {
             return Ok(());
@@ -120,7 +125,7 @@ impl World {
             let (missing_id, holders) = match settled.and_then(|settled| settled.difference(ids).next()) {
                 Some(id) => (*id, "all homes had before the round"),
                 None => match replicated.difference(ids).next() {
-                    Some(id) => (*id, "two homes had before the connection began"),
+                    Some(id) => (*id, "two acting stores had before the connection began"),
                     None => continue,
                 },
             };

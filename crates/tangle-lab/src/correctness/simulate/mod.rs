@@ -165,7 +165,7 @@ mod tests {
         }
     }
 
-    /// An expected failure: journal/bugs/absence-and-second-fault-block-currentness.md.
+    /// An expected failure: a limit in docs/relays.md, for an absence and a lost store within one exclusion.
     #[test]
     #[should_panic(expected = "a feed is not current until the absent relay starts")]
     fn absence_and_second_fault_block_currentness() {

@@ -3,7 +3,7 @@
 //! `TANGLE_SEARCH_SEEDS=START..END` selects other sequences than the test suite's sample.
 
 mod exhaustive;
-mod witnesses;
+mod restarts;
 mod world;
 
 use rand::{Rng, SeedableRng};
@@ -130,7 +130,7 @@ fn two_additions_two_drains_and_a_new_disk_hide_no_post() {
     run_actions(4, &[&setup[..], &faults].concat()).unwrap();
 }
 
-/// An expected failure: journal/bugs/currentness-misses-unseen-saves.md.
+/// An expected failure: a limit in docs/relays.md.
 #[test]
 #[should_panic(expected = "the condition is false at")]
 fn a_snapshot_of_a_whole_machine_hides_no_post() {
@@ -144,7 +144,7 @@ fn a_snapshot_of_a_whole_machine_hides_no_post() {
     fleet.assert_never_current(&[0, 2], &get_tangle(0));
 }
 
-/// An expected failure: journal/bugs/new-machine-trusts-old-roster.md.
+/// An expected failure: a limit in docs/relays.md.
 #[test]
 #[should_panic(expected = "is current without a post")]
 fn a_first_relay_on_a_new_machine_hides_no_post() {
@@ -156,21 +156,23 @@ fn a_first_relay_on_a_new_machine_hides_no_post() {
     perform_actions(&mut world, &[Wipe(0), WaitMs(4000)]).unwrap();
 }
 
-/// The connections of the larger side end without a timeout, as they do if a firewall rejects them.
 #[test]
-fn two_of_five_relays_are_not_current_once_the_others_are_disconnected() {
+fn two_acting_homes_stay_current_without_the_quorum_of_the_log() {
     let (mut fleet, tangle) = (Fleet::start(5), get_tangle(0));
     let relays = fleet.rank_relays(&tangle);
     fleet.save_posts(&relays[..3], create_posts(0, &[1]));
-    fleet.wait_until_current(relays[0], &tangle, 2);
     relays[2..].iter().for_each(|&index| fleet.kill_relay(index));
-    fleet.network.run_for(std::time::Duration::from_millis(100));
-    fleet.assert_never_current(&relays[..2], &tangle);
-    fleet.start_relay(relays[4]);
+    fleet.network.run_for(std::time::Duration::from_secs(20));
+    assert_eq!(fleet.get_status(relays[0]).fleet.unwrap().leader, None);
+    let (author, feeds) = fleet.start_author(30);
     fleet.wait_until_current(relays[0], &tangle, 2);
+    for feed in feeds {
+        let is_acting_pair = relays[..2].iter().all(|relay| fleet.rank_relays(&feed)[..3].contains(relay));
+        assert_eq!(fleet.get_device(author).is_tangle_current(&feed), is_acting_pair);
+    }
 }
 
-/// An expected failure: journal/bugs/two-absent-homes-block-currentness.md.
+/// An expected failure: a limit in docs/relays.md.
 #[test]
 #[should_panic(expected = "the condition is false after")]
 fn a_feed_is_current_after_two_homes_vanish_together() {
@@ -215,27 +217,6 @@ fn a_home_does_not_vouch_for_two_others_whose_last_frames_it_lost() {
 fn an_absent_home_that_runs_only_during_a_short_cut_hides_no_post() {
     use Action::{Cut, Save, Start, Stop, WaitMs, Wipe};
     run_actions(5, &[Stop(0), WaitMs(4000), Wipe(4), Cut(25), Save, Start(0), Save, Stop(0), Wipe(3), Cut(0)]).unwrap();
-}
-
-#[test]
-fn an_absent_home_that_runs_only_behind_a_partition_hides_no_post() {
-    let (mut fleet, tangle, delay) = (Fleet::start(5), get_tangle(0), std::time::Duration::from_secs(8));
-    let [absent, wiped, third, ..] = fleet.rank_relays(&tangle)[..] else { unreachable!() };
-    fleet.save_posts(&[absent, wiped, third], create_posts(0, &[1]));
-    fleet.wait_until_current(third, &tangle, 2);
-    fleet.kill_relay(absent);
-    fleet.network.run_for(delay);
-    fleet.partition_relays(&[absent, wiped]);
-    fleet.network.run_for(delay);
-    fleet.start_relay(absent);
-    fleet.save_posts(&[wiped, absent], create_posts(0, &[1, 2]));
-    fleet.kill_relay(absent);
-    fleet.wipe_relay(wiped);
-    fleet.network.heal_links();
-    fleet.start_relay(wiped);
-    fleet.assert_never_current(&[wiped, third], &tangle);
-    fleet.start_relay(absent);
-    fleet.wait_until(|fleet| fleet.get_post_count(third, &tangle) == 3 && fleet.is_current(third, &tangle));
 }
 
 #[test]

@@ -1,10 +1,10 @@
-//! A fleet, the actions of its operator and its faults, and the posts that two homes have saved.
+//! A fleet, the actions of its operator and its faults, and the posts whose saves count.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use tangle_core::{Graph, PostId, RelayInfo, TangleId};
-use tangle_relay::{RunRecord, list_homes};
+use tangle_relay::{RunRecord, is_save_counted, list_homes};
 use tangle_store::MemoryDisk;
 
 use crate::fleet::{Fleet, create_posts, create_relay_info, get_tangle};
@@ -37,7 +37,7 @@ pub enum Action {
 struct SavedPost {
     tangle: TangleId,
     id: PostId,
-    /// The homes that saved the post, and have not lost their disks since.
+    /// The relays that saved the post, and have not lost their disks since.
     savers: Vec<usize>,
     lost_count: usize,
 }
@@ -173,24 +173,28 @@ impl World {
 
     fn save_posts(&mut self, reachable: &[usize]) -> Result<(), String> {
         self.save_count += 1;
+        let others = Vec::from_iter(
+            self.list_relays().into_iter().filter(|relay| self.is_running(*relay) && !reachable.contains(relay)),
+        );
         let mut pending = Vec::new();
         for index in 0..TANGLE_COUNT {
             let (posts, tangle) = (create_posts(index, &[self.save_count]), self.tangles[index]);
-            let home_count = list_homes(&self.fleet.roster.roster, &tangle.0).len();
-            let mut homes = self.fleet.rank_relays(&tangle)[..home_count].to_vec();
-            homes.retain(|home| reachable.contains(home));
-            // A gateway asks two homes for receipts only once they have its roster.
-            let version = self.fleet.roster.roster.version;
-            homes.retain(|&home| self.fleet.get_node(home).get_roster().roster.version == version);
-            if homes.len() >= 2 {
-                pending.push(SavedPost { tangle, id: posts[1].id(), savers: homes.clone(), lost_count: 0 });
-                self.fleet.insert_posts(homes[index % homes.len()], posts);
+            // Each side of a cut has authors, who reach the acting relays that run there.
+            let side = if index % 4 == 3 { &others } else { reachable };
+            let acting = Vec::from_iter(
+                side.iter().copied().filter(|&relay| self.fleet.get_node(relay).create_stamp(&tangle).is_acting),
+            );
+            if acting.len() >= 2 {
+                pending.push(SavedPost { tangle, id: posts[1].id(), savers: acting.clone(), lost_count: 0 });
+                self.fleet.insert_posts(acting[index % acting.len()], posts);
             }
         }
         self.run_and_check(Duration::from_millis(500))?;
         for mut post in pending {
-            post.savers.retain(|&home| self.has_post(home, &post.tangle, &post.id));
-            self.saved_posts.extend((post.savers.len() >= 2).then_some(post));
+            post.savers.retain(|&relay| self.has_post(relay, &post.tangle, &post.id));
+            let stamps =
+                Vec::from_iter(post.savers.iter().map(|&relay| self.fleet.get_node(relay).create_stamp(&post.tangle)));
+            self.saved_posts.extend(is_save_counted(&stamps).then_some(post));
         }
         Ok(())
     }
@@ -206,22 +210,28 @@ impl World {
         Ok(())
     }
 
-    /// A read that is called current has the posts of the serving relay and of the homes that it reaches.
+    /// A read that is called current has the posts of the serving relay and of the acting relays that it reaches.
     fn check_safety(&mut self) -> Result<(), String> {
         for server in self.list_relays().into_iter().filter(|&index| self.is_running(index)).collect::<Vec<_>>() {
             for (tangle, id) in self.saved_posts.iter().map(|post| (post.tangle, post.id)).collect::<Vec<_>>() {
-                let keys = list_homes(&self.fleet.get_node(server).get_roster().roster, &tangle.0);
-                let homes = (0..self.fleet.hosts.len()).filter(|&index| keys.contains(&self.fleet.keys[index]));
-                let homes: Vec<_> = homes.collect();
-                let voters: Vec<_> = homes.iter().copied().filter(|&home| self.are_connected(server, home)).collect();
-                if voters.contains(&server)
-                    && voters.len() >= homes.len().min(2)
-                    && !voters.iter().any(|&voter| self.has_post(voter, &tangle, &id))
+                let keys = self
+                    .fleet
+                    .get_node(server)
+                    .get_fleet_log()
+                    .get_history()
+                    .get_membership()
+                    .list_acting_relays(&tangle.0);
+                let acting =
+                    Vec::from_iter((0..self.fleet.hosts.len()).filter(|&index| keys.contains(&self.fleet.keys[index])));
+                let voters = Vec::from_iter(
+                    acting.iter().copied().chain([server]).filter(|&voter| self.are_connected(server, voter)),
+                );
+                if !voters.iter().any(|&voter| self.has_post(voter, &tangle, &id))
                     && self.fleet.is_current(server, &tangle)
                 {
                     let savers = &self.saved_posts.iter().find(|post| post.id == id).unwrap().savers;
                     return Err(format!(
-                        "relay {server} of the homes {homes:?} is current without a post of {savers:?}"
+                        "relay {server} with the acting relays {acting:?} is current without a post of {savers:?}"
                     ));
                 }
             }

@@ -1,5 +1,6 @@
 //! `tangle network`: creates, changes and inspects a network of relays.
 
+mod recovery;
 mod removal;
 mod status;
 
@@ -47,6 +48,14 @@ enum Command {
     },
     /// Let a new network call feeds current although some of its relays have never run
     Bootstrap {
+        #[command(flatten)]
+        directory: DirectoryArgument,
+    },
+    /// Replace the fleet log after most of its voters have lost their disks or will not return
+    ///
+    /// The reachable relays continue from the last view that one of them has. No relay is removed, and no copy is given
+    /// up. Never use it on one side of a partition: each side would call feeds current without the other's posts.
+    Recover {
         #[command(flatten)]
         directory: DirectoryArgument,
     },
@@ -150,6 +159,7 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
             })
         }
         Command::Bootstrap { directory } => bootstrap_network(&mut directory.open()?, context),
+        Command::Recover { directory } => recovery::recover_log(&mut directory.open()?, context),
         Command::Status { directory, wait } => status::show_status(&mut directory.open()?, wait, context),
         Command::Homes { directory, id } => show_homes(&mut directory.open()?, &id, context),
         Command::AddRelay { directory, address } => add_relay(&mut directory.open()?, &address, context),

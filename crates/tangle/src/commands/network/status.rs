@@ -61,7 +61,10 @@ fn format_status(status: &NetworkStatus) -> String {
             Some(found) => {
                 let disk_megabytes = found.disk_bytes / 1_000_000;
                 let counts = [found.connection_count, found.tangle_count, found.under_replicated_count, disk_megabytes];
-                (counts.map(|count| count.to_string()), describe_state(found, report.relay.is_draining))
+                (
+                    counts.map(|count| count.to_string()),
+                    describe_state(found, report.relay.is_draining) + describe_role(status, report),
+                )
             }
             None => {
                 (["-"; 4].map(String::from), format!("unreachable: {}", report.error.as_deref().unwrap_or_default()))
@@ -71,10 +74,40 @@ fn format_status(status: &NetworkStatus) -> String {
         let _ = writeln!(text, "{:width$}  {counts}  {}", escape_line(&report.relay.address), escape_line(&state));
     }
     let (version, reachable_count, relay_count) = (status.roster_version, status.reachable_count, status.relays.len());
-    let (short_count, verdict) = (status.under_replicated_count, describe_verdict(status));
+    let (short_count, verdict, log) = (status.under_replicated_count, describe_verdict(status), describe_log(status));
     format!(
-        "{text}Roster {version}: {reachable_count} of {relay_count} relays reachable, {short_count} feeds short of copies. {verdict}"
+        "{text}{log}\nRoster {version}: {reachable_count} of {relay_count} relays reachable, {short_count} feeds short of copies. {verdict}"
     )
+}
+
+fn describe_log(status: &NetworkStatus) -> String {
+    let Some(log) = &status.fleet_log else {
+        return "Fleet log: not started. It needs most stores to be complete, and all running relays to be upgraded."
+            .to_owned();
+    };
+    match log.leader.and_then(|key| status.find_report(&key)) {
+        Some(leader) => {
+            format!(
+                "Fleet log: view {}, {} voters, led by {}.",
+                log.view,
+                log.voters.len(),
+                escape_line(&leader.relay.address)
+            )
+        }
+        None => format!(
+            "Fleet log: view {}, no leader, so no relay is excluded or included. Start the unreachable relays, or run \
+             `tangle network recover` if they are lost or have new disks.",
+            log.view
+        ),
+    }
+}
+
+fn describe_role(status: &NetworkStatus, report: &RelayReport) -> &'static str {
+    match status.fleet_log.as_ref().filter(|log| log.excluded_relays.contains(&report.relay.key)) {
+        Some(log) if log.damped_relays.contains(&report.relay.key) => "; excluded for a while, since it keeps failing",
+        Some(_) => "; excluded",
+        None => "",
+    }
 }
 
 fn describe_state(status: &RelayStatus, is_draining: bool) -> String {
@@ -110,7 +143,7 @@ fn describe_verdict(status: &NetworkStatus) -> &'static str {
     let (saving_count, has_absent_relay) = (status.count_saving_relays(), status.reachable_count < status.relays.len());
     match (status.is_fully_replicated, status.may_have_unreachable_tangles) {
         _ if saving_count >= QUORUM_COUNT && 2 * status.reachable_count < status.relays.len() => {
-            "Feeds may not be current until half of the relays answer. Start them, or remove those that are lost with \
+            "Feeds may not be current until most relays answer. Start them, or remove those that are lost with \
              `tangle network remove-relay --force --without-majority`."
         }
         _ if saving_count < QUORUM_COUNT => {
@@ -126,7 +159,7 @@ fn describe_verdict(status: &NetworkStatus) -> &'static str {
              replace no disk."
         }
         (true, _) if has_absent_relay => {
-            "One more relay may go down; the feeds that it shares with an unreachable one are then saved, but may not be current."
+            "One more relay may go down; the feeds that it shares with an unreachable one are then current only if the fleet log keeps its quorum."
         }
         (true, _) => "One relay may go down.",
         (false, false) if has_absent_relay => {

@@ -1,0 +1,102 @@
+# The fleet log
+
+## The problem
+
+With 2 to 4 of 40 relays down, failing at least 6 s apart, 18% of the reconnects of 90e0eba8 were not current within 10 s, although
+every post was there. Relays inferred who could have saved a post from witnesses, run files, former homes and timing windows, because
+nobody recorded it. That inference had 70 bugs, and a feed with two absent homes waited for 15 minutes.
+[relay-currentness.md](relay-currentness.md) describes it.
+
+## The log or a chain of rosters
+
+| | Chain of operator-signed rosters | Fleet log |
+| --- | --- | --- |
+| Who orders a change | The operator's key | A Raft group of up to seven relays |
+| A home dies | Nothing changes until the operator signs | It is excluded at once, or 2 s after silence |
+| A second home dies later | Not current until the operator acts | Current once a substitute confirms the view |
+| A new disk beside an absent relay | Waits for the operator | Included by the log |
+| Most relays are lost | The operator signs on | `network recover` |
+| Forks | Named by predecessor hashes | Only after a recovery on both sides |
+| Code | About 1,100 lines, by a review's estimate; not built | About 2,100 lines in `tangle-fleet`, and a library |
+
+With a tenth of 200 relays down, 57% of the devices with 30 feeds follow one with two absent homes. The chain leaves those waiting for a
+person, so it cannot meet the target, and was not built. Its one advantage, an ancestry for rosters, is still missing; see the last section.
+
+## What the starting rule left open
+
+**How a store proves completeness for tangles that it has never seen.** The rule is about one tangle, but a new feed needs a complete
+signer too, and 70,000 tangles cannot each keep a record for each view.
+
+| Option | Result |
+| --- | --- |
+| Each store sends its whole proof with its inventory | The proof includes those of its sources, without a bound on the depth. |
+| Each store logs what it has copied | Exact, but once two relays have failed together, no prefix of the log can be dropped while any two relays are absent. |
+| One checkpoint when all included stores have copied each other, and gaps for the pairs that it missed | Chosen. The state is one membership and the open gaps. Between checkpoints, each store uses its own copies, and votes carry the result. |
+
+The wording "three complete stores" for deletions became "a checkpoint, and the handoff to three holders". With three, no relay could
+drain while a home is absent, or in a network that shrinks to two.
+
+**Lost pairs.** If both stores of a pair are destroyed or removed, a store is complete once it has copied every remaining holder. So an
+interval that never became active needs no logged activation, and removing a relay is the accepted loss.
+
+**Stores that cannot write.** A full disk could not adopt a view, so it was no source, and a drain from it waited for ever beside an absent
+relay. It now adopts in memory, checkpoints count excluded sources, and the run file gives it a new ID if it restarts before it has written the view.
+
+**Three relays.** An absence and a new disk destroy the quorum. Shrinking the voters to one survives that, but not the commoner case in which
+the absent relay returns while another stops; the third relay cannot tell the two apart. So the voters stay, and the run file records the last
+view of the lost store. If that is not ahead, at most one store knows a later view, no save counts in it, and the log is replaced.
+
+## The library
+
+`raft` 0.7 has no I/O, and builds without an installed `protoc`, since its build dependency bundles one for Linux on x86-64 and ARM64. Its election
+timeout comes from an unseeded generator, but is read only in `tick`, so each tick sets it first. Random timeouts of 4 to 6 ticks split the vote
+when a zone's loss left exactly a quorum, and missed 3 s; the rank among the reachable voters does not. Messages travel in postcard, so its protobuf parser sees no
+network input. Learners are not Raft members: the leader would send 800 heartbeats a second, and a learner that is cut from it would learn nothing.
+
+## The mixed period
+
+A complete store of 90e0eba8 has an ID that others can derive from its key and the roster version. View 0 includes those, with one interval for each
+tangle, so the earlier release's votes are stamps in it. That release needs only "complete or not" in return. So the inference was deleted, and
+`replication/legacy.rs` is all that remains.
+
+## What the searches found
+
+| Found by | Fault |
+| --- | --- |
+| The model, in walk 33,182 | A checkpoint with only draining stores included dropped views that nobody had copied. |
+| The group's search | A voter that had missed its removal believed in a quorum, and blocked the recovery. |
+| The simulator | A dishonest relay's altered history stayed for good. Positions now have a digest, and the leader's history wins. |
+| The simulator | A new disk stayed excluded for the flapping of its predecessor. |
+| A case with packet loss | A gateway passed receipts on in the milliseconds between the loss of an acting store and its exclusion. |
+| A device test | Reopening a channel for each offer that arrived on it never ended while a file was incomplete. Only listings do so now. |
+
+The model has 12 planted bugs, each found within 5,400 walks. A thirteenth, counting copies that were since deleted, was no bug: their views are too old to count.
+
+Wrong guesses: an exclusion delay of 500 ms after a closed connection only widened the window for joint failures. Listing every tangle that had ever grown
+cost 580 offers for the loss of one of 20 relays, and tracking the unoffered homes made it 0. Repeating receipt requests each tick took a save to 390 ms during a roster change, so
+homes sign again when their stamp improves.
+
+## What it costs
+
+- Two homes that are killed in the same moment block their feeds. The earlier release could often tell from their orderly closes that it had all of their posts.
+- A save with an excluded relay stops counting after 2 s, not 15 minutes, and the smaller side of a partition can be current.
+- `remove-relay` protects only saves that count. It no longer waits for a dead excluded relay whose partner behind a partition has a new disk.
+
+## Measurements
+
+`tangle-lab bench churn` with its defaults: 40 relays in 5 zones, 4 of them down, a fault every 6 s for 120 s, and 8 readers of 30 feeds. The runs shared a
+32-core machine with a load average above 100, and the new build had the dev profile, so the times are only indications.
+
+| Build | Current within 10 s | p99 in ms: healthy / churn | Longest reconnect that met a fresh failure | Extra commits for each relay-day |
+| --- | --- | --- | --- | --- |
+| 90e0eba8 | 78.4% | 141 / infinite | 8.9 s | 155,000 |
+| Fleet log | 100% | 138 / 139 | 2.0 s | 148,000 |
+
+## What remains
+
+1. Roster changes still take a reservation from a majority of the relays, and the leader logs the newest signed roster. To delete the reservations, let the operator send
+   the signed roster to the leader, which logs it only as the successor of the logged version, and let relays adopt rosters from the log. Keep the reservation while a relay of 90e0eba8 answers.
+2. Rosters name no predecessor. A roster format 2 with the predecessor's hash and the removed keys would end `change_after_restore_repeats_lost_version`, and let forks merge.
+   Give it weights and a second operator key. `Change::Roster` and `Membership` take only keys, zones and draining flags from it.
+3. A checkpoint waits for every substitute's copy. With large feeds that takes minutes, in which a third absent home blocks a feed. Listings could carry the source's completeness.
+4. The state is written whole for each view: about 25 kB at 200 relays.
