@@ -16,7 +16,7 @@ use super::phases::CONVERGENCE_S;
 use super::plan::Plan;
 use super::requests::LoadGenerator;
 use super::theft::Theft;
-use super::usage::measure_usage;
+use super::usage::{measure_healing_cpu, measure_usage};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -87,6 +87,12 @@ impl DeviceHost<'_> {
         std::thread::scope(|scope| {
             let requests = scope.spawn(|| generator.run_schedule());
             let usage = scope.spawn(|| measure_usage(members, clock, plan.workload.duration_s));
+            let healing_times_s = plan.phases.healings.iter().map(|healing| healing.time_s);
+            let healing_times_s =
+                healing_times_s.take_while(|time_s| time_s + CONVERGENCE_S <= plan.workload.duration_s);
+            let healing_cpu = Vec::from_iter(
+                healing_times_s.map(|time_s| scope.spawn(move || measure_healing_cpu(members, clock, time_s))),
+            );
             let thefts = Vec::from_iter(laptops.iter().map(|(index, laptop)| {
                 let owner = &members[(laptop.index - members[0].index) as usize];
                 let theft = Theft { plan, index: *index, laptop, owner, clock, history };
@@ -96,6 +102,8 @@ impl DeviceHost<'_> {
                 self.wait_until_delivered(members, &mut readers, || requests.is_finished(), &mut measurements);
             measurements.merge(&final_state);
             measurements.merge(&usage.join().expect("the sampling thread panicked"));
+            measurements.healing_device_cpu_ms =
+                healing_cpu.into_iter().map(|thread| thread.join().expect("the sampling thread panicked")).collect();
             for (index, theft) in thefts {
                 match theft.join().expect("a theft's thread panicked") {
                     Ok(outcome) => get_or_grow(&mut measurements.thefts, index).outcome = Some(outcome),

@@ -147,6 +147,8 @@ pub struct Measurements {
     pub phases: Vec<Latencies<64>>,
     /// For each of [`Phases::healings`], the time from it until each operation that was pending then completed.
     pub healings: Vec<Latencies<8>>,
+    /// For each healing whose time for convergence ends within the load, the devices' CPU times in it.
+    pub healing_device_cpu_ms: Vec<Gauge>,
     pub saved_backlog: FineHistogram,
     /// The live deliveries whose author and follower share a clock.
     pub shown_live_same_host: FineHistogram,
@@ -221,6 +223,7 @@ impl Measurements {
         merge_elements(&mut self.healings, &other.healings, Latencies::merge);
         merge_elements(&mut self.timeline, &other.timeline, Second::merge);
         merge_elements(&mut self.thefts, &other.thefts, TheftMeasurements::merge);
+        merge_elements(&mut self.healing_device_cpu_ms, &other.healing_device_cpu_ms, |own, other| own.merge(*other));
         self.emulation.merge(&other.emulation);
         self.saved_backlog.merge(&other.saved_backlog);
         self.shown_live_same_host.merge(&other.shown_live_same_host);

@@ -77,6 +77,15 @@ struct GaugeReport {
     max: f64,
 }
 
+impl GaugeReport {
+    fn new(gauge: Gauge, divisor: f64) -> Self {
+        Self {
+            mean: round_to_hundredths(gauge.sum as f64 / gauge.count as f64 / divisor),
+            max: gauge.max as f64 / divisor,
+        }
+    }
+}
+
 #[derive(Serialize)]
 struct LoadReport {
     delivery_count: u64,
@@ -92,10 +101,7 @@ struct LoadReport {
 
 impl From<&Second> for LoadReport {
     fn from(second: &Second) -> Self {
-        let summarize = |gauge: Gauge, divisor: f64| GaugeReport {
-            mean: round_to_hundredths(gauge.sum as f64 / gauge.count as f64 / divisor),
-            max: gauge.max as f64 / divisor,
-        };
+        let summarize = GaugeReport::new;
         Self {
             delivery_count: second.delivery_count,
             relay_committed_posts: second.relay_committed_posts,
@@ -165,16 +171,18 @@ struct HealingReport {
     name: String,
     time_s: u32,
     convergence_s: f64,
+    device_cpu_s: Option<GaugeReport>,
     pending: LatencyReport,
 }
 
 impl HealingReport {
-    fn new(healing: &Healing, latencies: &Latencies<8>) -> Self {
+    fn new(healing: &Healing, latencies: &Latencies<8>, device_cpu_ms: Option<&Gauge>) -> Self {
         let pending = LatencyReport::from(latencies);
         // A maximum is NaN if nothing was pending.
         let convergence_ms = pending.publish_to_shown.max_ms.max(pending.publish_to_saved.max_ms).max(0.0);
         let convergence_s = round_to_hundredths(convergence_ms / 1000.0);
-        Self { name: healing.name.clone(), time_s: healing.time_s, convergence_s, pending }
+        let device_cpu_s = device_cpu_ms.map(|gauge| GaugeReport::new(*gauge, 1000.0));
+        Self { name: healing.name.clone(), time_s: healing.time_s, convergence_s, device_cpu_s, pending }
     }
 }
 
@@ -269,7 +277,10 @@ impl Report {
             latencies: (&second.latencies).into(),
         };
         let phases = plan.phases.phases.iter().zip(&measurements.phases);
-        let healings = plan.phases.healings.iter().zip(&measurements.healings);
+        let healings = plan.phases.healings.iter().zip(&measurements.healings).zip(0..);
+        let healings = healings.map(|((healing, latencies), index): (_, usize)| {
+            HealingReport::new(healing, latencies, measurements.healing_device_cpu_ms.get(index))
+        });
         Self {
             benchmark: "city",
             workload: plan.workload.clone(),
@@ -278,7 +289,7 @@ impl Report {
             plan: summary,
             timeline: timeline.iter().enumerate().map(create_second).collect(),
             phases: phases.map(|(phase, latencies)| PhaseReport::new(plan, phase, latencies, timeline)).collect(),
-            healings: healings.map(|(healing, latencies)| HealingReport::new(healing, latencies)).collect(),
+            healings: healings.collect(),
             stolen_laptops: thefts.iter().map(|theft| TheftReport::new(plan, theft)).collect(),
             emulated,
             history: None,

@@ -4,7 +4,8 @@ use std::io::{BufRead, BufReader};
 
 use super::clock::LoadClock;
 use super::devices::CityDevice;
-use super::measurements::Measurements;
+use super::measurements::{Gauge, Measurements};
+use super::phases::CONVERGENCE_S;
 use crate::process_usage::read_process_usage;
 
 /// Each device's RSS is read once in this many seconds, since reading all of them would delay the devices.
@@ -32,6 +33,19 @@ impl MachineCpu {
         let busy_ticks = total_ticks.saturating_sub(self.idle_ticks.saturating_sub(previous.idle_ticks));
         (100 * busy_ticks + total_ticks / 2) / total_ticks.max(1)
     }
+}
+
+/// Returns each device's CPU time in milliseconds during the time for convergence after `healing_s`.
+pub fn measure_healing_cpu(devices: &[CityDevice], clock: LoadClock, healing_s: u32) -> Gauge {
+    let read_cpu_times = |time_s: u32| {
+        clock.sleep_until(time_s.into());
+        let read = |device: &CityDevice| Some(read_process_usage(device.daemon.process.get_pid()?).ok()?.cpu_time);
+        Vec::from_iter(devices.iter().map(read))
+    };
+    let (start_times, mut gauge) = (read_cpu_times(healing_s), Gauge::default());
+    let samples = start_times.into_iter().zip(read_cpu_times(healing_s + CONVERGENCE_S));
+    samples.filter_map(|(start, end)| end?.checked_sub(start?)).for_each(|time| gauge.record(time.as_millis() as u64));
+    gauge
 }
 
 /// Measures the machine, the devices and this process from the start of the load to `end_s`.
