@@ -59,6 +59,11 @@ impl Context<'_> {
         connection
     }
 
+    /// Before the load, no session leaves a slow relay, so that the load starts on evenly used relays.
+    pub fn keeps_gateway(&self) -> bool {
+        self.options.keeps_gateway || self.recorder.start_time.is_none()
+    }
+
     pub fn forget_connection(&mut self, connection: ConnectionId) {
         self.shared.session_indexes.remove(&connection);
     }
@@ -96,8 +101,8 @@ pub(super) struct Client {
     timers: BTreeSet<(Duration, usize)>,
     /// Each session's entry in `timers`.
     timer_times: Vec<Option<Duration>>,
-    /// Whether the schedule has posts that extend the feeds, so that no session's completeness can be cached.
-    has_live_writers: bool,
+    /// The total length of the feeds at the last call of `get_progress`.
+    entry_count: u64,
 }
 
 impl Client {
@@ -121,7 +126,6 @@ impl Client {
         let is_upload = |entry: &&(_, _, Action)| matches!(entry.2, Action::Upload(_) | Action::Publish { .. });
         recorder.progress.counts.upload_count = schedule.iter().filter(is_upload).count() as u64;
         Self {
-            has_live_writers: schedule.iter().any(|(.., action)| matches!(action, Action::Publish { .. })),
             shared: SharedState {
                 selected_key,
                 session_indexes: HashMap::default(),
@@ -133,6 +137,7 @@ impl Client {
             starting_sessions: BTreeSet::new(),
             changed_sessions: BTreeSet::new(),
             timers: BTreeSet::new(),
+            entry_count: 0,
             population,
             options,
             recorder,
@@ -145,8 +150,10 @@ impl Client {
         let mut progress = self.recorder.progress.clone();
         progress.counts.stale_count = self.unstarted_sessions.len() as u64;
         progress.counts.incomplete_count = (self.unstarted_sessions.len() + self.schedule.len()) as u64;
+        let entry_count = self.population.feeds.iter().map(|feed| u64::from(feed.get_entry_count())).sum();
+        let have_feeds_grown = std::mem::replace(&mut self.entry_count, entry_count) != entry_count;
         for session in &mut self.sessions {
-            session.incomplete_count.take_if(|_| self.has_live_writers);
+            session.incomplete_count.take_if(|_| have_feeds_grown);
             progress.counts.stale_count += session.count_stale();
             progress.counts.incomplete_count += session.count_incomplete(&self.population);
         }

@@ -77,7 +77,7 @@ impl Gateway {
         self.link.as_ref().map(|link| (link.connection, link.salt))
     }
 
-    pub fn is_welcomed(&self) -> bool {
+    fn is_welcomed(&self) -> bool {
         self.link.as_ref().is_some_and(|link| link.is_welcomed)
     }
 
@@ -92,12 +92,12 @@ impl Gateway {
 
     /// Dials if there is no established link, or if it should be replaced. `is_waiting`: a feed or a receipt is due.
     pub fn flush(&mut self, context: &mut Context, is_waiting: bool) -> LinkChange {
-        let (now, options) = (context.now.monotonic, context.options);
+        let now = context.now.monotonic;
         let Some(link) = self.link.as_mut().filter(|link| link.is_established) else {
             return self.dial_relay(context);
         };
         let timeout = if link.is_welcomed { STALL_TIMEOUT } else { WELCOME_TIMEOUT };
-        if !is_waiting || options.keeps_gateway {
+        if !is_waiting || context.keeps_gateway() {
             (link.stall_time, self.replacement_count) = (None, 0);
         } else if link.stall_time.is_none() {
             let timeout = timeout * (1 << self.replacement_count.min(MAX_STALL_DOUBLINGS));
@@ -124,7 +124,7 @@ impl Gateway {
 
     fn dial_relay(&mut self, context: &mut Context) -> LinkChange {
         let (relays, now, mut attempt) = (&context.options.relays, context.now, None);
-        if context.options.keeps_gateway && self.round_trip.is_none() && !self.attempts.is_empty() {
+        if context.keeps_gateway() && self.round_trip.is_none() && !self.attempts.is_empty() {
             self.get_dialer(context).next_attempt_time = None;
             return LinkChange::None;
         }
@@ -251,8 +251,6 @@ impl Link {
     }
 
     fn needs_replacement(&self, context: &Context) -> bool {
-        (self.is_slow && !context.options.keeps_gateway)
-            || self.is_stalled(context)
-            || context.io.is_silent(self.connection)
+        (self.is_slow && !context.keeps_gateway()) || self.is_stalled(context) || context.io.is_silent(self.connection)
     }
 }

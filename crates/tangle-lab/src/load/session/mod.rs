@@ -163,7 +163,7 @@ impl Session {
 
     /// Tells whether the first connection is complete.
     pub fn has_started(&self, is_setup: bool) -> bool {
-        self.presence == Presence::Offline || (!is_setup && self.gateway.is_welcomed())
+        self.presence == Presence::Offline || (!is_setup && self.stale_count == 0)
     }
 
     pub fn run_action(&mut self, context: &mut Context, offset: Duration, action: Action) {

@@ -13,6 +13,8 @@ use crate::load::district::District;
 use crate::load::{Load, LoadOptions, Timeline};
 use crate::process_usage::{get_own_cpu_time, read_process_usage};
 
+/// One thread completes about 1,000 handshakes a second. While it lags, the relays take its devices for a slow network.
+const THREAD_COUNT: usize = 4;
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Waits for the parent's input, and answers with the output of `step` or with its error.
@@ -30,23 +32,26 @@ pub fn run_district() -> Result<()> {
     let (mut result, setup_start) = (EmulationResult::default(), Instant::now());
     let mut record_time =
         |step: usize, start: Instant| result.setup_times[step].record(start.elapsed().as_secs_f64() * 1000.0);
-    let create_options = || LoadOptions {
+    let create_options = |thread_count| LoadOptions {
         timeout: assignment.setup_timeout.saturating_sub(setup_start.elapsed()).max(assignment.drain_timeout),
-        ..LoadOptions::from_relays(assignment.relays.clone(), 1)
+        ..LoadOptions::from_relays(assignment.relays.clone(), thread_count)
     };
     let District { population, sessions, size } = assignment.city.create_district(assignment.district_index);
     record_time(0, setup_start);
     let population = Arc::new(population);
     run_step(|()| {
         let start = Instant::now();
-        Load::create_feeds(&population, &create_options())?;
+        Load::create_feeds(&population, &create_options(1))?;
         record_time(1, start);
         Ok(((), ()))
     })?;
     let load = run_step(|()| {
         let (start, timeline) = (Instant::now(), Some(Timeline::new(assignment.healing_times_s.iter().copied())));
-        let load =
-            Load::connect(&population, &LoadOptions { timeline, keeps_gateway: false, ..create_options() }, sessions)?;
+        let load = Load::connect(
+            &population,
+            &LoadOptions { timeline, keeps_gateway: false, ..create_options(THREAD_COUNT) },
+            sessions,
+        )?;
         record_time(2, start);
         Ok(((), load))
     })?;
@@ -65,9 +70,9 @@ fn measure_load(load: Load, assignment: &Assignment, clock: LoadClock, result: &
     let (start_cpu_time, duration) = (get_own_cpu_time(), assignment.city.duration);
     clock.sleep_until(duration.as_secs_f64());
     let cpu_s = (get_own_cpu_time() - start_cpu_time).as_secs_f64();
-    while clock.get_time_s() < (duration + assignment.drain_timeout).as_secs_f64()
-        && !load.get_progress()?.is_complete()
-    {
+    // A thread that has answered may lack a post that another one signs just afterwards, so the result must repeat.
+    let is_complete = || anyhow::Ok(load.get_progress()?.is_complete() && load.get_progress()?.is_complete());
+    while clock.get_time_s() < (duration + assignment.drain_timeout).as_secs_f64() && !is_complete()? {
         std::thread::sleep(DRAIN_POLL_INTERVAL);
     }
     result.usage.add_process(cpu_s, read_process_usage(std::process::id())?.peak_rss_bytes);
