@@ -39,5 +39,7 @@ pub use types::*;
 #[doc(hidden)]
 pub mod gateway_policy {
     pub use crate::limits::RECEIPT_RETRY_INTERVAL;
-    pub use crate::node::gateway::{Dialer, MAX_STALL_DOUBLINGS, STALL_TIMEOUT, Timeouts, WELCOME_TIMEOUT};
+    pub use crate::node::gateway::{
+        Dialer, MAX_STALL_DOUBLINGS, MIN_MOVE_INTERVAL, STALL_TIMEOUT, Timeouts, WELCOME_TIMEOUT,
+    };
 }

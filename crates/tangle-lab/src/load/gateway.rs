@@ -5,7 +5,9 @@ use std::time::Duration;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 use tangle_core::PublicKey;
-use tangle_device::gateway_policy::{Dialer, MAX_STALL_DOUBLINGS, STALL_TIMEOUT, Timeouts, WELCOME_TIMEOUT};
+use tangle_device::gateway_policy::{
+    Dialer, MAX_STALL_DOUBLINGS, MIN_MOVE_INTERVAL, STALL_TIMEOUT, Timeouts, WELCOME_TIMEOUT,
+};
 use tangle_sync::{
     ConnectionId, ConnectionInfo, ControlMessage, DisconnectReason, Refusal, RefusalCode, Salt, send_control_message,
 };
@@ -26,8 +28,8 @@ struct Link {
     /// False while its frames are the early data of an attempt.
     is_established: bool,
     is_welcomed: bool,
-    /// Whether the relay has asked the device to move.
-    is_slow: bool,
+    /// When the device leaves, if the relay has said that it is slow.
+    move_time: Option<Duration>,
     refusal: Option<Refusal>,
     /// The time without progress from which the device looks for another gateway.
     stall_time: Option<Duration>,
@@ -54,13 +56,16 @@ pub(super) struct Gateway {
     /// The attempts of the dialer with their relays, including those that it has closed.
     attempts: Vec<(ConnectionId, usize)>,
     round_trip: Option<Duration>,
+    /// The relays that each new dialer avoids, and until when.
+    slow_relays: Vec<(usize, Duration)>,
+    next_move_time: Duration,
     /// The gateways in a row that were replaced for lack of progress.
     replacement_count: u32,
 }
 
 impl Gateway {
     pub fn new(relay_index: usize, is_background: bool) -> Self {
-        let (link, dialer, attempts, round_trip, replacement_count) = Default::default();
+        let (link, dialer, attempts, round_trip, slow_relays, next_move_time, replacement_count) = Default::default();
         Self {
             relay_index,
             is_background,
@@ -69,6 +74,8 @@ impl Gateway {
             dialer,
             attempts,
             round_trip,
+            slow_relays,
+            next_move_time,
             replacement_count,
         }
     }
@@ -82,8 +89,9 @@ impl Gateway {
     }
 
     pub fn get_next_timeout(&self, now: Duration) -> Option<Duration> {
-        let stall_time = self.link.as_ref().and_then(|link| link.stall_time).filter(|time| *time > now);
-        self.dialer.as_ref().and_then(|dialer| dialer.next_attempt_time).into_iter().chain(stall_time).min()
+        let link_times = self.link.iter().flat_map(|link| [link.stall_time, link.move_time]).flatten();
+        let attempt_time = self.dialer.as_ref().and_then(|dialer| dialer.next_attempt_time);
+        link_times.filter(|time| *time > now).chain(attempt_time).min()
     }
 
     pub fn record_progress(&mut self) {
@@ -116,6 +124,13 @@ impl Gateway {
             let (relays, mut dialer) = (&context.options.relays, Box::<Dialer>::default());
             dialer.set_addresses(relays.iter().map(|relay| relay.address.clone()).collect(), &[], context.rng);
             dialer.prefer_address(context.now, &relays[self.relay_index].address, Duration::from_secs(1));
+            for (index, end_time) in &self.slow_relays {
+                dialer.avoid_address(
+                    context.now,
+                    &relays[*index].address,
+                    end_time.saturating_sub(context.now.monotonic),
+                );
+            }
             dialer.set_backoff(self.is_background);
             dialer.round_trip = self.round_trip;
             dialer
@@ -217,10 +232,15 @@ impl Gateway {
         }
     }
 
-    pub fn handle_refusal(&mut self, refusal: Refusal) {
-        if let Some(link) = &mut self.link {
-            link.is_slow |= refusal.code == RefusalCode::SlowRelay;
+    pub fn handle_refusal(&mut self, context: &mut Context, refusal: Refusal) {
+        let (Some(link), now) = (&mut self.link, context.now.monotonic) else { return };
+        if refusal.code != RefusalCode::SlowRelay {
             link.refusal = Some(refusal);
+        } else if !context.keeps_gateway() {
+            let move_time = *link.move_time.get_or_insert(now.max(self.next_move_time));
+            self.next_move_time = move_time + MIN_MOVE_INTERVAL;
+            self.slow_relays.retain(|(index, end_time)| *index != link.relay_index && *end_time > now);
+            self.slow_relays.push((link.relay_index, now + refusal.retry_after));
         }
     }
 
@@ -241,9 +261,9 @@ impl Gateway {
 
 impl Link {
     fn new(context: &mut Context, connection: ConnectionId, relay_index: usize) -> Self {
-        let (is_established, is_welcomed, is_slow, refusal, stall_time) = Default::default();
+        let (is_established, is_welcomed, move_time, refusal, stall_time) = Default::default();
         let (salt, timeouts) = (context.rng.random(), Timeouts::from_round_trip(Duration::ZERO));
-        Self { connection, relay_index, salt, is_established, is_welcomed, is_slow, refusal, stall_time, timeouts }
+        Self { connection, relay_index, salt, is_established, is_welcomed, move_time, refusal, stall_time, timeouts }
     }
 
     fn is_stalled(&self, context: &Context) -> bool {
@@ -251,6 +271,8 @@ impl Link {
     }
 
     fn needs_replacement(&self, context: &Context) -> bool {
-        (self.is_slow && !context.keeps_gateway()) || self.is_stalled(context) || context.io.is_silent(self.connection)
+        self.move_time.is_some_and(|time| time <= context.now.monotonic)
+            || self.is_stalled(context)
+            || context.io.is_silent(self.connection)
     }
 }

@@ -41,7 +41,7 @@ const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(5);
 /// roster would otherwise keep its devices for good, by not telling them.
 const SESSION_LIFETIME: Duration = Duration::from_secs(6 * 3600);
 /// The least time between two moves away from slow relays.
-const MIN_MOVE_INTERVAL: Duration = Duration::from_secs(2);
+pub const MIN_MOVE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// What the other components must know of the connection.
 pub(super) enum GatewayEvent {

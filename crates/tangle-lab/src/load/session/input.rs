@@ -54,7 +54,7 @@ impl Session {
             ControlMessage::Refused(refusal) => {
                 tracing::debug!(%refusal, "the relay refused a request");
                 context.recorder.progress.counts.refusal_count += 1;
-                self.gateway.handle_refusal(refusal);
+                self.gateway.handle_refusal(context, refusal);
             }
             // The others change only a real device's status, clock or roster.
             _ => {}
