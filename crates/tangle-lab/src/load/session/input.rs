@@ -218,11 +218,12 @@ impl Session {
         self.reset_channel(index, context.now.monotonic + delay);
     }
 
-    /// Forgets a channel, queues its unsaved uploads again, and opens it again by `open_time`.
+    /// Forgets a channel, queues its unsaved uploads again, and opens it again at `open_time`.
     fn reset_channel(&mut self, index: usize, open_time: Duration) {
         let subscription = &mut self.subscriptions[index];
         self.stale_count += usize::from(subscription.channel.take().is_some_and(|channel| channel.is_current));
         self.outbox.requeue_sent(|feed| feed == subscription.feed);
+        subscription.open_time = open_time;
         self.unannounced.remove(&index);
         self.open_time = Some(self.open_time.map_or(open_time, |time| time.min(open_time)));
     }

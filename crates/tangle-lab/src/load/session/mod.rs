@@ -66,6 +66,8 @@ struct Subscription {
     /// The received entries and the saved own ones. The prefix is the next channel's checkpoint.
     posts: PostSet,
     channel: Option<Channel>,
+    /// The earliest time for another channel on the present connection.
+    open_time: Duration,
     last_own_index: Option<u32>,
     /// The prefix that a leaving device waits for.
     departure_count: u32,
@@ -104,7 +106,7 @@ pub(super) struct Session {
     subscription_indexes: Vec<u32>,
     /// The subscriptions without a current channel.
     stale_count: usize,
-    /// When the closed channels are opened.
+    /// The earliest `open_time` of the subscriptions without a channel.
     open_time: Option<Duration>,
     /// The subscriptions that send `Synced` once their queued uploads have left.
     unannounced: BTreeSet<usize>,
@@ -120,7 +122,14 @@ impl Session {
         let create_subscription = |(position, &feed): (usize, &usize)| {
             let count = population.feeds[feed].setup_checkpoint.count - spec.missed_counts.get(position).unwrap_or(&0);
             let posts = PostSet::from_prefix(if is_setup { 0 } else { count });
-            Subscription { feed, posts, channel: None, last_own_index: None, departure_count: 0 }
+            Subscription {
+                feed,
+                posts,
+                channel: None,
+                open_time: Duration::ZERO,
+                last_own_index: None,
+                departure_count: 0,
+            }
         };
         let mut subscriptions = Vec::from_iter(spec.feeds.iter().enumerate().map(create_subscription));
         subscriptions.sort_unstable_by_key(|subscription| subscription.feed);
@@ -214,7 +223,7 @@ impl Session {
     }
 
     fn end_channels(&mut self) {
-        self.subscriptions.iter_mut().for_each(|subscription| subscription.channel = None);
+        self.subscriptions.iter_mut().for_each(|entry| (entry.channel, entry.open_time) = (None, Duration::ZERO));
         self.outbox.requeue_sent(|_| true);
         (self.subscription_indexes, self.unannounced) = Default::default();
         (self.open_time, self.receipt_retry_time, self.incomplete_count) = (None, None, None);
@@ -270,6 +279,10 @@ impl Session {
         let Some((connection, salt)) = self.gateway.get_link() else { return };
         for (subscription, index) in self.subscriptions.iter_mut().zip(0..).filter(|(entry, _)| entry.channel.is_none())
         {
+            if subscription.open_time > context.now.monotonic {
+                self.open_time = self.open_time.into_iter().chain([subscription.open_time]).min();
+                continue;
+            }
             let id = ChannelId { connection, is_opener: true, number: self.subscription_indexes.len() as u64 };
             self.subscription_indexes.push(index);
             let (feed, count) = (&context.population.feeds[subscription.feed], subscription.posts.get_prefix_count());
