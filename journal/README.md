@@ -91,4 +91,5 @@ code of its time; [docs/](../docs) describes the present. [bugs/](bugs) has one 
 - [Performance of version 0.1.1](performance-0.1.1.md)
 - [Making one run of the city benchmark count](city-benchmark.md)
 - [The city on separate machines](city-runs.md)
+- [A load generator that can be the city](city-generator.md)
 - [What the fixes since 7edd28b cost](cost-of-the-fixes.md)

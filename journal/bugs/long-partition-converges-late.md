@@ -1,4 +1,4 @@
-# long_partition_converges_late (open)
+# long_partition_converges_late (a limit)
 
 **Found by** a model that ran the city benchmark on many machines.
 
@@ -21,6 +21,16 @@ and a slow relay 43 times. So we found only CPU cost, and did not reproduce the 
 In the first run, 3 of 886,329 `post` events came without their text, as documented for a late body or key. The one device that we
 examined had its two texts afterwards. The benchmark ignores the later event, and so reported two devices that never finished. That
 may explain the original four. Why those texts were late was not traced.
+
+**The wrong posts.** A repeat with the released build, 120 devices and 25 posts/s, failed with 3 `wrong_post`, each an event with an empty
+text. The benchmark now counts such a post as shown from the `post_update` or `key` event that provides the text. With that, 250
+devices at 55 posts/s passed: 15 of 1,863,914 `post` events had the state `awaiting_key`, none had `missing`, and each text arrived. So
+the check was wrong, and the product did what its API documents. We did not trace which epochs those posts lacked.
+
+**The budget.** That run converged in 37 s, with 260 processes on four cores that builds also used. With 50 devices on four such cores it took
+10.3 s, and a device used 0.34 CPU-seconds of the first ten on average, and at most 0.85. Every device must verify every post, so no
+design bounds the time on a core that any number of devices share. The promise now states 2 CPU-seconds for each device, which covers
+50,000 posts at the 18 to 27 µs measured above and in the case. The 81 s was not reproduced, and a run with that budget on idle machines is still due.
 
 **Test.** The case `long_partition_converges_late`, an expected failure: 50 devices on one core exchange 15,000 posts. Its first run took
 13.4 s, with 12.9 s of CPU time. It is marked as racy, since a faster core passes. An earlier form with 2,450 posts converged within 10 s.
