@@ -54,8 +54,8 @@ One district on six relays stores as many memberships as one relay of the city d
 The old generator took 24 kB a device, without graphs or keys.
 
 **Extrapolated to the city:** 30 device hosts have up to 7 districts, so 18 GB and two minutes of their 8 cores. Each of 200 relays needs 550
-CPU-seconds and 5 GB, so the setup takes about 10 minutes with one core for each relay, if the network moves the 500 GB in that time. The steady
-load takes about 70 cores of generators at most. Disks of 32 GB hold four such relays with room for compaction, and not seven.
+CPU-seconds and 5 GB, so the setup takes about 10 minutes with one core for each relay, if the network moves the 500 GB in that time. A second setup took the
+relays 626 CPU-seconds. The steady load takes about 70 cores of generators at most; in the storms below, a district took 0.7 cores. Disks of 32 GB hold four such relays with room for compaction, and not seven.
 
 ## What failed
 
@@ -64,4 +64,20 @@ load takes about 70 cores of generators at most. Disks of 32 GB hold four such r
 | Two receipts end the setup | The third homes lagged, and 300 devices began 3,949 reconciliations to upload the feeds again | The setup waits for three |
 | A post below the checkpoint is a duplicate | A home that lacked it got it from another home first, and sent it as a live post | Only shared entries count |
 | One thread serves a district, and a connection is complete at its `Welcome` | The thread fell behind on handshakes. The relays saw a slow network and shed its devices, whose reconnects kept it behind: 54,000 disconnections in three minutes, and no end | Four threads, 64 first connections each until they are current, and no moves before the load. The setup then ended in 38 s |
-| A `SlowRelay` refusal can be a flag | The refusals of the setup moved thousands of devices at the start of the load. Six relays on under four cores then refused 3.2 million requests and did not recover in three minutes, also for the device processes | Devices wait between moves and avoid the relay, as real ones do. That such a storm sustains itself is the relays' problem, and is open |
+| A `SlowRelay` refusal can be a flag | The refusals of the setup moved thousands of devices at the start of the load. Six relays on under four cores then refused 3.2 million requests and did not recover in three minutes, also for the device processes | Devices wait between moves and avoid the relay, as real ones do. See below |
+
+## Open: a whole district has not passed a load
+
+Runs with 1,000 and 2,000 people pass every check, the former through a partition of ten minutes. With the last fix, 10,000 people on six
+relays still failed, on eight cores of which they got about three. No post was wrong or repeated, and the 3,046 devices of a carrier were current
+within 2.6 s. But 2,557 devices left their gateways in the first second and 2,264 in second 75, each time followed by a storm: 48,000
+disconnections, 1.3 million resyncs and 540,000 refusals in all. The first storm took 55 s to end. At the drain timeout almost no feed
+was current, also on the device processes.
+
+We did not separate three possible causes: relays that shed their devices whenever other programs take their cores, the work of those
+moves keeping them slow, and a generator whose lag (p99 of 317 ms) looks like a slow network. Repeat this run on an idle machine before a larger one:
+
+```sh
+benchmarks/city/run-hosts target/release/tangle-lab 3 2 --json --relays 6 --zones 3 --people 10000 --devices 10 --feeds 40 \
+  --posts-per-second 10 --duration-s 90 --start-delay-s 30 --fault carrier:50:10:0.3
+```
