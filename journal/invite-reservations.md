@@ -19,17 +19,34 @@ Only the chosen one was built.
 | Each device a share | The same for the default invite, which has one use. |
 | Whoever wins a register in the relays' mailboxes | Needs consensus among homes that move and lose their disks, and upgraded relays. |
 | Whoever reserves it in the feed, and then reads a quorum | Joining in an outage. |
-| **The issuer, until another admin's device exists and the homes are reachable; then by reservation** | Joining in an outage with an invite that was already shared. An admin on the spot issues a new one. |
+| **The issuer, until another admin's device exists and the homes are reachable; then by reservation** | Joining in an outage beyond [the issuer's share](#the-issuers-share). An admin on the spot issues a new invite. |
 
 The feed already is a register with intersecting quorums, so reservations need no change to relays or to verdicts. A join through a shared
 invite costs one more post, a receipt and a new channel.
 
-Letting the issuer keep a tenth of a large invite for outages was considered. The other admins could then not spend the last uses while it is away.
+### The issuer's share
+
+At first the issuer released all uses. An invite on a building's notice board then admitted nobody in an outage, even at the device that had issued it,
+which 90e0eba8 allowed. The impossibility holds for each use, not for the invite, so the uses can be divided. These sizes were compared by reasoning:
+
+| Share | Result |
+| --- | --- |
+| At least one use | Of two friends with one invite, the second waits for the issuer's closed laptop. That is commoner than an outage. |
+| A tenth | No invite below ten uses works in an outage. |
+| One for each admin's device | A lost device strands its share, and the device list changes. |
+| A lease that ends by the clock | Outages and absences last equally long, and the limit would rest on clocks. |
+| **A fifth, and at most half of what is left** | Chosen. With the issuer off from the start, another admin admits 80 of 100. With it online, the last use is anyone's. |
+
+The issuer deducts a spent use in the grant's commit, and posts the lower share after the grant. A device that has only the grant counts the use twice,
+which is safe. Every invite has a limit, of at most 2,000, so there is no unlimited kind that could skip the reservations.
+
+### Reservations
 
 | Choice | Reason |
 | --- | --- |
 | A reservation names people, not a count | Another admin can complete it if its device stops. |
 | Only its signer releases it | Nobody else can know that it was not granted. |
+| Its signer reviews it after a start | If the request had been cancelled meanwhile, nothing made the device release it, and the other admins could not spend that use. |
 | Receipts must come from homes | A read need not cover what a substitute has saved. |
 | A revoked signer's reservations are ignored | Its later grants lapse, and it could otherwise block the invite. |
 | In a conflict the least key waits 3 s | With equal treatment, two devices on slow links could collide for ever. |

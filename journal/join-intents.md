@@ -22,6 +22,8 @@ Only the chosen options were built. The others were rejected by reasoning, and h
 | | Copies of the requests that it has seen | Chosen. With only their IDs, a device that reports "joined" a moment later would erase what the leave covers. |
 | Who may cause a departure? | Any key's leave | A stolen `standard` phone could end every role, which post format 1 reserves for `manage` keys. |
 | | A `standard` key only for an open request that the grant names | Chosen. A join's ID is its tag, so a colliding reply key cannot reopen it. |
+| When is a request closed? | When its attempt reports the role | A request that was replaced, or whose device was lost, stayed open, and a `standard` key could end that role at any later time. |
+| | Also when its device sees a grant that names it, or any device after the expiry | Chosen. Before the expiry, another device could overtake the requester's own offline leave. |
 | How is a grant noticed after the expiry? | Sync the left feed for ever | Complete, but a public feed would never be deleted. Kept for feeds without readable posts. |
 | | Sync again at doubling intervals | Downloads a feed that the person has left. |
 | | Admins always write to the reply mailbox | 2,000 messages for a full invite stay at the relays for 14 days. |

@@ -25,3 +25,9 @@ posts, as for a newcomer to a members-only feed. That costs one idle channel for
 
 A public feed, or a former member's, would stay on the disk for ever in that way. For those the device watches the request's reply mailbox, where
 the admin [reports a late grant](../join-intents.md). `a_person_who_left_a_public_feed_deletes_it_and_gives_up_a_grant_that_arrives_after_the_expiry` checks that.
+
+## late_grant_outlasts_absent_leaver
+
+**Open.** The admin repeats that report for a week, and the relays keep it for two more. A person whose `manage` devices are offline for all that time
+keeps the role, and an admin's device of 90e0eba8 sends no report. A device could fetch the feed once more after such an absence. That would cover the
+first case, at the cost of downloading a feed that the person has left.

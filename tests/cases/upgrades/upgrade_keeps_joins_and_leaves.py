@@ -1,8 +1,9 @@
 # Requires: TANGLE_PREVIOUS_BINARY
 """Requests and leaves keep their effect across the upgrade from 90e0eba8, and beside admins and relays of that release.
 
-Steps: under the previous release, with the admin stopped, two people ask to join. One leaves offline. Both are upgraded,
-and a third person asks and leaves offline under this release. The admin, still of the previous release, grants all three.
+Steps: under the previous release, with the admin stopped, two people ask to join. One asks again with another invite,
+and leaves offline. Both are upgraded, and a third person asks and leaves offline under this release.
+The admin, still of the previous release, grants all three.
 Then the admin is upgraded, and admits a person of the previous release.
 Expected: those who left give up their roles, and the others are members.
 """
@@ -27,6 +28,9 @@ def stop_device(device: Device) -> None:
 
 def ask_to_join(device: Device, is_leaving: bool) -> None:
     require(device.call("POST", "/joins", {"ticket": ticket, "timeout_s": 2})["state"] == "pending", "setup: pending")
+    if device is leaver:
+        state = device.call("POST", "/joins", {"ticket": reader_ticket, "timeout_s": 1})["state"]
+        require(state == "pending", "setup: the second request is pending")
     if is_leaving:
         device.set_online(False)
         device.call("POST", f"/feeds/{feed}/leave")
@@ -42,6 +46,7 @@ with Network(3) as network:
     admin, member, leaver, latecomer = (network.create_person(name) for name in ("Admin", "Ann", "Bo", "Di"))
     feed = admin.create_feed("Garden")
     ticket = admin.call("POST", f"/feeds/{feed}/invites", {"max_use_count": 4})["ticket"]
+    reader_ticket = admin.call("POST", f"/feeds/{feed}/invites", {"role": "reader"})["ticket"]
     wait_until(lambda: admin.get_status()["unsaved_count"] == 0, "setup: the invite is saved")
     stop_device(admin)
     ask_to_join(member, is_leaving=False)

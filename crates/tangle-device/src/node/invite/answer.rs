@@ -70,6 +70,8 @@ struct Queue {
     standby_start_time: Option<Duration>,
     /// The invite's uses and the other devices' reservations after this device's last turn.
     progress: Option<(u32, usize)>,
+    /// Whether this device had a reservation at its start or its last turn. An empty queue stays until that is released.
+    has_reservation: bool,
 }
 
 #[derive(Default)]
@@ -102,9 +104,17 @@ fn measure_progress(record: &InviteRecord, key: &PublicKey) -> (u32, usize) {
     (record.count_uses(), reservations.map(|reservation| reservation.tags.len()).sum())
 }
 
+fn has_open_reservation(record: &InviteRecord, key: &PublicKey) -> bool {
+    record.state == InviteState::Open
+        && record.reservations.posts.values().any(|reservation| reservation.signer == *key)
+}
+
 impl Answerer {
-    pub fn new(late_grants: LateGrants) -> Self {
-        Self { late_grants, ..Self::default() }
+    /// Each open invite in which `key` has a reservation gets a turn, which releases that unless a request needs it.
+    pub fn new(late_grants: LateGrants, ledger: &Ledger, key: &PublicKey) -> Self {
+        let records = ledger.iterate_records().filter(|(_, record)| has_open_reservation(record, key));
+        let queues = records.map(|(id, _)| (id, Queue { has_reservation: true, ..Queue::default() })).collect();
+        Self { queues, late_grants, ..Self::default() }
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
@@ -196,6 +206,10 @@ impl Answerer {
                         }
                     }
                 }
+                queue.has_reservation =
+                    ledger.get_record(&id).is_some_and(|record| has_open_reservation(record, &context.key));
+            } else {
+                is_finished &= !queue.has_reservation;
             }
             // An empty queue stays for one more turn, which releases the reservations of its last requests.
             if !is_finished {

@@ -47,6 +47,7 @@ pub(super) fn answer_batch(
     if record.state <= InviteState::UsedUp && !is_admin_device(context, record.feed)? {
         return Ok(dependencies);
     }
+    let previous_share = use_state.share;
     let (mut admitted, mut answers, mut hashes) = (BTreeMap::new(), Vec::new(), Vec::new());
     for (index, queued) in requests.iter().enumerate() {
         if let Some(verified) = verify_request(context, record, &keys, &queued.message)?
@@ -91,6 +92,11 @@ pub(super) fn answer_batch(
         })?;
         if connectivity.gateway.network.is_some() {
             late_grants.add_grant(context, record, ids[0], reply_keys);
+        }
+        if use_state.share < previous_share {
+            ledger.update_record(context, id, |record| {
+                record.reservations.spent_count += previous_share - use_state.share
+            });
         }
         // The grant is stored, so a parked read must not repeat the batch. Each later decision refreshes the record too.
         tangle_store::Store::try_step(context, |context| ledger.refresh_record(context, id).map(drop)).transpose()?;

@@ -13,6 +13,7 @@ const WITHDRAWAL_TYPE: u8 = 18;
 const USE_TYPE: u8 = 19;
 const RESERVATION_TYPE: u8 = 20;
 const RELEASE_TYPE: u8 = 21;
+const SHARE_TYPE: u8 = 22;
 /// As many as fit the clear body of a release.
 pub(super) const TAGS_PER_POST: usize = 15;
 /// As many as fit a clear body.
@@ -89,8 +90,10 @@ pub(super) enum InviteBody {
     Use(GrantCause),
     /// In a `merge` post: its signer may be about to admit these people.
     Reservation(InviteId, Vec<PersonTag>),
-    /// In a `merge` post: its signer gives up these people of its reservation, or the hold of its announcement.
+    /// In a `merge` post: its signer gives up these people of its reservation.
     Release(InviteId, PostId, Vec<PersonTag>),
+    /// In a `merge` post of the issuing device: it ends the hold, and admits at most this many further people unreserved.
+    Share(InviteId, u32),
 }
 
 impl InviteBody {
@@ -100,6 +103,7 @@ impl InviteBody {
             Self::Announcement(terms, true) => (ANNOUNCEMENT_TYPE, encode_record(&(terms, true))),
             Self::Reservation(invite, tags) => (RESERVATION_TYPE, encode_record(&(invite, tags))),
             Self::Release(invite, post, tags) => (RELEASE_TYPE, encode_record(&(invite, post, tags))),
+            Self::Share(invite, count) => (SHARE_TYPE, encode_record(&(invite, count))),
             Self::Envelopes(invite, envelopes) => (ENVELOPES_TYPE, encode_record(&(invite, envelopes))),
             Self::Withdrawal(invite) => (WITHDRAWAL_TYPE, encode_record(invite)),
             Self::Use(cause) if cause.requests.is_empty() => (USE_TYPE, encode_record(&cause.invite)),
@@ -115,6 +119,7 @@ impl InviteBody {
                 .map(|(terms, remainder)| Self::Announcement(terms, remainder.first() == Some(&1))),
             RESERVATION_TYPE => postcard::from_bytes(data).map(|(invite, tags)| Self::Reservation(invite, tags)),
             RELEASE_TYPE => postcard::from_bytes(data).map(|(invite, post, tags)| Self::Release(invite, post, tags)),
+            SHARE_TYPE => postcard::from_bytes(data).map(|(invite, count)| Self::Share(invite, count)),
             ENVELOPES_TYPE => postcard::from_bytes(data).map(|(invite, envelopes)| Self::Envelopes(invite, envelopes)),
             WITHDRAWAL_TYPE => postcard::from_bytes(data).map(Self::Withdrawal),
             USE_TYPE => GrantCause::decode(data).map(Self::Use),

@@ -86,6 +86,7 @@ impl Confirmations {
             max_use_count: record.terms.max_use_count,
             use_count: record.count_uses(),
             is_held: record.reservations.is_held(),
+            share: record.reservations.get_share(),
             is_issuer: record.issuer_key == context.key,
             is_current: connectivity.subscriptions.is_current(&record.feed),
             reservers,

@@ -55,9 +55,10 @@ pub(super) fn read_facts(
     }
     let attempt = attempt.map(|attempt| (describe_request(&attempt.request), attempt));
     let requests = leaves.iter().filter_map(|leave| leave.request).chain(attempt.as_ref().map(|(request, _)| *request));
+    let requests = requests.chain(joins.iter().map(|join| join.request));
     let request_keys = BTreeSet::from_iter(requests.map(|request| request.request_key));
     let (identity, subscriptions) = (context.identity.id, connectivity.subscriptions);
-    let grants = match leaves.is_empty() && attempt.is_none() {
+    let grants = match leaves.is_empty() && request_keys.is_empty() {
         true => Vec::new(),
         false => context
             .get_store_mut()

@@ -216,7 +216,14 @@ impl Joins {
                 .attempt
                 .is_some_and(|attempt| facts.grants.iter().any(|grant| grant.is_live && grant.role >= attempt.role))
             && feed_list.is_followed(&feed);
-        Ok(has_unreliable_role || plan.needs_sync || departure_time.is_some() || !plan.cancellations_to_send.is_empty())
+        // A granted request is settled once the lists are current and, if it is another device's, once it has expired.
+        let has_granted_request = feed_list.is_followed(&feed)
+            && facts.joins.iter().any(|join| facts.grants.iter().any(|grant| grant.names_request(&join.request)));
+        Ok(has_unreliable_role
+            || has_granted_request
+            || plan.needs_sync
+            || departure_time.is_some()
+            || !plan.cancellations_to_send.is_empty())
     }
 
     /// Follows the feed of a pending join again if an earlier unfollow, which the device lacked, has overridden that.

@@ -273,7 +273,8 @@ impl Ledger {
             InviteBody::Envelopes(id, _)
             | InviteBody::Withdrawal(id)
             | InviteBody::Reservation(id, _)
-            | InviteBody::Release(id, ..) => {
+            | InviteBody::Release(id, ..)
+            | InviteBody::Share(id, _) => {
                 let Some(announcement) = self.records.get(&id).and_then(|record| record.post) else { return Ok(()) };
                 // An admin or key that was revoked before the invite cannot affect it by a backdated post.
                 let is_authorized = |graph: &Graph| {
@@ -302,9 +303,12 @@ impl Ledger {
                 record.reservations.posts.extend(post.map(|post| (post, reservation)));
             }),
             InviteBody::Release(id, released_post, tags) => self.update_record(context, id, |record| {
-                record.reservations.is_hold_released |=
-                    signer == record.issuer_key && record.post == Some(released_post);
                 record.reservations.release_tags(&signer, &released_post, &tags);
+            }),
+            InviteBody::Share(id, count) => self.update_record(context, id, |record| {
+                if signer == record.issuer_key {
+                    record.reservations.apply_share(count);
+                }
             }),
             InviteBody::Withdrawal(id) => {
                 self.update_record(context, id, |record| record.advance_state(InviteState::Withdrawn));

@@ -131,9 +131,9 @@ impl Invites {
         ledger.iterate_records().for_each(|(_, record)| sharing.schedule_feed(record.feed, false));
         Self {
             device_invites: DeviceInvites::load(context.get_store()),
+            answerer: Answerer::new(LateGrants::load(context.get_store()), &ledger, &context.key),
             ledger,
             sharing,
-            answerer: Answerer::new(LateGrants::load(context.get_store())),
             joins: Joins::load(context.get_store()),
             mailboxes: Mailboxes::default(),
             lookups: Lookups::default(),

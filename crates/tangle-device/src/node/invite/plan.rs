@@ -137,7 +137,7 @@ pub(super) struct Plan {
 }
 
 impl Grant {
-    fn names_request(&self, request: &RequestFacts) -> bool {
+    pub fn names_request(&self, request: &RequestFacts) -> bool {
         self.request_key == Some(request.request_key) && self.tag.is_some() && self.tag == request.tag
     }
 
@@ -171,6 +171,15 @@ pub(super) fn plan_feed(facts: &FeedFacts) -> Plan {
             plan.closures.push((join.request.id, Closure::Settled));
         } else if is_left && !is_cancelled(facts, &join.request) {
             plan.requests_to_cancel.push(join.request.id);
+        }
+    }
+    // An open request lets a `standard` key end the role. Until the expiry, its own device may have an unposted leave.
+    for join in facts.joins.iter().filter(|join| join.is_own || join.request.is_expired) {
+        if facts.list == ListState::Followed
+            && facts.are_lists_current
+            && facts.grants.iter().any(|grant| grant.names_request(&join.request))
+        {
+            plan.closures.push((join.request.id, Closure::Settled));
         }
     }
     // After an unfollow the role stays, and the attempt reports it.

@@ -4,6 +4,9 @@
 //! admin's device first posts a reservation for the person. It grants the role only if, after two homes have the
 //! reservation, a new quorum read shows no more grants and reservations than the limit. Of two such reads, the later one
 //! sees both reservations.
+//!
+//! The issuing device keeps a share of the uses, which it spends without relays. The share counts like that many
+//! reservations, and only shrinks. A post that lowers it follows the grants that have spent it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,6 +16,14 @@ use tangle_core::{IdentityId, PostId, PublicKey};
 use super::body::{InviteId, PersonTag};
 use super::ticket::truncate_bytes;
 use crate::node::values::encode_record;
+
+/// The issuing device keeps one in this many of an invite's uses. Nobody else can spend those while it is away.
+const SHARE_DIVISOR: u32 = 5;
+
+/// Returns the most that the issuing device keeps. It is at most half of the unspent uses, so never the last one.
+pub(super) fn compute_max_share(max_use_count: u32, use_count: u32) -> u32 {
+    (max_use_count / SHARE_DIVISOR).min(max_use_count.saturating_sub(use_count) / 2)
+}
 
 pub(super) fn compute_person_tag(invite: &InviteId, identity: &IdentityId) -> PersonTag {
     truncate_bytes(&blake3::derive_key("tangle v2 invite reservation tag", &encode_record(&(invite, identity))))
@@ -30,13 +41,27 @@ pub(super) struct Reservation {
 pub(super) struct Reservations {
     /// Whether the invite was announced with a hold. Those of earlier releases were not.
     pub has_hold: bool,
-    pub is_hold_released: bool,
+    /// The least share that the issuing device has posted. The first such post ends the hold.
+    pub posted_share: Option<u32>,
+    /// On the issuing device, the uses of `posted_share` that it has spent since.
+    pub spent_count: u32,
     pub posts: BTreeMap<PostId, Reservation>,
 }
 
 impl Reservations {
     pub fn is_held(&self) -> bool {
-        self.has_hold && !self.is_hold_released
+        self.has_hold && self.posted_share.is_none()
+    }
+
+    pub fn get_share(&self) -> u32 {
+        self.posted_share.unwrap_or(0).saturating_sub(self.spent_count)
+    }
+
+    /// A repeated or earlier post changes nothing.
+    pub fn apply_share(&mut self, count: u32) {
+        if self.posted_share.is_none() || count <= self.get_share() {
+            (self.posted_share, self.spent_count) = (Some(count), 0);
+        }
     }
 
     /// Only the signer of a reservation knows that it has not granted it, so no other key can release it.
@@ -75,6 +100,8 @@ pub(super) struct UseState {
     pub max_use_count: u32,
     pub use_count: u32,
     pub is_held: bool,
+    /// The unspent uses that the issuing device may have kept.
+    pub share: u32,
     pub is_issuer: bool,
     pub is_current: bool,
     /// Without the people who have been granted.
@@ -84,7 +111,14 @@ pub(super) struct UseState {
 impl UseState {
     /// `has_use` tells whether the invite has admitted the person before. A use is a person, so they take no other.
     pub fn decide_use(&self, tag: &PersonTag, has_use: bool) -> UseDecision {
-        let claimed_count = self.use_count.saturating_add(self.reservers.len() as u32);
+        match self.decide_without_share(tag, has_use) {
+            UseDecision::Unavailable if self.is_issuer && self.share > 0 => UseDecision::Admit,
+            decision => decision,
+        }
+    }
+
+    fn decide_without_share(&self, tag: &PersonTag, has_use: bool) -> UseDecision {
+        let claimed_count = self.use_count.saturating_add(self.share).saturating_add(self.reservers.len() as u32);
         let is_within_limit = claimed_count <= self.max_use_count;
         match self.reservers.get(tag) {
             _ if has_use => UseDecision::Admit,
@@ -102,8 +136,11 @@ impl UseState {
         }
     }
 
-    /// Counts the admission of a person who had no use.
+    /// Counts the admission of a person who had no use, and for whom the decision is `Admit`.
     pub fn add_use(&mut self, tag: &PersonTag) {
+        if self.decide_without_share(tag, false) != UseDecision::Admit {
+            self.share -= 1;
+        }
         self.use_count += 1;
         self.reservers.remove(tag);
     }
@@ -117,14 +154,14 @@ mod tests {
     use super::*;
 
     const DEVICE_COUNT: usize = 3;
-    const PERSON_COUNT: u8 = 4;
+    const PERSON_COUNT: u8 = 6;
 
     #[derive(Clone, Copy, PartialEq)]
     enum Post {
         Grant(u8),
         Reservation(u8),
         Release(u8),
-        HoldRelease,
+        Share(u32),
     }
 
     /// Each device's posts form a chain, of which the homes and each other device have a prefix.
@@ -134,6 +171,8 @@ mod tests {
         saved_counts: [usize; DEVICE_COUNT],
         known_counts: [[usize; DEVICE_COUNT]; DEVICE_COUNT],
         confirmed_counts: [usize; DEVICE_COUNT],
+        /// What the issuing device has left. It is `None` during the hold.
+        share: Option<u32>,
     }
 
     impl Model {
@@ -151,7 +190,15 @@ mod tests {
             }
         }
 
-        fn handle_request(&mut self, device: usize, person: u8, max_use_count: u32) {
+        /// Posts a share of at most `count`.
+        fn post_share(&mut self, count: u32, max_use_count: u32) {
+            let unspent_count = max_use_count.saturating_sub(self.list_granted(self.known_counts[0]).len() as u32);
+            let count = count.min(self.share.unwrap_or(unspent_count));
+            self.share = Some(count);
+            self.add_post(0, Post::Share(count));
+        }
+
+        fn handle_request(&mut self, device: usize, person: u8, max_use_count: u32, is_current: bool) {
             let (counts, mut reservers) = (self.known_counts[device], BTreeMap::new());
             let granted = self.list_granted(counts);
             for (signer, chain) in self.chains.iter().enumerate() {
@@ -170,12 +217,19 @@ mod tests {
                     }
                 }
             }
-            let is_held = !self.chains[0][..counts[0]].contains(&Post::HoldRelease);
+            let get_count = |post: &Post| if let Post::Share(count) = post { Some(*count) } else { None };
+            let is_issuer = device == 0;
+            let share =
+                if is_issuer { self.share } else { self.chains[0][..counts[0]].iter().filter_map(get_count).min() };
+            let (is_held, share) = (share.is_none(), share.unwrap_or(0));
             let use_count = granted.len() as u32;
-            let state =
-                UseState { max_use_count, use_count, is_held, is_issuer: device == 0, is_current: true, reservers };
+            let mut state = UseState { max_use_count, use_count, is_held, share, is_issuer, is_current, reservers };
             match state.decide_use(&[person; 12], granted.contains(&person)) {
-                UseDecision::Admit => self.add_post(device, Post::Grant(person)),
+                UseDecision::Admit if !granted.contains(&person) => {
+                    state.add_use(&[person; 12]);
+                    self.share = self.share.map(|previous| previous - (share - state.share));
+                    self.add_post(device, Post::Grant(person));
+                }
                 UseDecision::Reserve => self.add_post(device, Post::Reservation(person)),
                 UseDecision::Conflict => self.add_post(device, Post::Release(person)),
                 _ => {}
@@ -192,23 +246,25 @@ mod tests {
     fn run_model(seed: u64, is_quorum_read: bool) -> (usize, usize) {
         let (rng, mut model) = (&mut ChaCha8Rng::seed_from_u64(seed), Model::default());
         let max_use_count = rng.random_range(1..PERSON_COUNT.into());
-        for _ in 0..60 {
+        for _ in 0..90 {
             let (device, other) = (rng.random_range(0..DEVICE_COUNT), rng.random_range(0..DEVICE_COUNT));
             match rng.random_range(0..10) {
-                0 => model.add_post(0, Post::HoldRelease),
+                0 => model.post_share(rng.random_range(0..5), max_use_count),
                 1 | 2 => model.confirm_posts(device, is_quorum_read),
                 3 => {
                     let count = rng.random_range(model.known_counts[device][other]..=model.chains[other].len());
                     model.known_counts[device][other] = count;
                 }
-                _ => model.handle_request(device, rng.random_range(0..PERSON_COUNT), max_use_count),
+                _ => {
+                    model.handle_request(device, rng.random_range(0..PERSON_COUNT), max_use_count, rng.random_bool(0.8))
+                }
             }
         }
         for (device, person) in
             (0..4 * DEVICE_COUNT).flat_map(|step| (0..PERSON_COUNT).map(move |person| (step % DEVICE_COUNT, person)))
         {
             (0..2 * DEVICE_COUNT).for_each(|step| model.confirm_posts(step % DEVICE_COUNT, true));
-            model.handle_request(device, person, max_use_count);
+            model.handle_request(device, person, max_use_count, true);
         }
         (max_use_count as usize, model.list_granted(model.chains.each_ref().map(Vec::len)).len())
     }

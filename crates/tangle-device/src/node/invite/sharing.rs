@@ -3,6 +3,7 @@
 //! The device that issues an invite, promotes an admin or adds a key seals the missing envelopes in the same commit.
 //! Any other device that has the keys does so if they are still missing after its standby delay.
 //! The issuing device releases its hold on the uses once another device could answer and the feed is current.
+//! It then keeps only a share, and posts each reduction of that.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,6 +16,7 @@ use tangle_sync::Time;
 use super::answer::get_standby_delay;
 use super::body::{ENVELOPES_PER_POST, InviteBody, InviteId};
 use super::ledger::Ledger;
+use super::reservations::compute_max_share;
 use super::ticket::truncate_bytes;
 use super::{Connectivity, is_admin_device};
 use crate::error::log_failure;
@@ -27,7 +29,7 @@ enum Schedule {
     /// The device must first catch up, so that it seals nothing to a key that was revoked meanwhile.
     AfterSync,
     At(Duration),
-    /// Only a hold remains to be released. Reservations need the homes, so that would stop the invite during an outage.
+    /// Only a hold or a part of a share remains to be released. Reservations need the homes, so that would stop the invite during an outage.
     WhenCurrent,
 }
 
@@ -85,7 +87,7 @@ impl KeySharing {
     }
 }
 
-/// Returns whether a hold remains to be released once `feed` is current.
+/// Returns whether uses remain to be released once `feed` is current.
 fn share_feed_keys(
     context: &mut Context,
     now: Time,
@@ -101,28 +103,31 @@ fn share_feed_keys(
         return Ok(false);
     }
     let AdminRecipients { keys: admin_keys, device_count } = list_admin_keys(context.get_store_mut(), feed)?;
-    let mut has_hold = false;
+    let mut has_excess = false;
     for id in ids {
         let record = ledger.refresh_record(context, id)?;
-        let (state, is_own_hold) = (record.state, record.issuer_key == context.key && record.reservations.is_held());
+        let (state, reservations) = (record.state, &record.reservations);
+        let max_share = compute_max_share(record.terms.max_use_count, record.count_uses());
+        let (share, is_excessive) = match reservations.is_held() {
+            true => (max_share, device_count > 1),
+            false => (reservations.get_share(), reservations.get_share() > max_share),
+        };
+        let is_own_and_open = record.issuer_key == context.key && state == InviteState::Open;
+        let has_spent_uses = reservations.spent_count > 0;
         if record.keys.is_none() {
             ledger.enable_probes(id);
         }
         if state <= InviteState::UsedUp {
             share_invite_keys(context, now, ledger, id, &admin_keys)?;
         }
-        if let Some(announcement) = ledger.get_record(&id).and_then(|record| record.post)
-            && is_own_hold
-            && state == InviteState::Open
-            && device_count > 1
-        {
-            match is_current {
-                true => ledger.post_body(context, now, id, InviteBody::Release(id, announcement, Vec::new()))?,
-                false => has_hold = true,
-            }
+        if is_own_and_open && is_excessive && is_current {
+            ledger.post_body(context, now, id, InviteBody::Share(id, max_share))?;
+        } else if is_own_and_open && has_spent_uses {
+            ledger.post_body(context, now, id, InviteBody::Share(id, share))?;
         }
+        has_excess |= is_own_and_open && is_excessive && !is_current;
     }
-    Ok(has_hold)
+    Ok(has_excess)
 }
 
 fn share_invite_keys(

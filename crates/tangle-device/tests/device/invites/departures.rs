@@ -49,15 +49,23 @@ fn a_cancellation_does_not_cover_the_next_request_with_the_same_invite() {
 
 #[test]
 fn a_newcomer_who_left_gives_up_a_grant_that_arrives_after_the_expiry() {
-    check_late_grant(false);
+    check_late_grant(false, 0);
 }
 
 #[test]
 fn a_person_who_left_a_public_feed_deletes_it_and_gives_up_a_grant_that_arrives_after_the_expiry() {
-    check_late_grant(true);
+    check_late_grant(true, 0);
 }
 
-fn check_late_grant(is_public: bool) {
+/// An expected failure: journal/bugs/cancelled-join-uses-up-invite.md.
+#[test]
+#[should_panic(expected = "the person who left has a role")]
+fn late_grant_outlasts_absent_leaver() {
+    check_late_grant(true, 30);
+}
+
+/// The person who left is offline for `offline_day_count` days from the upload of the grant.
+fn check_late_grant(is_public: bool, offline_day_count: u64) {
     let (mut world, owner, _) = start_feed();
     let feed = world.call(owner, |node, now| node.create_feed(now, "feed", is_public)).unwrap();
     let ticket = issue_invite(&mut world, owner, feed, 1);
@@ -73,9 +81,16 @@ fn check_late_grant(is_public: bool) {
     cancel_join(&mut world, newcomer, feed, true);
     world.network.run_for(2 * LIFETIME);
     assert!(world.get_node(newcomer).get_store().get_committed_log(&feed).is_empty());
-    world.restart_device(newcomer, true);
+    world.restart_device(newcomer, offline_day_count == 0);
     reconnect_device(&mut world, owner);
     assert_eq!(world.call(owner, |node, now| node.list_feed_invites(now, feed)).unwrap()[0].use_count, 1);
+    if offline_day_count > 0 {
+        for _ in 0..offline_day_count {
+            world.network.skip_time(Duration::from_hours(24));
+            world.network.run_for(TIMEOUT);
+        }
+        reconnect_device(&mut world, newcomer);
+    }
     assert_eq!(find_role(&mut world, owner, feed, newcomer), None, "the person who left has a role");
 }
 
@@ -361,6 +376,33 @@ fn a_standard_device_that_lacks_the_feed_cannot_end_a_role_by_leaving() {
     world.call(phone, |node, now| node.unfollow_feed(now, feed)).unwrap();
     reconnect_device(&mut world, laptop);
     assert_eq!(find_role(&mut world, owner, feed, phone), Some(Role::Writer));
+}
+
+#[test]
+fn a_standard_device_cannot_end_a_role_whose_request_was_replaced_or_whose_device_is_lost() {
+    for is_replaced in [true, false] {
+        let (mut world, owner, feed) = start_feed();
+        let options = InviteOptions { max_use_count: 1, lifetime: LIFETIME, role: Role::Admin };
+        let withdrawn_ticket = issue_invite_with(&mut world, owner, feed, options);
+        world.call(owner, |node, now| node.withdraw_feed_invite(now, feed, &withdrawn_ticket)).unwrap();
+        let (ticket, phone) = (issue_invite(&mut world, owner, feed, 1), world.add_person());
+        let [laptop, tablet] = [(); 2].map(|()| add_synced_device(&mut world, phone));
+        world.set_online(owner, false);
+        assert_eq!(use_invite(&mut world, laptop, &ticket), Ok(JoinState::Pending));
+        match is_replaced {
+            true => _ = use_invite(&mut world, laptop, &withdrawn_ticket).unwrap(),
+            false => _ = world.network.stop_node(laptop, Stop::PowerLoss),
+        }
+        world.set_online(tablet, false);
+        reconnect_device(&mut world, owner);
+        assert_eq!(find_role(&mut world, owner, feed, phone), Some(Role::Writer));
+        if !is_replaced {
+            world.network.run_for(2 * LIFETIME);
+        }
+        cancel_join(&mut world, tablet, feed, true);
+        reconnect_device(&mut world, tablet);
+        assert_eq!(find_role(&mut world, owner, feed, phone), Some(Role::Writer), "is_replaced: {is_replaced}");
+    }
 }
 
 #[test]

@@ -122,6 +122,8 @@ fn inviter_and_newcomer_are_never_online_together() {
     let (latecomer, state) = add_newcomer(&mut world, &ticket);
     assert_eq!(state, create_refusal(JoinRefusal::UsedUp));
     assert!(world.get_node(latecomer).is_feed_followed(&feed));
+    world.call(latecomer, |node, now| node.leave_feed(now, feed)).unwrap();
+    assert!(!world.get_node(latecomer).is_feed_followed(&feed));
 
     world.network.run_for(LIFETIME);
     reconnect_device(&mut world, newcomer);

@@ -154,5 +154,80 @@ fn a_standby_admin_admits_many_waiting_requests_up_to_the_limit() {
         world.network.stop_node(host, Stop::PowerLoss);
     }
     reconnect_device(&mut world, admins[1]);
+    assert_eq!(count_uses(&mut world, admins[1], feed), 80, "the issuer's share is 20");
+    reconnect_device(&mut world, admins[0]);
     assert_eq!(count_uses(&mut world, admins[1], feed), 100);
+}
+
+#[test]
+fn the_issuer_spends_its_share_in_an_outage_while_another_admin_spends_the_other_uses() {
+    let (mut world, feed, admins, newcomers) = start_two_admins();
+    let third_newcomer = world.add_person();
+    let ticket = issue_invite(&mut world, admins[0], feed, 10);
+    // Joins through the relays leave the share of 2 unspent.
+    (0..3).for_each(|_| assert_eq!(add_newcomer(&mut world, &ticket).1, JOINED));
+    let offline_hosts = [admins[0], newcomers[0], newcomers[1], third_newcomer];
+    offline_hosts.into_iter().for_each(|host| world.set_online(host, false));
+    for (newcomer, expected) in newcomers.into_iter().chain([third_newcomer]).zip([JOINED, JOINED, UNAVAILABLE]) {
+        assert_eq!(join_directly(&mut world, newcomer, admins[0], &ticket), expected);
+        world.restart_device(admins[0], false);
+    }
+    let states = [(); 6].map(|()| add_newcomer(&mut world, &ticket).1);
+    assert_eq!(states, [JOINED, JOINED, JOINED, JOINED, JOINED, UNAVAILABLE]);
+    offline_hosts.into_iter().for_each(|host| reconnect_device(&mut world, host));
+    assert_eq!(admins.map(|admin| count_uses(&mut world, admin, feed)), [10, 10]);
+    assert_eq!(get_join_state(&mut world, third_newcomer), create_refusal(JoinRefusal::UsedUp));
+}
+
+#[test]
+fn an_issuer_that_is_online_gives_up_its_share_before_the_last_use() {
+    let (mut world, feed, admins, _) = start_two_admins();
+    let ticket = issue_invite(&mut world, admins[0], feed, 5);
+    (0..4).for_each(|_| assert_eq!(add_newcomer(&mut world, &ticket).1, JOINED));
+    world.set_online(admins[0], false);
+    assert_eq!(add_newcomer(&mut world, &ticket).1, JOINED);
+}
+
+#[test]
+fn a_restarted_device_releases_its_reservation_for_a_request_that_is_gone() {
+    let (mut world, feed, admins, newcomers) = start_two_admins();
+    let ticket = issue_invite(&mut world, admins[0], feed, 1);
+    let post_count = world.get_node(admins[1]).get_store().get_committed_log(&feed).len();
+    world.network.set_disk_delay(admins[0], Duration::from_millis(100));
+    world.call(newcomers[0], |node, now| node.start_join(now, &ticket)).unwrap();
+    world.wait_until(admins[1], |node| node.get_store().get_committed_log(&feed).len() > post_count);
+    world.network.stop_node(admins[0], Stop::PowerLoss);
+    world.call(newcomers[0], |node, now| node.leave_feed(now, feed)).unwrap();
+    world.network.run_for(TIMEOUT);
+    assert_eq!(count_uses(&mut world, admins[1], feed), 0);
+    world.start_device(admins[0], true);
+    world.network.run_for(TIMEOUT);
+    world.set_online(admins[0], false);
+    assert_eq!(use_invite(&mut world, newcomers[1], &ticket), Ok(JOINED));
+}
+
+#[test]
+fn a_member_who_left_returns_in_an_outage_and_takes_no_further_use() {
+    let (mut world, feed, admins, newcomers) = start_two_admins();
+    let ticket = issue_invite(&mut world, admins[0], feed, 1);
+    assert_eq!(use_invite(&mut world, newcomers[0], &ticket), Ok(JOINED));
+    remove_member(&mut world, newcomers[0], feed, newcomers[0]);
+    [admins[1], newcomers[0]].into_iter().for_each(|host| world.set_online(host, false));
+    assert_eq!(join_directly(&mut world, newcomers[0], admins[1], &ticket), JOINED);
+    assert_eq!(count_uses(&mut world, admins[1], feed), 1);
+}
+
+#[test]
+fn all_members_of_a_used_up_invite_return_in_one_batch() {
+    let (mut world, feed, admins, _) = start_two_admins();
+    let ticket = issue_invite(&mut world, admins[0], feed, 5);
+    let members = [(); 5].map(|()| add_newcomer(&mut world, &ticket).0);
+    members.into_iter().for_each(|member| remove_member(&mut world, member, feed, member));
+    admins.into_iter().for_each(|admin| world.set_online(admin, false));
+    for member in members {
+        assert_eq!(use_invite(&mut world, member, &ticket), Ok(JoinState::Pending));
+    }
+    reconnect_device(&mut world, admins[1]);
+    assert_eq!(members.map(|member| get_join_state(&mut world, member)), [JOINED; 5]);
+    assert_eq!(add_newcomer(&mut world, &ticket).1, create_refusal(JoinRefusal::UsedUp));
 }

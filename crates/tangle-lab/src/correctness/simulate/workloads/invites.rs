@@ -10,6 +10,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use tangle_core::{IdentityId, KeyLevel, Kind, Post, PostId, PublicKey, Role, TangleId};
 use tangle_device::{DeviceNode, InviteOptions, JoinRefusal, JoinState};
+use tangle_sync::Event;
 use tangle_virtual::HostId;
 
 use super::Workload;
@@ -27,6 +28,7 @@ pub const WORKLOAD: Workload = Workload {
         (3, withdraw_invite),
         (6, leave_any_feed),
         (6, join_and_leave),
+        (6, race_for_last_use),
         (14, World::revoke_member),
         (6, World::toggle_online),
     ],
@@ -72,6 +74,8 @@ pub struct State {
     /// By person and feed, the disk that has committed the latest leave, unless a request has followed.
     leave_disks: BTreeMap<(IdentityId, TangleId), (HostId, u32)>,
     checked_grants: History,
+    /// Whether [`race_for_last_use`] has added its two people.
+    has_raced: bool,
     /// By admission, the host and the disk generation that signed it.
     signer_disks: BTreeMap<PostId, (HostId, u32)>,
 }
@@ -88,6 +92,10 @@ fn issue_invite(world: &mut World) -> Result<Option<usize>> {
     let role =
         *[Role::Reader, Role::Writer, Role::Writer, Role::Admin].choose(&mut world.rng).expect("there are roles");
     let options = InviteOptions { role, max_use_count: world.rng.random_range(1..=3), ..InviteOptions::default() };
+    issue_invite_on(world, host, feed, options)
+}
+
+fn issue_invite_on(world: &mut World, host: HostId, feed: TangleId, options: InviteOptions) -> Result<Option<usize>> {
     let expires_ms =
         world.has_reliable_time(host).then(|| world.get_true_unix_ms() + options.lifetime.as_millis() as u64);
     let ticket = world.call_device("invite", host, |node, now| Ok(node.invite_to_feed(now, feed, options)?.ticket));
@@ -134,6 +142,39 @@ fn join_and_leave(world: &mut World) -> Result<()> {
     world.run_for(delay)?;
     let feed = world.state.invites.invites[index].feed;
     if world.machines[host.0].is_awake_device(&world.network) { leave_feed(world, host, feed) } else { Ok(()) }
+}
+
+/// Two new people ask for an invite's only use, each at another admin's device, which may be cut off from the relays.
+fn race_for_last_use(world: &mut World) -> Result<()> {
+    let Some((_, feed)) = world.choose_device_and_feed().filter(|_| !world.state.invites.has_raced) else {
+        return Ok(());
+    };
+    let (history, mut admins) = (world.ledger.model.list_control_posts(), world.list_hosts(Machine::is_awake_device));
+    admins.retain(|&host| is_admin_device(world, host, feed, &history));
+    let admins = Vec::from_iter(admins.choose_multiple(&mut world.rng, 2).copied());
+    let [issuer, _] = admins[..] else { return Ok(()) };
+    let options = InviteOptions { role: Role::Writer, max_use_count: 1, ..InviteOptions::default() };
+    let Some(index) = issue_invite_on(world, issuer, feed, options)? else { return Ok(()) };
+    world.state.invites.has_raced = true;
+    let newcomers = [world.add_person()?, world.add_person()?];
+    world.run_for(Duration::from_secs(2))?;
+    let mut offline_hosts = newcomers.to_vec();
+    offline_hosts.extend(admins.iter().filter(|_| world.rng.random_ratio(2, 3)));
+    let set_online = |world: &mut World, is_online| {
+        for &host in &offline_hosts {
+            if world.machines[host.0].is_awake_device(&world.network) {
+                world.set_online(host, is_online);
+            }
+        }
+    };
+    set_online(world, false);
+    for (newcomer, admin) in newcomers.into_iter().zip(admins) {
+        use_invite_on(world, newcomer, index)?;
+        world.network.deliver_event(newcomer, Event::Discovered { address: world.machines[admin.0].address.clone() });
+    }
+    world.run_for(Duration::from_secs(4))?;
+    set_online(world, true);
+    Ok(())
 }
 
 fn use_invite_on(world: &mut World, host: HostId, invite_index: usize) -> Result<()> {
