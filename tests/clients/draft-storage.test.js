@@ -114,3 +114,27 @@ test("a draft that no storage takes is reported, and can still be sent", async (
   await input.press("Enter");
   await findPost(page, "Draft").waitFor();
 });
+
+test("a sent draft stays stored while the storage refuses its queued post", async (context) => {
+  const { page, input } = await openGarden(context, 1);
+  await input.fill("Draft");
+  await waitUntil("the draft is stored", async () => /Draft/.test(await readPageStorage(page)));
+  await page.evaluate(`for (const [target, name] of [
+      [FileSystemDirectoryHandle.prototype, "getFileHandle"], [IDBObjectStore.prototype, "put"], [Storage.prototype, "setItem"],
+    ]) {
+      const write = target[name];
+      target[name] = function (...values) {
+        if (/tangle.pending/.test(values.join())) throw new DOMException("the disk is full", "QuotaExceededError");
+        return write.apply(this, values);
+      };
+    } undefined`);
+  await page.route("**/posts", (route) => (route.request().method() === "POST" ? route.abort() : route.fallback()));
+  const attempt = page.waitForRequest((request) => request.method() === "POST");
+  await input.press("Enter");
+  await attempt;
+  await page.waitForTimeout(1000);
+  await page.unroute("**/posts");
+  await page.reload();
+  await page.locator(".composer textarea:enabled").waitFor();
+  assert.equal(await input.inputValue(), "Draft");
+});

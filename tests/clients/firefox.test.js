@@ -1,4 +1,4 @@
-// The browser app in headless Firefox, as `tangle cluster` serves it. Playwright drives only its own Firefox builds.
+// The page in headless Firefox, as `tangle cluster` or a daemon serves it. Playwright drives only its own Firefox builds.
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
@@ -10,6 +10,16 @@ import puppeteer from "puppeteer-core";
 import { callPageApi } from "./browser-support.js";
 import { Harness, waitUntil } from "./support.js";
 
+/** @param {string} [userDataDir] */
+const launchFirefox = (userDataDir) =>
+  puppeteer.launch({
+    browser: "firefox",
+    executablePath: execFileSync("which", ["firefox-esr"], { encoding: "utf8" }).trim(),
+    userDataDir,
+    defaultViewport: { width: 360, height: 680 },
+    extraPrefsFirefox: { "network.dns.disabled": true },
+  });
+
 test("Firefox joins by a link, posts offline, is killed, converges, and stops when revoked", async (context) => {
   /** @type {import("puppeteer-core").Browser | undefined} */
   let browser;
@@ -19,13 +29,7 @@ test("Firefox joins by a link, posts offline, is killed, converges, and stops wh
   const { network, app_url } = await harness.startCluster();
   /** @param {string} fragment */
   const launchPage = async (fragment) => {
-    browser = await puppeteer.launch({
-      browser: "firefox",
-      executablePath: execFileSync("which", ["firefox-esr"], { encoding: "utf8" }).trim(),
-      userDataDir,
-      defaultViewport: { width: 360, height: 680 },
-      extraPrefsFirefox: { "network.dns.disabled": true },
-    });
+    browser = await launchFirefox(userDataDir);
     const page = await browser.newPage();
     await page.goto(`${app_url.replace("localhost", "127.0.0.1")}#${fragment}`);
     return page;
@@ -66,4 +70,23 @@ test("Firefox joins by a link, posts offline, is killed, converges, and stops wh
   await callPageApi(page, "GET", "/status?wait=current&timeout_s=3");
   await assert.rejects(callPageApi(page, "POST", `${path}/posts`, { text: "Stolen" }), /revoked/);
   assert.equal((await callPageApi(page, "GET", path)).post_count, 2);
+});
+
+test("Firefox keeps the last input of a tab that is closed", async (context) => {
+  const browser = await launchFirefox();
+  context.after(() => browser.close());
+  const device = await new Harness(context).startDevice("--name", "Wu Lin");
+  const { id } = await device.callApi("POST", "/feeds", { name: "Garden" });
+  let expected = "";
+  // Each close used to lose the input about half of the time.
+  for (let index = 0; index < 6; index++) {
+    const page = await browser.newPage();
+    await page.goto((await device.runCommand("web")).url);
+    await page.locator(`a[href*="${id}"]`).click();
+    const input = await page.waitForSelector("textarea:enabled");
+    assert.equal(await input?.evaluate((element) => element.value), expected);
+    await input?.type(` word${index}`);
+    expected += ` word${index}`;
+    await page.close({ runBeforeUnload: true });
+  }
 });

@@ -103,16 +103,19 @@ function writeCopy(entry) {
 const storeEntries = coalesceRuns(async () => {
   const wasFailing = isStorageFailing;
   let hasUnstoredPost = false;
-  for (const entry of unstoredEntries) {
-    if (entries.get(entry.key) === entry) {
+  for (const written of unstoredEntries) {
+    const entry = entries.get(written.key) ?? written;
+    // A queued post's later version takes the position of `written`, so that it too precedes its draft's removal.
+    if (entry === written || (entry.json && entry.key.startsWith(PENDING_PREFIX))) {
       if (hasUnstoredPost && !entry.json && entry.key.startsWith(DRAFT_PREFIX)) continue;
       const content = await new Blob([JSON.stringify(entry)]).arrayBuffer();
       if (!(await blobs.putBlob(getBlobName(entry), content)) && !writeCopy(entry)) {
         hasUnstoredPost ||= entry.key.startsWith(PENDING_PREFIX) && entry.json !== null;
         continue;
       }
+      unstoredEntries.delete(entry);
     }
-    unstoredEntries.delete(entry);
+    unstoredEntries.delete(written);
   }
   isStorageFailing = unstoredEntries.size > 0;
   if (isStorageFailing !== wasFailing) storageEvents.dispatchEvent(new Event("change"));
@@ -175,6 +178,8 @@ export async function waitForOtherTabs() {
 function copyUnsentRecords() {
   for (const entry of entries.values()) if (entry.json || unstoredEntries.has(entry)) writeCopy(entry);
 }
+// Firefox often aborts a closing tab's `pagehide` listener, and a mobile browser may omit `beforeunload`.
+window.addEventListener("beforeunload", copyUnsentRecords);
 window.addEventListener("pagehide", copyUnsentRecords);
 document.addEventListener("freeze", copyUnsentRecords);
 
