@@ -41,5 +41,14 @@ the sender's buffers. On a saturated link, the receiver's `sync` then ended afte
 - A live post to a channel's opener on a LAN causes one more `Ack`.
 - Unrelated traffic that saturates a slow link delays the report of a stall by up to 1.25 MiB, which is 5.5 minutes at 32 kbit/s.
 - The netlink code saw selective acknowledgements, and this does not. A loss that blocks the stream for 15 s is a stall.
-- A relay of 90e0eba8 acknowledges no bytes. Toward one, only a draining send queue shows progress within a frame.
-- `sync` with the relays still ends only when no own post is unsaved, so a program that publishes without a pause can keep it running.
+
+## What an independent test changed
+
+| Finding | Fix | Rejected |
+| --- | --- | --- |
+| `sync` waited for an empty outbox, so a post every 20 ms kept it running for ever | `upload_check.rs` counts rounds that are saved in full | The gateway's rounds: they leave out refused tangles, so their end would claim too much |
+| Saved posts in one feed kept a `sync` running whose other feed was refused | Later rounds extend no wait while a tangle is refused | |
+| A relay of 90e0eba8 acknowledges no bytes. At 48 kbit/s `post --wait` gave up, which that release's device did not | Until the first acknowledgement, the stall check bisects `TCP_NOTSENT_LOWAT` to find the socket's unsent bytes | The netlink client again. A smaller `TCP_NOTSENT_LOWAT`: the kernel checks it only for a new segment of up to 64 kB |
+| `sync` exited 0 with 741 of 1,000 forwarded posts delivered, if a device of 90e0eba8 had opened the channel | An `Unsaved` report for the last sent entry, which that release answers after its commit | |
+
+Uploads at 32 kbit/s with 5% and 10% loss, mixed IPv4 and IPv6 members, two hops and a file that `sync` serves needed no change.

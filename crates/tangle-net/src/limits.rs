@@ -167,6 +167,8 @@ pub const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 pub const STALL_CHECK_BYTES: u64 = 8 << 10;
 /// Its congestion control restarts after this many such checks in a row.
 pub const STALL_CHECK_COUNT: u8 = 3;
+/// The resolution at which such a check measures the unsent data.
+pub const UNSENT_STEP_BYTES: u32 = 4 << 10;
 
 /// A receiver acknowledges its input this often while its reads end within frames.
 pub const ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_secs(1);

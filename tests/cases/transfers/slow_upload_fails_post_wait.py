@@ -1,7 +1,8 @@
-# Requires: root
+# Requires: root strace
 """`post --attach --wait` gives up during a steady upload on a slow link, and blames the relays.
 
-Steps: 3 healthy relays, behind a link of 32 kbit/s without loss. Post a file of 180 kB with --wait.
+Steps: 3 healthy relays, behind a link of 32 kbit/s without loss. Post a file of 180 kB with --wait. The daemon's `socket`
+calls fail meanwhile, so it can neither use netlink nor replace its connection.
 Expected: exit code 0 after about 52 s, since the upload never pauses.
 With the bug: exit code 1 while the link is saturated. The daemon has the post saved without any retry, seconds later.
 --control uses a link of 400 kbit/s and a file of 2.25 MB, which takes as long.
@@ -29,8 +30,14 @@ with Network(3, host=RELAY_HOST) as network, link.enter_device_namespace():
     path = network.directory / "file.bin"
     path.write_bytes(os.urandom(FILE_BYTES))
     command = [find_binary("tangle"), "--data-dir", author.data_directory, "post", "Garden", "photo"]
+    fault = ["-e", "trace=socket", "-e", "inject=socket:error=EAFNOSUPPORT"]
+    tracer = subprocess.Popen(["strace", "-qq", "-f", "-o", "/dev/null", "-p", str(author.process.pid), *fault])
     start_time = time.monotonic()
-    result = subprocess.run([*command, "--attach", path, "--wait"], capture_output=True, text=True, timeout=200)
+    try:
+        result = subprocess.run([*command, "--attach", path, "--wait"], capture_output=True, text=True, timeout=200)
+    finally:
+        tracer.kill()
+        tracer.wait()
     duration_s, byte_count = time.monotonic() - start_time, link.get_traffic()[1]
     wait_until(lambda: not author.get_status()["unsaved_count"], "setup: the post is saved", 120)
     print(result.stderr[-250:], f"saved after {time.monotonic() - start_time:.0f} s")

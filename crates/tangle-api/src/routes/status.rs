@@ -35,6 +35,7 @@ pub async fn get_status(caller: Caller, Query(query): Query<StatusQuery>) -> Api
                 download: node.get_download_progress().into(),
                 upload: node.get_upload_progress().into(),
                 local: node.poll_local_progress().into(),
+                completed_upload_count: node.poll_upload_round(),
             };
             Ok(Status {
                 is_uploading,

@@ -101,6 +101,9 @@ pub struct Transfers {
     pub upload: Transfer,
     /// The exchange with the devices on the local network.
     pub local: Transfer,
+    /// Once this has grown by 2, the relays have saved the own posts that the device had, and have taken the others.
+    #[serde(default)]
+    pub completed_upload_count: u64,
 }
 
 /// A transfer runs in rounds, each toward a target that is fixed at its start.

@@ -40,6 +40,7 @@ mod subscriptions;
 #[cfg(test)]
 mod tests;
 mod transfer;
+mod upload_check;
 pub(crate) mod values;
 
 use std::time::Duration;
@@ -88,6 +89,7 @@ pub struct DeviceNode {
     feed_list: feed_list::FeedList,
     subscriptions: subscriptions::Subscriptions,
     pub(crate) outbox: Outbox,
+    upload_check: upload_check::UploadCheck,
     audit: audit::Audit,
     damage_log: damage::DamageLog,
     full_disk: full_disk::FullDisk,

@@ -156,6 +156,7 @@ impl DeviceNode {
             failed_steps: Default::default(),
             subscriptions: Default::default(),
             outbox: super::outbox::Outbox::load(&mut context),
+            upload_check: Default::default(),
             audit: Default::default(),
             first_sync: None,
             full_disk: Default::default(),

@@ -65,12 +65,13 @@ impl DeviceNode {
         TransferProgress { round: 0, step_count, is_idle: self.is_current(), extends_target: false }
     }
 
-    /// Returns the progress of the uploads to the relays. Later own posts extend a wait only on a current device, so that
-    /// they conceal no stalled catch-up.
+    /// Returns the progress of the uploads to the relays. Later own posts extend a wait only on a current device without
+    /// refused posts, so that they conceal no stall.
     pub fn get_upload_progress(&self) -> TransferProgress {
         let (round, step_count) = (self.gateway.progress.upload_round, self.gateway.progress.upload_step_count);
         let is_idle = self.outbox.get_unsaved_count() == 0 && !self.is_uploading();
-        TransferProgress { round, step_count, is_idle, extends_target: self.is_current() }
+        let expects_receipts = self.outbox.list_tangles().all(|tangle| self.subscriptions.expects_receipts(tangle));
+        TransferProgress { round, step_count, is_idle, extends_target: self.is_current() && expects_receipts }
     }
 
     /// Returns the progress of the exchange with the devices on the local network. A round in which a channel opens or

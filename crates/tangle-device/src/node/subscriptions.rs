@@ -428,10 +428,12 @@ impl Subscriptions {
         self.tangles.get(tangle).map_or(Progress::Syncing, |state| state.session.progress)
     }
 
-    fn is_uploading(&self, engine: &Engine) -> bool {
-        let states = self.tangles.values().filter(|state| state.purpose != Purpose::KeyCheck);
-        let sessions = states.map(|state| &state.session).filter(|session| session.refusal.is_none());
-        sessions.filter_map(|session| session.channel).any(|channel| !engine.is_delivered(channel))
+    pub fn iterate_undelivered_tangles(&self, engine: &Engine) -> impl Iterator<Item = TangleId> {
+        let states = self.tangles.iter().filter(|(_, state)| state.purpose != Purpose::KeyCheck);
+        states.filter_map(|(tangle, state)| {
+            let channel = state.session.channel.filter(|_| state.session.refusal.is_none())?;
+            (!engine.is_delivered(channel)).then_some(*tangle)
+        })
     }
 
     fn update_staleness(&mut self, tangle: TangleId) {
@@ -574,7 +576,10 @@ impl DeviceNode {
 
     /// Tells whether posts, other people's included, may still be on their way to the relays. It visits every tangle.
     pub fn is_uploading(&self) -> bool {
+        self.is_auditing() || self.subscriptions.iterate_undelivered_tangles(&self.context.engine).next().is_some()
+    }
+
+    pub(super) fn is_auditing(&self) -> bool {
         self.audit.is_in_progress(|tangle| self.subscriptions.get_refusal(tangle).is_some())
-            || self.subscriptions.is_uploading(&self.context.engine)
     }
 }

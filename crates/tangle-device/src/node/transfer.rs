@@ -18,9 +18,12 @@ impl UploadTarget {
         Self { end_index, end_offset: None }
     }
 
-    pub fn is_reached(&mut self, offsets: &StreamOffsets) -> bool {
+    pub fn is_sent(&self, offsets: &StreamOffsets) -> bool {
         offsets.first_unsent_index >= self.end_index
-            && offsets.acknowledged_bytes >= *self.end_offset.get_or_insert(offsets.sent_bytes)
+    }
+
+    pub fn is_reached(&mut self, offsets: &StreamOffsets) -> bool {
+        self.is_sent(offsets) && offsets.acknowledged_bytes >= *self.end_offset.get_or_insert(offsets.sent_bytes)
     }
 }
 

@@ -251,7 +251,10 @@ impl Io for Network {
     }
 
     fn get_link_offsets(&self, id: ConnectionId) -> LinkOffsets {
-        self.connections.get(&id).map(|connection| connection.session.get_link_offsets()).unwrap_or_default()
+        let Some(connection) = self.connections.get(&id) else { return LinkOffsets::default() };
+        let offsets = connection.session.get_link_offsets();
+        let delivered_bytes = offsets.delivered_bytes.max(connection.stall_detector.transmitted_bytes);
+        LinkOffsets { delivered_bytes, ..offsets }
     }
 
     fn set_keepalive(&mut self, id: ConnectionId, keepalive: Keepalive) {

@@ -48,7 +48,9 @@ impl Network {
             path.timer_time = Duration::MAX;
             self.quic.scheduled_writes.insert(id);
         }
-        connection.stall_detector.check_socket(self.now, connection.socket.as_ref(), connection.bytes_sent);
+        let lacks_acknowledgements = connection.session.get_link_offsets().delivered_bytes == 0;
+        let socket = connection.socket.as_ref();
+        connection.stall_detector.check_socket(self.now, socket, connection.bytes_sent, lacks_acknowledgements);
         if get_silence_time(connection) < self.now {
             connection.is_silent = true;
             if connection.quic.is_some() && !connection.is_inbound {

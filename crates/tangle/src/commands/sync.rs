@@ -14,7 +14,7 @@ use crate::input::join_ticket;
 use crate::output::Progress;
 use crate::output::format::{format_bytes, format_count};
 use crate::session::progress::{STALL_TIMEOUT, advance_wait};
-use crate::session::{ServerOptions, Session, is_flushed};
+use crate::session::{FlushWait, ServerOptions, Session};
 
 const SYNC_EXAMPLES: &str = "\
 Examples:
@@ -41,7 +41,7 @@ pub const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Exchange posts with the relays, or directly with another device
 ///
-/// Runs until every feed is current and every own post is saved. An interrupted transfer resumes where it stopped.
+/// Runs until every feed is current and every own post from before its start is saved. An interrupted transfer resumes where it stopped.
 /// If no relay is reachable, it exchanges posts with the members on the local network.
 #[derive(clap::Args)]
 #[command(after_help = SYNC_EXAMPLES)]
@@ -97,8 +97,14 @@ pub async fn run_connect(args: ConnectArgs, context: &Context) -> anyhow::Result
 }
 
 async fn sync_with_relays(session: &Session, is_discovery_enabled: bool) -> anyhow::Result<()> {
+    let flush = FlushWait::default();
+    // The catch-up and a pending revocation sign posts too, so the wait starts after them.
     let is_done = async |status: &Status| {
-        anyhow::Ok(status.is_current && is_flushed(status) && find_pending_revocation(status).is_none())
+        anyhow::Ok(status.is_current && find_pending_revocation(status).is_none() && flush.is_complete(status))
+    };
+    let wait_for_new_posts = async || {
+        flush.restart();
+        session.get_relay_wait().wait_until(Duration::MAX, is_done).await
     };
     let has_ended = async |status: &Status| {
         Ok(status.is_relay_provisional || is_done(status).await? && session.is_confirmed_current(status).await?)
@@ -113,7 +119,7 @@ async fn sync_with_relays(session: &Session, is_discovery_enabled: bool) -> anyh
     {
         let are_checked = async |_: &Status| Ok(!device.call(|node, _| Ok(node.is_checking_departures())).await?);
         session.get_relay_wait().wait_until(Duration::MAX, are_checked).await?;
-        status = session.get_relay_wait().wait_until(Duration::MAX, is_done).await?;
+        status = wait_for_new_posts().await?;
     }
     if let Some(device) = session.device.as_ref().filter(|_| status.is_current)
         && device.call(|node, now| Ok(node.count_open_invites(now))).await? > 0
@@ -121,22 +127,22 @@ async fn sync_with_relays(session: &Session, is_discovery_enabled: bool) -> anyh
         tokio::time::sleep(MAILBOX_DELAY).await;
         let are_answered = async |_: &Status| Ok(!device.call(|node, _| Ok(node.is_answering_invites())).await?);
         session.get_relay_wait().wait_until(Duration::MAX, are_answered).await?;
-        status = session.get_relay_wait().wait_until(Duration::MAX, is_done).await?;
+        status = wait_for_new_posts().await?;
     }
     if let Some(device) = session.device.as_ref().filter(|_| status.is_current)
         && device.call(|node, now| Ok(node.is_repairing_keys(now))).await?
     {
         let are_repaired = async |_: &Status| Ok(!device.call(|node, now| Ok(node.is_repairing_keys(now))).await?);
         session.get_relay_wait().wait_until(KEY_REPAIR_TIMEOUT, are_repaired).await?;
-        status = session.get_relay_wait().wait_until(Duration::MAX, is_done).await?;
+        status = wait_for_new_posts().await?;
     }
-    if let Some(device) = session.device.as_ref().filter(|_| status.is_current && is_flushed(&status))
+    if let Some(device) = session.device.as_ref().filter(|_| status.is_current && flush.is_complete(&status))
         && device.call(|node, _| Ok(node.is_fetching_carried_receipts())).await?
     {
         let are_fetched =
             async |_: &Status| Ok(!device.call(|node, _| Ok(node.is_fetching_carried_receipts())).await?);
         session.get_relay_wait().wait_until(CARRIED_RECEIPT_TIMEOUT, are_fetched).await?;
-        status = session.get_relay_wait().wait_until(Duration::MAX, is_done).await?;
+        status = wait_for_new_posts().await?;
     }
     if status.is_revoked {
         let hint = match status.unsaved_count {
@@ -151,7 +157,8 @@ async fn sync_with_relays(session: &Session, is_discovery_enabled: bool) -> anyh
     if is_done(&status).await? {
         print_access_warnings(session).await?;
         let feeds = format_count(status.feed_count, "feed");
-        return session.output.print_result(&status, || format!("{feeds} current; all of your posts are saved."));
+        let posts = if status.unsaved_count == 0 { "all of your posts" } else { "your posts from before the sync" };
+        return session.output.print_result(&status, || format!("{feeds} current; {posts} are saved."));
     }
     if (is_discovery_enabled || status.local_peer_count > 0) && !status.is_connected {
         status = wait_for_local_peers(session).await?;

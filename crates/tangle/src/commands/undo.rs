@@ -11,7 +11,7 @@ use crate::context::Context;
 use crate::error::create_error;
 use crate::output::escape_line;
 use crate::output::format::{format_count, format_table, format_time, format_variant, shorten_id};
-use crate::session::{Session, encode_component, is_flushed, run_synced};
+use crate::session::{FlushWait, Session, encode_component, run_synced};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -100,8 +100,10 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
 
 /// Without a daemon, nothing uploads the reversals after the command, and thousands outlast its brief flush.
 async fn wait_for_upload(session: &Session) -> anyhow::Result<()> {
-    let status = session.get_relay_wait().wait_until(Duration::MAX, async |status| Ok(is_flushed(status))).await?;
-    if status.network.is_some() && status.unsaved_count > 0 {
+    let flush = FlushWait::default();
+    let status =
+        session.get_relay_wait().wait_until(Duration::MAX, async |status| Ok(flush.is_complete(status))).await?;
+    if status.network.is_some() && status.unsaved_count > 0 && !flush.is_complete(&status) {
         let posts = format_count(status.unsaved_count, "post");
         session.output.print_note(&format!("No two relays have saved {posts} yet. Run `tangle sync`."));
     }

@@ -11,6 +11,7 @@ pub mod progress;
 mod relay_wait;
 mod server;
 
+use std::cell::Cell;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -175,8 +176,28 @@ impl Session {
 }
 
 /// Tells whether the own posts are saved, and whether stopping the device would interrupt no upload.
-pub fn is_flushed(status: &Status) -> bool {
+fn is_flushed(status: &Status) -> bool {
     status.unsaved_count == 0 && !status.is_uploading
+}
+
+/// Waits for the posts that exist at its first status, so that a program that publishes without a pause cannot prolong it.
+#[derive(Default)]
+pub struct FlushWait {
+    initial_count: Cell<Option<u64>>,
+}
+
+impl FlushWait {
+    pub fn is_complete(&self, status: &Status) -> bool {
+        let count = status.transfers.completed_upload_count;
+        let initial_count = self.initial_count.get().unwrap_or(count);
+        self.initial_count.set(Some(initial_count));
+        is_flushed(status) || count >= initial_count + 2
+    }
+
+    /// Includes the posts that exist at the next status.
+    pub fn restart(&self) {
+        self.initial_count.set(None);
+    }
 }
 
 /// Returns the options of a device that runs for one short command.

@@ -439,6 +439,15 @@ impl Outbox {
         self.tangles.get(tangle).map_or(0..0, |outbox| outbox.posts.get_range())
     }
 
+    /// Returns an index below which all own posts of `tangle` are saved, or `None` if all are.
+    pub fn find_first_unsaved_index(&self, tangle: &TangleId) -> Option<u32> {
+        if self.unread_tangles.contains_key(tangle) {
+            return Some(0);
+        }
+        let outbox = self.tangles.get(tangle)?;
+        Some(if outbox.held_posts.is_empty() { outbox.posts.get_range().start } else { 0 })
+    }
+
     /// Tells whether `prefix` names one of the newest unsaved posts of `tangle`, at `start_index` or later.
     pub fn is_recent_post(&self, tangle: &TangleId, start_index: u32, prefix: &IdPrefix) -> bool {
         let posts = self.tangles.get(tangle).into_iter().flat_map(|outbox| outbox.details.range(start_index..).rev());

@@ -16,6 +16,8 @@ pub(super) struct Exchange {
     is_round_open: bool,
     /// The channels on which the next flush asks the peer for `Synced`.
     pub due_requests: Vec<ChannelId>,
+    /// Those on which it asks for a `Committed` report.
+    pub due_commit_requests: Vec<ChannelId>,
 }
 
 /// What a channel has yet to transfer in the present round.
@@ -28,6 +30,8 @@ pub(super) struct ChannelTarget {
     is_downloading: bool,
     /// Holds until the requests for bodies and parts have their answers, in both directions.
     has_content: bool,
+    /// Whether a `Committed` report has been requested after the upload.
+    has_requested_commit: bool,
     offsets: StreamOffsets,
 }
 
@@ -39,6 +43,7 @@ impl ChannelTarget {
             awaits_synced,
             is_downloading: offsets.is_synced && offsets.is_receiving_posts && !awaits_synced,
             has_content: true,
+            has_requested_commit: false,
             offsets,
         }
     }
@@ -80,7 +85,8 @@ impl Peers {
 
     /// Returns whether a target remains. A channel's first transfer also joins a round that is not `is_new`.
     fn advance_round(&mut self, engine: &Engine, is_new: bool) -> bool {
-        let (Exchange { progress, due_requests, .. }, mut received_tangles) = (&mut self.exchange, Vec::new());
+        let (Exchange { progress, due_requests, due_commit_requests, .. }, mut received_tangles) =
+            (&mut self.exchange, Vec::new());
         let mut has_targets = false;
         for peer in self.connections.values_mut() {
             let Mode::Live(live) = &mut peer.mode else { continue };
@@ -97,7 +103,6 @@ impl Peers {
                     continue;
                 };
                 let is_required = !offsets.is_synced || engine.is_channel_transferring_bodies(channel.id);
-                let is_confirmed = channel.is_upload_confirmed(&offsets);
                 if channel.target.is_none() && (is_new || !offsets.is_synced) {
                     let awaits_synced = offsets.is_synced
                         && offsets.can_request_synced
@@ -106,6 +111,7 @@ impl Peers {
                     progress.extends_target |= is_required;
                     channel.target = Some(Box::new(ChannelTarget::new(offsets, awaits_synced)));
                 }
+                let is_confirmed = channel.confirm_upload(&offsets, due_commit_requests);
                 let Some(target) = &mut channel.target else { continue };
                 let was_receiving = target.is_receiving();
                 let has_commits = was_receiving && offsets.committed_bytes > target.offsets.committed_bytes;
@@ -129,8 +135,8 @@ impl Peers {
                 {
                     let create_target =
                         || ChannelTarget { is_downloading: false, ..ChannelTarget::new(offsets, false) };
-                    channel.target.get_or_insert_with(|| Box::new(create_target())).upload =
-                        Some(UploadTarget::new(offsets.log_length));
+                    let target = channel.target.get_or_insert_with(|| Box::new(create_target()));
+                    (target.upload, target.has_requested_commit) = (Some(UploadTarget::new(offsets.log_length)), false);
                     has_targets = true;
                 }
             }
@@ -140,8 +146,22 @@ impl Peers {
 }
 
 impl LiveChannel {
-    /// Tells whether no acknowledgement is to be awaited. An opener of an earlier release confirms only unsaved own posts.
-    fn is_upload_confirmed(&self, offsets: &StreamOffsets) -> bool {
-        offsets.is_synced && (!self.is_peer_reader || !offsets.has_commit_acks && !self.is_commit_pending)
+    /// Tells whether no `Ack` is to be awaited. An opener of an earlier release acknowledges no commits, so this adds the
+    /// channel to `due_requests` once the target has been sent, and waits for that report.
+    fn confirm_upload(&mut self, offsets: &StreamOffsets, due_requests: &mut Vec<ChannelId>) -> bool {
+        if !offsets.is_synced || !self.is_peer_reader {
+            return offsets.is_synced;
+        }
+        let is_sent =
+            |target: &&mut Box<ChannelTarget>| target.upload.as_ref().is_some_and(|upload| upload.is_sent(offsets));
+        let can_report = !offsets.has_commit_acks && !self.is_commit_pending;
+        let Some(target) = self.target.as_mut().filter(is_sent).filter(|_| can_report) else { return false };
+        if target.has_requested_commit || offsets.sent_bytes == self.requested_commit_bytes {
+            return true;
+        }
+        (target.has_requested_commit, self.is_commit_pending) = (true, true);
+        self.requested_commit_bytes = offsets.sent_bytes;
+        due_requests.push(self.id);
+        false
     }
 }

@@ -85,6 +85,8 @@ pub(super) struct LiveChannel {
     pub flooding: Flooding,
     /// Whether an `Unsaved` report awaits the peer's `Committed`.
     pub is_commit_pending: bool,
+    /// The stream offset at which the exchange has last sent such a report.
+    pub requested_commit_bytes: u64,
     pub target: Option<Box<ChannelTarget>>,
 }
 
@@ -145,6 +147,7 @@ impl LivePeer {
                 is_checked,
                 flooding: Flooding::default(),
                 is_commit_pending: false,
+                requested_commit_bytes: 0,
                 target: None,
             },
         );

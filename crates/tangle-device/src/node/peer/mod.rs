@@ -342,6 +342,7 @@ impl Peers {
         self.report_committed_files(scope);
         self.report_write_stall(scope);
         self.report_relay_loss(scope);
+        self.request_commit_reports(scope);
         for channel in self.exchange.due_requests.drain(..) {
             tangle_sync::send_channel_message(scope.io, channel, &ChannelMessage::SyncedRequest);
         }

@@ -26,7 +26,7 @@ pub(super) type PendingReports = VecDeque<(ChannelId, Report)>;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) enum Report {
-    /// The sender's newest unsaved post. `needs_receipts` says that the sender has no relay that saves it.
+    /// The sender's newest unsaved post, or the last that it has sent. `needs_receipts` says that the sender has no relay that saves it.
     Unsaved { post: PostId, needs_receipts: bool },
     /// The answer to `Unsaved`, once the sender has committed the post.
     Committed(PostId),
@@ -117,6 +117,27 @@ impl Peers {
             self.apply_pending_reports(scope, channel.connection, *tangle);
             if is_local && let Some(report) = create_unsaved_report(scope, tangle) {
                 self.send_report(scope, channel, tangle, report);
+            }
+        }
+    }
+
+    /// Names the last sent entry of each due channel as unsaved, so that the peer reports its commit.
+    pub(super) fn request_commit_reports(&mut self, scope: &mut Scope) {
+        for channel in std::mem::take(&mut self.exchange.due_commit_requests) {
+            let engine = &scope.context.engine;
+            let Some((tangle, offsets)) = engine.get_tangle(channel).zip(engine.get_stream_offsets(channel)) else {
+                continue;
+            };
+            let result = scope.context.get_store_mut().read_graph(&tangle, |graph| {
+                offsets.first_unsent_index.min(graph.len()).checked_sub(1).map(|index| graph.get_id(index))
+            });
+            if matches!(result, Err(StoreError::Loading { .. })) {
+                self.exchange.due_commit_requests.push(channel);
+            } else if let Some(post) = check_read("look up the last sent post", result).flatten() {
+                let report = Report::Unsaved { post, needs_receipts: lacks_receipts(scope) };
+                send_peer_message(scope.io, channel.connection, &report.into_message(channel.number));
+            } else {
+                self.set_commit_pending(channel, &tangle, false);
             }
         }
     }
