@@ -42,6 +42,10 @@ export const listKeys = (prefix) =>
   [...entries.keys()].filter((key) => key.startsWith(prefix) && entries.get(key)?.json);
 /** @param {Entry} entry */
 const getBlobName = ({ version, key }) => `${version} ${encodeURIComponent(key)}`;
+/** @param {Entry} entry */
+const isQueuedPost = ({ key, json }) => json !== null && key.startsWith(PENDING_PREFIX);
+/** @param {Entry} entry */
+const isDraftRemoval = ({ key, json }) => json === null && key.startsWith(DRAFT_PREFIX);
 const listCopyKeys = () => Object.keys(localStorage).filter((key) => key.startsWith(COPY_PREFIX));
 /** @type {(key: string) => Entry | null} */
 const readCopy = (key) => JSON.parse(localStorage.getItem(key) ?? "null");
@@ -106,11 +110,11 @@ const storeEntries = coalesceRuns(async () => {
   for (const written of unstoredEntries) {
     const entry = entries.get(written.key) ?? written;
     // A queued post's later version takes the position of `written`, so that it too precedes its draft's removal.
-    if (entry === written || (entry.json && entry.key.startsWith(PENDING_PREFIX))) {
-      if (hasUnstoredPost && !entry.json && entry.key.startsWith(DRAFT_PREFIX)) continue;
+    if (entry === written || isQueuedPost(entry)) {
+      if (hasUnstoredPost && isDraftRemoval(entry)) continue;
       const content = await new Blob([JSON.stringify(entry)]).arrayBuffer();
       if (!(await blobs.putBlob(getBlobName(entry), content)) && !writeCopy(entry)) {
-        hasUnstoredPost ||= entry.key.startsWith(PENDING_PREFIX) && entry.json !== null;
+        hasUnstoredPost ||= isQueuedPost(entry);
         continue;
       }
       unstoredEntries.delete(entry);
@@ -176,7 +180,9 @@ export async function waitForOtherTabs() {
 
 /** The browser can also evict the blobs while no tab is open, so this copies the stored records too. */
 function copyUnsentRecords() {
-  for (const entry of entries.values()) if (entry.json || unstoredEntries.has(entry)) writeCopy(entry);
+  const refusedEntries = [...entries.values()].filter((entry) => entry.json && !writeCopy(entry));
+  const hasUnstoredPost = refusedEntries.some((entry) => isQueuedPost(entry) && unstoredEntries.has(entry));
+  for (const entry of unstoredEntries) if (!entry.json && !(hasUnstoredPost && isDraftRemoval(entry))) writeCopy(entry);
 }
 // Firefox often aborts a closing tab's `pagehide` listener, and a mobile browser may omit `beforeunload`.
 window.addEventListener("beforeunload", copyUnsentRecords);
