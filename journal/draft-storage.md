@@ -16,7 +16,7 @@ everything but local storage. And whatever local storage alone could once decode
 The remaining copy is forced by the three requirements. The cost is a new way to lose a draft: the browser must be killed, and then evict the
 origin before the page is opened again. Chromium also does not sync these files, so a power loss can cost the last seconds.
 
-**Firefox** lost the last input in 7 of 14 closes of a tab, because the first listener of `pagehide` did not complete. A listener of `beforeunload` wrote
+**Firefox** lost the last input in 6 of 14 closes of a tab. It seems to abort the first listener of `pagehide`: with another one ahead, none of 7 was lost. A listener of `beforeunload` wrote
 in 7 of 7, so both events copy. So would `visibilitychange`, but that leaves a copy at each switch of tabs.
 
 **Tabs.** Without local storage there are no `storage` events. Each tab has all records in memory and broadcasts its writes. The highest version
