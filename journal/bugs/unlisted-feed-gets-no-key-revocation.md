@@ -31,6 +31,10 @@ Only the person's own devices can post a key notice or run a cascade, and they d
 | An index of the admin grants | A stranger could make a person's devices download any number of feeds, by granting that role |
 | An entry in the feed list for each feed found | A device that cannot read all earlier entries would unfollow a feed on every device |
 
-**What remains.** In an unlisted feed where the person is only a writer, the key's posts get no label, and `undo` misses them.
-
 **Tests.** The Rust test of this name, which failed before the fix, and `a_strangers_grant_makes_no_device_download_a_feed`.
+
+## Still open: unlisted_writer_gets_no_label
+
+In an unlisted feed where the person is only a writer, the key's posts get no label, and `undo` misses them. The index would need an entry for
+each author of each feed, which takes an index on disk. An entry only for posts that a member passes on would miss a changed program, which
+uploads its posts itself. The Rust test of this name is an expected failure.

@@ -2,15 +2,16 @@
 
 Steps: as in retired_announcer_spares_accomplice. The new phone that retired the phone is then stolen, and a tablet runs a cascade
 against it. The admin runs a cascade against the second laptop.
-Expected: the accomplice is removed, or a device warns.
+Expected: the tablet warns, since a forged record would have the same posts. Repeating the first cascade removes the accomplice.
 With the bug: the accomplice stays, and no device warns.
---control revokes the new phone without a cascade.
+--control revokes the new phone without a cascade, so the accomplice is removed at once.
 """
 
 import sys
 import time
 
-from harness import Network, require, wait_for_convergence
+from harness import Network, wait_for_convergence, wait_until
+from roles import wait_for_role
 
 with Network(3) as network:
     phone, admin, accomplice = (network.create_person(name) for name in ("Wu", "Li", "Accomplice"))
@@ -33,7 +34,7 @@ with Network(3) as network:
     time.sleep(2)
     wait_for_convergence(feed, [admin, tablet], 60)
     admin.call("DELETE", f"/devices/{laptops[1].key}?cascade=true")
-    time.sleep(3)
-    names = [member["name"] for member in admin.call("GET", f"/feeds/{feed}/members")["members"]]
-    warnings = [device.get_status()["access_warnings"] for device in (phone, tablet, admin)]
-    require("Accomplice" not in names or any(warnings), f"the members are {names}, and no device has a warning")
+    if "--control" not in sys.argv:
+        wait_until(lambda: "suspect_members" in str(tablet.get_status()["access_warnings"]), "the tablet warns")
+        tablet.call("DELETE", f"/devices/{laptops[0].key}?cascade=true")
+    wait_for_role(admin, feed, accomplice, None)

@@ -159,3 +159,26 @@ fn a_strangers_grant_makes_no_device_download_a_feed() {
     world.network.run_for(TIMEOUT);
     assert!(!world.get_node(phone).get_store().contains_tangle(&feed));
 }
+
+/// An expected failure: journal/bugs/unlisted-feed-gets-no-key-revocation.md.
+#[test]
+#[should_panic(expected = "the feed has no key notice")]
+fn unlisted_writer_gets_no_label() {
+    let mut world = World::start();
+    let [owner, phone] = [(); 2].map(|()| world.add_person());
+    let (stolen, feed) = (world.link_device(phone), world.create_feed(owner));
+    world.wait_until_settled(stolen);
+    world.set_online(stolen, false);
+    world.add_member(owner, feed, stolen, Role::Writer);
+    world.sync_directly(stolen, owner).unwrap();
+    world.publish(stolen, feed, 1).unwrap();
+    world.sync_directly(stolen, owner).unwrap();
+    world.network.run_for(TIMEOUT);
+    assert_eq!(count_posts(&mut world, owner, feed), 1);
+    assert!(world.revoke_device(phone, stolen).is_confirmed);
+    world.network.run_for(3 * TIMEOUT);
+    let (identity, key) = (world.get_node(stolen).get_identity(), world.get_node(stolen).get_key());
+    let store = world.get_node(owner).get_store_mut();
+    let revocation = store.read_graph(&feed, |graph| graph.find_write_revocation(&identity, &key)).unwrap();
+    assert!(revocation.is_some(), "the feed has no key notice");
+}

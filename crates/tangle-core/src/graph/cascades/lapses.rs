@@ -1,6 +1,7 @@
 //! The roles that ended through a revoked key or admin, and that an admin may want to restore.
 
-use super::{CascadePlan, RemovalCause};
+use super::records::KeySubjects;
+use super::{CascadePlan, CascadeRecord, RemovalCause};
 use crate::authorization::Subject;
 use crate::{Graph, IdentityId, Kind, LapseCause, LapsedGrant, PostId, Role};
 
@@ -129,9 +130,20 @@ impl CascadePlan<'_> {
             RemovalCause::Addition(id) => Some(id),
             RemovalCause::Subject(_) => None,
         };
+        // Whichever device signs a cascade's removal, the decision is that of the record's signer.
+        let find_signer = |records: &[&CascadeRecord], revocation: u32| {
+            let cascade = (find_cascade(revocation)?, authority.get_post(revocation).identity());
+            let record = records.iter().find(|record| (record.id, record.identity) == cascade)?;
+            Some((record.identity, record.signer))
+        };
         let is_by_cascade_in_force = |revocation: u32| {
-            let (id, author) = (find_cascade(revocation), authority.get_post(revocation).identity());
-            id.is_some_and(|id| self.records_in_force.iter().any(|record| (record.id, record.identity) == (id, author)))
+            find_signer(&self.records_in_force, revocation)
+                .is_some_and(|(identity, key)| !self.directory.is_revoked(&identity, &key))
+        };
+        let requested_keys = KeySubjects::new(self.directory, self.inputs.request);
+        let is_by_requested_cascade = |revocation: u32| {
+            find_signer(self.inputs.records, revocation)
+                .is_some_and(|signer| requested_keys.find_record(&signer, self.inputs.request, |_| true).is_some())
         };
         let revocation = authority.find_canceller(grant, feed.history)?;
         let mut lapse = Lapse { grant, revocation, cause: LapseCause::IssuerRevoked, requested_removal: None };
@@ -141,11 +153,13 @@ impl CascadePlan<'_> {
             }
             let (post, control) = (authority.get_post(removal), authority.get_control(removal));
             let is_departure = post.identity() == subject.get_identity();
-            let is_requested = !is_departure && self.get_requested().find_post_origin(control.log_index).is_some();
+            let is_requested = !is_departure
+                && (self.get_requested().find_post_origin(control.log_index).is_some()
+                    || is_by_requested_cascade(removal));
             let has_right = (is_departure || feed.get_role(&post.identity()) >= Some(Role::Admin))
                 && feed.is_live(control.proofs.key_grant);
             let is_derived = !is_departure && self.is_removal_suspect(control.log_index, is_requested);
-            let cause = if is_by_cascade_in_force(removal) && !is_departure && !is_derived {
+            let cause = if is_by_cascade_in_force(removal) && has_right && !is_departure && !is_derived {
                 // The cascade has decided only about the grants that it derived, or that were live when it ran.
                 let is_known = is_in_past_of(details.control, removal);
                 let was_live = is_known && authority.list_cancellers(grant, 0).into_iter().all(is_by_cascade_in_force);

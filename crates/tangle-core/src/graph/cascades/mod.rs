@@ -91,7 +91,7 @@ impl Graph {
         scope: Scope,
         cascaded: Option<&Provenance>,
     ) -> Provenance<'a> {
-        let is_continued = matches!(scope, Scope::Continued | Scope::Unattended);
+        let is_continued = matches!(scope, Scope::Disputed | Scope::Continued | Scope::Unattended);
         let records = records.iter().copied().filter(|record| !is_continued || !self.is_superseded(record));
         let records = BTreeMap::from_iter(records.map(|record| (record.id, record)));
         let subjects =
@@ -118,7 +118,7 @@ impl Graph {
             senior_grants.iter().all(|&other| self.authority.is_cancelled(other, history))
         };
         let rules = Rules {
-            subject_grants: self.index_subject_grants(&records, scope == Scope::Requested),
+            subject_grants: self.index_subject_grants(&records, scope),
             is_transitive: &|grant, origin| !is_continued || is_removable(grant, origin),
             is_trusted: &|grant, origin| {
                 origin.is_none() && cascaded.is_none_or(|cascaded| cascaded.find_grant_origin(grant).is_none())
@@ -129,13 +129,9 @@ impl Graph {
     }
 
     /// Returns the admin grants that the cascades against admins have ended, or those that the request is to end.
-    fn index_subject_grants(
-        &self,
-        records: &BTreeMap<PostId, &CascadeRecord>,
-        is_request: bool,
-    ) -> HashMap<u32, Origin> {
+    fn index_subject_grants(&self, records: &BTreeMap<PostId, &CascadeRecord>, scope: Scope) -> HashMap<u32, Origin> {
         let (authority, mut grants) = (&self.authority, HashMap::default());
-        for record in records.values().filter(|_| is_request) {
+        for record in records.values().filter(|_| scope == Scope::Requested) {
             let admin_grants = record.admins.iter().flat_map(|admin| self.iterate_admin_grants(admin));
             grants.extend(admin_grants.map(|grant| (grant, record.id)));
         }
@@ -148,6 +144,12 @@ impl Graph {
                 };
                 let record = record.filter(|record| record.signer == post.header().key);
                 let Some(record) = record.filter(|_| authority.sets.contains(self.history, removal)) else { continue };
+                // An endorsement covers the record, but not the removals that its revoked signer adds on old parents.
+                if matches!(scope, Scope::Continued | Scope::Unattended)
+                    && self.is_late_post(authority.get_control(removal).log_index)
+                {
+                    continue;
+                }
                 let ended_grants = self.iterate_admin_grants(&admin.get_identity()).filter(|&grant| {
                     authority.sets.contains(history, authority.get_grant(grant).control)
                         || authority.is_cancelled_directly(grant, removal)
@@ -166,18 +168,30 @@ impl Graph {
     }
 
     /// Tells whether a key notice that lacks `record` has retired `author` with entry `index` in its past.
-    fn is_accepted(&self, index: u32, (identity, key): &(IdentityId, PublicKey), record: &CascadeRecord) -> bool {
-        let (authority, record_index) = (&self.authority, self.get_index(&record.id));
-        let Some((subject, key_grant)) =
-            authority.find_subject(&self.tangle, &identity.0).zip(self.select_key_grant(identity, key))
-        else {
-            return false;
-        };
-        subject.get_details().notices.iter().map(|&notice| authority.get_control(notice)).any(|notice| {
-            notice.log_index < self.len()
-                && self.is_in_past(index, notice.log_index)
-                && authority.is_cancelled(key_grant, notice.history)
-                && !record_index.is_some_and(|record_index| self.is_in_past(record_index, notice.log_index))
+    fn is_accepted(&self, index: u32, author: &(IdentityId, PublicKey), record: &CascadeRecord) -> bool {
+        let record_index = self.get_index(&record.id);
+        self.iterate_key_notices(author).any(|notice| {
+            self.is_in_past(index, notice)
+                && !record_index.is_some_and(|record_index| self.is_in_past(record_index, notice))
+        })
+    }
+
+    /// Tells whether a key notice has retired the signer of entry `index` without that entry in its past.
+    fn is_late_post(&self, index: u32) -> bool {
+        self.iterate_key_notices(&self.get_author(index)).any(|notice| !self.is_in_past(index, notice))
+    }
+
+    /// Returns the entries of the key notices in whose past `key` is revoked.
+    fn iterate_key_notices(&self, (identity, key): &(IdentityId, PublicKey)) -> impl Iterator<Item = u32> + use<'_> {
+        let authority = &self.authority;
+        let subject = authority.find_subject(&self.tangle, &identity.0).zip(self.select_key_grant(identity, key));
+        subject.into_iter().flat_map(move |(subject, key_grant)| {
+            let notices = subject.get_details().notices.iter().map(|&notice| authority.get_control(notice));
+            notices
+                .filter(move |notice| {
+                    notice.log_index < self.len() && authority.is_cancelled(key_grant, notice.history)
+                })
+                .map(|notice| notice.log_index)
         })
     }
 
@@ -204,6 +218,8 @@ enum Scope {
     /// Like `Complete`. An admin is also derived if the other grants only repeat a derived one.
     Requested,
     /// Up to the admins whom the record's author cannot remove.
+    Disputed,
+    /// Like `Disputed`, without the admins whose removal the notice of its revoked signer had not seen.
     Continued,
     /// Like `Continued`, without what the person had accepted before another device signed the record.
     Unattended,
@@ -219,7 +235,7 @@ impl<'a> CascadePlan<'a> {
     /// have signed such a record, so no device acts on it.
     pub fn list_disputed_members(&self) -> Vec<Addition> {
         let due = HashMap::from_iter(self.list_due_removals().into_iter().map(|due| (due.identity, due.kept_role)));
-        let mut additions = self.list_own_additions(self.inputs.records, Scope::Continued);
+        let mut additions = self.list_own_additions(self.inputs.records, Scope::Disputed);
         additions.retain(|addition| due.get(&addition.identity) != Some(&addition.kept_role));
         additions
     }

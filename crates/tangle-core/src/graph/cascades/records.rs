@@ -172,6 +172,11 @@ impl Graph {
         records.retain(|record| {
             request.keys.contains(&record.signer) || directory.is_revoked(&record.identity, &record.signer)
         });
+        // A cascade revokes all keys that it covers. A record that covers a live key would turn its later retirement into a theft.
+        let is_revoked = |key| self.find_key(&self.tangle, key).is_some_and(|info| info.revoked_by.is_some());
+        records.retain(|&record| {
+            record.keys.iter().all(is_revoked) && self.list_keys_added_by(&record.keys, &record.signer).is_empty()
+        });
         records.sort_by_key(|record| self.get_index(&record.id));
         records.iter().map(|record| record.id).take(MAX_ENDORSED_RECORDS).collect()
     }

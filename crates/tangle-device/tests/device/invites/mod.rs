@@ -5,6 +5,7 @@ mod cascade_records;
 mod cascades;
 mod clocks;
 mod departures;
+mod forged_cascades;
 mod history;
 mod key_floods;
 mod limits;
