@@ -50,6 +50,23 @@ restarts the 10 s. Bytes sent would not do, since a thief can cause traffic with
 | Progress by receipts alone | Unconfirmed after 15 s | Unconfirmed after 10 s |
 | An acknowledged upload is progress, also a small one among many. A revocation's requests follow its upload | Confirmed after 70 s | Unconfirmed after 15 s |
 | The outbox paces its requests above 256 tangles. It had repeated 64 bytes for each tangle every second, which exceeded the link | Confirmed after 44 s | Unconfirmed after 32 s |
+| The awaited posts grow with the backlog | Confirmed after 23 s | Confirmed after 71 s |
 
-In both sizes the device still stops being current during the upload, probably by replacing its gateway. That is untraced. With 3,000 feeds, it then
-makes no new progress within 10 s.
+The last cause was the gateway's stall timer. It awaits the posts that were unsaved at one moment, so that later posts cannot hide a stall. That moment came
+just before the notices, so it awaited one post, which then queued among thousands. The device replaced a working gateway after 5 s and again after 17 s,
+and each time synced every feed again. Now the awaited set takes in the backlog whenever that has grown by 32 tangles.
+
+Killing the gateway after 16 s, with 500 feeds, showed two more causes. At 10 kB/s, the retries of 256 revocations exceeded the link, so they now shrink to 32 while
+the send queue is full. At 5 kB/s, a new connection's syncs took over 10 s and set no new minimum. They now count, once for each connection that had advanced.
+
+## What a tester forged
+
+| Forgery | Effect | Fix |
+| --- | --- | --- |
+| A record against a live key, or against the retired key that added it | A plain revocation of the thief endorsed it. Retiring that live key later removed all members that it had ever added | A record is endorsed only if all keys that it covers are revoked |
+| An empty record, and after its endorsement a backdated removal of an admin that names it | The owner's own device removed that admin's members | Such a removal counts only in the past of the key's notice. Otherwise the status warns |
+| An admin's removals that name a record of that admin | `feed restore` offered nobody after the admin's removal, even for backdated posts | A cascade's removal stands only while its author is an admin |
+| A live stolen key's cascade against an admin, which it leaves to the other devices | They signed the removals, so the key's revocation did not report them, and a plain one did not offer them | A cascade's removal counts as one by the record's signer |
+
+All four trusted a name in a body for longer than its signer. `tests/device/invites/forged_cascades.rs` has the tests, which failed before the fixes. A flood of 300 records,
+a recovery after a cascade, and an owner's grant during a takeover broke nothing.

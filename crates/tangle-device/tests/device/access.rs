@@ -273,3 +273,32 @@ fn a_key_revocation_waits_while_its_notices_are_uploaded() {
     assert!(seconds > 10, "the upload took only {seconds} s");
     assert_eq!(world.get_status(phone).access_warnings, []);
 }
+
+/// The notices queue ahead of an earlier post, and the retries and the second connection's syncs each take over 10 s.
+#[test]
+fn a_key_revocation_on_a_narrow_link_keeps_its_gateway_and_outlasts_its_failure() {
+    for bytes_per_second in [5000, 10_000] {
+        let mut world = World::start();
+        let phone = world.add_person();
+        let laptop = world.link_device(phone);
+        world.set_online(laptop, false);
+        for _ in 0..5 {
+            (0..100).for_each(|_| _ = world.create_feed(phone));
+            world.wait_until_settled(phone);
+        }
+        world.network.set_bandwidth(phone, bytes_per_second);
+        let (gateway, keys) = (world.find_gateway(phone), vec![world.get_node(laptop).get_key()]);
+        let change = AccessChange::RevokeKeys { keys, is_cascading: false };
+        let id = world.call(phone, |node, now| node.start_access_change(now, change)).unwrap();
+        for _ in 0..16 {
+            world.network.run_for(Duration::from_secs(1));
+            assert_eq!(world.find_gateway(phone), gateway);
+        }
+        world.network.stop_node(gateway, tangle_virtual::Stop::Kill);
+        let result = (0..300).find_map(|_| {
+            world.network.run_for(Duration::from_secs(1));
+            world.get_node(phone).take_access_result(id)
+        });
+        assert!(result.unwrap().unwrap().unwrap().is_confirmed, "bytes_per_second {bytes_per_second}");
+    }
+}

@@ -11,6 +11,7 @@ use tangle_sync::placement::list_homes;
 
 use super::cascade_records::create_request;
 use super::delivery::is_uploaded;
+use super::step_counter::StepCounter;
 use super::{Access, AccessChange, AccessChangeId, AccessReport, Membership, keys, members};
 use crate::error::{DiskError, log_failure};
 use crate::limits::{CATCH_UP_TIMEOUT, CONFIRMATION_TIMEOUT};
@@ -44,14 +45,12 @@ enum Phase {
 struct Operation {
     phase: Phase,
     deadline: Duration,
-    /// The least result of [`DeviceNode::count_remaining_steps`] so far. Only a new minimum is progress, so a thief cannot
-    /// prolong the wait.
-    min_step_count: usize,
+    step_counter: StepCounter,
 }
 
 impl Operation {
     fn new(phase: Phase, deadline: Duration) -> Self {
-        Self { phase, deadline, min_step_count: usize::MAX }
+        Self { phase, deadline, step_counter: StepCounter::default() }
     }
 }
 
@@ -208,9 +207,9 @@ impl DeviceNode {
         if let Phase::Confirming { unsynced, .. } = &operation.phase
             && !operation.deadline.is_zero()
             && let step_count = self.count_remaining_steps(unsynced)
-            && step_count < operation.min_step_count
+            && operation.step_counter.record_count(self.gateway.get_trusted_connection(), step_count)
         {
-            (operation.min_step_count, operation.deadline) = (step_count, now.monotonic + CONFIRMATION_TIMEOUT);
+            operation.deadline = now.monotonic + CONFIRMATION_TIMEOUT;
         }
         if is_answer_expected && now.monotonic < operation.deadline && self.is_waiting(now, &mut operation) {
             self.access.changes.operations.insert(id, operation);
@@ -279,8 +278,11 @@ impl DeviceNode {
     fn count_remaining_steps(&self, unsynced: &[TangleId]) -> usize {
         let Access { notices, deliveries, pending_cascades, .. } = &self.access;
         let unsigned_count = notices.iterate_pending_feeds().len() + pending_cascades.count_feeds();
-        let count_steps = |tangle| 1 + usize::from(!is_uploaded(&self.context, &self.subscriptions, tangle));
-        unsynced.len() + 3 * unsigned_count + deliveries.iterate_tangles().map(count_steps).sum::<usize>()
+        let count_steps = |tangle| {
+            1 + usize::from(!self.subscriptions.is_synced(tangle))
+                + usize::from(!is_uploaded(&self.context, &self.subscriptions, tangle))
+        };
+        unsynced.len() + 4 * unsigned_count + deliveries.iterate_tangles().map(count_steps).sum::<usize>()
     }
 
     fn is_waiting(&self, now: Time, operation: &mut Operation) -> bool {

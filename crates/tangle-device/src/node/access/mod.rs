@@ -15,6 +15,7 @@ mod notices;
 mod recovery;
 mod reviews;
 mod short_revocation;
+mod step_counter;
 #[cfg(test)]
 mod tests;
 mod types;

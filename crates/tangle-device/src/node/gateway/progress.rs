@@ -33,6 +33,8 @@ pub(in crate::node) struct ProgressTracker {
     pub upload_round: u64,
     /// For each tangle, the end index of the unsaved posts that are awaited. Later posts count once all of these are saved.
     awaited_end_indexes: BTreeMap<TangleId, u32>,
+    /// The number of unsaved tangles when `awaited_end_indexes` was last extended.
+    unsaved_tangle_count: usize,
     /// At most one upload of each channel counts while the same posts are awaited.
     uploads: BTreeMap<TangleId, (ChannelId, UploadTarget)>,
     /// The reconciliation steps of this session, and the most of any session since the last other step.
@@ -43,22 +45,35 @@ pub(in crate::node) struct ProgressTracker {
 
 impl ProgressTracker {
     /// Drops the tangles that are saved or blocked. If none remains, all unsaved posts become awaited.
+    ///
+    /// So do those of further tangles once [`MIN_UPLOAD_TANGLES`] more are unsaved, since the awaited posts can queue behind them.
     pub fn update_awaited_posts(&mut self, outbox: &Outbox, subscriptions: &Subscriptions) {
         let had_posts = !self.awaited_end_indexes.is_empty();
         while let Some(entry) = self.awaited_end_indexes.first_entry() {
             let range = outbox.get_range(entry.key());
             if !range.is_empty() && range.start < *entry.get() && subscriptions.expects_receipts(entry.key()) {
+                if outbox.count_tangles() >= self.unsaved_tangle_count + MIN_UPLOAD_TANGLES {
+                    self.add_unsaved_tangles(outbox, subscriptions);
+                }
                 return;
             }
             entry.remove();
         }
-        let tangles = outbox.list_tangles().filter(|tangle| subscriptions.expects_receipts(tangle));
-        let end_indexes = tangles.map(|tangle| (*tangle, outbox.get_range(tangle).end));
-        self.awaited_end_indexes.extend(end_indexes.filter(|(_, end_index)| *end_index > 0));
+        self.add_unsaved_tangles(outbox, subscriptions);
         if had_posts || !self.awaited_end_indexes.is_empty() {
             self.upload_round += u64::from(had_posts);
             self.uploads.clear();
             self.link.record_step();
+        }
+    }
+
+    fn add_unsaved_tangles(&mut self, outbox: &Outbox, subscriptions: &Subscriptions) {
+        self.unsaved_tangle_count = outbox.count_tangles();
+        for tangle in outbox.list_tangles().filter(|tangle| subscriptions.expects_receipts(tangle)) {
+            let end_index = outbox.get_range(tangle).end;
+            if end_index > 0 {
+                self.awaited_end_indexes.entry(*tangle).or_insert(end_index);
+            }
         }
     }
 

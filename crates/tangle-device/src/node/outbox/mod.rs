@@ -33,8 +33,8 @@ use crate::{Error, OwnPostState, Result};
 /// With more unsaved tangles, repeating all requests each second would fill a narrow link. They then go in batches of this size,
 /// while the send queue is below [`MAX_PACED_QUEUE_BYTES`]. Otherwise [`MIN_REQUEST_BATCH`] go at each retry.
 const MAX_REQUEST_BATCH: usize = 256;
-const MIN_REQUEST_BATCH: usize = 32;
-const MAX_PACED_QUEUE_BYTES: usize = 16 << 10;
+pub(super) const MIN_REQUEST_BATCH: usize = 32;
+pub(super) const MAX_PACED_QUEUE_BYTES: usize = 16 << 10;
 
 /// The stored bounds include at most this many needless log entries, which a start after a crash visits.
 const MAX_BOUNDS_LAG: u32 = 1024;
@@ -94,6 +94,11 @@ impl Outbox {
     /// Lists the tangles with unsaved posts.
     pub fn list_tangles(&self) -> impl Iterator<Item = &TangleId> {
         self.tangles.keys().chain(self.unread_tangles.keys().filter(|tangle| !self.tangles.contains_key(tangle)))
+    }
+
+    /// Returns the number of tangles that are known to have unsaved posts.
+    pub fn count_tangles(&self) -> usize {
+        self.tangles.len()
     }
 
     pub fn get_oldest_timestamp(&self) -> Option<u64> {

@@ -27,7 +27,7 @@ use super::{AccessWarning, Subjects};
 use crate::limits::RECEIPT_RETRY_INTERVAL;
 use crate::node::feed_list::FeedList;
 use crate::node::final_heads::RevocationUploader;
-use crate::node::outbox::{Outbox, send_receipt_requests};
+use crate::node::outbox::{MAX_PACED_QUEUE_BYTES, MIN_REQUEST_BATCH, Outbox, send_receipt_requests};
 use crate::node::subscriptions::Subscriptions;
 use crate::node::values::Table;
 use crate::node::{Context, take_due_timer};
@@ -332,7 +332,10 @@ impl Deliveries {
         if take_due_timer(&mut self.retry_time, now) {
             let (earlier, later): (Vec<_>, Vec<_>) =
                 self.tangles.keys().copied().partition(|tangle| Some(*tangle) <= self.retry_cursor);
-            for tangle in later.into_iter().chain(earlier).take(MAX_EAGER_REQUESTS) {
+            // The previous retry may still be queued.
+            let is_congested = io.get_queued_bytes(connection) >= MAX_PACED_QUEUE_BYTES;
+            let batch_size = if is_congested { MIN_REQUEST_BATCH } else { MAX_EAGER_REQUESTS };
+            for tangle in later.into_iter().chain(earlier).take(batch_size) {
                 self.due_requests.insert(tangle);
                 self.retry_cursor = Some(tangle);
             }
