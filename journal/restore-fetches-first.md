@@ -55,3 +55,20 @@ on the next connection if a copy existed. A restore without any copy takes 5 s t
   relay was never asked, and a case passed or failed with the choice of gateways. Homes now pass a device's request on.
 - The first check before signing read only the list of stored parts. A restore could then be signed with a damaged copy, so the parts are read.
 - Rendering the post before its edit of version 0.1 had arrived left a stale outcome in the view's cache. The old wait after signing had hidden that.
+
+## What an independent test found
+
+By a model that had not written the change. Restores of large files through another gateway, an undo of 1,500 deletions, and the loss of two homes
+after a restore all worked. These did not:
+
+| Finding | Cause | Now |
+| --- | --- | --- |
+| A device that was killed during a fetch downloaded the rest, and kept the deleted post for 7 days | The demand was stored, and the request was not | A stored value marks the request, and the next start cancels it |
+| The web page never ended a retention in a feed without unread posts | It moved the read marker only past other people's posts | It also sets the marker after showing an own erased post |
+| A restore overrode a deletion that was repeated during its fetch | That repetition signs nothing, so nothing voided the request | It cancels the request |
+| The restore of a text took 23 s beside that of a file | Progress was counted by feed | It is counted by post |
+| A restore that was signed without its text left the outbox while two homes retained that, and repeating it failed | A home fetched only what was still banned, and signed for headers at once | It fetches whatever is withheld, and signs for a restore's headers after 5 s |
+
+The tests of the last row had been rewritten for restores that fetch first, although devices of 90e0eba8 still sign the other kind. So had the
+test of `earlier_releases_restore_saves_partial_file`, which is open: a fix needs the restore outbox again, since a receipt for the message
+can date from the ban.

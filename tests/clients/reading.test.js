@@ -1,6 +1,7 @@
 // What the daemon's page shows and sends: unread counts, links, files and lists.
 
 import assert from "node:assert/strict";
+import { spawnSync } from "node:child_process";
 import { test } from "node:test";
 import {
   attachFile,
@@ -96,6 +97,25 @@ test("a post stays unread until it has been on the screen", async (context) => {
   assert.ok((await getUnreadCount()) > 280);
   await clickButton(page, "Mark all as read");
   await waitUntil("all posts are read", async () => (await getUnreadCount()) === 0);
+});
+
+test("showing a deletion starts its retention period in a feed without unread posts", async (context) => {
+  const { harness, device, page } = await openGarden(context, 1);
+  const laptop = await harness.startDevice("--link", (await device.callApi("POST", "/devices/invites", {})).ticket);
+  const feed = await device.callApi("POST", "/feeds", { name: "Notices", is_public: true });
+  const text = "ID number 420102199001011234";
+  const { id } = await device.callApi("POST", `/feeds/${feed.id}/posts`, { text });
+  await device.runCommand("storage", "--retention", "1s");
+  await page.getByRole("link", { name: "Notices" }).click();
+  await findPost(page, text).waitFor();
+  const peer = (await device.callApi("GET", "/status")).peer_ticket;
+  await laptop.callApi("POST", "/sync", { peer });
+  const hasTextOnDisk = () => spawnSync("grep", ["-rqF", text, device.dataDirectory]).status === 0;
+  assert.ok(hasTextOnDisk());
+  await laptop.callApi("DELETE", `/posts/${id}`);
+  await laptop.callApi("POST", "/sync", { peer });
+  await findPost(page, "Deleted by its author").waitFor();
+  await waitUntil("the text is erased", () => !hasTextOnDisk());
 });
 
 test("a double click withdraws one invite", async (context) => {

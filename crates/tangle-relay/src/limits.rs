@@ -255,6 +255,8 @@ pub const ROSTER_SYNC_TIMEOUT: Duration = Duration::from_secs(1);
 pub const STALLED_COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A receipt for headers waits for the transfers of its tangle, but not for a peer that leaves a request unanswered this long.
 pub const RECEIPT_TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
+/// A restore that was signed without its message's bytes gets no receipt for headers while its signer may be fetching them.
+pub const RESTORE_FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 /// The messages that other relays have requested for restores, and whose reads wait for the disk.
 pub const MAX_PARKED_RETAINED_REQUESTS: usize = 4096;
 /// How long a handoff from a full disk waits for the answer to a `TakeOver`, and how long that answer holds.

@@ -31,3 +31,12 @@ def try_restore(device: harness.Device, post_id: str) -> bool:
         harness.require(is_unsigned, f"the restore failed, but it is signed: the state is {state}")
         return False
     return True
+
+
+def has_text_on_disk(node: harness.Node, text: str) -> bool:
+    for path in node.data_directory.rglob("*"):
+        # A compaction may delete the file meanwhile.
+        with contextlib.suppress(FileNotFoundError):
+            if path.is_file() and text.encode() in path.read_bytes():
+                return True
+    return False

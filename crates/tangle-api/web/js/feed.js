@@ -73,6 +73,7 @@ export class FeedPane {
     await this.#timeline.refresh(rights);
 
     this.#recordVisiblePosts();
+    if (feed.unread_count === 0) await this.#readMarker.reportErasures(this.#timeline.listErasedIds(status.identity));
     return this.#readMarker.refresh(feed.unread_count);
   }
 }

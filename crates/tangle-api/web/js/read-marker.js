@@ -5,11 +5,15 @@ import { runAction } from "./dialog.js";
 import { html, renderButton } from "./dom.js";
 import { messages } from "./i18n.js";
 
+const isPageCovered = () => document.hidden || document.querySelector("dialog[open]") !== null;
+
 export class ReadMarker {
   /** @type {Set<string>} */
   #seenIds = new Set();
   /** @type {string[]} The first unread posts, in arrival order. */
   #unreadIds = [];
+  /** @type {string[]} The own deleted or removed posts that the device knows to have been shown. */
+  #reportedIds = [];
   #path;
   #countText = html("span", { class: "grow truncate" });
 
@@ -30,9 +34,20 @@ export class ReadMarker {
 
   /** @param {string[]} visibleIds Returns whether the marker can move. */
   recordVisiblePosts(visibleIds) {
-    if (document.hidden || document.querySelector("dialog[open]")) return false;
+    if (isPageCovered()) return false;
     for (const id of visibleIds) this.#seenIds.add(id);
     return this.#seenIds.has(this.#unreadIds[0]);
+  }
+
+  /**
+   * Marks a feed without unread posts as read again, which starts the retention periods of `erasedIds` on this device.
+   * @param {string[]} erasedIds The own deleted or removed posts in the timeline.
+   */
+  async reportErasures(erasedIds) {
+    const newId = erasedIds.find((id) => !this.#reportedIds.includes(id));
+    if (newId && isPageCovered()) return;
+    if (newId) await callApi("PUT", `${this.#path}?through=${newId}`);
+    this.#reportedIds = erasedIds;
   }
 
   /** @param {number} unreadCount Returns the number that remains. The marker stops at the first post not seen. */

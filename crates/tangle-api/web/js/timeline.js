@@ -69,6 +69,12 @@ export class Timeline {
     return [...this.#articles].filter(([, article]) => isVisible(article.getBoundingClientRect())).map(([id]) => id);
   }
 
+  /** @param {string} author */
+  listErasedIds(author) {
+    const posts = this.#page.posts.filter(({ state }) => state === "deleted" || state === "removed");
+    return posts.filter(({ identity }) => identity === author).map(({ id }) => id);
+  }
+
   showNewest() {
     this.#target = "end";
     void requestRefresh();

@@ -1,6 +1,6 @@
 //! Edits, deletions and removals, and the fetching of the texts that undoing one needs.
 
-use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tangle_core::{Graph, PostId, PublicKey, TangleId};
@@ -100,7 +100,7 @@ impl Device {
         if posts.is_empty() {
             return sign.await;
         }
-        self.wait_for_retained_copies(posts.iter().map(|(feed, _)| *feed).collect()).await?;
+        self.wait_for_retained_copies(posts[..].into()).await?;
         let result = sign.await;
         let cancel_requests = move |node: &mut DeviceNode, _| {
             for posts in posts.chunk_by(|first, second| first.0 == second.0) {
@@ -111,8 +111,8 @@ impl Device {
         self.call(cancel_requests).await.and(result)
     }
 
-    async fn wait_for_retained_copies(&self, feeds: BTreeSet<TangleId>) -> Result<()> {
-        let read_progress = move |node: &mut DeviceNode| check_writes(node).map(|()| node.get_restore_progress(&feeds));
+    async fn wait_for_retained_copies(&self, posts: Arc<[(TangleId, PostId)]>) -> Result<()> {
+        let read_progress = move |node: &mut DeviceNode| check_writes(node).map(|()| node.get_restore_progress(&posts));
         let (mut supply_count, mut timeout_count, mut was_transferring) = (0, 0, false);
         while timeout_count < MAX_HOLDER_TIMEOUT_COUNT {
             let (read_next, read_last) = (read_progress.clone(), read_progress.clone());

@@ -1,9 +1,8 @@
 //! How long this device keeps the text of its person's deleted and removed posts.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tangle_core::TangleId;
+use tangle_core::{PostId, TangleId};
 use tangle_store::Store;
 use tangle_store::limits::DEFAULT_RETENTION;
 use tangle_sync::Time;
@@ -62,13 +61,15 @@ impl DeviceNode {
     }
 
     /// Returns the state of the fetches that [`prepare_change`](Self::prepare_change) and
-    /// [`prepare_undo`](Self::prepare_undo) have started in `feeds`.
-    pub fn get_restore_progress(&mut self, feeds: &BTreeSet<TangleId>) -> RestoreProgress {
+    /// [`prepare_undo`](Self::prepare_undo) have started for the ascending `posts`.
+    pub fn get_restore_progress(&mut self, posts: &[(TangleId, PostId)]) -> RestoreProgress {
         let mut result = RestoreProgress::default();
-        for feed in feeds {
-            let progress = self.get_store().get_retained_progress(feed);
+        for posts in posts.chunk_by(|first, second| first.0 == second.0) {
+            let feed = &posts[0].0;
+            let progress =
+                self.get_store().get_retained_progress(feed, |id| posts.binary_search(&(*feed, *id)).is_ok());
             result.supply_count += progress.supply_count;
-            if progress.pending_count > 0 {
+            if progress.is_pending {
                 let is_syncing = self.is_relay_expected() && self.subscriptions.is_syncing(feed);
                 result.is_pending |= self.is_relay_expected() || self.has_feed_channel(feed);
                 result.is_transferring |= is_syncing || self.is_transferring_bodies(feed);

@@ -142,6 +142,8 @@ impl DeviceNode {
             let is_needed = match (kind, winner.filter(|winner| winner.kind == kind)) {
                 (ChangeKind::Delete | ChangeKind::Remove, Some(winner)) => {
                     reader.context.get_store_mut().mark_erasure_seen(&feed, index)?;
+                    // An earlier restore that is still fetching must not override this change.
+                    reader.context.get_store_mut().cancel_retained_requests(&feed, &[target].into());
                     reader.is_signer_revoked(winner)?
                 }
                 (ChangeKind::Delete, None) => true,
@@ -157,7 +159,7 @@ impl DeviceNode {
         let Some(draft) = draft else { return Ok(()) };
         self.check_followed(&feed)?;
         self.publish_changes(now, vec![(feed, vec![draft])], app_key)?;
-        if kind != ChangeKind::Edit {
+        if matches!(kind, ChangeKind::Restore | ChangeKind::Show) {
             self.get_store_mut().finish_retained_requests(&feed, &[target].into());
         }
         Ok(())

@@ -28,16 +28,16 @@ pub fn try_change_post(
     change: PostChange,
 ) -> tangle_device::Result<()> {
     if world.call(host, |node, _| node.prepare_change(feed, post, &change, None))? {
-        wait_for_retained_copies(world, host, feed);
+        wait_for_retained_copies(world, host, &[(feed, post)]);
     }
     world.call(host, |node, now| node.change_post(now, feed, post, change, None))
 }
 
 /// Runs until nothing is pending, or nothing has arrived for 5 s.
-pub fn wait_for_retained_copies(world: &mut World, host: HostId, feed: TangleId) {
+pub fn wait_for_retained_copies(world: &mut World, host: HostId, posts: &[(TangleId, PostId)]) {
     let (mut supply_count, mut idle_count) = (0, 0);
     while idle_count < 100
-        && let progress = world.get_node(host).get_restore_progress(&[feed].into())
+        && let progress = world.get_node(host).get_restore_progress(posts)
         && progress.is_pending
     {
         let is_idle = std::mem::replace(&mut supply_count, progress.supply_count) == supply_count;
@@ -140,6 +140,28 @@ fn an_admins_restore_fetches_a_file_that_only_its_author_has_and_is_saved_with_t
     assert!(count_relays_that_serve_all_parts(&mut world, post) >= 2);
     world.set_online(admin, false);
     assert_downloads(&mut world, admin, id);
+}
+
+/// The known issue `earlier_releases_restore_saves_partial_file`.
+#[test]
+#[should_panic(expected = "the post counts as saved with copy_count 0")]
+fn a_post_that_was_saved_as_a_header_is_unsaved_again_until_two_homes_have_its_file() {
+    let (mut world, feed, [admin, author]) = start_feed();
+    world.network.set_bandwidth(author, 125_000);
+    let post = (feed, publish_file(&mut world, author, feed).post);
+    world.wait_for_post_count(admin, feed, 1);
+    change_post(&mut world, admin, post, PostChange::Remove);
+    world.wait_until_settled(author);
+    sign_unprepared_change(&mut world, admin, post, ChangeKind::Show);
+    world.restart_device(author, true);
+    let mut step_count = 0;
+    while !get_post(&mut world, author, post).own_state.unwrap().is_saved {
+        step_count += 1;
+        assert!(step_count < 1000 && world.get_node(author).get_unsaved_count() == 1);
+        world.network.run_for(Duration::from_millis(100));
+    }
+    let copy_count = count_relays_that_serve_all_parts(&mut world, post);
+    assert!(step_count > 0 && copy_count >= 2, "the post counts as saved with copy_count {copy_count}");
 }
 
 #[test]

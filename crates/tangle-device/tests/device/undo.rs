@@ -26,8 +26,8 @@ fn undo_changes(fixture: &mut Fixture, host: HostId, signer: HostId) -> usize {
     let filter = ChangeFilter { key: Some(fixture.world.get_node(signer).get_key()), ..Default::default() };
     let changes = fixture.world.call(host, |node, now| node.list_revoked_changes(now, &filter)).unwrap();
     let ids = Vec::from_iter(changes.iter().map(|change| change.id));
-    fixture.world.call(host, |node, now| node.prepare_undo(now, &ids)).unwrap();
-    crate::restores::wait_for_retained_copies(&mut fixture.world, host, fixture.feed);
+    let posts = fixture.world.call(host, |node, now| node.prepare_undo(now, &ids)).unwrap();
+    crate::restores::wait_for_retained_copies(&mut fixture.world, host, &posts);
     fixture.world.call(host, |node, now| node.undo_changes(now, &ids)).unwrap();
     fixture.world.network.run_for(TIMEOUT);
     ids.len()

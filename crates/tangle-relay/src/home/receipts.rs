@@ -15,7 +15,9 @@ use tangle_sync::limits::MAX_RECEIPT_REQUEST_IDS;
 use super::Client;
 use super::recent_stamps::RecentStamps;
 use crate::context::Context;
-use crate::limits::{MAX_PENDING_RECEIPT_REQUESTS, RECEIPT_REQUEST_TIMEOUT, RECEIPT_TRANSFER_TIMEOUT};
+use crate::limits::{
+    MAX_PENDING_RECEIPT_REQUESTS, RECEIPT_REQUEST_TIMEOUT, RECEIPT_TRANSFER_TIMEOUT, RESTORE_FETCH_TIMEOUT,
+};
 use crate::message::SessionResponse;
 use crate::replication::Replication;
 
@@ -34,6 +36,8 @@ struct Generation {
     request_count: usize,
     /// The requested posts whose lookups wait for the disk, or that wait for a body or for parts.
     parked_posts: HashMap<TangleId, Vec<PostId>>,
+    /// For each requested restore whose message lacks bytes, when its `RESTORE_FETCH_TIMEOUT` ends.
+    restore_deadlines: HashMap<(TangleId, PostId), Duration>,
 }
 
 impl Generation {
@@ -60,6 +64,15 @@ impl Generation {
             self.request_count -= 1;
         }
     }
+}
+
+/// The bytes that a relay lacks of those which a receipt would cover, and that an erasure may have destroyed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum AbsentBytes {
+    None,
+    /// The message of a restore.
+    RestoredMessage,
+    Other,
 }
 
 /// The posts of a receipt have one acting set, so a gateway holds none for the sake of another tangle's partner.
@@ -167,7 +180,13 @@ impl ReceiptIssuer {
             let mut drafts = BTreeMap::<DraftKey, ReceiptDraft>::new();
             for (tangle, post) in posts {
                 let coverage = match poll_coverage(context, &tangle, &post) {
-                    Poll::Ready(Ok(Some(result))) => result,
+                    Poll::Ready(Ok(Some((coverage, absent_bytes))))
+                        if absent_bytes != AbsentBytes::RestoredMessage
+                            || self.start_restore_timeout((tangle, post), context.now.monotonic)
+                                <= context.now.monotonic =>
+                    {
+                        coverage
+                    }
                     // The author asks again.
                     Poll::Ready(Err(error)) => {
                         tracing::debug!(%tangle, %error, "cannot find a receipt's coverage");
@@ -197,6 +216,16 @@ impl ReceiptIssuer {
         }
     }
 
+    /// Starts the `RESTORE_FETCH_TIMEOUT` of `restore` unless that has started, and returns its end.
+    fn start_restore_timeout(&mut self, restore: (TangleId, PostId), now: Duration) -> Duration {
+        let [present, previous] = &mut self.generations;
+        let deadline = previous.restore_deadlines.get(&restore).copied().unwrap_or(now + RESTORE_FETCH_TIMEOUT);
+        match present.restore_deadlines.len() < MAX_PENDING_RECEIPT_REQUESTS / 2 {
+            true => *present.restore_deadlines.entry(restore).or_insert(deadline),
+            false => present.restore_deadlines.get(&restore).copied().unwrap_or(deadline),
+        }
+    }
+
     pub fn remove_expired_requests(&mut self, now: Duration) {
         self.recent_stamps.remove_expired_stamps(now);
         if now >= self.rotation_time {
@@ -211,29 +240,29 @@ fn poll_coverage(
     context: &mut Context,
     tangle: &TangleId,
     post: &PostId,
-) -> Poll<tangle_store::Result<Option<Coverage>>> {
+) -> Poll<tangle_store::Result<Option<(Coverage, AbsentBytes)>>> {
     let min_request_time = context.now.monotonic.saturating_sub(RECEIPT_TRANSFER_TIMEOUT);
     let found = ready!(context.engine.get_store_mut().try_read(|store| find_coverage(store, tangle, post)))?;
-    let is_final = |&(_, lacks_erased_bytes): &(Coverage, bool)| {
-        !lacks_erased_bytes || !context.engine.is_transferring_bodies_since(tangle, min_request_time)
+    let is_final = |&(_, absent_bytes): &(Coverage, AbsentBytes)| {
+        absent_bytes == AbsentBytes::None || !context.engine.is_transferring_bodies_since(tangle, min_request_time)
     };
-    Poll::Ready(Ok(found.filter(is_final).map(|(coverage, _)| coverage)))
+    Poll::Ready(Ok(found.filter(is_final)))
 }
 
-/// Like [`poll_coverage`], and also tells whether the relay lacks bytes that an erasure may have destroyed.
+/// Like [`poll_coverage`], but does not wait for transfers.
 fn find_coverage(
     store: &mut Store,
     tangle: &TangleId,
     post: &PostId,
-) -> tangle_store::Result<Option<(Coverage, bool)>> {
+) -> tangle_store::Result<Option<(Coverage, AbsentBytes)>> {
     // A restore makes its message missing.
     store.apply_changes(tangle)?;
     if !store.may_lack_bodies(tangle) || store.load_newest_missing_body(tangle, u32::MAX)?.is_none() {
-        return Ok(Some((Coverage::CausalPast, false)));
+        return Ok(Some((Coverage::CausalPast, AbsentBytes::None)));
     }
     let Some(index) = store.read_graph(tangle, |graph| graph.get_index(post))? else { return Ok(None) };
     if store.load_newest_missing_body(tangle, index + 1)?.is_none() {
-        return Ok(Some((Coverage::CausalPast, false)));
+        return Ok(Some((Coverage::CausalPast, AbsentBytes::None)));
     }
     let epoch_position =
         store.read_payloads(tangle, index..index + 1, 1)?.pop().and_then(|(_, body)| body.get_epoch_position());
@@ -247,13 +276,14 @@ fn find_coverage(
             // After an erasure, nobody may have the bytes any more.
             return Ok(match erasable_indexes.iter().position(|&erasable_index| erasable_index == entry_index) {
                 None => None,
-                Some(0) => Some((Coverage::Headers, true)),
+                Some(0) if entry_index != index => Some((Coverage::Headers, AbsentBytes::RestoredMessage)),
+                Some(0) => Some((Coverage::Headers, AbsentBytes::Other)),
                 // A restore needs only its message, and those of the edits that still exist.
-                Some(_) => Some((Coverage::NamedPosts, true)),
+                Some(_) => Some((Coverage::NamedPosts, AbsentBytes::Other)),
             });
         }
     }
-    Ok(Some((Coverage::NamedPosts, false)))
+    Ok(Some((Coverage::NamedPosts, AbsentBytes::None)))
 }
 
 /// A post that cannot be looked up counts as not durable. Its author asks again.

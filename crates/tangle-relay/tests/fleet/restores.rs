@@ -87,6 +87,40 @@ impl Fixture {
         self.fleet.network.stop_node(self.author, Stop::Kill);
         self.assert_owner_has_text_when_current();
     }
+
+    /// Asserts that the author's restore, signed without the text, leaves the outbox only once that text is back.
+    #[track_caller]
+    fn assert_unprepared_restore_awaits_other_home(&mut self, is_signed_online: bool) {
+        self.fleet.set_online(self.owner, false);
+        self.fleet.set_online(self.author, is_signed_online);
+        self.fleet.network.run_for(Duration::from_secs(1));
+        self.publish_unprepared_restore(self.author);
+        self.fleet.network.run_for(Duration::from_millis(if is_signed_online { 0 } else { 1000 }));
+        self.fleet.set_online(self.author, true);
+        self.stop_author_when_saved();
+        self.fleet.network.run_for(CONVERGENCE_TIMEOUT);
+        self.assert_owner_has_text_when_current();
+    }
+}
+
+#[test]
+fn an_unprepared_restore_awaits_a_text_that_only_other_homes_than_the_serving_one_retain() {
+    for (has_file, is_signed_online) in [(false, false), (true, false), (false, true), (true, true)] {
+        let mut fixture @ Fixture { author, .. } = Fixture::start(3, has_file);
+        fixture.expire_gateway_copy(author, PostChange::Delete);
+        assert_eq!(fixture.list_holders(), [1, 2]);
+        fixture.assert_unprepared_restore_awaits_other_home(is_signed_online);
+    }
+}
+
+#[test]
+fn a_removed_members_restore_awaits_the_retained_text() {
+    let mut fixture @ Fixture { owner, author, feed, .. } = Fixture::start_with(Fleet::start(3), false, false);
+    fixture.expire_gateway_copy(author, PostChange::Delete);
+    let identities = vec![fixture.fleet.get_device(author).get_identity()];
+    fixture.fleet.call_device(owner, |node, now| node.revoke_members(now, feed, identities)).unwrap();
+    fixture.fleet.wait_until_saved(owner);
+    fixture.assert_unprepared_restore_awaits_other_home(false);
 }
 
 #[test]
@@ -105,6 +139,20 @@ fn an_admins_restore_fetches_the_retained_text_of_a_post_that_its_author_once_re
     fixture.expire_gateway_copy(owner, PostChange::Remove);
     assert_eq!(fixture.list_holders(), [1, 2]);
     fixture.assert_restore_uses_other_home(owner, PostChange::SetHidden { is_hidden: false });
+}
+
+/// The first restore has neither fetched nor supplied the text, so the post is missing and no longer banned.
+#[test]
+fn a_repeated_restore_fetches_a_text_that_only_other_homes_than_the_serving_one_retain() {
+    let mut fixture @ Fixture { author, feed, .. } = Fixture::start(3, true);
+    fixture.expire_gateway_copy(author, PostChange::Delete);
+    fixture.sign_unprepared_restore(author);
+    let posts = fixture.fleet.get_device(author).get_store_mut().read_posts(&feed, 0..u32::MAX, usize::MAX).unwrap();
+    fixture.fleet.network.call_node(fixture.fleet.hosts[0], |node: &mut tangle_relay::RelayNode, _, _| {
+        node.get_store_mut().submit(feed, posts, tangle_store::Source(0)).unwrap();
+    });
+    fixture.fleet.network.run_for(CONVERGENCE_TIMEOUT);
+    fixture.assert_restore_uses_other_home(author, PostChange::Restore);
 }
 
 /// ```text

@@ -74,7 +74,7 @@ impl Fixture {
         fleet.call_device(host, |node, _| node.prepare_change(feed, post, &change, None))?;
         let (mut supply_count, mut idle_count) = (0, 0);
         while idle_count < 500
-            && let progress = fleet.get_device(host).get_restore_progress(&[feed].into())
+            && let progress = fleet.get_device(host).get_restore_progress(&[(feed, post)])
             && progress.is_pending
         {
             let is_idle = std::mem::replace(&mut supply_count, progress.supply_count) == supply_count;
@@ -86,10 +86,14 @@ impl Fixture {
 
     /// Signs a restore without fetching anything first, as release 90e0eba8 or a modified client does.
     pub fn sign_unprepared_restore(&mut self, host: HostId) {
+        self.publish_unprepared_restore(host);
+        self.fleet.network.run_for(Duration::from_secs(2));
+    }
+
+    pub fn publish_unprepared_restore(&mut self, host: HostId) {
         let body = ChangeBody { kind: ChangeKind::Restore, target: self.post, legacy_text: None }.encode();
         let request = PublishRequest { bodies: vec![body], is_merge: true, ..Default::default() };
         self.fleet.call_device(host, |node, now| node.publish(now, self.feed, request)).unwrap();
-        self.fleet.network.run_for(Duration::from_secs(2));
     }
 
     pub fn skip_time(&mut self, duration: Duration) {

@@ -29,6 +29,7 @@ pub(crate) const STALE_VALUES_KEY: &[u8] = b"\xffstale-values";
 pub(crate) const LATE_ARRIVAL_PREFIX: &[u8] = b"\xfflate/";
 pub(crate) const DISCARDED_ARRIVALS_KEY: &[u8] = b"\xffdiscarded-late";
 pub(crate) const SEEN_ERASURE_PREFIX: &[u8] = b"\xffseen-erasures/";
+pub(crate) const RETAINED_REQUEST_PREFIX: &[u8] = b"\xffretained-request/";
 pub(crate) const WATCHED_RANGE_PREFIX: &[u8] = b"\xffwatched/";
 pub(crate) const OWN_KEY_KEY: &[u8] = b"\xffkey";
 pub(crate) const RETENTION_PREFIX: &[u8] = b"\xffretention/";

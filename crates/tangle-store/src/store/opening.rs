@@ -135,6 +135,7 @@ impl Store {
                 .iter()
                 .for_each(|tangle| store.schedule_changes(tangle));
         }
+        store.cancel_interrupted_requests();
         Ok(store)
     }
 

@@ -260,7 +260,7 @@ impl Store {
             return Ok(state.is_banned() && self.own_identity == Some(message.author));
         };
         let may_fetch = self.read_graph(tangle, |graph| message.is_fetchable_by(graph, principal))?;
-        if may_fetch && self.own_identity.is_none() && state.is_banned() && !state.has_all_bytes() {
+        if may_fetch && self.own_identity.is_none() && !state.has_all_bytes() {
             self.request_for_device(tangle, &message)?;
         }
         Ok(may_fetch)

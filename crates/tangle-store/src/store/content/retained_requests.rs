@@ -12,6 +12,7 @@ use super::bans::MessageState;
 use super::markers::Cause;
 use super::parts::PostWithParts;
 use super::state::{Demand, EntryState};
+use crate::index::schema::RETAINED_REQUEST_PREFIX;
 use crate::{Result, Store, StoreEvent};
 
 /// The requests of a tangle end once nothing has been supplied or requested in it for this long.
@@ -24,9 +25,9 @@ const MAX_STEP_SLICES: usize = 16;
 /// How far the requests of one tangle have come.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct RetainedProgress {
-    /// The requested messages and edits that still lack bytes.
-    pub pending_count: usize,
-    /// Increases whenever bytes of one of those arrive.
+    /// Whether one of the selected messages, or an edit of one, still lacks requested bytes.
+    pub is_pending: bool,
+    /// Increases whenever requested bytes arrive. It covers all messages, since their transfers share a queue.
     pub supply_count: u64,
 }
 
@@ -43,7 +44,12 @@ struct TangleRequests {
     deadline: Option<Duration>,
 }
 
-/// It is not stored. After a restart, the end of the retention period removes what a request has left.
+/// A device stores an empty value under this key while a request may have left bytes that it must not retain.
+fn build_request_key(tangle: &TangleId, message: &PostId) -> Vec<u8> {
+    [RETAINED_REQUEST_PREFIX, &tangle.0, &message.0].concat()
+}
+
+/// A restart ends all requests. What one has left on a relay expires like any retained copy.
 #[derive(Default)]
 pub(super) struct RetainedRequests {
     tangles: BTreeMap<TangleId, TangleRequests>,
@@ -113,12 +119,17 @@ impl Store {
             return Ok(());
         }
         requests.pending_entries.extend(states.iter().map(|state| (state.index, message.id)));
+        let is_device = self.own_identity.is_some();
+        if is_device {
+            self.put_value(&build_request_key(tangle, &message.id), Vec::new());
+        }
         let create_demand = |state: &EntryState| match state.is_banned() {
             true => Demand::for_retained_copy(),
-            false => Demand {
+            false if is_device => Demand {
                 requested_parts: Vec::from_iter(state.root.map(|root| root.get_on_demand_indexes())),
                 is_restored_here: true,
             },
+            false => Demand::default(),
         };
         self.put_demands(tangle, states.iter().map(|state| (state.index, create_demand(state))));
         self.start_retention(tangle, &message.iterate_deciding_changes().map(|change| change.index).collect());
@@ -126,7 +137,7 @@ impl Store {
         self.events.push_back(StoreEvent::BodiesNeeded { tangle: *tangle, indexes: Vec::from_iter(indexes) });
         // The other relays then offer their retained copies again.
         let is_same = |event: &StoreEvent| *event == StoreEvent::RetainedBytesLost { tangle: *tangle };
-        if self.own_identity.is_none() && !self.events.iter().any(is_same) {
+        if !is_device && !self.events.iter().any(is_same) {
             self.events.push_back(StoreEvent::RetainedBytesLost { tangle: *tangle });
         }
         Ok(())
@@ -197,9 +208,9 @@ impl Store {
         self.retention.requests.tangles.get(tangle).is_some_and(|requests| requests.authors.contains(identity))
     }
 
-    pub fn get_retained_progress(&self, tangle: &TangleId) -> RetainedProgress {
+    pub fn get_retained_progress(&self, tangle: &TangleId, is_selected: impl Fn(&PostId) -> bool) -> RetainedProgress {
         self.retention.requests.tangles.get(tangle).map_or_else(Default::default, |requests| RetainedProgress {
-            pending_count: requests.pending_entries.len(),
+            is_pending: requests.pending_entries.values().any(is_selected),
             supply_count: requests.supply_count,
         })
     }
@@ -207,6 +218,19 @@ impl Store {
     /// Ends the requests for `messages` and keeps their bytes. The caller has just signed their restores.
     pub fn finish_retained_requests(&mut self, tangle: &TangleId, messages: &BTreeSet<PostId>) {
         self.retention.requests.remove_messages(tangle, messages);
+        messages.iter().for_each(|id| self.delete_value(&build_request_key(tangle, id)));
+    }
+
+    /// Cancels the requests that were open when the store was last closed.
+    pub(in crate::store) fn cancel_interrupted_requests(&mut self) {
+        let decode_key = |(key, _): (&[u8], &[u8])| {
+            let (tangle, message) = key[RETAINED_REQUEST_PREFIX.len()..].split_first_chunk()?;
+            Some((TangleId::from(*tangle), PostId(message.try_into().ok()?)))
+        };
+        let messages =
+            BTreeSet::from_iter(self.list_values(RETAINED_REQUEST_PREFIX).into_iter().filter_map(decode_key));
+        self.bans.due_tangles.extend(BTreeSet::from_iter(messages.iter().map(|(tangle, _)| *tangle)));
+        self.retention.requests.cancelled_messages = messages;
     }
 
     /// Ends the open requests among `messages`, and erases the fetched bytes that this store would not have retained.
@@ -234,10 +258,19 @@ impl Store {
         let cancelled = self.retention.requests.cancelled_messages.range(range);
         let ids = Vec::from_iter(cancelled.take(MAX_STEP_MESSAGES).map(|(_, id)| *id));
         if !ids.is_empty() && self.contains_tangle(tangle) {
+            // A crash may have taken the rows of changes that are applied.
+            if self.index_next_changes(tangle)?.is_none() {
+                return Ok(false);
+            }
             let indexes = Vec::from_iter(self.find_messages(tangle, &ids)?);
             self.update_markers(tangle, &indexes, &Cause::NONE)?;
         }
-        ids.iter().for_each(|id| _ = self.retention.requests.cancelled_messages.remove(&(*tangle, *id)));
+        for id in &ids {
+            self.retention.requests.cancelled_messages.remove(&(*tangle, *id));
+            if !self.has_retained_request(tangle, id) {
+                self.delete_value(&build_request_key(tangle, id));
+            }
+        }
         Ok(ids.is_empty())
     }
 }

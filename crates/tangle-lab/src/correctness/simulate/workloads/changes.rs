@@ -124,11 +124,10 @@ pub fn wait_for_retained_copies(
     posts: &[(TangleId, PostId)],
     timeout: Duration,
 ) -> Result<bool> {
-    let feeds = BTreeSet::from_iter(posts.iter().map(|(feed, _)| *feed));
     let is_awake = |world: &World| world.machines[host.0].is_awake_device(&world.network);
-    if !feeds.is_empty() {
+    if !posts.is_empty() {
         world.wait_until(timeout, |world| {
-            !is_awake(world) || !world.network.get_node::<DeviceNode>(host).get_restore_progress(&feeds).is_pending
+            !is_awake(world) || !world.network.get_node::<DeviceNode>(host).get_restore_progress(posts).is_pending
         })?;
     }
     Ok(is_awake(world))
