@@ -52,7 +52,8 @@ which is safe. Every invite has a limit, of at most 2,000, so there is no unlimi
 | In a conflict the least key waits 3 s | With equal treatment, two devices on slow links could collide for ever. |
 
 A model of three devices runs the shipped rule on 5,000 random schedules, and each admits exactly the limit. Without the quorum read it exceeds it.
-The simulator checks the limit too, but that is weak evidence: with the rule removed, 400 seeds of its `invites` workload still kept the limit.
+The simulator's random actions alone are too weak: with the rule removed, 400 seeds of its `invites` workload still kept the limit. The workload
+therefore sends two new people to two admins for one use. With the planted bug `invite-use-without-reservation`, 10 of its seeds 0 to 59 exceed the limit.
 
 ## An admin who cannot decide
 

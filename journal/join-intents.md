@@ -39,4 +39,8 @@ Seed 13002729 at 90e0eba8 had a request without an answer. In its trace, a secon
 connection closes 16 ms later, and it then repeats the request, which the admin drops. The inference is that a restart undid the leave after its
 cancellation had been sent. `a_leave_that_a_power_loss_undoes_has_not_cancelled_the_request` has that order. Requests and cancellations now wait for their commit.
 
+Seed 11 of the `invites` workload had another. A revoked device left the feed while it was offline, and sent the cancellation of another device's
+request when it connected. Its leave was void, so the requester went on waiting, while the admin dropped each repetition. An admin now answers a
+cancelled request with `join_cancelled`, and the person can ask again.
+
 With the departure removed from `plan_feed`, the simulator's check of leaves failed in 1 of 400 seeds of the `invites` workload.

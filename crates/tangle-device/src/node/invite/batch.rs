@@ -50,9 +50,13 @@ pub(super) fn answer_batch(
     let previous_share = use_state.share;
     let (mut admitted, mut answers, mut hashes) = (BTreeMap::new(), Vec::new(), Vec::new());
     for (index, queued) in requests.iter().enumerate() {
-        if let Some(verified) = verify_request(context, record, &keys, &queued.message)?
-            && !record.cancelled_keys.contains(&verified.reply_key)
+        let verified = verify_request(context, record, &keys, &queued.message)?;
+        if let Some(VerifiedRequest { reply_key, .. }) = verified
+            && record.cancelled_keys.contains(&reply_key)
         {
+            // A revoked device may have sent the cancellation, and its leave never reaches the requester.
+            answers.push((queued.route, reply_key, JoinRefusal::Cancelled.into()));
+        } else if let Some(verified) = verified {
             // The request's own copy of the log may predate the revocation of its key.
             let lacks_role = |graph: &Graph| graph.get_role(&verified.identity) < Some(record.terms.role);
             let is_looked_up = matches!(queued.dependency, Some(Dependency::IdentityLog(_) | Dependency::Use(_)))

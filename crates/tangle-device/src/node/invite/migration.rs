@@ -13,7 +13,7 @@ use super::plan::Request;
 use super::record::InviteRecord;
 use super::ticket::{FeedOffer, FeedTicket};
 use crate::node::Context;
-use crate::node::feed_list::{FeedList, Record};
+use crate::node::feed_list::{Closure, FeedList, Record};
 use crate::node::values::Table;
 use crate::{InviteState, JoinRefusal};
 
@@ -66,7 +66,11 @@ fn migrate_joins(context: &mut Context, feed_list: &mut FeedList) {
     for (name, old) in VERSION_2_JOINS.list(context.get_store()) {
         let Version2Join { ticket, reply_key, had_role, is_follow_confirmed, outcome, .. } = old;
         let join = Join { ticket, reply_key, had_role, is_follow_confirmed, outcome };
-        if !matches!(outcome, Some(Ok(_))) {
+        if matches!(outcome, Some(Ok(_))) {
+            // An upgraded admin's grant names the request, and a `standard` key may cancel one that is not settled.
+            let closure = (join.create_request().compute_id(), Closure::Settled);
+            feed_list.store_record(context, join.ticket.offer.feed, Record::Close(vec![closure]));
+        } else {
             let requests = list_old_requests(context, &name, Some(&join), join.ticket.offer.rendezvous.expires_ms);
             requests.into_iter().for_each(|request| {
                 feed_list.store_record(context, join.ticket.offer.feed, Record::Join(request.into()))

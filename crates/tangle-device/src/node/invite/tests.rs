@@ -6,11 +6,13 @@ use tangle_core::SecretKey;
 use tangle_sync::pair::{CONNECTION, RecordingIo};
 use tangle_sync::{ControlMessage, Frame};
 
-use super::message::JoinRequest;
+use super::message::{JoinRequest, seal_cancellation};
 use super::probes::{is_admins_reply, seal_reply};
 use super::ticket::{FeedOffer, FeedTicket, Rendezvous};
 use super::*;
 use crate::JoinRefusal;
+use crate::node::feed_list::{Closure, find_closure};
+use crate::node::values::Table;
 
 fn load_invites(context: &mut Context) -> Invites {
     Invites::load(context, &mut FeedList::default())
@@ -114,4 +116,32 @@ fn a_probes_reply_counts_only_from_an_admin_of_that_feed_and_for_its_reply_key()
     (owner.key, owner.secret_key) = (key, secret_key);
     let forged_reply = seal_reply(owner, feed, &reply_key.public_key()).unwrap().unwrap();
     assert!(!is_admins_reply(&feed, &reply_key, &forged_reply));
+}
+
+#[test]
+fn the_upgrade_settles_a_request_only_if_it_has_ended_in_a_role() {
+    for (outcome, expected) in [(Some(Ok::<_, JoinRefusal>(Role::Writer)), Some(Closure::Settled)), (None, None)] {
+        let context = &mut Context::create_for_test(1);
+        let (ticket, reply_key) = (announce_invite(context, None), SecretKey::from_bytes([5; 32]));
+        let request = Request {
+            request_key: ticket.derive_request_key().public_key(),
+            keys: Some((ticket.answer_key, reply_key.clone())),
+            expires_ms: ticket.offer.rendezvous.expires_ms,
+        };
+        let (feed, old_join) = (ticket.offer.feed, (ticket, reply_key, true, false, true, outcome));
+        Table::new("join/2/").put(context.get_store_mut(), feed.as_bytes(), &old_join);
+        load_invites(context);
+        assert_eq!(find_closure(context.get_store(), &request.compute_id()), expected);
+    }
+}
+
+#[test]
+fn a_cancelled_request_is_answered_and_takes_no_use() {
+    let context = &mut Context::create_for_test(1);
+    let ticket = announce_invite(context, None);
+    let invites = &mut load_invites(context);
+    let cancellation = seal_cancellation(&ticket.answer_key, &Context::create_for_test(2).secret_key).unwrap();
+    deliver_message(invites, context, &ticket.answer_key.0, &cancellation);
+    assert_eq!(request_role(invites, context, &ticket, 2), (JoinRefusal::Cancelled.into(), None));
+    assert_eq!(request_role(invites, context, &ticket, 3), (Answer::Accepted, Some(Role::Writer)));
 }
