@@ -1,5 +1,9 @@
 # longer_fork_readmits_removed_relay
 
+**Last fix.** A relay remembers the keys that it has seen removed, and treats a later roster with one of them as a fork. A reissued roster starts
+a series of 1,024 versions, which clears those keys. `relays_refuse_a_longer_fork_that_undoes_their_removal_until_it_is_reissued` tests it. Relays that
+never saw the removal trust the relay until the reissue. The rest of this file describes the earlier attempts.
+
 **Found by** a model that tested [roster forks](forced-roster-changes-fork.md).
 
 **Symptom.** One side of a partition removed a relay with `--force --without-majority`, and the other signed more rosters. Afterwards the

@@ -234,6 +234,10 @@ pub const SMALL_TANGLE_BYTES: u64 = 64 << 10;
 pub const SMALL_COPY_DELAY: Duration = Duration::from_secs(10);
 /// The absences of a relay within this period add up.
 pub const ABSENCE_PERIOD: Duration = Duration::from_secs(24 * 3600);
+/// The most removed relays that a relay remembers, so that a fork cannot bring them back.
+pub const MAX_REMEMBERED_REMOVALS: usize = 1024;
+/// A reissued roster has a multiple of this as its version, and starts a series.
+pub const ROSTER_SERIES_LENGTH: u64 = 1024;
 /// The most earlier rosters by which a gateway tells the homes that are still fetching a tangle.
 pub const MAX_FORMER_PLACEMENTS: usize = 8;
 /// After a start, no other relay counts as absent for this long, so that a fleet can start in any order.

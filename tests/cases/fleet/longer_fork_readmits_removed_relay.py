@@ -17,9 +17,9 @@ def run_network_command(directory, *arguments):
     return json.loads(run_command("tangle", "network", *arguments, "--network-dir", directory, "--json", timeout=60))
 
 
-def list_relay_versions(directory):
-    reports = run_network_command(directory, "status")["relays"]
-    return {report["status"] and report["status"]["roster_version"] for report in reports}
+def query_status(directory):
+    command = [find_binary("tangle"), "network", "status", "--network-dir", directory, "--json"]
+    return subprocess.run(command, capture_output=True, text=True)
 
 
 def run_only(running_relays):
@@ -44,10 +44,12 @@ with Network(5) as network:
         network.relays.append(Node(network.directory / f"added-{index}", ["relay", "--config", config_path]))
         network.relays[-1].start()
     run_only(network.relays)
-    wait_until(lambda: list_relay_versions(second_copy) == {4}, "all relays have the second copy's roster", 30)
-    command = [find_binary("tangle"), "network", "status", "--network-dir", first_copy]
-    result = subprocess.run(command, capture_output=True, text=True)
-    require(result.returncode == 1 and "two rosters" in result.stderr, "network status does not report the fork")
+    wait_until(lambda: json.loads(query_status(second_copy).stdout)["reachable_count"] == 8, "all relays answer", 30)
+    versions = [report["status"]["roster_version"] for report in json.loads(query_status(second_copy).stdout)["relays"]]
+    require(versions == [3] * 2 + [4] * 6, f"the relays that saw the removal did not keep their roster: {versions}")
+    for directory in (first_copy, second_copy):
+        result = query_status(directory)
+        require(result.returncode == 1 and "two rosters" in result.stderr, f"{directory.name} does not report the fork")
     run_network_command(first_copy, "reissue-roster")
     for directory in (first_copy, second_copy):
         reports = run_network_command(directory, "status")["relays"]

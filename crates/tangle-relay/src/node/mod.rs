@@ -6,6 +6,7 @@ mod fleet;
 mod monitor;
 mod provisional;
 mod read_monitor;
+mod removals;
 mod revocation_wait;
 mod roster;
 mod status;

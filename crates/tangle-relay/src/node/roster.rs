@@ -2,7 +2,7 @@
 
 use tangle_core::{RosterError, SignedRoster};
 
-use super::{ROSTER_KEY, Roles, provisional};
+use super::{ROSTER_KEY, Roles, provisional, removals};
 use crate::context::Context;
 use crate::values::write_value;
 
@@ -16,6 +16,12 @@ impl Roles {
             return Ok(false);
         }
         let verified = roster.verify(&context.mesh.get_roster().operator_key)?;
+        let (store, present) = (context.engine.get_store_mut(), &context.mesh.get_roster().roster);
+        if removals::undoes_removal(store, present, verified) {
+            self.replication.record_fork(context, roster);
+            return Ok(false);
+        }
+        removals::record_removals(store, present, verified);
         tracing::info!(version = verified.version, relay_count = verified.relays.len(), "adopted a new roster");
         self.roster_recorder.iter().for_each(|recorder| recorder(verified.version));
         write_value(context.engine.get_store_mut(), ROSTER_KEY, &roster);

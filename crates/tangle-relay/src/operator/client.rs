@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::mpsc;
 use std::time::Duration;
 
-use tangle_core::{PublicKey, RelayInfo, SecretKey, SignedRoster};
+use tangle_core::{PublicKey, RelayInfo, Roster, SecretKey, SignedRoster};
 use tangle_net::{NetError, Transport, TransportOptions};
 use tangle_sync::{ConnectionId, Event, Frame, Io, Node, Time, send_relay_message};
 
@@ -18,6 +18,8 @@ enum Answer {
     Status(usize, Result<Box<RelayStatus>, String>),
     /// Also another roster of the same version.
     NewerRoster(SignedRoster),
+    /// That of a relay that has refused the operator's, for a removal that it undoes.
+    OlderRoster(Roster),
 }
 
 struct OperatorNode {
@@ -28,6 +30,8 @@ struct OperatorNode {
     indexes: Option<BTreeMap<ConnectionId, usize>>,
     /// What each connection has sent ahead of its status.
     details: BTreeMap<ConnectionId, (StatusDetails, Option<FleetStatus>)>,
+    /// The older roster of each connection's relay, and whether a status under it has arrived.
+    older_rosters: BTreeMap<ConnectionId, (Roster, bool)>,
     answers: mpsc::Sender<Answer>,
 }
 
@@ -38,7 +42,15 @@ impl Node for OperatorNode {
             Event::Frame { connection, frame } => {
                 let Ok(Frame::Relay(payload)) = Frame::decode(connection, &frame) else { return };
                 match postcard::from_bytes(&payload) {
-                    Ok(RelayMessage::Status(mut status)) if status.roster_version >= self.roster.roster.version => {
+                    Ok(RelayMessage::Status(mut status)) => {
+                        if status.roster_version < self.roster.roster.version {
+                            // The first status precedes the operator's roster.
+                            let Some((roster, has_status)) = self.older_rosters.get_mut(&connection) else { return };
+                            if !std::mem::replace(has_status, true) {
+                                return;
+                            }
+                            drop(self.answers.send(Answer::OlderRoster(roster.clone())));
+                        }
                         (status.details, status.fleet) = self.details.remove(&connection).unwrap_or_default();
                         (connection, Ok(status))
                     }
@@ -53,12 +65,13 @@ impl Node for OperatorNode {
                         send_relay_message(io, connection, &RelayMessage::Roster(self.roster.clone()));
                         return send_relay_message(io, connection, &RelayMessage::StatusRequest);
                     }
-                    Ok(RelayMessage::Roster(roster))
-                        if roster.verify(&self.roster.operator_key).is_ok_and(|found| {
-                            found.version >= self.roster.roster.version && *found != self.roster.roster
-                        }) =>
-                    {
-                        return drop(self.answers.send(Answer::NewerRoster(roster)));
+                    Ok(RelayMessage::Roster(signed)) if signed.verify(&self.roster.operator_key).is_ok() => {
+                        if signed.roster.version < self.roster.roster.version {
+                            self.older_rosters.entry(connection).or_insert((signed.roster, false));
+                        } else if signed.roster != self.roster.roster {
+                            drop(self.answers.send(Answer::NewerRoster(signed)));
+                        }
+                        return;
                     }
                     _ => return,
                 }
@@ -104,13 +117,21 @@ pub(super) fn send_command(
     let (answers, receiver) = mpsc::channel();
     let commands =
         roster.roster.relays.iter().filter_map(|relay| Some((relay.key, create_command(&relay.key)?))).collect();
-    let node = OperatorNode { roster: roster.clone(), commands, indexes: None, details: BTreeMap::new(), answers };
+    let node = OperatorNode {
+        roster: roster.clone(),
+        commands,
+        indexes: None,
+        details: BTreeMap::new(),
+        older_rosters: BTreeMap::new(),
+        answers,
+    };
     let running = Transport::bind(TransportOptions::new(key.clone()))?.start(node)?;
     let error = Some(format!("no answer within {QUERY_TIMEOUT:?}"));
     let create_report = |relay: &RelayInfo| RelayReport { relay: relay.clone(), status: None, error: error.clone() };
     let mut reports: Vec<_> = roster.roster.relays.iter().map(create_report).collect();
     let (deadline, mut pending_count, mut rosters) =
         (std::time::Instant::now() + QUERY_TIMEOUT, reports.len(), Vec::new());
+    let mut older_rosters = Vec::new();
     while pending_count > 0
         && let Ok(answer) = receiver.recv_timeout(deadline.saturating_duration_since(std::time::Instant::now()))
     {
@@ -119,19 +140,23 @@ pub(super) fn send_command(
                 (reports[index].status, reports[index].error) = (result.as_deref().ok().cloned(), result.err());
                 pending_count -= 1;
             }
+            Answer::OlderRoster(roster) => older_rosters.extend((!older_rosters.contains(&roster)).then_some(roster)),
             Answer::NewerRoster(roster) => rosters.extend((!rosters.contains(&roster)).then_some(roster)),
         }
     }
     running.shutdown()?;
     let max_version = rosters.iter().map(|signed| signed.roster.version).max();
     rosters.retain(|signed| Some(signed.roster.version) == max_version);
-    let other_rosters = rosters.iter().map(|signed| signed.roster.clone()).collect();
-    Ok((NetworkStatus { other_rosters, ..NetworkStatus::from_reports(&roster.roster, reports) }, rosters.pop()))
+    let forked_roster_version = older_rosters.iter().map(|roster: &Roster| roster.version).max();
+    let other_rosters = rosters.iter().map(|signed| signed.roster.clone()).chain(older_rosters).collect();
+    Ok((
+        NetworkStatus { other_rosters, forked_roster_version, ..NetworkStatus::from_reports(&roster.roster, reports) },
+        rosters.pop(),
+    ))
 }
 
 #[cfg(test)]
 mod tests {
-    use tangle_core::Roster;
     use tangle_virtual::{Network, NetworkOptions};
 
     use super::*;
@@ -168,8 +193,14 @@ mod tests {
             let (relay_host, operator_host) = (network.add_host(&relay.address), network.add_host("operator:1"));
             network.start_node(relay_host, key, MockRelay(details));
             let ((answers, receiver), roster) = (mpsc::channel(), sign_roster(1));
-            let node =
-                OperatorNode { roster, commands: BTreeMap::new(), indexes: None, details: BTreeMap::new(), answers };
+            let node = OperatorNode {
+                roster,
+                commands: BTreeMap::new(),
+                indexes: None,
+                details: BTreeMap::new(),
+                older_rosters: BTreeMap::new(),
+                answers,
+            };
             network.start_node(operator_host, operator_key.public_key(), node);
             network.run_for(QUERY_TIMEOUT);
             let Ok(Answer::Status(_, Ok(status))) = receiver.try_recv() else { panic!("the relay sent no status") };

@@ -5,16 +5,18 @@ use std::collections::BTreeMap;
 use tangle_core::{PublicKey, RelayInfo, Roster};
 
 use super::{NetworkDirectory, NetworkStatus, OperatorError};
-use crate::limits::QUORUM_COUNT;
+use crate::limits::{QUORUM_COUNT, ROSTER_SERIES_LENGTH};
 
 impl NetworkDirectory {
-    /// Signs this directory's relays again. The version is at least the Unix time in seconds, so that it also exceeds
+    /// Signs this directory's relays again. The version starts a series whose number is at least the Unix time in seconds, so that it also exceeds
     /// the lost versions that nobody has reported, including those of an earlier reissue.
     pub fn reissue_roster(&mut self, is_forced: bool) -> Result<(), OperatorError> {
         let (_lock, status) = self.begin_change()?;
-        let signed_version = status.lost_roster_version.max(status.forked_roster_version);
-        let next_version = signed_version.unwrap_or(status.roster_version) + 1;
-        let version = next_version.max(tangle_net::get_time().unix_ms / 1000);
+        let signed_version =
+            status.lost_roster_version.max(status.forked_roster_version).max(Some(status.roster_version));
+        let series =
+            (signed_version.unwrap_or(0) / ROSTER_SERIES_LENGTH + 1).max(tangle_net::get_time().unix_ms / 1000);
+        let version = series * ROSTER_SERIES_LENGTH;
         let relays = self.merge_relays(&status.other_rosters, is_forced)?;
         self.issue_roster(Roster { version, relays }, &status, None, |_| Ok(()))
     }
@@ -59,5 +61,5 @@ fn join_addresses(relays: &[&RelayInfo]) -> String {
 /// A relay reserves only the successor of its own roster, whose version differs between the sides of a fork.
 pub(super) fn get_reservation_version(status: &NetworkStatus, key: &PublicKey) -> u64 {
     let relay_version = status.find_report(key).and_then(|report| Some(report.status.as_ref()?.roster_version));
-    relay_version.min(status.forked_roster_version).unwrap_or(status.roster_version) + 1
+    relay_version.filter(|_| status.forked_roster_version.is_some()).unwrap_or(status.roster_version) + 1
 }

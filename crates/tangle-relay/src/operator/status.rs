@@ -87,9 +87,9 @@ pub struct NetworkStatus {
     pub roster_version: u64,
     /// The version of a newer roster that devices have, and no answering relay.
     pub lost_roster_version: Option<u64>,
-    /// The version of another roster that a relay has, if it is `roster_version` or lists a key that was removed.
+    /// The version of another roster that a relay has, if it is `roster_version`, or if either roster undoes a removal of the other.
     pub forked_roster_version: Option<u64>,
-    /// The relays' rosters of the highest version, except the one of the query. A fork can have several.
+    /// The relays' rosters of the highest version, except the one of the query, and those of the relays that refuse that. A fork can have several.
     #[serde(skip)]
     pub other_rosters: Vec<Roster>,
     pub reachable_count: usize,

@@ -1,4 +1,4 @@
-//! Detecting two rosters with one version, which roster changes without a majority can cause.
+//! Detecting two rosters of which neither follows the other, which roster changes without a majority can cause.
 
 use tangle_core::{Signature, SignedRoster};
 use tangle_sync::Features;
@@ -45,13 +45,22 @@ impl Replication {
     /// both. The new epoch passes `roster` on to the other relays.
     pub(super) fn record_forked_roster(&mut self, context: &mut Context, roster: SignedRoster) {
         let (own, version) = (context.mesh.get_roster(), roster.roster.version);
-        if self.epoch.forked_roster.is_none()
-            && !context.mesh.is_provisional()
+        if !context.mesh.is_provisional()
             && version == own.roster.version
             && roster.verify(&own.operator_key).is_ok_and(|verified| *verified != own.roster)
         {
-            tracing::error!(version, "two rosters have this version; no feed is current until the next roster change");
-            self.epoch.forked_roster = Some(roster);
+            self.record_fork(context, roster);
+        }
+    }
+
+    /// Takes a verified `roster` that neither precedes nor follows the local one.
+    pub fn record_fork(&mut self, context: &mut Context, roster: SignedRoster) {
+        let version = roster.roster.version;
+        let previous = self.epoch.forked_roster.take();
+        let is_new = previous.is_none();
+        self.epoch.forked_roster = previous.filter(|found| found.roster.version >= version).or(Some(roster));
+        if is_new {
+            tracing::error!(version, "the roster has forked; no feed is current until it is reissued");
             self.forget_currentness(context);
         }
     }

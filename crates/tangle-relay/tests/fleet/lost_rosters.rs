@@ -56,10 +56,8 @@ fn a_relay_that_has_missed_a_roster_does_not_take_it_for_a_lost_one() {
     fleet.wait_until_device_is_current(device);
 }
 
-/// An expected failure: journal/bugs/longer-fork-readmits-removed-relay.md.
 #[test]
-#[should_panic(expected = "the removed relay is in the roster again")]
-fn relays_adopt_longer_fork() {
+fn relays_refuse_a_longer_fork_that_undoes_their_removal_until_it_is_reissued() {
     let mut fleet = Fleet::start(5);
     let (base_roster, removed_key) = (fleet.roster.clone(), fleet.keys[4]);
     fleet.partition_relays(&[0, 1]);
@@ -70,6 +68,10 @@ fn relays_adopt_longer_fork() {
     fleet.network.run_for(CONVERGENCE_TIMEOUT);
     let roster = &fleet.get_node(0).get_roster().roster;
     assert!(roster.find_relay(&removed_key).is_none(), "the removed relay is in the roster again");
+    assert!(fleet.get_status(0).problem.unwrap().contains("reissue-roster"));
+    fleet.roster.roster.version = tangle_relay::limits::ROSTER_SERIES_LENGTH - 1;
+    fleet.change_roster(|_| {});
+    fleet.wait_until(|fleet| (0..5).all(|index| fleet.get_status(index).problem.is_none()));
 }
 
 /// An expected failure: journal/bugs/reissued-roster-repeats-lost-version.md.
