@@ -67,7 +67,8 @@ tangle, so the earlier release's votes are stamps in it. That release needs only
 | The group's search | A voter that had missed its removal believed in a quorum, and blocked the recovery. |
 | The simulator | A dishonest relay's altered history stayed for good. Positions now have a digest, and the leader's history wins. |
 | The simulator | A new disk stayed excluded for the flapping of its predecessor. |
-| A case with packet loss | A gateway passed receipts on in the milliseconds between the loss of an acting store and its exclusion. |
+| The simulator | Two torn commits in one power cut counted as two destroyed stores, and waited for every absent relay. Such a store now takes an ID that names its predecessor. |
+| A case with packet loss | A gateway passed receipts on in the milliseconds between the loss of an acting store and its exclusion. It now waits up to 4 s while it reaches a quorum. |
 | A device test | Reopening a channel for each offer that arrived on it never ended while a file was incomplete. Only listings do so now. |
 
 The model has 12 planted bugs, each found within 5,400 walks. A thirteenth, counting copies that were since deleted, was no bug: their views are too old to count.

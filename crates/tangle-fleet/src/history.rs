@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use tangle_core::{PublicKey, Roster};
 
 use crate::encoding::EncodedHistory;
+use crate::limits::MAX_TRUNCATIONS;
 use crate::membership::{IndexedRoster, Member, Membership, PAIR_SIZE, StoreId};
 
 /// An entry of the fleet log. Each starts a view.
@@ -49,7 +50,16 @@ impl Gap {
             .filter(|member| is_copied(member))
             .for_each(|member| _ = self.uncopied_stores.remove(&member.store));
         self.uncopied_relays.retain(|key| membership.find_member(key).is_some_and(|member| !is_copied(member)));
-        !self.uncopied_relays.is_empty() && self.has_pair(|store| self.uncopied_stores.contains(&store))
+        // No relay that was excluded before has what only the last commits of some stores had.
+        let is_truncated = |store: &StoreId| {
+            let mut successors =
+                std::iter::successors(Some(*store), |store| Some(store.derive_truncated())).take(MAX_TRUNCATIONS + 1);
+            successors
+                .any(|successor| membership.members.iter().any(|member| member.store == successor && is_copied(member)))
+        };
+        !self.uncopied_relays.is_empty()
+            && !self.uncopied_stores.iter().all(is_truncated)
+            && self.has_pair(|store| self.uncopied_stores.contains(&store))
     }
 
     /// Tells whether stores for which `is_selected` holds can be two members of an acting set, or its only one.

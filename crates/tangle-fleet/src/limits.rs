@@ -38,5 +38,9 @@ pub(crate) const RECOVERY_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) const MAX_RECENT_CHANGES: usize = 16;
 /// The replaced logs whose stores keep their IDs when they return.
 pub(crate) const MAX_ANCESTOR_LOGS: usize = 16;
+/// A store that loses its last commit more often before a checkpoint counts as destroyed.
+pub(crate) const MAX_TRUNCATIONS: usize = 4;
+/// The least time between two attempts to transfer the leadership. No view is proposed during one.
+pub(crate) const LEADERSHIP_TRANSFER_INTERVAL: Duration = Duration::from_secs(3);
 /// The Raft messages that wait for a write.
 pub(crate) const MAX_HELD_MESSAGES: usize = 256;

@@ -25,6 +25,13 @@ impl StoreId {
         let hash = blake3::derive_key("tangle v1 initial store", &[&key.0[..], &roster_version.to_le_bytes()].concat());
         Self(u64::from_le_bytes(hash.as_chunks().0[0]))
     }
+
+    /// Returns the ID that the store takes if it may have lost its last commit, and nothing else.
+    pub(crate) fn derive_truncated(self) -> Self {
+        Self(u64::from_le_bytes(
+            blake3::derive_key("tangle v1 truncated store", &self.0.to_le_bytes()).as_chunks().0[0],
+        ))
+    }
 }
 
 /// What the log records of one relay.

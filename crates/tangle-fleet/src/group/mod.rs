@@ -104,7 +104,7 @@ impl Group {
 
     /// Ends the wait for the leader's heartbeats. A majority must do so for an election to start.
     pub fn expire_leader(&mut self) {
-        if self.node.raft.state == StateRole::Follower {
+        if self.node.raft.state != StateRole::Leader {
             self.node.raft.election_elapsed = self.node.raft.election_elapsed.max(ELECTION_TICKS);
         }
     }

@@ -43,7 +43,9 @@ impl FleetLog {
         {
             self.replace_store();
         }
-        self.lost_adoption = Some(recorded).filter(|found| found.store != self.store);
+        if recorded.store != self.store {
+            (self.lost_adoption, self.is_write_due) = (Some(recorded), true);
+        }
     }
 
     /// Returns the state to store, unless nothing has changed or a write is running. Call [`Self::finish_write`] once
@@ -60,7 +62,13 @@ impl FleetLog {
     pub fn encode_state(&self) -> Vec<u8> {
         let log =
             self.log.as_ref().map(|log| (log.header.clone(), self.history.clone(), log.group.get_storage().clone()));
-        let state = StoredState { key: self.key, store: self.store, member: self.member, log };
+        let state = StoredState {
+            key: self.key,
+            store: self.store,
+            member: self.member,
+            lost_adoption: self.lost_adoption.filter(|_| self.log.is_none()),
+            log,
+        };
         postcard::to_stdvec(&state).expect("writing to a Vec cannot fail")
     }
 

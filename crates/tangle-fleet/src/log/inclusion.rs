@@ -8,8 +8,8 @@ use tangle_core::{PublicKey, RelayInfo};
 use super::FleetLog;
 use crate::group::Command;
 use crate::limits::{
-    CUT_LINK_DELAY, EXCLUSION_DELAY, FLAP_WINDOW, MAX_EXCLUSION_WAIT, MAX_INCLUSION_DELAY, MAX_PENDING_MEMBERSHIPS,
-    MIN_EXCLUSION_WAIT, MIN_INCLUSION_DELAY, UNDAMPED_EXCLUSION_COUNT,
+    CUT_LINK_DELAY, EXCLUSION_DELAY, FLAP_WINDOW, LEADERSHIP_TRANSFER_INTERVAL, MAX_EXCLUSION_WAIT,
+    MAX_INCLUSION_DELAY, MAX_PENDING_MEMBERSHIPS, MIN_EXCLUSION_WAIT, MIN_INCLUSION_DELAY, UNDAMPED_EXCLUSION_COUNT,
 };
 use crate::membership::PAIR_SIZE;
 use crate::message::Report;
@@ -21,6 +21,8 @@ pub(super) struct InclusionState {
     exclusion_times: BTreeMap<PublicKey, VecDeque<Duration>>,
     /// Since when the leader has known the first of two included relays to lack a connection to the second.
     cut_times: BTreeMap<(PublicKey, PublicKey), Duration>,
+    /// The earliest time of the next transfer of the leadership.
+    transfer_time: Duration,
 }
 
 impl InclusionState {
@@ -90,13 +92,16 @@ impl FleetLog {
         let can_propose = self.log.as_ref().is_some_and(|log| log.group.can_propose())
             && self.durable_position == Some(self.get_position());
         let should_resign = cut_relay == Some(self.key) || !self.local.is_writable || self.is_draining(&self.key);
-        let successor = (can_propose && should_resign).then(|| self.choose_successor(&reports)).flatten();
+        let successor = (can_propose && should_resign && now >= self.inclusion.transfer_time)
+            .then(|| self.choose_successor(&reports))
+            .flatten();
         let change = (can_propose && successor.is_none()).then(|| self.choose_change(now, &reports, cut_relay));
         let command = change.and_then(|change| match change {
             Some(change) => Some(Command::View(self.history.get_view() + 1, change)),
             None => self.choose_voter_change(now),
         });
         self.inclusion.cut_times = cut_times;
+        successor.inspect(|_| self.inclusion.transfer_time = now + LEADERSHIP_TRANSFER_INTERVAL);
         let Some(log) = &mut self.log else { return };
         successor.into_iter().for_each(|voter| log.group.transfer_leadership(voter));
         command.iter().for_each(|command| log.group.propose_command(command));

@@ -47,6 +47,8 @@ struct StoredState {
     key: PublicKey,
     store: StoreId,
     member: MemberId,
+    /// It is kept until the store has joined a log.
+    lost_adoption: Option<Adoption>,
     log: Option<(LogHeader, History, RaftStorage)>,
 }
 
@@ -58,6 +60,8 @@ struct Log {
     recent_changes: VecDeque<Change>,
     /// Whether the last leader did not list this member. The group tells a removed voter nothing.
     is_demoted: bool,
+    /// Whether a quorum of the voters was ready for an election at the last input.
+    had_active_quorum: bool,
 }
 
 #[derive(Default)]
@@ -119,7 +123,7 @@ impl FleetLog {
             local: LocalState::default(),
             peers: BTreeMap::new(),
             durable_position: None,
-            lost_adoption: None,
+            lost_adoption: stored.as_ref().and_then(|stored| stored.lost_adoption),
             announcement: None,
             is_write_due: stored.is_none(),
             running_write: None,
@@ -148,6 +152,7 @@ impl FleetLog {
             history_digest: history.compute_digest(),
             recent_changes: VecDeque::new(),
             is_demoted: false,
+            had_active_quorum: false,
         });
         (self.history, self.founding, self.local.synced_view) = (history, Founding::default(), None);
         self.held_messages.clear();
@@ -235,6 +240,13 @@ impl FleetLog {
     pub fn replace_store(&mut self) {
         (self.store, self.local.synced_view) = (StoreId(self.rng.random()), None);
         (self.is_write_due, self.has_input) = (true, true);
+    }
+
+    /// Like [`Self::replace_store`], for a store that has lost at most its last commit.
+    pub fn truncate_store(&mut self) {
+        let store = self.store.derive_truncated();
+        self.replace_store();
+        self.store = store;
     }
 
     /// Like [`Self::replace_store`], for a disk that may also have lost Raft's state.
@@ -328,6 +340,7 @@ impl FleetLog {
             self.update_announcement();
             self.update_absences(now);
             self.request_views();
+            self.advance_election();
             self.update_founding(time);
             self.lead_group(now);
             self.send_report();
@@ -351,6 +364,9 @@ impl FleetLog {
             nominee: self.log.is_none().then(|| self.choose_founder()).flatten(),
         };
         if self.announcement.as_ref() != Some(&announcement) {
+            if self.announcement.as_ref().is_none_or(|last| last.role != announcement.role) {
+                tracing::debug!(role = ?announcement.role, member = ?self.member, "the role in the fleet log has changed");
+            }
             let recipients = self.peers.iter().filter(|(_, peer)| peer.is_connected);
             self.outbox
                 .extend(recipients.map(|(key, _)| (*key, FleetMessage(Message::Announcement(announcement.clone())))));

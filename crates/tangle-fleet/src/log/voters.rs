@@ -52,6 +52,22 @@ impl FleetLog {
         2 * self.get_voters().iter().filter(|&&voter| self.is_voter_available(voter)).count() > self.get_voters().len()
     }
 
+    /// Skips the election timeout when a quorum without a leader has just become ready.
+    pub(super) fn advance_election(&mut self) {
+        let is_active = |&&voter: &&MemberId| {
+            self.is_voter_available(voter) && self.find_voter_key(voter).is_some_and(|key| self.is_voting(&key))
+        };
+        let has_active_quorum = 2 * self.get_voters().iter().filter(is_active).count() > self.get_voters().len();
+        let has_leader = self.find_leader().is_some();
+        if let Some(log) = &mut self.log
+            && !std::mem::replace(&mut log.had_active_quorum, has_active_quorum)
+            && has_active_quorum
+            && !has_leader
+        {
+            log.group.expire_leader();
+        }
+    }
+
     pub(super) fn get_election_rank(&self) -> usize {
         self.get_voters().iter().filter(|&&voter| voter < self.member && self.is_voter_available(voter)).count()
     }

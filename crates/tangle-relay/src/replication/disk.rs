@@ -47,7 +47,7 @@ pub(crate) fn load_fleet_log(
     stored_version.filter(|_| is_complete).into_iter().for_each(|version| fleet.set_initial_store(version));
     // An unreadable last commit is usually an interrupted one, but it may have had posts with receipts.
     if store.get_open_report().may_have_lost_data() {
-        fleet.replace_store();
+        fleet.truncate_store();
     }
     if fleet.get_store() != loaded_store {
         store.put_value(FLEET_LOG_KEY, fleet.encode_state());

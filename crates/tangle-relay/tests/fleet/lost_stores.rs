@@ -115,6 +115,20 @@ fn three_relays_replace_their_log_after_an_absence_and_a_new_disk() {
 }
 
 #[test]
+fn a_new_disk_that_restarts_before_it_joins_the_log_keeps_the_last_view_of_its_predecessor() {
+    let (Fixture { mut fleet, absent, wiped, .. }, tangle) = (Fixture::start(3), get_tangle(0));
+    fleet.kill_and_exclude_relay(absent);
+    fleet.wipe_relay(wiped);
+    fleet.partition_relays(&[wiped]);
+    fleet.start_relay(wiped);
+    fleet.network.run_for(EXCLUSION_TIME);
+    fleet.kill_relay(wiped);
+    fleet.network.heal_links();
+    fleet.start_relay(wiped);
+    fleet.wait_until_current(wiped, &tangle, 2);
+}
+
+#[test]
 fn three_relays_need_a_recovery_after_an_absence_and_a_new_machine() {
     let (Fixture { mut fleet, absent, wiped, third }, tangle) = (Fixture::start(3), get_tangle(0));
     fleet.kill_and_exclude_relay(absent);
