@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use tangle_core::PublicKey;
 
 use super::FleetLog;
+use crate::message::Role;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FleetStatus {
@@ -29,6 +30,11 @@ pub struct FleetStatus {
 }
 
 impl FleetLog {
+    /// Tells whether a destroyed voter and the unreachable ones may have committed views that this relay lacks.
+    pub fn has_lost_quorum(&self) -> bool {
+        self.announcement.as_ref().is_some_and(|found| found.role == Role::Voter { has_lost_quorum: true })
+    }
+
     pub fn get_status(&self, now: Duration) -> FleetStatus {
         let (leader, membership) = (self.find_leader(), self.history.get_membership());
         let voters = leader.iter().flat_map(|(_, voters)| *voters).filter(|&&voter| !self.is_voter_destroyed(voter));

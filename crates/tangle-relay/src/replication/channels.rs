@@ -79,8 +79,12 @@ impl Replication {
         (first_unconfirmed_index, sends_posts): (Option<u32>, bool),
     ) -> Option<ChannelId> {
         let state = self.tangles.get_or_add_state(tangle);
-        let is_needed =
-            relay != RelayId::LOCAL && state.get_channel(relay).is_none() && context.now.monotonic >= state.retry_time;
+        // A source that keeps failing must not postpone another one's offer for ever.
+        let is_new_source =
+            state.find_replica(relay).is_some_and(|found| found.offer.is_some() && found.failure_time.is_none());
+        let is_needed = relay != RelayId::LOCAL
+            && state.get_channel(relay).is_none()
+            && (is_new_source || context.now.monotonic >= state.retry_time);
         let peer_connection = *context.mesh.get_connection(relay).filter(|_| is_needed)?;
         let options = OpenOptions {
             tangle: *tangle,

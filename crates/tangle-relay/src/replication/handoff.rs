@@ -138,7 +138,8 @@ impl Replication {
         let Some(state) = self.tangles.find_state_mut(tangle).filter(|state| state.copy == LocalCopy::Stored) else {
             return;
         };
-        let holders = context.mesh.list_holders(&tangle.0, &mut state.homes);
+        // The sender may count a home as absent a moment before this relay does.
+        let holders = context.mesh.list_available(&tangle.0, &mut state.homes);
         let homes = context.mesh.get_homes(&tangle.0, &mut state.homes);
         if homes.contains(&RelayId::LOCAL) && !context.mesh.is_in_service(sender) {
             for relay in holders.into_iter().filter(|relay| !homes.contains(relay)) {

@@ -36,6 +36,13 @@ impl Replication {
 
     /// Lists the unreachable relays that may have the only copy of a save that counts.
     pub fn list_irreplaceable_relays(&self, mesh: &Mesh) -> Vec<PublicKey> {
+        if mesh.fleet.has_lost_quorum() {
+            return mesh
+                .list_peers()
+                .filter(|&relay| mesh.get_connection(relay).is_none())
+                .map(|relay| mesh.get_key(relay))
+                .collect();
+        }
         let find_store = |relay: RelayId| match mesh.fleet.find_position(&mesh.get_key(relay)) {
             Some(position) => Some(position.store),
             None if mesh.has_fleet_log_feature(relay) => None,
