@@ -28,8 +28,8 @@ pub(crate) type Location = (Key, Range<u64>);
 #[derive(Default)]
 struct TangleCopies {
     records: BTreeMap<(PostId, Item), Range<u64>>,
-    /// The posts that lacked a record at the start.
-    partial_posts: BTreeSet<PostId>,
+    /// The posts that lacked a record at the start, and those with parts, whose restoration a crash may have interrupted.
+    unchecked_posts: BTreeSet<PostId>,
 }
 
 #[derive(Default)]
@@ -89,15 +89,17 @@ impl Copies {
         let (mut copies, mut item_counts) = (Self { used_length, durable_end, ..Self::default() }, Vec::new());
         file::scan_file(disk, length, |range, scanned| match scanned {
             Scanned::Record(head) => {
-                item_counts.push((head.key.tangle, head.key.post, head.item_count));
+                item_counts.push((head.key, head.item_count));
                 copies.insert_record(head.key, range);
             }
             Scanned::Zeros => copies.free_ranges.insert_range(range),
             Scanned::Garbage => copies.stale_ranges.insert_range(range),
         })?;
-        for (tangle, post, item_count) in item_counts {
-            if copies.iterate_records(&tangle, post).take(item_count as usize).count() < item_count as usize {
-                copies.tangles.entry(tangle).or_default().partial_posts.insert(post);
+        for (Key { tangle, post, item }, item_count) in item_counts {
+            if item > Item::Body
+                || copies.iterate_records(&tangle, post).take(item_count as usize).count() < item_count as usize
+            {
+                copies.tangles.entry(tangle).or_default().unchecked_posts.insert(post);
             }
         }
         // Reading a store does not change it.
@@ -142,9 +144,9 @@ impl Copies {
         let copied = self.list_records(&tangle).into_iter().map(|(key, _)| key.post);
         let known = BTreeSet::from_iter(copied.chain(self.due_posts.get(&tangle).into_iter().flatten().copied()));
         known.difference(posts).for_each(|post| self.release_post(&tangle, *post));
-        let partial_posts = self.tangles.get_mut(&tangle).map(|copies| std::mem::take(&mut copies.partial_posts));
-        let partial_posts = partial_posts.unwrap_or_default();
-        self.add_unsaved_posts(tangle, posts.difference(&known).chain(posts.intersection(&partial_posts)).copied());
+        let unchecked_posts = self.tangles.get_mut(&tangle).map(|copies| std::mem::take(&mut copies.unchecked_posts));
+        let unchecked_posts = unchecked_posts.unwrap_or_default();
+        self.add_unsaved_posts(tangle, posts.difference(&known).chain(posts.intersection(&unchecked_posts)).copied());
     }
 
     pub fn release_post(&mut self, tangle: &TangleId, post: PostId) {

@@ -244,7 +244,11 @@ impl Store {
             let held_records = index.tangles.get(&tangle).map_or(&[][..], |indexed| &indexed.held_records);
             match held_records.iter().position(|location| *location == former) {
                 Some(position) => index.change_tangle(tangle).held_records[position] = moved,
-                None => index.add_stale_posts(moved.file, moved.length),
+                None => {
+                    index.add_stale_posts(moved.file, moved.length);
+                    // An erasure that began meanwhile has forced only the sources.
+                    index.header.files.entry(moved.file).and_modify(|usage| usage.is_compaction_forced = true);
+                }
             }
         }
         index.header.files.retain(|file, _| !sources.contains(file));

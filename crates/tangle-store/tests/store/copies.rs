@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tangle_core::{ClearBody, ExtraParts, PostId, PostParts};
-use tangle_store::{Disk, FileName, MemoryDisk, Store};
+use tangle_store::{Disk, FileName, MemoryDisk, Store, StoreOptions};
 
 use crate::support::*;
 
@@ -171,4 +171,66 @@ fn a_post_whose_commit_fails_gets_no_copy() {
     let mut store = open_store(&copy_without_index(&disk));
     store.run_until_idle().unwrap();
     assert_eq!(read_all_posts(&mut store, feed.id).pop().unwrap().body(), feed.posts.last().unwrap().body());
+}
+
+#[test]
+fn a_restoration_continues_after_a_crash_at_any_step() {
+    let (original, feed) = (create_disk(), create_feed());
+    // The index does not have the last post, so only `copies` shows that the log has lost it.
+    let open_store = |disk: &Arc<MemoryDisk>| Store::open(disk.clone(), StoreOptions::for_device()).unwrap();
+    let (last_post, earlier_posts) = feed.posts.split_last().unwrap();
+    let mut store = open_store(&original);
+    store.set_own_identity(&feed.posts[0].id());
+    store.put_value(b"padding", vec![1; 20_000]);
+    for posts in [earlier_posts.to_vec(), vec![last_post.clone()]] {
+        store.insert_verified(feed.id, posts.clone(), SOURCE).unwrap();
+        store.add_unsaved_posts(feed.id, posts.last().map(|post| post.id()));
+        store.run_until_idle().unwrap();
+    }
+    drop(store);
+    let (name, offset) = find_bytes(&original, &last_post.signature().0).unwrap();
+    for job_count in 0..10 {
+        let disk = Arc::new(original.copy_contents());
+        disk.set_length(name, offset).unwrap();
+        let mut store = open_store(&disk);
+        store.set_own_identity(&feed.posts[0].id());
+        for _ in 0..job_count {
+            store.poll_job().into_iter().for_each(|job| store.complete_job(job.run()));
+        }
+        drop(store);
+        let mut store = open_store(&disk);
+        store.set_own_identity(&feed.posts[0].id());
+        store.set_unsaved_posts(feed.id, &list_own_ids(&feed));
+        store.run_until_idle().unwrap();
+        let context = format!("{job_count} jobs");
+        assert_eq!(store.read_parts(&feed.id, feed.posts.len() as u32 - 1, 0..2).unwrap(), PARTS, "{context}");
+        drop(store);
+        assert_feed_is_whole(&disk, &feed, &context);
+    }
+}
+
+#[test]
+fn a_post_that_is_discarded_during_a_compaction_leaves_the_disk() {
+    let (feed, other_feed) = (Feed::new(1, 4, BODY_BYTES), Feed::new(2, 1, 30_000));
+    let discarded = feed.posts.last().unwrap();
+    for job_count in 0..20 {
+        let disk = create_disk();
+        let mut store = open_store(&disk);
+        store.insert_verified(feed.id, feed.posts[..SETUP_COUNT].to_vec(), SOURCE).unwrap();
+        assert_eq!(ingest_posts(&mut store, feed.id, feed.get_posts(SETUP_COUNT + 1..)).held_count, 3);
+        // These keep the share of garbage in the pack too low for another compaction.
+        store.insert_verified(other_feed.id, other_feed.posts.clone(), SOURCE).unwrap();
+        store.put_value(b"garbage", vec![1; 100_000]);
+        for _ in 0..job_count {
+            store.poll_job().into_iter().for_each(|job| store.complete_job(job.run()));
+        }
+        let delayed_result = store.poll_job().map(|job| job.run());
+        store.discard_stranded_posts(&feed.id, &[(discarded.id(), None)]).unwrap();
+        while let Some(job) = store.poll_job() {
+            store.complete_job(job.run());
+        }
+        delayed_result.into_iter().for_each(|result| store.complete_job(result));
+        store.run_until_idle().unwrap();
+        assert!(!has_bytes(&disk, discarded.body().bytes_or_empty()), "{job_count} jobs");
+    }
 }
