@@ -15,12 +15,13 @@ use tangle_core::{
 use crate::entry::*;
 use crate::index::schema::Extent;
 use crate::log::reader::ReadMode;
-use crate::log::sequences::UNTRACKED;
 use crate::reader::{TangleReader, split_metadata};
 
 /// The posts with a matching hint that a reference remembers, and the combinations of them that are tried.
 const MAX_CANDIDATES: usize = 4;
 const MAX_COMBINATIONS: usize = 256;
+/// Marks an arrival sequence number that its lost post does not get back.
+pub(crate) const RETIRED_FLAG: u64 = 1 << 63;
 
 /// A stored post whose header cannot be rebuilt until a post that damage took arrives again.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -114,12 +115,12 @@ impl IncompletePost {
         lost_posts.for_each(|lost| lost.position = get_sequence(lost.position as u32));
     }
 
-    /// Forgets the sequence numbers of the lost posts above `after_sequence`, and returns their count.
-    pub(crate) fn forget_sequences(&mut self, after_sequence: u64) -> usize {
+    /// Adds [`RETIRED_FLAG`] to the sequence numbers of the lost posts above `after_sequence`, and returns those numbers.
+    pub(crate) fn retire_sequences(&mut self, after_sequence: u64) -> impl Iterator<Item = u64> {
         let lost_posts = self.references.iter_mut().filter_map(|reference| reference.lost.as_mut());
-        lost_posts.filter(|lost| lost.position > after_sequence).fold(0, |count, lost| {
-            lost.position = UNTRACKED;
-            count + 1
+        lost_posts.filter(move |lost| lost.position > after_sequence && lost.position < RETIRED_FLAG).map(|lost| {
+            lost.position |= RETIRED_FLAG;
+            lost.position & !RETIRED_FLAG
         })
     }
 

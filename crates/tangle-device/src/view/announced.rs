@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tangle_core::TangleId;
 use tangle_store::{Arrival, Store};
 
+use super::renumbered::Renumberings;
 use super::{EventCursor, EventKind, PostEvent};
 use crate::node::values::{Setting, Table};
 use crate::{DeviceNode, Result};
@@ -30,7 +31,7 @@ const SCAN_ENTRY_COUNT: usize = 1024;
 
 /// A message's ID prefix, and the big-endian sequence number of its `post` event. If damage took the ID, the prefix is
 /// that of the signature.
-type Record = [u8; 16];
+pub(super) type Record = [u8; 16];
 
 #[derive(Serialize, Deserialize)]
 struct Deletion {
@@ -54,6 +55,7 @@ pub(crate) struct AnnouncedMessages {
     initial_sequence: u64,
     deletions: BTreeMap<TangleId, Vec<Deletion>>,
     scans: BTreeMap<TangleId, ArrivalScan>,
+    pub(super) renumberings: Renumberings,
 }
 
 impl AnnouncedMessages {
@@ -67,6 +69,7 @@ impl AnnouncedMessages {
             initial_sequence: store.get_last_sequence(),
             deletions: deletions.map(|(feed, deletions)| (TangleId::from_bytes(feed), deletions)).collect(),
             scans: BTreeMap::new(),
+            renumberings: Renumberings::load(store),
         }
     }
 
@@ -125,9 +128,23 @@ impl DeviceNode {
         Ok(())
     }
 
-    /// Records in `cursor` the deletions of `feeds` that it has yet to pass, unless it is known to have had all their events.
+    /// Retires the sequence numbers of the missing messages that a client at `after_sequence` is about to pass.
+    pub(super) fn renumber_lost_messages(&mut self, after_sequence: u64) {
+        let (identity, store) = (self.get_identity(), self.context.get_store_mut());
+        for (feed, mut messages) in store.renumber_lost_posts(after_sequence) {
+            let deferred_prefixes = super::deferred::list_deferred_prefixes(store);
+            messages.retain(|(prefix, _)| prefix.is_none_or(|prefix| !deferred_prefixes.contains(&prefix)));
+            self.announced.renumberings.add_messages(store, identity, feed, messages);
+        }
+        self.context.has_uncommitted_read |= self.get_store().is_renumbering_uncommitted();
+    }
+
+    /// Records in `cursor` the renumberings and deletions in `feeds` that it has yet to pass, except for a deletion of
+    /// which it is known to have had all events.
     pub(super) fn record_deletions(&mut self, cursor: &mut EventCursor, feeds: Option<&[TangleId]>) {
-        let mut latest_sequence = None;
+        let (mut latest_sequence, is_uncommitted) =
+            self.announced.renumberings.find_latest(self.get_store(), cursor, feeds).unzip();
+        self.context.has_uncommitted_read |= is_uncommitted == Some(true);
         for (feed, deletions) in &self.announced.deletions {
             let is_pending = |deletion: &&Deletion| {
                 cursor.sequence < deletion.sequence
@@ -152,7 +169,7 @@ impl DeviceNode {
         }
     }
 
-    /// Turns those `post` events into updates whose messages had one for `cursor`, before `feed` was deleted.
+    /// Turns those `post` events into updates whose messages had one for `cursor`, before their deletion or loss.
     /// `signature_prefixes` ascends by the sequence numbers of `events`.
     pub(super) fn convert_repeated_events(
         &self,
@@ -161,22 +178,22 @@ impl DeviceNode {
         signature_prefixes: &[(u64, [u8; 8])],
         events: &mut [PostEvent],
     ) {
-        let Some(deletions) = self.announced.deletions.get(feed) else { return };
-        let records = get_records(self.get_store(), feed);
+        let deletions = self.announced.deletions.get(feed).map_or(&[][..], Vec::as_slice);
+        let (store, renumberings) = (self.get_store(), &self.announced.renumberings);
+        let records = if deletions.is_empty() { &[] } else { get_records(store, feed) };
         let was_delivered = |sequence: u64| {
             let deletion = deletions.iter().find(|deletion| deletion.last_sequence >= sequence).or(deletions.last());
             deletion.is_some_and(|deletion| {
                 sequence <= cursor.find_position(deletion.sequence).unwrap_or(deletion.read_sequence)
             })
         };
-        let is_recorded = |prefix: [u8; 8]| {
-            let later_records = &records[records.partition_point(|record| record[..8] < prefix[..])..];
-            later_records.iter().take_while(|record| record[..8] == prefix).map(get_sequence).any(was_delivered)
-        };
+        let is_recorded = |prefix| iterate_sequences(records, prefix).any(was_delivered);
         for event in events.iter_mut().filter(|event| event.kind == EventKind::Post) {
             let index = signature_prefixes.binary_search_by_key(&event.sequence, |(sequence, _)| *sequence);
+            let signature_prefix = index.ok().map(|index| signature_prefixes[index].1);
             if is_recorded(event.post.id.get_prefix())
-                || index.is_ok_and(|index| is_recorded(signature_prefixes[index].1))
+                || signature_prefix.is_some_and(is_recorded)
+                || renumberings.was_delivered(store, cursor, (feed, &event.post.id), signature_prefix)
             {
                 event.kind = EventKind::Update;
             }
@@ -184,7 +201,13 @@ impl DeviceNode {
     }
 }
 
-fn encode_record(id_prefix: [u8; 8], sequence: u64) -> Record {
+/// Iterates over the sequence numbers of those of the ascending `records` that have `prefix`.
+pub(super) fn iterate_sequences(records: &[Record], prefix: [u8; 8]) -> impl Iterator<Item = u64> {
+    let later_records = &records[records.partition_point(|record| record[..8] < prefix[..])..];
+    later_records.iter().take_while(move |record| record[..8] == prefix).map(get_sequence)
+}
+
+pub(super) fn encode_record(id_prefix: [u8; 8], sequence: u64) -> Record {
     (u128::from(u64::from_be_bytes(id_prefix)) << 64 | u128::from(sequence)).to_be_bytes()
 }
 

@@ -8,6 +8,7 @@ use super::limits::MAX_CURSOR_DELETION_COUNT;
 /// Where a client resumes its events. Its text form is the HTTP API's event ID.
 ///
 /// Deleting a feed removes its events, so a sequence number alone does not tell which of those the client has had.
+/// The renumbering of messages that damage has taken counts as a deletion too.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct EventCursor {
     /// The last sequence number that the client has passed.

@@ -84,6 +84,14 @@ pub(super) fn find_event_sequence(store: &Store, id: &PostId, arrival_sequence: 
     DEFERRALS.get(store, &id.0).map_or(Some(arrival_sequence), |(_, sequence)| sequence)
 }
 
+pub(super) fn is_deferred(store: &Store, id: &PostId) -> bool {
+    DEFERRALS.get(store, &id.0).is_some()
+}
+
+pub(super) fn list_deferred_prefixes(store: &Store) -> BTreeSet<[u8; 8]> {
+    DEFERRALS.list(store).into_iter().map(|(id, _)| PostId(id).get_prefix()).collect()
+}
+
 /// Like [`find_event_sequence`], for each post that a repair has removed from `feed`, by ID prefix.
 pub(super) fn list_lost_event_sequences(store: &Store, feed: &TangleId) -> BTreeMap<[u8; 8], u64> {
     let mut sequences = store.list_lost_sequences(feed);
@@ -113,7 +121,7 @@ impl DeviceNode {
             if event.kind != EventKind::Post || (!may_defer && pending.is_empty() && released.is_empty()) {
                 return true;
             }
-            if DEFERRALS.get(context.get_store(), &id.0).is_none() {
+            if !is_deferred(context.get_store(), &id) {
                 let is_full = pending.get(&feed).is_some_and(|pending| pending.posts.len() >= MAX_DEFERRED_EVENTS);
                 if !may_defer || !awaits_key(event) || event.sequence <= *read_sequence || is_full {
                     return true;
@@ -141,7 +149,14 @@ impl DeviceNode {
             // Damage has taken the message, and this reader passes its number. It gets a new one when it returns.
             self.deferred_events.released.remove(&first_sequence);
             self.deferred_events.pending.entry(tangle).or_default().posts.insert(id);
-            DEFERRALS.put(self.get_store_mut(), &id.0, &(tangle, None));
+            let (identity, store) = (self.get_identity(), self.context.get_store_mut());
+            DEFERRALS.put(store, &id.0, &(tangle, None));
+            self.announced.renumberings.add_messages(
+                store,
+                identity,
+                tangle,
+                [(Some(id.get_prefix()), first_sequence)],
+            );
             self.context.has_uncommitted_read = true;
         }
         Ok(None)

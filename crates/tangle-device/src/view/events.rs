@@ -24,8 +24,11 @@ impl DeviceNode {
     /// Call it within [`read_with_barrier`](Self::read_with_barrier), as [`Device::call`](crate::Device::call) does.
     pub fn list_events(&mut self, cursor: impl Into<EventCursor>, feeds: Option<&[TangleId]>) -> Result<EventBatch> {
         let mut cursor = cursor.into();
+        self.renumber_lost_messages(cursor.sequence);
         self.record_deletions(&mut cursor, feeds);
         let mut batch = self.collect_events(&cursor, feeds)?;
+        // The read may have renumbered a deferred message.
+        self.record_deletions(&mut cursor, feeds);
         batch.events.iter_mut().for_each(|event| event.cursor = cursor.advance_to(event.sequence));
         batch.cursor = cursor.advance_to(batch.sequence);
         self.record_read_events(&batch.events);
@@ -38,7 +41,6 @@ impl DeviceNode {
         let mut remaining_count = READ_CHUNK_POST_COUNT;
         let count_text_bytes =
             |batch: &EventBatch| batch.events.iter().map(|event| event.post.text.len()).sum::<usize>();
-        self.context.has_uncommitted_read |= self.get_store_mut().renumber_lost_posts(after_sequence);
         self.context.has_uncommitted_read |= self.get_store_mut().repeat_discarded_arrivals(after_sequence);
         while remaining_count > 0
             && count_text_bytes(&batch) < MAX_EVENT_BATCH_TEXT_BYTES

@@ -16,6 +16,7 @@ mod names;
 mod overview;
 mod page;
 mod reader;
+mod renumbered;
 mod shown_erasures;
 mod stream;
 #[cfg(test)]

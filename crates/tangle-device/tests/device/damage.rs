@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use tangle_core::{EncryptedAttachments, NewAttachment, PostId, Role, TangleId};
-use tangle_device::view::{EventKind, PageCursor, PostChange, encode_message};
+use tangle_device::view::{EventCursor, EventKind, PageCursor, PostChange, encode_message};
 use tangle_device::{DeliveryProblemCause, DeviceNode, NodeOptions, PublishRequest};
 use tangle_store::{Disk, FileName, MemoryDisk, Store, StoreOptions};
 use tangle_virtual::{HostId, Stop};
@@ -270,7 +270,7 @@ fn resend_drafts(world: &mut World, device: HostId) -> Vec<String> {
     drafts.into_iter().map(|draft| draft.text).collect()
 }
 
-/// Zeroes the record of the post `id` from its first copy of that ID to its last, which takes the head and its copy.
+/// Zeroes the record of the post `id` from its first copy of that ID to its last, and its second copy.
 fn destroy_record(world: &mut World, device: HostId, id: PostId) {
     world.network.stop_node(device, Stop::Kill);
     destroy_copies(world, device);
@@ -691,28 +691,128 @@ fn a_large_unfollowed_feed_is_deleted_on_a_full_disk_and_returns_with_a_follow()
     world.wait_for_post_count(author, feed, 16_002);
 }
 
-/// An expected failure: journal/bugs/lost-post-repeats-event-for-other-client.md.
-#[test]
-#[should_panic(expected = "a `post` event is repeated")]
-fn lost_post_repeats_event_for_other_client() {
-    let mut world = World::start();
-    let (author, reader, feed) = world.create_shared_feed(Role::Writer);
-    let id = publish_texts(&mut world, author, feed, &["lost", "later"])[0];
-    world.wait_for_post_count(reader, feed, 2);
-    let first_batch = world.call(reader, |node, _| node.list_events(0, Some(&[feed]))).unwrap();
-    assert_eq!(first_batch.events.len(), 2);
-    let posts = world.get_node(reader).get_store_mut().read_posts(&feed, 0..u32::MAX, usize::MAX).unwrap();
-    world.network.stop_node(reader, Stop::Kill);
-    let disk = world.devices[&reader].1.clone();
-    let (name, offset) = find_bytes(&disk, &posts.iter().find(|post| post.id() == id).unwrap().signature().0);
-    disk.write_at(name, offset, &[0; 64]).unwrap();
+/// Returns the posts that get a `post` event after `cursor`, which it advances.
+fn read_post_events(world: &mut World, device: HostId, feed: TangleId, cursor: &mut EventCursor) -> Vec<PostId> {
+    let mut ids = Vec::new();
+    loop {
+        let batch = world.call(device, |node, _| node.list_events(cursor.clone(), Some(&[feed]))).unwrap();
+        ids.extend(batch.events.iter().filter(|event| event.kind == EventKind::Post).map(|event| event.post.id));
+        *cursor = batch.cursor;
+        if !batch.has_more {
+            return ids;
+        }
+    }
+}
 
-    world.start_device(reader, false);
-    world.call(reader, |node, _| node.get_store_mut().continue_scrub());
+/// Each of four clients has had another number of the three messages. The first then passes all while two are missing.
+#[test]
+fn each_client_gets_a_lost_post_once() {
+    for (is_signature_destroyed, is_id_destroyed) in [(true, false), (false, true), (true, true)] {
+        let mut world = World::start();
+        let (author, reader, feed) = world.create_shared_feed(Role::Writer);
+        let (mut cursors, mut ids) = (vec![EventCursor::default()], Vec::new());
+        for text in ["kept", "lost", "later"] {
+            ids.extend(publish_texts(&mut world, author, feed, &[text]));
+            world.wait_for_post_count(reader, feed, ids.len() as _);
+            let mut cursor = EventCursor::default();
+            assert_eq!(read_post_events(&mut world, reader, feed, &mut cursor), ids);
+            cursors.push(cursor);
+        }
+        // These arrivals take a client past the sequence numbers of the messages.
+        world.create_feed(reader);
+        world.wait_until_settled(reader);
+        let posts = world.get_node(reader).get_store_mut().read_posts(&feed, 0..u32::MAX, usize::MAX).unwrap();
+        world.network.stop_node(reader, Stop::Kill);
+        let disk = world.devices[&reader].1.clone();
+        let signature = posts.iter().find(|post| post.id() == ids[1]).unwrap().signature();
+        let (name, signature_offset) = find_bytes(&disk, &signature.0);
+        let bytes = disk.read_to_end(name, 0).unwrap();
+        let id_offset = bytes.windows(32).position(|window| window == ids[1].as_bytes()).unwrap() as u64;
+        for (offset, is_destroyed) in [(signature_offset, is_signature_destroyed), (id_offset, is_id_destroyed)] {
+            disk.write_at(name, offset, &[7; 32][..if is_destroyed { 32 } else { 0 }]).unwrap();
+        }
+        let context = format!("is_signature_destroyed {is_signature_destroyed}, is_id_destroyed {is_id_destroyed}");
+
+        world.start_device(reader, false);
+        world.call(reader, |node, _| node.get_store_mut().continue_scrub());
+        world.network.run_for(SECOND);
+        assert_eq!(read_post_events(&mut world, reader, feed, &mut cursors[0]), ids[..1], "{context}");
+        world.network.run_for(SECOND);
+        world.restart_device(reader, true);
+        world.wait_for_post_count(reader, feed, 3);
+        for (index, cursor) in cursors.iter_mut().enumerate() {
+            let actual_ids = read_post_events(&mut world, reader, feed, cursor);
+            assert_eq!(actual_ids, ids[index.max(1)..], "client {index}, {context}");
+        }
+    }
+}
+
+/// ```text
+/// root (saved, then lost with the whole feed) ── 30 stranded texts of 40,000 bytes
+/// ```
+#[test]
+fn a_full_disk_deletes_no_unfollowed_feed_with_stranded_posts() {
+    let mut world = World::start();
+    let (_, member, feed) = world.create_shared_feed(Role::Writer);
+    let other_feed = world.create_feed(member);
+    world.wait_until_settled(member);
+    world.set_online(member, false);
+    let text = "x".repeat(40_000);
+    publish_texts(&mut world, member, feed, &[text.as_str(); 30]);
+    world.call(member, |node, now| node.unfollow_feed(now, feed)).unwrap();
     world.network.run_for(SECOND);
-    assert_eq!(world.call(reader, |node, _| node.list_events(0, Some(&[feed]))).unwrap().events.len(), 0);
-    world.set_online(reader, true);
-    world.wait_for_post_count(reader, feed, 2);
-    let events = world.call(reader, |node, _| node.list_events(first_batch.sequence, Some(&[feed]))).unwrap().events;
-    assert!(events.iter().all(|event| event.kind != EventKind::Post), "a `post` event is repeated");
+    let root = world.get_node(member).get_store_mut().read_posts(&feed, 0..1, usize::MAX).unwrap().remove(0);
+    world.network.stop_node(member, Stop::Kill);
+    let disk = world.devices[&member].1.clone();
+    let (name, offset) = find_bytes(&disk, &root.signature().0);
+    disk.write_at(name, offset, &[0; 64]).unwrap();
+    world.start_device(member, false);
+    world.call(member, |node, _| node.get_store_mut().continue_scrub());
+    world.network.run_for(5 * SECOND);
+    assert!(world.get_node(member).get_store().get_committed_log(&feed).is_empty());
+    let unsaved_count = world.get_status(member).unsaved_count;
+    assert!(unsaved_count >= 30);
+
+    disk.set_capacity(Some(disk.get_used_bytes()));
+    world.publish(member, other_feed, 1000).unwrap();
+    world.network.run_for(15 * SECOND);
+    assert!(world.get_node(member).get_store().contains_tangle(&feed), "the feed is deleted with its unsaved posts");
+    assert!(world.get_node(member).get_store().is_disk_full());
+    disk.set_capacity(None);
+    world.network.run_for(SECOND);
+    world.restart_device(member, true);
+    world.call(member, |node, now| node.follow_feed(now, feed)).unwrap();
+    world.wait_for_post_count(member, feed, 30);
+}
+
+/// An expected failure: journal/bugs/crash-after-full-disk-deletion-repeats-events.md.
+#[test]
+#[should_panic(expected = "`post` events are repeated")]
+fn crash_after_full_disk_deletion_repeats_events() {
+    let mut world = World::start();
+    let (author, member, feed) = world.create_shared_feed(Role::Writer);
+    world.publish(author, feed, 1).unwrap();
+    world.wait_for_post_count(member, feed, 1);
+    let mut cursor = EventCursor::default();
+    let ids = read_post_events(&mut world, member, feed, &mut cursor);
+    assert_eq!(ids.len(), 1);
+    let (disk, text) = (world.devices[&member].1.clone(), "x".repeat(40_000));
+    disk.set_capacity(Some(disk.get_used_bytes()));
+    publish_texts(&mut world, author, feed, &[text.as_str(); 40]);
+    world.network.run_for(5 * SECOND);
+    world.call(member, |node, now| node.unfollow_feed(now, feed)).unwrap();
+    world.wait_until(member, |node| !node.get_store().contains_tangle(&feed));
+    let open_copy = || Store::open(Arc::new(disk.copy_contents()), StoreOptions::for_device()).unwrap();
+    for _ in (0..5000).take_while(|_| open_copy().contains_tangle(&feed)) {
+        world.network.run_for(SECOND / 5000);
+    }
+    world.network.stop_node(member, Stop::Kill);
+
+    disk.set_capacity(None);
+    world.start_device(member, true);
+    assert!(!world.get_node(member).get_store().contains_tangle(&feed));
+    world.call(member, |node, now| node.follow_feed(now, feed)).unwrap();
+    world.wait_for_post_count(member, feed, 41);
+    world.network.run_for(5 * SECOND);
+    assert!(!read_post_events(&mut world, member, feed, &mut cursor).contains(&ids[0]), "`post` events are repeated");
 }

@@ -24,6 +24,7 @@ pub(crate) const ARRIVALS_PREFIX: u8 = 2;
 pub(crate) const INTERNAL_VALUE_PREFIX: &[u8] = b"\xff";
 pub(crate) const ERASURE_PREFIX: &[u8] = b"\xfferasure/";
 pub(crate) const LOST_POSTS_PREFIX: &[u8] = b"\xfflost/";
+pub(crate) const RETIRED_SEQUENCE_PREFIX: &[u8] = b"\xffretired-sequence/";
 pub(crate) const REPLACEMENT_PREFIX: &[u8] = b"\xffreplacement/";
 pub(crate) const STALE_VALUES_KEY: &[u8] = b"\xffstale-values";
 pub(crate) const LATE_ARRIVAL_PREFIX: &[u8] = b"\xfflate/";

@@ -11,10 +11,11 @@ use super::values::list_with_prefix;
 use crate::disk::is_data_loss;
 use crate::entry::{Entry, EntryDecoder, UNKNOWN_HINT, decode_payload, get_hint};
 use crate::index::arrivals::ArrivalReader;
-use crate::index::schema::{Extent, LOST_POSTS_PREFIX};
+use crate::index::schema::{Extent, LOST_POSTS_PREFIX, RETIRED_SEQUENCE_PREFIX};
 use crate::log::record::{Location, Record, TangleNumber};
 use crate::log::sequences::UNTRACKED;
 use crate::reader::{TangleReader, split_metadata};
+use crate::salvage::RETIRED_FLAG;
 use crate::serialization::encode_value;
 use crate::{IncompletePost, Source};
 
@@ -123,10 +124,15 @@ impl LostPosts {
             (self.sequences.len(), self.incomplete_posts.len());
     }
 
-    /// Offers `posts` to the incomplete posts as their lost references. Returns whether any of those changed.
-    fn complete_posts(&mut self, tangle: TangleId, posts: &[VerifiedPost]) -> bool {
-        let mut has_changed =
-            posts.iter().filter(|post| self.incomplete_posts.remove(&post.id()).is_some()).count() > 0;
+    /// Offers `posts` to the incomplete posts as their lost references. Returns whether any of those changed. Adds those
+    /// of `posts` whose sequence numbers were retired to `retired_posts`.
+    fn complete_posts(
+        &mut self,
+        tangle: TangleId,
+        posts: &[VerifiedPost],
+        retired_posts: &mut Vec<(PostId, u64)>,
+    ) -> bool {
+        let mut has_changed = false;
         let hints: BTreeSet<_> = posts.iter().map(|post| get_hint(&post.id())).chain([UNKNOWN_HINT]).collect();
         for incomplete in self.incomplete_posts.values_mut() {
             if !incomplete.iterate_hints().any(|hint| hints.contains(&hint)) || incomplete.build_post(tangle).is_some()
@@ -137,11 +143,20 @@ impl LostPosts {
             for post in posts {
                 let Some(sequence) = incomplete.add_candidate(post) else { continue };
                 if let Some(completed) = incomplete.build_post(tangle) {
-                    self.sequences.extend((sequence != UNTRACKED).then(|| (get_id_prefix(&post.id()), sequence)));
+                    match sequence {
+                        UNTRACKED => {}
+                        RETIRED_FLAG.. => retired_posts.push((post.id(), sequence & !RETIRED_FLAG)),
+                        _ => _ = self.sequences.insert(get_id_prefix(&post.id()), sequence),
+                    }
                     self.completed_posts.push(completed);
                     break;
                 }
             }
+        }
+        // This comes last, because an incomplete post that arrives with its lost parent has that one's number.
+        for post in posts.iter().filter(|post| self.incomplete_posts.remove(&post.id()).is_some()) {
+            self.completed_posts.retain(|completed| completed.id() != post.id());
+            has_changed = true;
         }
         has_changed
     }
@@ -163,18 +178,34 @@ impl Store {
 
     /// Gives new arrival sequence numbers to the posts above `after_sequence` that a repair removed and that are not
     /// back yet. A consumer of `list_arrivals` calls it first, or it would pass their numbers and never see them.
-    /// Returns whether that consumer must wait for the next commit, because a crash could restore the former numbers.
-    pub fn renumber_lost_posts(&mut self, after_sequence: u64) -> bool {
+    /// Returns the retired numbers by tangle, each with its post's prefix as in
+    /// [`list_lost_sequences`](Self::list_lost_sequences), or `None` if only an incomplete post names it.
+    pub fn renumber_lost_posts(&mut self, after_sequence: u64) -> BTreeMap<TangleId, Vec<(Option<Fingerprint>, u64)>> {
+        let mut tangles = BTreeMap::new();
         for number in self.lost_posts.keys().copied().collect::<Vec<_>>() {
             let lost = self.lost_posts.entry(number).or_default();
-            let forget_sequences = |post: &mut IncompletePost| post.forget_sequences(after_sequence);
-            let forgotten_count = lost.sequences.extract_if(.., |_, sequence| *sequence > after_sequence).count()
-                + lost.incomplete_posts.values_mut().map(forget_sequences).sum::<usize>();
-            if forgotten_count > 0 {
+            let named = lost.sequences.extract_if(.., |_, sequence| *sequence > after_sequence);
+            let unnamed = lost.incomplete_posts.values_mut().flat_map(|post| post.retire_sequences(after_sequence));
+            let named = named.map(|(prefix, sequence)| (Some(prefix), sequence));
+            let retired = Vec::from_iter(named.chain(unnamed.map(|sequence| (None, sequence))));
+            if !retired.is_empty() {
                 self.save_lost_posts(number);
+                tangles.extend(self.find_tangle_id(number).map(|tangle| (tangle, retired)));
             }
         }
+        tangles
+    }
+
+    /// Tells whether a consumer must wait for the next commit, because a crash could restore retired numbers.
+    pub fn is_renumbering_uncommitted(&self) -> bool {
         list_with_prefix(&self.commits.values, LOST_POSTS_PREFIX).next().is_some()
+    }
+
+    /// Lists the numbers of the returned post `id` that [`renumber_lost_posts`](Self::renumber_lost_posts) has reported
+    /// without a prefix.
+    pub fn list_retired_sequences(&self, id: &PostId) -> Vec<u64> {
+        let values = self.list_values(&[RETIRED_SEQUENCE_PREFIX, &id.0].concat()).into_iter();
+        values.filter_map(|(key, _)| key.last_chunk().copied().map(u64::from_be_bytes)).collect()
     }
 
     pub(super) fn load_lost_posts(&mut self) {
@@ -205,7 +236,8 @@ impl Store {
         posts: &[VerifiedPost],
     ) -> Vec<Option<u64>> {
         let Some(lost) = self.lost_posts.get_mut(&number) else { return Vec::new() };
-        let has_changed = lost.complete_posts(tangle, posts);
+        let mut retired_posts = Vec::new();
+        let has_changed = lost.complete_posts(tangle, posts, &mut retired_posts);
         let take_sequence = |post: &VerifiedPost| {
             let by_id = lost.sequences.remove(&get_id_prefix(&post.id()));
             by_id.or(lost.sequences.remove(&get_signature_prefix(&post.signature())))
@@ -214,6 +246,9 @@ impl Store {
         // A stored number whose post is back is harmless, so the value is rewritten only when it halves.
         if has_changed || lost.sequences.len() * 2 < lost.stored_sequence_count {
             self.save_lost_posts(number);
+        }
+        for (id, sequence) in retired_posts {
+            self.put_value(&[RETIRED_SEQUENCE_PREFIX, &id.0, &sequence.to_be_bytes()].concat(), vec![1]);
         }
         sequences
     }

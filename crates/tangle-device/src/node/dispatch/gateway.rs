@@ -61,7 +61,9 @@ impl DeviceNode {
     /// Deletes `feed` unless it has changed since three relays had all of its `audited_count` entries.
     pub(in crate::node) fn delete_audited_feed(&mut self, feed: TangleId, audited_count: u32) -> Result<()> {
         let is_unchanged = self.get_store().count_accepted_entries(&feed) == audited_count;
-        if is_unchanged && self.is_feed_deletable(&feed) { self.delete_feed(feed) } else { Ok(()) }
+        // No receipt covers a stranded post, which is not an entry.
+        let is_deletable = self.is_feed_deletable(&feed) && !self.outbox.has_unsaved_posts(&feed);
+        if is_unchanged && is_deletable { self.delete_feed(feed) } else { Ok(()) }
     }
 
     /// A feed that is still in use, or has posts in retention, stays until the next audit.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tangle_core::TangleId;
+use tangle_core::{PostId, TangleId};
 
 use super::posts::list_own_posts;
 use super::record::Bounds;
@@ -125,12 +125,18 @@ impl Outbox {
             Vec::from_iter(outbox.held_posts.keys().filter(|id| graph.get_index(id).is_some()).copied())
         });
         match released {
-            Ok(ids) if ids.len() == outbox.get_count() => {
-                self.tangles.remove(&tangle);
-                self.changed_tangles.insert(tangle);
-            }
-            Ok(ids) => ids.iter().for_each(|id| _ = outbox.held_posts.remove(id)),
+            Ok(ids) => self.remove_held_posts(tangle, &ids),
             Err(error) => self.mark_unread(tangle, context.get_store().get_uncommitted_count(&tangle), error.into()),
         }
+    }
+
+    /// Forgets the held posts `ids`, which are in the log or discarded.
+    pub fn remove_held_posts(&mut self, tangle: TangleId, ids: &[PostId]) {
+        let Some(outbox) = self.tangles.get_mut(&tangle).filter(|_| !ids.is_empty()) else { return };
+        ids.iter().for_each(|id| _ = outbox.held_posts.remove(id));
+        if outbox.get_count() == 0 {
+            self.tangles.remove(&tangle);
+        }
+        self.changed_tangles.insert(tangle);
     }
 }

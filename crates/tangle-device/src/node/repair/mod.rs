@@ -156,8 +156,8 @@ impl DeviceNode {
         tangle: TangleId,
         posts: Vec<(PostId, Option<PostId>)>,
     ) -> Result<()> {
-        self.get_store_mut().discard_stranded_posts(&tangle, &posts)?;
-        self.outbox.handle_repair(&mut self.context, tangle);
+        let ids = self.get_store_mut().discard_stranded_posts(&tangle, &posts)?;
+        self.outbox.remove_held_posts(tangle, &ids);
         self.propagate_changes(now);
         Ok(())
     }

@@ -41,19 +41,30 @@ impl Store {
 
     /// Forgets the held or incomplete `posts` in the next commit. Each may come with the message that replaces it. Its
     /// parts then stay until that message is erased, since a peer may still return the post without them.
-    pub fn discard_stranded_posts(&mut self, tangle: &TangleId, posts: &[(PostId, Option<PostId>)]) -> Result<()> {
-        let is_stranded = |graph: &tangle_core::Graph, (post, _): &&(_, _)| graph.get_index(post).is_none();
-        let posts: Vec<_> =
-            self.read_uncommitted_graph(tangle, |graph| posts.iter().filter(|it| is_stranded(graph, it)).collect())?;
-        self.discard_held_posts(tangle, &Vec::from_iter(posts.iter().map(|(post, _)| *post)))?;
+    /// Returns those that were still stranded. It reads no page, so it may follow the insertion of the replacements.
+    pub fn discard_stranded_posts(
+        &mut self,
+        tangle: &TangleId,
+        posts: &[(PostId, Option<PostId>)],
+    ) -> Result<Vec<PostId>> {
+        let incomplete_ids = BTreeSet::from_iter(self.list_incomplete_posts(tangle).iter().map(|post| post.id()));
+        let posts: Vec<_> = self.read_uncommitted_graph(tangle, |graph| {
+            posts
+                .iter()
+                .filter(|(post, _)| graph.get_held_post(post).is_some() || incomplete_ids.contains(post))
+                .collect()
+        })?;
+        let ids = Vec::from_iter(posts.iter().map(|(post, _)| *post));
+        self.discard_held_posts(tangle, &ids)?;
         for &(post, replacement) in posts {
             self.copies.erase_content(tangle, post);
+            self.copies.release_post(tangle, post);
             match replacement {
                 Some(replacement) => self.put_value(&build_key(tangle, &post), replacement.0.to_vec()),
                 None => self.queue_erasure(tangle, Erasure::Parts { post }),
             }
         }
-        Ok(())
+        Ok(ids)
     }
 
     /// Returns the message that replaces the discarded `post`, until that is erased or `post` returns.
