@@ -30,6 +30,7 @@ impl World {
         self.check_rollback_reports()?;
         // A device has loaded and repaired all of its graphs by now, so every check applies to it again.
         self.machines.iter_mut().filter(|machine| !machine.is_relay()).for_each(|machine| machine.is_damaged = false);
+        self.ledger.full_hosts.clear();
         self.record_settled_posts(&fleet_posts);
         if !self.list_dishonest_relays().is_empty() {
             self.exposed_posts.extend(self.ledger.model.iterate_valid_posts().map(|post| post.id()));

@@ -227,12 +227,15 @@ impl World {
     }
 
     fn fill_disk(&mut self) -> Result<()> {
-        let Some(host) = self.choose_host(Machine::is_running) else { return Ok(()) };
+        self.choose_host(Machine::is_running).into_iter().for_each(|host| self.fill_disk_of(host));
+        Ok(())
+    }
+
+    pub fn fill_disk_of(&mut self, host: HostId) {
         self.record_action("full_disk", host, ());
         let disk = &self.machines[host.0].disk;
         disk.set_capacity(Some(disk.get_used_bytes() + self.rng.random_range(0..1000)));
         self.ledger.full_hosts.insert(host);
-        Ok(())
     }
 
     fn fail_disk_call(&mut self) -> Result<()> {

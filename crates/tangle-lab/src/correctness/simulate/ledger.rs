@@ -48,7 +48,7 @@ pub struct Ledger {
     relay_holders: BTreeMap<(TangleId, PostId), BTreeMap<HostId, bool>>,
     /// The feeds that each person has ever asked to leave.
     pub left_feeds: BTreeSet<(IdentityId, TangleId)>,
-    /// The machines whose disks have been full. Such a device may delete an unfollowed feed like one that was left.
+    /// The machines whose disks have been full in this round. Such a device may delete an unfollowed feed like one that was left.
     pub full_hosts: BTreeSet<HostId>,
     /// The feeds that each person has ever asked to unfollow.
     pub unfollowed_feeds: BTreeSet<(IdentityId, TangleId)>,

@@ -10,7 +10,7 @@ use tangle_core::{PostId, TangleId, Verdict};
 use tangle_store::StoreOptions;
 use tangle_virtual::{HostId, Stop};
 
-use super::Workload;
+use super::{Workload, drafts};
 use crate::correctness::reference::History;
 use crate::correctness::simulate::convergence::CONVERGENCE_TIMEOUT;
 use crate::correctness::simulate::damage::Damage;
@@ -24,7 +24,8 @@ const SMALL_HELD_LIMIT_BYTES: usize = 200_000;
 
 pub const WORKLOAD: Workload = Workload {
     name: "device-damage",
-    faults: &[(20, damage_device)],
+    actions: &[(10, drafts::resend_drafts)],
+    faults: &[(20, damage_device), (8, drafts::strand_posts)],
     after_commit: record_commit,
     check_convergence: |world| check_losses(world, None),
     ..Workload::DEFAULT

@@ -8,6 +8,7 @@ mod changes;
 mod clocks;
 mod degradation;
 mod device_damage;
+mod drafts;
 mod encryption;
 mod erasure;
 mod events;
@@ -126,6 +127,7 @@ pub struct WorkloadState {
     changes: changes::State,
     clocks: clocks::State,
     device_damage: device_damage::State,
+    drafts: drafts::State,
     encryption: encryption::State,
     erasure: erasure::State,
     events: events::State,
@@ -137,6 +139,7 @@ pub struct WorkloadState {
     shown_texts: shown_texts::State,
     stolen_disks: stolen_disks::State,
     pub sudden_absence: sudden_absence::State,
+    unfollowing: unfollowing::State,
 }
 
 pub fn create_name_parser() -> PossibleValuesParser {

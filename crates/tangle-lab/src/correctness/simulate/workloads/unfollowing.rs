@@ -1,8 +1,12 @@
 //! People unfollow feeds, and both relays that saved a post lose it. Its author must upload it again, followed or not.
+//! A device with a full disk deletes a large unfollowed feed, but no post that fewer than three relays have.
+
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use rand::Rng;
 use rand::seq::IteratorRandom;
+use tangle_device::DeviceNode;
 use tangle_store::MemoryDisk;
 
 use super::Workload;
@@ -11,10 +15,44 @@ use crate::correctness::simulate::world::World;
 
 pub const WORKLOAD: Workload = Workload {
     name: "unfollowing",
-    actions: &[(10, World::follow_feed), (15, wipe_both_holders)],
+    actions: &[(10, World::follow_feed), (15, wipe_both_holders), (1, unfollow_on_full_disk)],
     check_convergence: check_saved_posts,
     ..Workload::DEFAULT
 };
+
+#[derive(Default)]
+pub struct State {
+    /// A seed has one, which bounds its time.
+    has_large_feed: bool,
+}
+
+/// Together they exceed the size from which a device deletes a feed.
+const LARGE_TEXT_LENGTHS: [usize; 28] = [40_000; 28];
+
+/// The ledger checks what the deletion takes.
+fn unfollow_on_full_disk(world: &mut World) -> Result<()> {
+    let Some((host, feed)) = world.choose_device_and_feed() else { return Ok(()) };
+    let is_other = |machine: &Machine, network: &_| machine.is_awake_device(network) && machine.host != host;
+    let Some(author) = world.choose_host(is_other).filter(|_| !world.state.unfollowing.has_large_feed) else {
+        return Ok(());
+    };
+    world.publish_texts(host, feed, &[20]);
+    world.wait_for_commit(host)?;
+    if world.publish_texts(author, feed, &LARGE_TEXT_LENGTHS).is_none() {
+        return Ok(());
+    }
+    world.state.unfollowing.has_large_feed = true;
+    world.fill_disk_of(host);
+    world.run_for(Duration::from_secs(2))?;
+    world.unfollow_feed(host, feed);
+    let is_deleted = |world: &mut World| !world.network.get_node::<DeviceNode>(host).get_store().contains_tangle(&feed);
+    if !is_deleted(world) && world.wait_until(Duration::from_secs(8), is_deleted)? {
+        world.record_action("full_disk_deletion", host, feed);
+    }
+    // A crash before the next commit is the open bug `crash_after_full_disk_deletion_repeats_events`.
+    world.machines[host.0].repair_disk();
+    world.wait_for_commit(host).map(drop)
+}
 
 fn wipe_both_holders(world: &mut World) -> Result<()> {
     if world.count_remaining_losses() < 2 {
