@@ -46,8 +46,8 @@ a busy shared machine, so the times are only indications. System calls were coun
 The memory is the index of the records. A start reads the file to build it, except for payloads above 64 KiB.
 
 Without the head copies, a new store's index flushes fell at other sizes, and a test of the bytes for each post failed by 0.5%. Ending
-those flushes at 16 KiB passed it, but left later values, such as an app's secret key, with one copy for longer. That was reverted,
-and the test passes on the finished design.
+those flushes at 16 KiB passed it, but left later values, such as an app's secret key, with one copy for longer. Above that size, a doubling
+now flushes if a value with a new key has been written.
 
 ## Repairs
 

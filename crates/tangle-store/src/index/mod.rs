@@ -43,6 +43,8 @@ pub(crate) struct Index {
     pub flushed_end: LogPosition,
     /// The growth of the log since the last freeze.
     pub unfrozen_bytes: u64,
+    /// Whether a value with a new key was written since then, so that only the log has it.
+    pub has_new_values: bool,
     /// The header that belongs to the tree's frozen rows.
     frozen_header: Option<Header>,
     /// What is newer in memory than in the tree.
@@ -63,6 +65,7 @@ impl Index {
             blob_listings: BlobListings::default(),
             zeroed_files: BTreeSet::new(),
             unfrozen_bytes: 0,
+            has_new_values: false,
             frozen_header: None,
             dirty_tangles: BTreeSet::new(),
             dirty_values: BTreeSet::new(),
@@ -130,6 +133,7 @@ impl Index {
                 if let Some(sequence) = key.strip_prefix(LATE_ARRIVAL_PREFIX).and_then(|suffix| suffix.first_chunk()) {
                     self.header.last_sequence = self.header.last_sequence.max(u64::from_be_bytes(*sequence));
                 }
+                self.has_new_values |= value.is_some() && !self.values.contains_key(&key);
                 match value {
                     Some(value) => self.values.insert(key.clone(), value),
                     None => self.values.remove(&key),
@@ -292,7 +296,7 @@ impl Index {
     pub fn start_flush(&mut self) -> MergeTask {
         if !self.is_flush_pending() {
             self.freeze_rows();
-            self.unfrozen_bytes = 0;
+            (self.unfrozen_bytes, self.has_new_values) = (0, false);
         }
         self.tree.start_flush(encode_value(self.frozen_header.get_or_insert_with(|| self.header.clone())))
     }

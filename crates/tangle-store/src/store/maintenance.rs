@@ -18,6 +18,8 @@ const MIN_SHUTDOWN_FLUSH_BYTES: u64 = 128 << 10;
 const MAX_UNDIGESTED_ENTRIES: u32 = 2048;
 /// A shutdown leaves larger merges and compactions to the next process.
 const MAX_SHUTDOWN_TASK_BYTES: u64 = 32 << 20;
+/// Up to this size of its log, a store is flushed at each doubling even without new values.
+const MAX_NEW_STORE_BYTES: u32 = 16 << 10;
 const COMMITS_AFTER_FAILURE: u64 = 16;
 
 /// Applies the result of a task to the store.
@@ -157,8 +159,9 @@ impl Store {
     fn start_index_flush(&mut self) -> Option<MaintenanceTask> {
         self.plan_compaction();
         let (index, options) = (&mut self.index, &self.options);
-        // A new store is flushed each time that it has doubled, so that its first values soon have a second copy.
-        let is_new = index.header.end.segment == 1;
+        // A new store is flushed each time that it has doubled, so that its new values soon have a second copy.
+        let is_new =
+            index.header.end.segment == 1 && (index.has_new_values || index.flushed_end.offset < MAX_NEW_STORE_BYTES);
         let interval =
             options.flush_interval_bytes.min(if is_new { index.flushed_end.offset.into() } else { u64::MAX });
         let is_due = self.maintenance.is_flush_requested

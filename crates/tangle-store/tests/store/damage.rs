@@ -400,3 +400,21 @@ fn posts_that_a_repair_rewrites_are_not_skipped_and_do_not_make_the_store_busy()
     store.run_until_idle().unwrap();
     assert_eq!(store.find_next_arrival(5).unwrap().unwrap().range, 5..13);
 }
+
+#[test]
+fn a_new_value_of_a_small_store_has_a_second_copy_once_the_log_has_doubled() {
+    const VALUE: &[u8] = b"the secret key of an application";
+    let (disk, feed) = (create_disk(), Feed::new(1, 100, 1000));
+    let mut store = Store::open(disk.clone(), StoreOptions::for_device()).unwrap();
+    for (index, post) in feed.posts.iter().enumerate() {
+        store.insert_verified(feed.id, vec![post.clone()], SOURCE).unwrap();
+        if index == 40 {
+            store.put_value(b"key", VALUE.to_vec());
+        }
+        store.run_until_idle().unwrap();
+    }
+    drop(store);
+    let offset = disk.read_to_end(SEGMENT, 0).unwrap().windows(VALUE.len()).position(|window| window == VALUE).unwrap();
+    disk.write_at(SEGMENT, offset as u64, &[0; VALUE.len()]).unwrap();
+    assert_eq!(Store::open(disk, StoreOptions::for_device()).unwrap().get_value(b"key"), Some(VALUE));
+}

@@ -16,10 +16,8 @@ use self::plan::{Meaning, plan_repair};
 use super::DeviceNode;
 use crate::Result;
 use crate::error::DiskError;
+use crate::limits::MAX_PUBLISH_POSTS;
 use crate::view::{PostChange, encode_message};
-
-/// The drafts that one commit sends again.
-const MAX_BATCH_DRAFTS: usize = 1024;
 
 /// The result of [`DeviceNode::repair_posts`].
 #[derive(Clone, Default)]
@@ -77,33 +75,29 @@ impl DeviceNode {
     /// the message that has each one's text.
     pub fn resend_drafts(&mut self, now: Time, drafts: &[Draft]) -> Result<Vec<PostId>> {
         let Some(first @ Draft { feed, .. }) = drafts.first() else { return Ok(Vec::new()) };
-        // A step that has inserted posts must not read more of the disk, as files and edits do.
-        let is_plain = |draft: &&Draft| draft.feed == *feed && draft.files.is_none() && draft.edited_post.is_none();
-        let later_drafts = drafts[1..].iter().take_while(is_plain).take(MAX_BATCH_DRAFTS - 1);
-        let batch = Vec::from_iter([first].into_iter().chain(later_drafts));
-        let held_ids = self.get_store_mut().read_uncommitted_graph(feed, |graph| {
-            BTreeSet::from_iter(batch.iter().map(|draft| draft.post).filter(|id| graph.get_held_post(id).is_some()))
-        })?;
+        // A step that has inserted posts must not read more of the disk, so one call publishes them all. A reply needs the
+        // new ID of its target first.
+        let mut batch_ids = BTreeSet::new();
+        let is_batched = |draft: &&Draft| {
+            let is_plain = draft.files.is_none() && draft.edited_post.is_none();
+            (draft.feed, draft.key, is_plain) == (*feed, first.key, true)
+                && draft.reply_to.is_none_or(|id| !batch_ids.contains(&id))
+                && batch_ids.insert(draft.post)
+        };
+        let batch = &drafts[..drafts.iter().take(MAX_PUBLISH_POSTS).take_while(is_batched).count().max(1)];
         let incomplete_ids = BTreeSet::from_iter(self.get_store().list_incomplete_posts(feed).iter().map(|it| it.id()));
-        let mut resent: Vec<(&Draft, PostId)> = Vec::new();
-        for draft in batch {
-            let find_replacement = |id| {
-                let recent = resent.iter().find(|(draft, _)| draft.post == id).map(|(_, new_id)| *new_id);
-                recent.or(self.get_store().find_replacement(feed, &id)).unwrap_or(id)
-            };
-            let result = match held_ids.contains(&draft.post) || incomplete_ids.contains(&draft.post) {
-                true => self.publish_draft(now, draft, draft.reply_to.map(find_replacement)),
-                false => Err(DiskError::NotStranded { id: draft.post }.into()),
-            };
-            match result {
-                Ok(id) => resent.push((draft, id)),
-                Err(error) if resent.is_empty() => return Err(error),
-                Err(_) => break,
-            }
+        let stranded_count = self.get_store_mut().read_uncommitted_graph(feed, |graph| {
+            let is_stranded = |id| graph.get_held_post(id).is_some() || incomplete_ids.contains(id);
+            batch.iter().take_while(|draft| is_stranded(&draft.post)).count()
+        })?;
+        if stranded_count == 0 {
+            return Err(DiskError::NotStranded { id: first.post }.into());
         }
-        let replaced = resent.iter().flat_map(|(draft, id)| draft.covered_posts.iter().map(|post| (*post, Some(*id))));
+        let ids = self.publish_drafts(now, &batch[..stranded_count])?;
+        let resent = batch.iter().zip(&ids);
+        let replaced = resent.flat_map(|(draft, id)| draft.covered_posts.iter().map(|post| (*post, Some(*id))));
         self.discard_stranded_posts(now, *feed, replaced.collect())?;
-        Ok(resent.into_iter().map(|(_, id)| id).collect())
+        Ok(ids)
     }
 
     /// Erases the drafts and forgets the lost actions of `report` that `is_selected` accepts.
@@ -130,16 +124,19 @@ impl DeviceNode {
         }
     }
 
-    fn publish_draft(&mut self, now: Time, draft: &Draft, reply_to: Option<PostId>) -> Result<PostId> {
-        let (feed, text) = (draft.feed, draft.text.clone());
+    /// `drafts` are plain texts of one feed and one key, or else a single draft.
+    fn publish_drafts(&mut self, now: Time, drafts: &[Draft]) -> Result<Vec<PostId>> {
+        let draft @ &Draft { feed, .. } = &drafts[0];
         let app_key = Some(draft.key).filter(|key| self.apps.get_secret_key(key).is_ok());
         if let Some(target) = draft.edited_post {
-            return self.change_post(now, feed, target, PostChange::Edit { text }, app_key).map(|()| target);
+            let change = PostChange::Edit { text: draft.text.clone() };
+            return self.change_post(now, feed, target, change, app_key).map(|()| vec![target]);
         }
-        let body = encode_message(text, reply_to)?;
+        let find_replacement = |id| self.get_store().find_replacement(&feed, &id).unwrap_or(id);
+        let encode_draft = |draft: &Draft| encode_message(draft.text.clone(), draft.reply_to.map(find_replacement));
+        let bodies = drafts.iter().map(encode_draft).collect::<Result<Vec<_>, _>>()?;
         let Some((root, manifest)) = &draft.files else {
-            let request = crate::PublishRequest { bodies: vec![body], app_key, ..Default::default() };
-            return Ok(self.publish(now, feed, request)?[0]);
+            return self.publish(now, feed, crate::PublishRequest { bodies, app_key, ..Default::default() });
         };
         let slices = self.get_store_mut().read_stranded_slices(&feed, draft.post, *root, SliceId(u32::MAX))?;
         let find_part = |index| slices.iter().find(|slice| slice.id() == root.get_group(index))?.get_part(index);
@@ -147,7 +144,7 @@ impl DeviceNode {
         let parts = parts.ok_or(DiskError::DraftFilesLost { id: draft.post })?;
         self.check_followed(&feed)?;
         let signer = app_key.map(|key| self.apps.get_secret_key(&key)).transpose()?;
-        Ok(self.sign_with_attachments(now, feed, signer.as_ref(), manifest.encode_content(&body), parts)?[0])
+        self.sign_with_attachments(now, feed, signer.as_ref(), manifest.encode_content(&bodies[0]), parts)
     }
 
     fn discard_stranded_posts(
