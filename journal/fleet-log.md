@@ -17,7 +17,7 @@ nobody recorded it. That inference had 70 bugs, and a feed with two absent homes
 | A new disk beside an absent relay | Waits for the operator | Included by the log |
 | Most relays are lost | The operator signs on | `network recover` |
 | Forks | Named by predecessor hashes | Only after a recovery on both sides |
-| Code | About 1,100 lines, by a review's estimate; not built | About 2,100 lines in `tangle-fleet`, and a library |
+| Code | About 1,100 lines, by a review's estimate; not built | About 2,400 lines in `tangle-fleet`, and a library |
 
 With a tenth of 200 relays down, 57% of the devices with 30 feeds follow one with two absent homes. The chain leaves those waiting for a
 person, so it cannot meet the target, and was not built. Its one advantage, an ancestry for rosters, is still missing; see the last section.
@@ -92,6 +92,11 @@ homes sign again when their stamp improves.
 | --- | --- | --- | --- | --- |
 | 90e0eba8 | 78.4% | 141 / infinite | 8.9 s | 155,000 |
 | Fleet log | 100% | 138 / 139 | 2.0 s | 148,000 |
+| Fleet log, seed 2 | 100% | 142 / 124 | 2.0 s | 164,000 |
+| Fleet log, 100 relays, a fault every 4 s | 100% | 37 / 171 | 2.1 s | 49,000 |
+
+The last run misses the target of 1.5 times the healthy p99; the cause is not traced. No run had 200 relays, cut links or absences of hours. The model passed
+100,000 walks, and the simulator 499 of the seeds 0 to 499 before a fix for the other, after which seeds 0 to 159 passed.
 
 ## What remains
 
@@ -100,4 +105,5 @@ homes sign again when their stamp improves.
 2. Rosters name no predecessor. A roster format 2 with the predecessor's hash and the removed keys would end `change_after_restore_repeats_lost_version`, and let forks merge.
    Give it weights and a second operator key. `Change::Roster` and `Membership` take only keys, zones and draining flags from it.
 3. A checkpoint waits for every substitute's copy. With large feeds that takes minutes, in which a third absent home blocks a feed. Listings could carry the source's completeness.
-4. The state is written whole for each view: about 25 kB at 200 relays.
+4. `bench churn` needs cuts, longer absences and a run with 200 relays on a quiet machine.
+5. The state is written whole for each view: about 25 kB at 200 relays.
