@@ -152,8 +152,16 @@ impl Session {
             if matches!(change, PostChange::Delete) {
                 disks = disks.map(|disk| Arc::new(disk.copy_contents()));
             }
+            let target = network.call_node(devices[0].0, |Recorder { node, .. }: &mut Recorder<DeviceNode>, _, _| {
+                node.list_posts(invites.feed, PageCursor::After(None), 1).unwrap().posts[0].id
+            });
+            if matches!(change, PostChange::Restore) {
+                network.call_node(devices[0].0, |Recorder { node, .. }: &mut Recorder<DeviceNode>, _, _| {
+                    node.prepare_change(invites.feed, target, &change, None).unwrap();
+                });
+                network.run_for(PHASE_DURATION / 4);
+            }
             network.call_node(devices[0].0, |Recorder { node, .. }: &mut Recorder<DeviceNode>, now, _| {
-                let target = node.list_posts(invites.feed, PageCursor::After(None), 1).unwrap().posts[0].id;
                 node.change_post(now, invites.feed, target, change, None).unwrap();
             });
             network.run_for(PHASE_DURATION / 4);
