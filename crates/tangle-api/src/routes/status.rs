@@ -106,7 +106,7 @@ pub async fn run_checks(caller: Caller) -> ApiResult<Json<DoctorReport>> {
 /// Repairs the store, and lists the unsaved posts whose ancestor damage has destroyed. It publishes or discards those that
 /// the request names.
 #[cfg(unix)]
-#[utoipa::path(post, path = "/v1/repairs", request_body = RepairRequest, responses((status = 200, body = RepairResponse)))]
+#[utoipa::path(post, path = "/v1/repairs", request_body = Option<RepairRequest>, responses((status = 200, body = RepairResponse)))]
 pub async fn repair_posts(
     caller: Caller,
     JsonBody(request): JsonBody<RepairRequest>,

@@ -24,7 +24,7 @@ define_error! {
         #[error("an admin has removed post {id}")]
         PostRemoved { id: PostId } => (Conflict, "post_removed"),
         #[error("no reachable relay or device retains the text and all files of post {id}, so it is not restored")]
-        NoRetainedCopy { id: PostId } => (Unavailable, "no_retained_copy"),
+        NoRetainedCopy { id: PostId } => (Conflict, "no_retained_copy"),
         #[error("only its author can edit, delete or restore a post")]
         NotAuthor => (Forbidden, "not_author"),
         #[error("an app key can change only its own posts")]
