@@ -136,11 +136,13 @@ impl Session {
         let pairing_node = create_pairing_node(&invites.device_invite).unwrap();
         let relays: Vec<_> =
             (0..RELAY_COUNT).map(|seed| start_recorder(network, seed, create_key(seed), create_relay(seed))).collect();
-        let devices = [
+        let mut devices = vec![
             start_recorder(network, OWNER, DeviceNode::derive_device_key(&[OWNER; 32]), owner),
             start_recorder(network, MEMBER, DeviceNode::derive_device_key(&[MEMBER; 32]), member),
-            start_recorder(network, PAIRED_DEVICE, create_key(PAIRED_DEVICE), pairing_node),
         ];
+        // With a second device the owner would reserve the invite's use, by a post whose receipt no replay can match.
+        network.run_for(PHASE_DURATION);
+        devices.push(start_recorder(network, PAIRED_DEVICE, create_key(PAIRED_DEVICE), pairing_node));
         network.run_for(PHASE_DURATION);
         for (host, _) in &devices[..2] {
             network.call_node(*host, |recorder: &mut Recorder<DeviceNode>, now, _| {
