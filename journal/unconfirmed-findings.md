@@ -6,4 +6,3 @@ Models that tested the fixes saw these. None has a short script or a traced caus
 | --- | --- |
 | With one home absent, two posts stayed unsaved for 20.5 s after healing | One of six runs, before the [fleet log](fleet-log.md). A gateway now repeats the request each tick once it has one receipt |
 | An upgrade turned a `missing` post into `edited` without a `post_update` | One run |
-| A resent draft's original returned with a file that no relay had. It stayed unsaved for 7 s, until the gateway "made no progress" and was replaced | `repair_erases_file_of_returning_post` fails that way in 6 of 172 runs on a busy machine |

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tangle_core::{ClearBody, ExtraParts, PostId, PostParts};
-use tangle_store::{Disk, FileName, MemoryDisk, Store, StoreOptions};
+use tangle_store::{Disk, FileName, MemoryDisk, Source, Store, StoreEvent, StoreOptions};
 
 use crate::support::*;
 
@@ -233,4 +233,23 @@ fn a_post_that_is_discarded_during_a_compaction_leaves_the_disk() {
         store.run_until_idle().unwrap();
         assert!(!has_bytes(&disk, discarded.body().bytes_or_empty()), "{job_count} jobs");
     }
+}
+
+#[test]
+fn a_device_announces_the_stored_file_of_a_post_that_returns_after_damage() {
+    let (disk, feed) = (create_disk(), create_feed());
+    let last_index = feed.posts.len() - 1;
+    let mut store = open_store(&disk);
+    store.set_own_identity(&feed.posts[0].id());
+    commit_one_by_one(&mut store, &feed);
+    corrupt_bytes(&disk, &feed.posts[last_index - 1].id().0);
+    store.read_posts(&feed.id, 0..u32::MAX, usize::MAX).unwrap_err();
+    store.run_until_idle().unwrap();
+    assert!(read_all_posts(&mut store, feed.id).len() < last_index);
+
+    store.insert_verified(feed.id, feed.posts[..last_index].to_vec(), SOURCE).unwrap();
+    let (index, source) = (last_index as u32, Source::NONE);
+    let expected_event = StoreEvent::PartsCommitted { tangle: feed.id, index, source, concerns_readers: false };
+    assert!(store.run_until_idle().unwrap().contains(&expected_event));
+    assert_eq!(store.read_parts(&feed.id, index, 0..2).unwrap(), PARTS);
 }

@@ -318,6 +318,11 @@ impl Store {
         let reader = self.get_reader(tangle).filter(|reader| reader.indexed.truncations.get_epoch() > 0);
         let mut ids =
             reader.and_then(|reader| reader.without_blocking().list_slices(&post.id()).ok()).unwrap_or_default();
+        if self.own_identity.is_some() && !ids.is_empty() && !root.get_on_demand_indexes().is_empty() {
+            // The sender of `post` may lack these slices, and requests them from a device only after a notice.
+            let (source, concerns_readers) = (Source::NONE, false);
+            self.emit_after_commit(StoreEvent::PartsCommitted { tangle: *tangle, index, source, concerns_readers });
+        }
         self.put_new_slices(tangle, post.id(), post.slices(), &mut ids);
         let needed_ids = list_needed_slices(&root, self.own_identity, None);
         if !needed_ids.into_iter().all(|id| contains_slice(&ids, &root, id)) {
