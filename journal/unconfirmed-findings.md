@@ -6,3 +6,4 @@ Models that tested the fixes saw these. None has a short script or a traced caus
 | --- | --- |
 | With one home absent, two posts stayed unsaved for 20.5 s after healing | One of six runs, before the [fleet log](fleet-log.md). A gateway now repeats the request each tick once it has one receipt |
 | An upgrade turned a `missing` post into `edited` without a `post_update` | One run |
+| Two members took the first turn on a returning uplink, and both moved the backlog: the bytes of 10,845 posts instead of about 6,000 | At f94bc104, 1 of 12 healing times, which failed `each_backlog_crosses_a_returning_uplink_about_once`; 0 of 24 at f7e68995, with the same election. They connected about 100 ms apart and started 100 ms apart. Probably their advertisements took longer through the tree than the election delay |
