@@ -107,3 +107,20 @@ The last run misses the target of 1.5 times the healthy p99; the cause is not tr
 3. A checkpoint waits for every substitute's copy. With large feeds that takes minutes, in which a third absent home blocks a feed. Listings could carry the source's completeness.
 4. `bench churn` needs cuts, longer absences and a run with 200 relays on a quiet machine.
 5. The state is written whole for each view: about 25 kB at 200 relays.
+5. A new network needs all of its relays, or `bootstrap`, before a feed is current. With 90e0eba8 a feed's homes sufficed. A one-time token from `network init` would
+   identify a first start, and also end `new_machine_trusts_old_roster`, which is not forced.
+
+## Checks that became weaker
+
+A model that had not written the code compared the tests with their predecessors. These need their earlier strictness back:
+
+| Check | What it no longer covers |
+| --- | --- |
+| The fleet search and the simulator | Both judge with the shipped stamps, so stamps that count too little remove obligations. Neither requires a minimum of counted saves |
+| `search/world.rs` | Without a cut, a quarter of the tangles get no saves |
+| `simulate/currentness.rs` | Saves that count only after a home has signed again. `check_absence_stall` also excuses stalls that the log should end |
+| `unroutable_majority_claims_current` | Second posts and placement |
+| `longer_fork_readmits_removed_relay` | Four of its eight versions |
+| `lost_stores.rs` | `irreplaceable_relays`, a short cut, an early empty return and separate uploads. One test has seven relays instead of five |
+| `restarts.rs` | An added relay's snapshot, and a hidden save while a majority is down |
+| `reads::a_slow_home…` | The disk delay during its final check |
