@@ -144,7 +144,7 @@ fn a_snapshot_of_a_whole_machine_hides_no_post() {
     fleet.assert_never_current(&[0, 2], &get_tangle(0));
 }
 
-/// An expected failure: a limit in docs/relays.md.
+/// An expected failure: docs/known-issues.md.
 #[test]
 #[should_panic(expected = "is current without a post")]
 fn a_first_relay_on_a_new_machine_hides_no_post() {
