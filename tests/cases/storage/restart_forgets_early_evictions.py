@@ -8,12 +8,14 @@ still fails, and the disk is enlarged. Offline, the member follows the feed agai
 reads the feed offline.
 Expected: every text is there: "A feed that is followed again is current only once its evicted texts are back".
 With the bug: `sync` succeeds, and the evicted texts are `missing`.
---leave runs `feed leave` instead, which fails, so that the feed is still followed after the restart.
+--leave runs `feed leave` instead. That is committed only if deleting the feed frees enough space; otherwise the feed is
+still followed after the restart, and is not followed again.
 --control enlarges the disk before the daemon stops. Requires root.
 """
 
 import contextlib
 import ctypes
+import json
 import os
 import subprocess
 import sys
@@ -64,7 +66,10 @@ with Network(3) as network:
         member.process.terminate()
         member.process.wait()
         enlarge_disk()
-        if "--leave" not in sys.argv or "--control" in sys.argv:
+        feeds = json.loads(run_command("tangle", "feed", "list", "--json", "--offline", "--data-dir", mount_point))
+        is_followed = any(entry["id"] == feed for entry in feeds["feeds"])
+        print(f"is_followed is {is_followed} after the restart")
+        if "--leave" not in sys.argv or not is_followed:
             run_command("tangle", "feed", "follow", feed, "--offline", "--data-dir", mount_point)
         run_command("tangle", "sync", "--data-dir", mount_point)
         member.arguments.append("--offline")
