@@ -278,8 +278,10 @@ impl Outbox {
             self.repeat_time = None;
             return;
         };
-        let (is_timer_due, is_paced) =
-            (take_due_timer(&mut self.repeat_time, now), self.tangles.len() > MAX_REQUEST_BATCH);
+        let is_timer_due = take_due_timer(&mut self.repeat_time, now);
+        let is_congested = io.get_queued_bytes(gateway) >= MAX_PACED_QUEUE_BYTES;
+        // Even one batch each second can exceed a narrow link, and the repeats would then queue ahead of everything else.
+        let is_paced = self.tangles.len() > if is_congested { MIN_REQUEST_BATCH } else { MAX_REQUEST_BATCH };
         if is_timer_due && (!is_paced || self.due_tangles.is_empty()) {
             self.due_tangles.extend(self.tangles.keys());
             self.is_repeating = true;
@@ -287,7 +289,7 @@ impl Outbox {
         self.repeat_time.get_or_insert(now.monotonic + RECEIPT_RETRY_INTERVAL);
         let batch_size = match is_paced {
             false => usize::MAX,
-            true if io.get_queued_bytes(gateway) < MAX_PACED_QUEUE_BYTES => MAX_REQUEST_BATCH,
+            true if !is_congested => MAX_REQUEST_BATCH,
             true => MIN_REQUEST_BATCH * usize::from(is_timer_due),
         };
         let batch = BTreeSet::from_iter(std::iter::from_fn(|| self.due_tangles.pop_first()).take(batch_size));
