@@ -223,12 +223,15 @@ class Authority:
             return False
         past = self.get_past(grant.post)
         earlier = self.list_revocations(revocation.tangle, grant.subject, past)
-        proofs = (self.get_key_grant(revocation), self.get_role_grant(revocation))
         return (
             self.has_seniority(revocation, grant)
-            and not any(is_same_removal(revocation, other) for other in earlier)
-            and not any(self.is_cancelled(proof, past) for proof in proofs)
+            and self.has_live_proofs(revocation, past)
+            and not any(is_same_removal(revocation, other) and self.has_live_proofs(other, past) for other in earlier)
         )
+
+    def has_live_proofs(self, post: Post, history: History) -> bool:
+        proofs = (self.get_key_grant(post), self.get_role_grant(post))
+        return not any(self.is_cancelled(proof, history) for proof in proofs)
 
     def ends_proof(self, revocation: Post, post: Post) -> bool:
         """R3 and R4, without their condition that revocation has not seen post."""

@@ -50,9 +50,15 @@ PLANTED_BUGS: list[tuple[Callable[..., Any], str, str, str]] = [
     ),
     (
         Authority.revokes_member,
-        "not any(self.is_cancelled(proof, past) for proof in proofs)",
-        "True",
+        "self.has_live_proofs(revocation, past)",
+        "revocation.id not in past",
         RECOVERY + "recovery_property",
+    ),
+    (
+        Authority.revokes_member,
+        "self.has_live_proofs(other, past)",
+        "True",
+        ACCESS + "copy_by_removed_admin_does_not_spare_grant",
     ),
     (Authority.may_revoke_key, "generation.version == 1", "True", VERDICTS + "older_key_cannot_revoke_recovered_key"),
     (

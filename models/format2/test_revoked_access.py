@@ -8,7 +8,7 @@ from unittest import TestCase
 
 from epochs import is_epoch_usable, list_recipient_keys
 from histories import FEED, OWNER_KEY, Builder
-from posts import Post
+from posts import READER, Post
 from timeline import MAX_ORDER
 
 
@@ -94,6 +94,30 @@ def run_copy_by_subject(version: int) -> bool:
     return not has_role(builder, "bo")
 
 
+def run_copy_of_demotion_by_subject(version: int) -> bool:
+    """As run_copy_by_subject, but the copy is signed under the reader grant, which it does not cancel."""
+    builder = Builder({"bo": "writer", "chen": "admin"}, version=version)
+    proof = builder.add_grant(OWNER_KEY, "bo", "reader").id
+    offline, operation = set(builder.replica.valid_ids), "demotion" if version == 2 else None
+    builder.add_removal(OWNER_KEY, "bo", operation=operation, level="reader")
+    view = builder.get_view(offline)
+    copy = builder.add_removal("bo.phone", "bo", view, operation=operation, level="reader", role_proof=proof)
+    builder.add_grant("chen.phone", "bo", "writer", builder.get_view(offline | {copy.id}))
+    return builder.authority.get_rank(FEED, "bo", builder.replica.valid_ids) == READER
+
+
+def run_copy_by_removed_admin(version: int) -> bool:
+    """The removed admin eve backdates a copy of the removal of bo. chen lacks the original, and restores bo."""
+    builder = Builder({"bo": "writer", "chen": "admin", "eve": "admin"}, version=version)
+    offline, operation = builder.create_snapshot(), "removal" if version == 2 else None
+    builder.add_removal(OWNER_KEY, "eve")
+    held = set(builder.replica.valid_ids)
+    builder.add_removal(OWNER_KEY, "bo", operation=operation)
+    copy = builder.add_removal("eve.phone", "bo", offline, operation=operation)
+    builder.add_dense_post("grant", "chen.phone", builder.get_view(held | {copy.id}), subjects=("bo",), level="writer")
+    return not has_role(builder, "bo")
+
+
 def run_unseen_promotion(version: int) -> bool:
     """The offline, honest admin chen promotes bo, whom the owner removes. bo then revokes a later member."""
     builder = Builder({"bo": "writer", "chen": "admin", "dai": "reader"}, version=version)
@@ -135,6 +159,10 @@ class RevokedAccessTest(TestCase):
 
     def test_resignation_is_no_copy_of_removal(self) -> None:
         self.assert_holds_in_both_formats(run_copy_by_subject)
+        self.assert_holds_in_both_formats(run_copy_of_demotion_by_subject)
+
+    def test_copy_by_removed_admin_does_not_spare_grant(self) -> None:
+        self.assert_holds_in_both_formats(run_copy_by_removed_admin)
 
     def test_format_1_resists_unseen_promotion_and_withheld_removal(self) -> None:
         self.assertEqual([run_unseen_promotion(1), run_withheld_removal(1)], [True, True])

@@ -6,7 +6,7 @@ import random
 from pathlib import Path
 from unittest import TestCase
 
-from generate_vectors import serialize_vector
+from generate_vectors import create_named_histories, serialize_vector
 from histories import FEED, OWNER_KEY, Builder, create_roles, generate_history
 from posts import WRITER, Post, Verdict, parse_post
 from replica import Replica
@@ -139,6 +139,10 @@ class VerdictTest(TestCase):
             builder.add_grant(OWNER_KEY, "bo", "writer")
             builder.add_removal("chen.phone", "bo", offline, operation=operation)
             self.assertEqual(builder.replica.is_valid(builder.add_post("content", "bo.phone")), expected)
+
+    def test_only_copy_with_live_proofs_spares_grant(self) -> None:
+        replicas = [builder.replica for builder in create_named_histories().values()]
+        self.assertEqual([len(list_content(replica, FEED)) for replica in replicas], [1, 0, 0])
 
 
 class RecoveryTest(TestCase):
