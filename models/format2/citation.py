@@ -12,6 +12,9 @@ from spans import Run, extend_runs
 
 CITATION_BUDGET = 512  # for one appointee of the owner, in the units of compute_size: about 128 kB
 OWNER_BUDGET_FACTOR = 16
+KEPT_KINDS = {"grant", "revoke", "key_notice"}  # Unless kept, a grant lapses and a revocation becomes late.
+OWNER_ACCOUNT = (False,)  # An account is whether the post is dropped, and the owner's appointee if there is one.
+CONVERTED_APPOINTER = ""  # All admins whose grants list seniors share the budget of this name.
 
 
 class SeenList(NamedTuple):
@@ -135,20 +138,32 @@ class View:
         """Returns the subjects along the proof chain of grant, from the owner's appointee down. The owner has none."""
         if grant.post.role_proof is None:
             return []
+        if grant.post.seniors:
+            return [CONVERTED_APPOINTER, grant.subject]
         return [*self.list_appointers(self.authority.get_role_grant(grant.post)), grant.subject]
 
     def select_within_budget(self, candidates: list[str], cited: Iterable[str] = ()) -> list[str]:
-        """Charges what each candidate adds to the history of cited to the owner's appointee above its author."""
+        """Charges what each candidate adds to the history of cited to the owner's appointee above its author.
+
+        Dropped candidates have separate budgets, and live keys come first, so a revoked key displaces nothing.
+        """
         authority, chains = self.authority, dict[str, list[str]]()
         for post in (authority.posts[post_id] for post_id in candidates):
             proof = authority.get_role_grant(post) if post.role_proof else self.select_role_proof(post.identity)
             chains[post.id] = self.list_appointers(proof) if proof else [post.identity]
-        history, totals, selected = set(authority.get_history(cited)), Counter[tuple[str, ...]](), set()
-        posts = [authority.posts[post_id] for post_id in chains]
-        for post in sorted(posts, key=lambda p: (len(chains[p.id]), p.kind != "revoke", authority.get_history_size(p))):
-            added, account = (authority.get_past(post) | {post.id}) - history, tuple(chains[post.id][:1])
+
+        def get_priority(post: Post) -> tuple[int, bool, bool, int]:
+            is_key_dead = authority.is_cancelled(authority.get_key_grant(post), self.held)
+            return len(chains[post.id]), is_key_dead, post.kind != "revoke", authority.get_history_size(post)
+
+        history, totals, selected = set(authority.get_history(cited)), Counter[tuple[object, ...]](), set()
+        for post in sorted((authority.posts[post_id] for post_id in chains), key=get_priority):
+            added, account = (
+                (authority.get_past(post) | {post.id}) - history,
+                (self.is_dropped(post), *chains[post.id][:1]),
+            )
             size = sum(compute_size(authority.posts[post_id]) for post_id in added)
-            if totals[account] + size <= CITATION_BUDGET * (1 if account else OWNER_BUDGET_FACTOR):
+            if totals[account] + size <= CITATION_BUDGET * (OWNER_BUDGET_FACTOR if account == OWNER_ACCOUNT else 1):
                 totals[account] += size
                 history |= added
                 selected.add(post.id)
@@ -195,7 +210,9 @@ class View:
             cited += self.list_admin_revocations()
         if post.kind == "grant":
             earlier = authority.list_revocations(self.feed, post.subjects[0], self.held)
-            cited = self.add_cancellers(cited + [other.id for other in earlier if other.kind == "revoke"], grants)
+            cited += [
+                other.id for other in earlier if other.kind == "revoke" and not authority.is_late(other, self.held)
+            ]
         heads = self.list_heads(self.add_summary(cited) if post.kind in ("grant", *CONTENT_KINDS) else cited)
         return tuple(dict.fromkeys([post.adopted, *heads])) if post.adopted else heads
 
@@ -213,8 +230,8 @@ class View:
         keys = {run.key for run in runs if run.identity == identity} | {post.key for post in posts}
         keys = {key for key in keys if not (is_notice and authority.get_rank(identity, key, self.held))}
         spans = [run.to_span() for run in runs if run.key in keys]
-        admins = {grant.subject for grant in self.list_admin_grants()}
-        kept = [post.id for post in posts if post.key in keys and needs_keeping(post, admins)]
+        is_admin = any(grant.subject == identity for grant in self.list_admin_grants())
+        kept = [post.id for post in posts if is_admin and post.key in keys and post.kind in KEPT_KINDS]
         kept = [post_id for post_id in kept if post_id not in dropped_ids]
         adopted, inherited = None, set[str | Span]()
         for earlier in authority.list_revocations(self.feed, identity, self.held):
@@ -229,9 +246,3 @@ class View:
             tuple(span for span in spans if span not in inherited),
             adopted,
         )
-
-
-def needs_keeping(post: Post, admins: set[str]) -> bool:
-    """A grant would lapse, and a revocation about an admin would become late."""
-    is_about_admin = not admins.isdisjoint(post.subjects or [post.identity])
-    return post.kind == "grant" or (post.kind in ("revoke", "key_notice") and is_about_admin)

@@ -16,13 +16,18 @@ def find_conversion(old: View) -> Post | None:
 
     def is_effective(post: Post) -> bool:
         root = authority.posts.get(str(post.successor))
-        if root is None or (root.identity, root.predecessor) != (owner, old.feed):
+        if root is None or not may_follow_feed(root, old.replica.posts[old.feed]):
             return False
         key_grant = authority.get_key_grant(post)
         return post.identity == owner and key_grant.rank > APP and not authority.is_cancelled(key_grant, old.held)
 
     posts = [post for post in list_in_display_order(old.replica, old.feed) if post.id in old.held]
     return next((post for post in reversed(posts) if is_effective(post)), None)
+
+
+def may_follow_feed(root: Post, predecessor_root: Post) -> bool:
+    """Anyone can name a predecessor, which brings its app keys into scope. Only its owner's successor is followed."""
+    return (root.predecessor, root.identity) == (predecessor_root.id, predecessor_root.identity)
 
 
 def list_converted_roles(old: View) -> dict[str, str | None]:
@@ -95,16 +100,23 @@ def create_copy_seen_list(old: View, new: View, removal: Post, subject: str) -> 
     return new.create_seen_list(subject, False, unseen)
 
 
+def is_effective_copy(new: View, copy: Post, needs_seniority: bool) -> bool:
+    """Whether copy is not late, and has seniority over the first grant of its subject in the successor if needed."""
+    first_grant = new.authority.list_grants(new.feed, copy.subjects[0], new.held)[0]
+    has_seniority = not needs_seniority or new.authority.has_seniority(copy, first_grant)
+    return has_seniority and not new.authority.is_late(copy, new.held)
+
+
 def needs_copy(old: View, new: View, removal: Post, subject: str) -> bool:
     authority = old.authority
-    copies = list_copy_ids(new, removal, subject)
+    old_grants = authority.list_grants(old.feed, subject, old.held)
+    was_senior = any(grant.rank == ADMIN and authority.cancels_grant(removal, grant) for grant in old_grants)
+    copies = {i for i in list_copy_ids(new, removal, subject) if is_effective_copy(new, authority.posts[i], was_senior)}
     stale_grants = [
         grant
         for grant in authority.list_live_grants(new.feed, subject, new.held)
         if grant.rank > RANKS[removal.level] and copies.isdisjoint(authority.get_past(grant.post))
     ]
-    old_grants = authority.list_grants(old.feed, subject, old.held)
-    was_senior = any(grant.rank == ADMIN and authority.cancels_grant(removal, grant) for grant in old_grants)
     is_permitted = was_senior or all(authority.has_seniority(removal, grant) for grant in stale_grants)
     is_member = bool(authority.list_grants(new.feed, subject, new.held))
     return is_member and is_permitted and (bool(stale_grants) or not copies)

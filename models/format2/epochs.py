@@ -6,8 +6,9 @@ from replica import Replica
 
 
 def list_held_revocations(view: View) -> list[Post]:
-    """Returns the held revocations of the feed and of its members' keys."""
-    posts = (post for tangle in (view.feed, *view.list_members()) for post in view.list_posts(tangle))
+    """Returns the held revocations of the feed and of its current members' keys."""
+    members = [name for name in view.list_members() if view.authority.get_rank(view.feed, name, view.held)]
+    posts = (post for tangle in (view.feed, *members) for post in view.list_posts(tangle))
     return [post for post in posts if post.kind in REVOCATION_KINDS]
 
 

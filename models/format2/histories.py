@@ -5,7 +5,6 @@ from dataclasses import replace
 from typing import Any
 
 from citation import SeenList, View
-from epochs import list_held_revocations
 from posts import CONTENT_KINDS, IDENTITY_KINDS, ROOT_KINDS, History, Post
 from replica import Replica
 from timeline import CHANGE_TYPES, MAX_ORDER, compute_next_order, list_changes
@@ -112,14 +111,7 @@ class Builder:
         return seen
 
     def add_grant(self, key: str, subject: str, role: str, view: View | None = None, **fields: Any) -> Post:
-        """Returns the sparse grant. Below admin, a dense one follows if the sparse past lacks a held revocation."""
-        view = view or self.get_view()
-        grant = self.add_post("grant", key, view, subjects=(subject,), level=role, **fields)
-        if grant.version == 2 and role != "admin" and self.replica.is_valid(grant):
-            past = self.authority.get_past(grant)
-            if any(post.id not in past for post in list_held_revocations(view)):
-                self.add_dense_post("grant", key, view, subjects=(subject,), level=role)
-        return grant
+        return self.add_post("grant", key, view, subjects=(subject,), level=role, **fields)
 
     def add_removal(self, key: str, subject: str, view: View | None = None, **fields: Any) -> Post:
         return self.add_post("revoke", key, view, subjects=(subject,), **fields)
@@ -138,11 +130,16 @@ class Builder:
         self.add_dense_post("grant", key, subjects=(subject,), level=role)
         self.add_post("grant", key, subjects=(subject,), level=role)
 
-    def recover_identity(self, name: str) -> None:
-        """Revokes the keys that the recovery key added, and cites no other. All others lapse by R3."""
+    def recover_identity(self, name: str, kept_keys: tuple[str, ...] = ()) -> None:
+        """Cites kept_keys and what the recovery key added, and names every other key in that past. The rest lapse."""
         view, key = self.get_view(), f"{name}.recovery"
-        keys = tuple(grant.subject for grant in view.list_key_grants(name) if grant.post.key == key)
-        self.add_post("revoke_key", key, subjects=keys, parents=view.select_log_heads(name, key))
+        grants = view.list_key_grants(name)
+        parents = view.list_heads(
+            [*view.select_log_heads(name, key), *(g.post.id for g in grants if g.subject in kept_keys)]
+        )
+        past = self.authority.get_history(parents)
+        keys = tuple(grant.subject for grant in grants if grant.post.id in past and grant.subject not in kept_keys)
+        self.add_post("revoke_key", key, subjects=keys, parents=parents)
         self.add_post("add_key", f"{name}.recovery", subjects=(f"{name}.new",), level="manage", version=2)
 
     def sample_view(self, key: str) -> View:

@@ -59,10 +59,11 @@ def generate_events(workload: Workload) -> tuple[list[Event], list[str]]:
         if kind == "turnover":
             events += [Event("dismiss", admins.pop(rng.randrange(workload.admin_count))), Event("promote", name)]
             admins.append(name)
-        else:
-            events.append(Event("leave", name))
+        admin = rng.choice(admins)
+        if kind == "leave":
+            events.append(Event(kind, name, admin))
         writers.append(f"joiner{index}")
-        events.append(Event("join", writers[-1], rng.choice(admins)))
+        events.append(Event("join", writers[-1], admin))
     return events, rng.sample(writers, MAX_PAGE_POST_COUNT)
 
 
@@ -95,16 +96,14 @@ class Feed:
     def apply_event(self, event: Event) -> None:
         builder, name, admin_key = self.builder, event.subject, self.keys[event.admin]
         if name not in self.signed_names:
-            if event.kind == "join":
-                for _ in ("sparse", "dense"):
-                    self.add_unrelated_post("grant", event.admin, (name,))
+            if event.kind in ("join", "leave"):  # A list keeps the ID of a revoke, like that of a grant.
+                self.add_unrelated_post("grant", event.admin, (name,))
         elif event.kind == "join":
             builder.add_identity(name)
             key = self.keys[name] = f"{name}.phone"
             for device in ("tablet", "desktop"):
                 builder.add_post("add_key", key, subjects=(f"{name}.{device}",), level="standard")
             builder.add_post("identity_merge", key)
-            self.add_unrelated_post("grant", event.admin, (f"{name}/dense",))
             builder.add_post("grant", admin_key, subjects=(name,), level="writer")
         elif event.kind == "promote":
             builder.add_grant(admin_key, name, "admin")
@@ -164,7 +163,7 @@ class Feed:
         event_counts = self.missed_event_counts if is_returning else self.event_counts
         joins, keys, removals = (event_counts[kind] for kind in ("join", "key", "leave"))
         counts = {"identity_root": joins, "add_key": 4 * joins + keys, "identity_merge": joins + keys}
-        counts |= {"revoke_key": keys, "key_notice": keys, "grant": 2 * joins + removals}  # A revoke is as large.
+        counts |= {"revoke_key": keys, "key_notice": keys, "grant": joins + removals}  # A revoke is as large.
         return int(
             sum(count * mean(size for post, size in sizes if post.kind == kind) for kind, count in counts.items())
         )

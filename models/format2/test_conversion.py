@@ -11,6 +11,7 @@ from conversion import (
     list_converted_seniors,
     list_mirror_posts,
     list_pending_removals,
+    may_follow_feed,
 )
 from histories import FEED, OWNER_KEY, Builder
 from posts import Post
@@ -181,6 +182,46 @@ class ConversionTest(TestCase):
         builder.add_grant("bo.phone", "dai", "writer", new)
         synchronize_roles(builder, OWNER_KEY, old, new)
         self.assertFalse(builder.replica.is_valid(builder.add_post("content", "dai.phone", new)))
+
+    def test_false_copy_does_not_suppress_copy_of_admin_removal(self) -> None:
+        """bo appoints dai, and resigns with that grant kept. dai then signs a copy, without seniority over bo."""
+        builder, old, new = create_converted_feed()
+        removal = builder.add_removal(OWNER_KEY, "bo", old)
+        builder.add_grant("bo.phone", "dai", "admin", new)
+        builder.add_removal("bo.phone", "bo", new)
+        self.assertTrue(builder.replica.is_valid(builder.add_removal("dai.phone", "bo", new, operation=removal.id)))
+        synchronize_roles(builder, OWNER_KEY, old, new)
+        self.assertFalse(builder.replica.is_valid(builder.add_post("content", "dai.phone", new)))
+        self.assertEqual(list_pending_removals(old, new), [])
+
+    def test_late_copy_does_not_suppress_copy_of_removal(self) -> None:
+        """The removed admin bo backdates a copy, and an admin who lacks the source restores chen."""
+        builder, old, new = create_converted_feed()
+        offline, removal = freeze_view(new), builder.add_removal(OWNER_KEY, "chen", old)
+        builder.add_removal(OWNER_KEY, "bo", new)
+        builder.add_removal("bo.phone", "chen", offline, operation=removal.id)
+        builder.add_dense_post("grant", OWNER_KEY, new, subjects=("chen",), level="writer")
+        synchronize_roles(builder, OWNER_KEY, old, new)
+        self.assertFalse(builder.replica.is_valid(builder.add_post("content", "chen.phone", new)))
+
+    def test_copy_by_replaced_key_is_not_repeated(self) -> None:
+        builder, old, new = create_converted_feed()
+        builder.add_removal(OWNER_KEY, "chen", old)
+        synchronize_roles(builder, "bo.laptop", old, new)
+        builder.add_post("revoke_key", "bo.phone", subjects=("bo.laptop",))
+        builder.add_post("key_notice", "bo.phone", new)
+        builder.add_grant(OWNER_KEY, "chen", "writer", new)
+        self.assertEqual(list_pending_removals(old, new), [])
+
+    def test_app_key_cannot_extend_its_scope_by_false_successor(self) -> None:
+        """The post is valid, since no verdict can read the root of the predecessor. No device follows its feed."""
+        builder, old, _ = create_converted_feed()
+        root = builder.add_post("feed_root", "dai.phone", id="false", version=2, predecessor=FEED)
+        view = View(builder.replica, root.id, builder.replica.valid_ids)
+        builder.add_grant("dai.phone", "chen", "writer", view)
+        self.assertTrue(builder.replica.is_valid(builder.add_post("content", "chen.app", view)))
+        roots = (root, builder.replica.posts[SUCCESSOR])
+        self.assertEqual([may_follow_feed(post, builder.replica.posts[old.feed]) for post in roots], [False, True])
 
     def test_conversion_keeps_seniority(self) -> None:
         builder, _, new = create_feed_with_appointee()

@@ -8,7 +8,6 @@ from typing import Any
 from unittest import TestCase, TestResult, defaultTestLoader
 
 import authority
-import citation
 import conversion
 import epochs
 import replica
@@ -28,6 +27,7 @@ COPIES, BUNDLES = VERDICTS + "grant_after_one_copy_survives_all_copies", WINDOWS
 LATER_POSTS = CITATION + "removed_admin_cannot_change_later_post"
 LIVE_OWNER = CONVERSION + "only_live_owner_key_converts_feed"
 NOT_COPIED = CONVERSION + "removal_without_authority_in_successor_is_not_copied"
+BUDGETS = "test_budgets.BudgetTest.test_"
 ACCESS = "test_revoked_access.RevokedAccessTest.test_"
 
 # The function, the original source, its replacement, and the test that must fail.
@@ -115,7 +115,13 @@ PLANTED_BUGS: list[tuple[Callable[..., Any], str, str, str]] = [
         "()",
         LABELS + "removal_by_device_with_window_does_not_label_old_posts",
     ),
-    (citation.needs_keeping, 'post.kind == "grant"', "False", TWINS),
+    (View.create_seen_list, "KEPT_KINDS", '("revoke", "key_notice")', TWINS),
+    (
+        View.create_seen_list,
+        "KEPT_KINDS",
+        '("grant", "key_notice")',
+        CONVERSION + "copy_by_replaced_key_is_not_repeated",
+    ),
     (spans.continues_run, " and has_skip", "", LABELS + "post_behind_false_skip_is_labelled"),
     (
         spans.find_chain_path,
@@ -136,7 +142,7 @@ PLANTED_BUGS: list[tuple[Callable[..., Any], str, str, str]] = [
         ORDER + "future_post_neither_pins_page_nor_moves_later_posts",
     ),
     (
-        timeline.compute_horizon,
+        timeline.compute_time,
         "max(clock_ms, relay_time_ms)",
         "clock_ms",
         ORDER + "device_with_reset_clock_follows_post_at_horizon_of_relays",
@@ -156,14 +162,14 @@ PLANTED_BUGS: list[tuple[Callable[..., Any], str, str, str]] = [
     ),
     (
         epochs.list_held_revocations,
-        "*view.list_members()",
+        "*members",
         "",
         EPOCHS + "writer_never_encrypts_to_key_that_it_knows_is_revoked",
     ),
     (
         epochs.list_held_revocations,
-        "view.feed, ",
-        "'', ",
+        "(view.feed, *members)",
+        "members",
         EPOCHS + "writer_never_encrypts_to_key_that_it_knows_is_revoked",
     ),
     (conversion.find_conversion, "not authority.is_cancelled(key_grant, old.held)", "True", LIVE_OWNER),
@@ -248,7 +254,7 @@ PLANTED_BUGS: list[tuple[Callable[..., Any], str, str, str]] = [
         CONVERSION + "mirror_does_not_cancel_unconfirmed_promotion",
     ),
     (timeline.compute_next_order, "(era + 1)", "era", ORDER + "honest_orders_increase_with_arbitrary_clocks"),
-    (windows.list_page, "2 * author_post_count", "0", FLOODS + "writer_cannot_inflate_newest_page"),
+    (windows.list_page, "2 * post_counts[author]", "0", FLOODS + "writer_cannot_inflate_newest_page"),
     (View.select_within_budget, "[:1]", "[-1:]", FLOODS + "admin_and_its_appointees_share_real_budget"),
     (
         View.select_log_heads,
@@ -264,6 +270,43 @@ PLANTED_BUGS: list[tuple[Callable[..., Any], str, str, str]] = [
     ),
     (epochs.may_seal_to_members, "all(", "True or all(", EPOCHS + "reply_excludes_every_key_that_shown_post_excludes"),
     (conversion.list_converted_seniors, "if all(", "if True or all(", CONVERSION + "conversion_adds_no_seniority"),
+    (
+        View.list_appointers,
+        "if grant.post.seniors",
+        "if False",
+        BUDGETS + "conversion_does_not_multiply_budget_of_appointer",
+    ),
+    (
+        View.select_within_budget,
+        "self.is_dropped(post)",
+        "False",
+        BUDGETS + "stolen_owner_key_cannot_use_owner_budget_after_recovery",
+    ),
+    (
+        View.select_within_budget,
+        "]), is_key_dead,",
+        "]), False,",
+        BUDGETS + "padded_resignation_by_stolen_key_does_not_displace_notice",
+    ),
+    (
+        View.select_parents,
+        "not authority.is_late(other, self.held)",
+        "True",
+        BUDGETS + "removed_admin_cannot_enlarge_posts_of_restored_member",
+    ),
+    (
+        windows.list_label_sources,
+        "if has_budget",
+        "if False",
+        BUDGETS + "removed_admin_cannot_enlarge_posts_of_restored_member",
+    ),
+    (windows.list_window, " <= end", "", WINDOWS + "posts_beyond_horizon_are_outside_window"),
+    (
+        conversion.is_effective_copy,
+        "not needs_seniority",
+        "True",
+        CONVERSION + "false_copy_does_not_suppress_copy_of_admin_removal",
+    ),
 ]
 
 

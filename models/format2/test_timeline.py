@@ -84,6 +84,19 @@ class OrderTest(TestCase):
             builder.add_post("content", "bo.phone", order=horizon)
         self.assertLessEqual(set(posts), set(list_page(builder.replica, FEED, horizon, 20)))
 
+    def test_reset_clock_starts_no_era_while_online(self) -> None:
+        self.assertEqual(compute_next_order([10**12], 0, 10**12 + 5), 10**12 + 5)
+
+    def test_scheduled_posts_of_several_removed_members_fill_at_most_half_of_page(self) -> None:
+        builder = Builder({"bo": "writer", "chen": "writer"})
+        horizon = compute_horizon(builder.add_post("content", OWNER_KEY).timestamp + MAX_LEAD_MS, 0)
+        for name in ("bo", "chen"):
+            for _ in range(10):
+                builder.add_post("content", f"{name}.phone", order=horizon)
+            builder.add_removal(OWNER_KEY, name)
+        posts = [builder.add_post("content", OWNER_KEY) for _ in range(10)]
+        self.assertLessEqual(set(posts), set(list_page(builder.replica, FEED, horizon, 20)))
+
 
 class LabelTest(TestCase):
     def test_backdated_fork_is_labelled(self) -> None:
@@ -169,6 +182,16 @@ class WindowTest(TestCase):
         difference, digest_count = reconcile_windows(FEED, create_peer(10, {edit.id}), create_peer(40, {posts[55].id}))
         self.assertEqual(difference, {edit.id, posts[55].id})
         self.assertLessEqual(digest_count, 21)
+
+    def test_posts_beyond_horizon_are_outside_window(self) -> None:
+        builder = Builder({"bo": "writer"})
+        future_ids = {builder.add_post("content", "bo.phone", order=MAX_ORDER).id for _ in range(30)}
+        post = builder.add_post("content", OWNER_KEY)
+        end = compute_horizon(post.timestamp, 0)
+        device = evict_posts(builder.replica, FEED, post.order, "bo.laptop", end=end).replica
+        self.assertEqual(list_content(device, FEED), [post])
+        self.assertEqual(reconcile_windows(FEED, (device, post.order), (builder.replica, 0), end=end), (set(), 1))
+        self.assertEqual(reconcile_windows(FEED, (device, post.order), (builder.replica, 0))[0], future_ids)
 
     def test_backfill_finds_unreferenced_post(self) -> None:
         builder = Builder({"bo": "writer"})
@@ -267,6 +290,21 @@ class EpochTest(TestCase):
         reader = builder.replica.copy_subset(builder.replica.valid_ids - {removal.id})
         self.assertFalse(is_epoch_usable(builder.get_view(reader.valid_ids), old_epoch))
         self.assertTrue(may_seal_to_members(builder.get_view()))
+
+    def test_removed_member_cannot_force_rotations(self) -> None:
+        builder = Builder({"bo": "writer"})
+        builder.add_removal(OWNER_KEY, "bo")
+        epoch = builder.add_dense_post("control_merge", OWNER_KEY)
+        builder.add_post("revoke_key", "bo.phone", subjects=("bo.laptop",))
+        self.assertTrue(is_epoch_usable(builder.get_view(), epoch))
+
+    def test_page_has_no_envelope_of_held_announcement(self) -> None:
+        """Otherwise bo makes every device that loads the page write under a private epoch, until its user acts."""
+        builder = Builder({"bo": "writer"})
+        epochs = [builder.add_dense_post("control_merge", "bo.phone")]
+        epochs.append(builder.add_post("control_merge", "bo.phone", parents=("missing",)))
+        posts = [builder.add_post("content", "bo.phone", epoch=epoch.id) for epoch in epochs]
+        self.assertEqual(collect_bundle(builder.replica, posts).epoch_ids, {epochs[0].id})
 
     def test_unopened_false_epoch_does_not_block_writer(self) -> None:
         builder = Builder({"bo": "writer"})

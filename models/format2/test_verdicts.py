@@ -174,6 +174,15 @@ class RecoveryTest(TestCase):
             for key in builder.keys:
                 self.assertEqual(replica.is_valid(builder.add_post("content", key)), key.endswith(".new"), (seed, key))
 
+    def test_recovery_keeps_only_kept_key(self) -> None:
+        """The add_key of the kept key has the stolen laptop in its past, so R3 does not cancel that."""
+        builder = Builder({})
+        for name in ("tablet", "later"):
+            builder.add_post("add_key", OWNER_KEY, subjects=(f"owner.{name}",), level="standard")
+        builder.recover_identity("owner", kept_keys=("owner.tablet",))
+        keys = [key for key in builder.keys if builder.replica.is_valid(builder.add_post("content", key))]
+        self.assertEqual(keys, ["owner.tablet", "owner.new"])
+
     def test_removal_does_not_adopt_withheld_grant(self) -> None:
         """If every ancestor's list counted, bo's notice would keep a grant that the owner has never seen."""
         builder = Builder({"bo": "admin", "chen": "reader"})

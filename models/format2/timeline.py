@@ -13,19 +13,24 @@ MAX_LEAD_MS = 24 * 3600 * 1000
 CHANGE_TYPES = {"text": ["edit"], "deletion": ["restore", "delete"], "visibility": ["show", "hide", "remove"]}
 
 
+def compute_time(clock_ms: int, relay_time_ms: int) -> int:
+    """relay_time_ms is the last time that the relays of the device agreed on."""
+    return min(max(clock_ms, relay_time_ms), ERA_SIZE - 1)
+
+
 def compute_horizon(clock_ms: int, relay_time_ms: int) -> int:
-    """Returns the greatest order that a device follows. relay_time_ms is the last time that its relays agreed on."""
-    era = min(BASE_ERA_LIMIT + max(clock_ms, relay_time_ms), ERA_SIZE - 2)
+    """Returns the greatest order that a device follows."""
+    era = min(BASE_ERA_LIMIT + compute_time(clock_ms, relay_time_ms), ERA_SIZE - 2)
     return (era + 1) * ERA_SIZE - 1
 
 
 def compute_next_order(seen_orders: Iterable[int], clock_ms: int, relay_time_ms: int) -> int:
     """Starts a new era if the greatest seen time is over MAX_LEAD_MS ahead, so that later posts sort by time again."""
-    horizon, clock_ms = compute_horizon(clock_ms, relay_time_ms), min(clock_ms, ERA_SIZE - 1)
+    horizon, now_ms = compute_horizon(clock_ms, relay_time_ms), compute_time(clock_ms, relay_time_ms)
     era, time_ms = divmod(max((order + 1 for order in seen_orders if order <= horizon), default=0), ERA_SIZE)
-    if time_ms > clock_ms + MAX_LEAD_MS:
-        return (era + 1) * ERA_SIZE + clock_ms
-    return era * ERA_SIZE + max(time_ms, clock_ms)
+    if time_ms > now_ms + MAX_LEAD_MS:
+        return (era + 1) * ERA_SIZE + now_ms
+    return era * ERA_SIZE + max(time_ms, now_ms)
 
 
 def list_in_display_order(replica: Replica, feed: str) -> list[Post]:
