@@ -13,8 +13,8 @@ use crate::correctness::chaos::disk_faults::FsyncStall;
 use crate::correctness::chaos::starvation::Starvation;
 use crate::process_usage::read_process_usage;
 
-/// A relay is idle if it uses less than this CPU time in a second.
-const IDLE_CPU_TIME: Duration = Duration::from_millis(100);
+/// A relay is idle if it uses less than this CPU time in a second. That leaves room for the heartbeats of a large fleet.
+const IDLE_CPU_TIME: Duration = Duration::from_millis(200);
 
 pub struct CityRelay {
     pub index: u32,

@@ -91,8 +91,8 @@ impl<'a> CityNetwork<'a> {
         let mut relay = harness.create_relay(&info.address, &config_path);
         if workload.stored_posts > 0 {
             write_share(workload, roster, &info.key, &relay.data_directory)?;
-            relay.enable_metrics();
         }
+        relay.enable_metrics();
         relay.start()?;
         let mut relay = CityRelay::new(index, relay);
         if workload.faults.iter().any(|fault| fault.kind == FaultKind::Replace) {
@@ -129,8 +129,9 @@ impl<'a> CityNetwork<'a> {
                 measurements.get_second((second - 1).into()).relay_host_cpu_percent.record(machine_percent);
             }
             for relay in relays.iter_mut() {
-                let (cpu_time, [post_count, byte_count]) =
-                    (relay.sample_usage(), relay.sample_counts().unwrap_or_default());
+                // An overloaded relay answers late, which would delay the faults.
+                let counts = (self.workload.stored_posts > 0).then(|| relay.sample_counts()).flatten();
+                let (cpu_time, [post_count, byte_count]) = (relay.sample_usage(), counts.unwrap_or_default());
                 if is_measured {
                     relay.load_cpu_s += cpu_time.as_secs_f64();
                     let samples = measurements.get_second((second - 1).into());
