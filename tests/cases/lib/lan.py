@@ -31,7 +31,7 @@ from typing import Any
 from harness import Device, Node, find_binary, require, run_command, wait_until
 
 CLONE_NEWNET = 0x40000000
-ROUTER_HOST, RELAY_HOST = "10.77.0.1", "10.78.0.2"
+ROUTER_HOST, RELAY_HOST = "10.79.0.1", "10.78.0.2"
 LIBC = ctypes.CDLL(None, use_errno=True)
 
 
@@ -216,7 +216,7 @@ class Lan:
             Namespace(),
             self.directory / f"device-{index}",
             f"port{index}",
-            f"10.77.{1 + index // 250}.{1 + index % 250}",
+            f"10.79.{1 + index // 250}.{1 + index % 250}",
         )
         self.router.run_ip(
             f"link add {device.port_name} type veth peer name eth0 netns {device.namespace.path}",
