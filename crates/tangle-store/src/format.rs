@@ -31,13 +31,19 @@ pub(crate) fn write_format_file(disk: &dyn Disk, version: u32) -> io::Result<()>
     disk.sync_directory()
 }
 
-/// Returns a file that declares `FORMAT_VERSION`, and has the length of the file of `earlier_version`. From version 3 on,
+/// Returns a file that declares `version`, and has the length of the file of `earlier_version`. From version 3 on,
 /// a leading zero makes it differ in two bytes, so that the earlier program does not take it for its own damaged file.
-fn encode_raised_file(earlier_version: u32) -> Vec<u8> {
+fn encode_raised_file(earlier_version: u32, version: u32) -> Vec<u8> {
     let digit_count = if earlier_version < 3 { 1 } else { 2 };
-    let mut contents = format!("{FORMAT_PREFIX}{FORMAT_VERSION:0digit_count$}").into_bytes();
+    let mut contents = format!("{FORMAT_PREFIX}{version:0digit_count$}").into_bytes();
     contents.resize(encode_format_file(earlier_version).len(), b'\n');
     contents
+}
+
+/// Lists the files with the length of that of `version`: its own, and those that later versions have raised it to.
+fn list_files_of_length(version: u32) -> Vec<Vec<u8>> {
+    let raised_files = (version + 1..=FORMAT_VERSION).map(|later_version| encode_raised_file(version, later_version));
+    raised_files.chain([encode_format_file(version)]).collect()
 }
 
 /// Returns the version from 3 on whose file differs from `contents` in at most one byte, or else the version in an intact
@@ -88,8 +94,9 @@ pub(crate) fn read_declared_version(disk: &dyn Disk) -> Result<Option<u32>> {
 /// Tells whether the `format` file of a store of version 2 or later differs from what was written.
 pub(crate) fn is_format_file_damaged(disk: &dyn Disk) -> io::Result<bool> {
     let contents = disk.read_to_end(FileName::Format, 0)?;
-    let list_files = |version| [encode_format_file(version), encode_version_line(version), encode_raised_file(version)];
-    Ok(!(2..=FORMAT_VERSION).any(|version| list_files(version).contains(&contents)))
+    let is_intact =
+        |version| contents == encode_version_line(version) || list_files_of_length(version).contains(&contents);
+    Ok(!(2..=FORMAT_VERSION).any(is_intact))
 }
 
 /// Creates a store on an empty disk, and migrates an older one. Returns whether the disk was empty.
@@ -112,9 +119,11 @@ pub(crate) fn prepare_store(disk: &Arc<dyn Disk>) -> Result<bool> {
         return migrate_store(disk).map(|()| false);
     }
     let contents = disk.read_to_end(FileName::Format, 0)?;
-    if let Some(version) = (2..FORMAT_VERSION).find(|version| contents == encode_format_file(*version)) {
+    if let Some(version) = (2..FORMAT_VERSION).find(|version| list_files_of_length(*version).contains(&contents))
+        && contents != encode_raised_file(version, FORMAT_VERSION)
+    {
         // Later versions only add records, which an earlier program would discard. Bytes in place need no free space.
-        let bytes = (0..).zip(encode_raised_file(version)).skip(FORMAT_PREFIX.len());
+        let bytes = (0..).zip(encode_raised_file(version, FORMAT_VERSION)).skip(FORMAT_PREFIX.len());
         let overwrites = Vec::from_iter(bytes.map(|(offset, value)| Overwrite::Byte { offset, value }));
         disk.overwrite_durably(FileName::Format, &overwrites)?;
     }

@@ -1,7 +1,7 @@
 //! Fixed limits of the store. The configurable ones are in [`StoreOptions`](crate::StoreOptions).
 
 /// The on-disk format that this crate writes. It migrates older ones.
-pub const FORMAT_VERSION: u32 = 4;
+pub const FORMAT_VERSION: u32 = 5;
 /// The layout of the log's index. An index with another version is rebuilt when a store is opened.
 pub const INDEX_VERSION: u32 = 1;
 /// The layout of the rows of `put_rows`. Rows with another version are discarded when a store is opened.

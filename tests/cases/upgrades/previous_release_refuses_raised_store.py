@@ -20,7 +20,7 @@ for has_free_space in (True, False):
         subprocess.run([*previous_command, "init", "--name", "Wu"], check=True, capture_output=True)
         run_command("tangle", "status", *options)
         if not has_free_space:
-            Path(directory, "device/store/format").write_text("tangle-store 04\n\n")
+            Path(directory, "device/store/format").write_text("tangle-store 05\n\n")
         result = subprocess.run([*previous_command, "status"], capture_output=True, text=True)
-        require("version 4, but this program supports version 3" in result.stderr, f"no refusal: {result.stderr}")
+        require("version 5, but this program supports version 3" in result.stderr, f"no refusal: {result.stderr}")
         run_command("tangle", "status", *options)

@@ -46,12 +46,12 @@ fn files_and_directories_are_private() {
 fn newer_store_is_refused_untouched() {
     let (disk, feed) = (create_disk(), Feed::new(1, 1, 10));
     ingest_posts(&mut open_store(&disk), feed.id, feed.get_posts(..));
-    disk.replace_file(FileName::Format, b"tangle-store 5\n").unwrap();
+    disk.replace_file(FileName::Format, b"tangle-store 6\n").unwrap();
     disk.write_at(FileName::Segment(1), 9000, b"unknown").unwrap();
     let read_files = || disk.list_files().unwrap().into_iter().map(|name| disk.read_to_end(name, 0).unwrap()).collect();
     let contents: Vec<_> = read_files();
     let message = Store::open(disk.clone(), StoreOptions::for_device()).err().unwrap().to_string();
-    assert!(message.contains("version 4") && message.contains("version 5"), "{message}");
+    assert!(message.contains("version 5") && message.contains("version 6"), "{message}");
     assert_eq!(read_files(), contents);
 
     disk.remove_file(FileName::Format).unwrap();
@@ -129,14 +129,22 @@ fn nothing_is_durable_in_a_deleted_or_replaced_directory() {
 /// An earlier program discards the records that it does not know, so it must refuse a store that may have any.
 #[test]
 fn opening_raises_an_earlier_version_and_a_check_does_not() {
-    for contents in ["tangle-store 2\n", "tangle-store 3\n\n\n", "tangle-store 04\n\n"].map(str::as_bytes) {
+    for contents in [
+        "tangle-store 2\n",
+        "tangle-store 3\n\n\n",
+        "tangle-store 04\n\n",
+        "tangle-store 4\n\n\n\n",
+        "tangle-store 05\n\n\n",
+    ]
+    .map(str::as_bytes)
+    {
         let (disk, feed) = (create_disk(), Feed::new(1, 1, 10));
         ingest_posts(&mut open_store(&disk), feed.id, feed.get_posts(..));
         disk.replace_file(FileName::Format, contents).unwrap();
         assert_eq!(tangle_store::check_store(disk.clone()).unwrap().problems, [""; 0]);
         assert_eq!(disk.read_to_end(FileName::Format, 0).unwrap(), contents);
         assert_eq!(read_all_posts(&mut open_store(&disk), feed.id), feed.get_posts(..));
-        assert_eq!(disk.read_to_end(FileName::Format, 0).unwrap(), b"tangle-store 4\n\n\n\n");
+        assert_eq!(disk.read_to_end(FileName::Format, 0).unwrap(), b"tangle-store 5\n\n\n\n\n");
     }
 }
 
@@ -151,7 +159,7 @@ fn no_damaged_byte_of_the_format_file_reads_as_a_later_version() {
         assert_eq!(read_all_posts(&mut open_store(&disk), feed.id), feed.get_posts(..));
         assert_eq!(disk.read_to_end(FileName::Format, 0).unwrap(), intact);
     }
-    for (version, newline_count) in [(5, 1), (5, 5), (30, 1), (30, 30)] {
+    for (version, newline_count) in [(6, 1), (6, 6), (30, 1), (30, 30)] {
         let contents = format!("tangle-store {version}{}", "\n".repeat(newline_count));
         disk.replace_file(FileName::Format, contents.as_bytes()).unwrap();
         let result = Store::open(disk.clone(), StoreOptions::for_device());

@@ -113,13 +113,13 @@ fn damaged_format_file_costs_nothing_in_either_format() {
             let mut damaged = intact.clone();
             damaged[offset] ^= 1 << bit;
             // Before version 3, nothing in the file repeats the digit.
-            variants.extend((intact[13] == b'4' || !(b'5'..=b'9').contains(&damaged[13])).then_some(damaged));
+            variants.extend((intact[13] == b'5' || !(b'6'..=b'9').contains(&damaged[13])).then_some(damaged));
         }
         for contents in variants {
             let disk = Arc::new(intact_disk.copy_contents());
             disk.replace_file(FileName::Format, &contents).unwrap();
             check_contents(&disk);
-            assert_eq!(disk.read_to_end(FileName::Format, 0).unwrap(), b"tangle-store 4\n\n\n\n");
+            assert_eq!(disk.read_to_end(FileName::Format, 0).unwrap(), b"tangle-store 5\n\n\n\n\n");
         }
     }
 }

@@ -199,7 +199,7 @@ fn export_file_of_version_1_imports_whole() -> Result<()> {
 fn newer_versions_are_refused_untouched() -> Result<()> {
     let fixture = Fixture::copy()?;
     let (versions, message) =
-        (["tangle-store 1", "tangle-store 5"], "version 5, but this program supports version 4; upgrade");
+        (["tangle-store 1", "tangle-store 6"], "version 6, but this program supports version 5; upgrade");
     for arguments in [
         &["status", "--offline"][..],
         &["daemon", "--offline", "--no-discovery", "--listen", "127.0.0.1:0"],
