@@ -70,5 +70,5 @@ after a restore all worked. These did not:
 | A restore that was signed without its text left the outbox while two homes retained that, and repeating it failed | A home fetched only what was still banned, and signed for headers at once | It fetches whatever is withheld, and signs for a restore's headers after 5 s |
 
 The tests of the last row had been rewritten for restores that fetch first, although devices of 90e0eba8 still sign the other kind. So had the
-test of `earlier_releases_restore_saves_partial_file`, which is open: a fix needs the restore outbox again, since a receipt for the message
-can date from the ban.
+test of [earlier_releases_restore_saves_partial_file](bugs/earlier-releases-restore-saves-partial-file.md), for which the message's own device
+tracks the restore again, since a receipt for the message can date from the ban.

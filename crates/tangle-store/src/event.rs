@@ -53,6 +53,8 @@ pub enum StoreEvent {
     /// A damaged record was repaired, which may have truncated the tangle's log. Log indexes obtained earlier are
     /// invalid, and the tangle must be reconciled with peers again.
     Damaged { tangle: TangleId },
+    /// Another device's committed `restore` has ended the ban of a message that this device signed, and must upload.
+    RestoreUnsaved { tangle: TangleId, restore: PostId },
 }
 
 /// The result of one submission.

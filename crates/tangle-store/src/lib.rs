@@ -50,6 +50,7 @@ pub use store::content::{
     Audience, ClockReading, MissingBody, PostWithParts, RetainedAnswer, RetainedEntry, RetainedProgress,
     RetainedReader, SliceAnswer, Supply,
 };
+pub use store::early_drops::InterruptedDrop;
 pub use store::log_check::{LogCheck, LogReport};
 pub use tree::RowKey;
 pub use verification::Priority;

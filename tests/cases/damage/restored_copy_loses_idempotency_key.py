@@ -1,4 +1,3 @@
-# Expected failure: the retry published a second post
 """A post that is restored from its second copy has lost its Idempotency-Key, so a retry publishes it again.
 
 Steps: an offline device publishes a post with an Idempotency-Key, and is killed. Its log loses the end of that commit,

@@ -60,6 +60,11 @@ pub(super) struct IdempotencyKeys {
 }
 
 impl IdempotencyKeys {
+    /// Gives the results second copies, since a post outlives damage to its commit: in its copy, or on the relays.
+    pub fn copy_results(store: &mut Store) -> Result<()> {
+        Ok(RESULTS.copy_records(store)?)
+    }
+
     fn load(store: &Store) -> Self {
         let records = RESULTS.list(store).into_iter();
         let results: BTreeMap<_, _> =

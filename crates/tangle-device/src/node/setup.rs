@@ -130,6 +130,7 @@ impl DeviceNode {
     /// Opens a store that was initialized for `secret_key`.
     pub fn open(mut store: Store, secret_key: SecretKey, options: NodeOptions) -> Result<Self> {
         store.track_appends();
+        super::idempotency::IdempotencyKeys::copy_results(&mut store)?;
         let unprocessed_ranges = store.track_control_posts();
         let record = load_device_record(&mut store, secret_key.public_key())?;
         store.set_own_identity(&record.identity);
@@ -177,6 +178,7 @@ impl DeviceNode {
             view: Default::default(),
             context,
         };
+        node.complete_interrupted_drops()?;
         node.update_subscription(record.identity);
         match node.feed_list.refresh(&mut node.context) {
             Err(crate::Error::Disk(DiskError::Repairing { .. })) => {

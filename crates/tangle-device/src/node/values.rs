@@ -23,6 +23,11 @@ impl<T: Serialize + DeserializeOwned> Table<T> {
         store.put_value(&self.build_key(name), encode_record(record));
     }
 
+    /// See [`Store::copy_values`].
+    pub fn copy_records(&self, store: &mut Store) -> tangle_store::Result<()> {
+        store.copy_values(self.0.as_bytes())
+    }
+
     pub fn is_uncommitted(&self, store: &Store, name: &[u8; 32]) -> bool {
         store.is_value_uncommitted(&self.build_key(name))
     }

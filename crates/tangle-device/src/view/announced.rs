@@ -8,12 +8,12 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tangle_core::TangleId;
-use tangle_store::{Arrival, Store};
+use tangle_core::{PostId, TangleId};
+use tangle_store::{Arrival, InterruptedDrop, Store};
 
 use super::renumbered::Renumberings;
 use super::{EventCursor, EventKind, PostEvent};
-use crate::node::values::{Setting, Table};
+use crate::node::values::{self, Setting, Table};
 use crate::{DeviceNode, Result};
 
 /// By feed, the highest sequence number of an event that a stream has read. It is unsynced.
@@ -95,7 +95,6 @@ impl AnnouncedMessages {
 impl DeviceNode {
     /// Drops `feed` from the store, and in the same commit records the messages that a stream may have read.
     pub(crate) fn drop_feed(&mut self, feed: TangleId) -> Result<()> {
-        let identity = self.get_identity();
         let store = self.context.get_store_mut();
         let read_sequence = READ_SEQUENCES.get_unsynced(store, &feed.0).max(UNTRACKED_SEQUENCE.get(store)).unwrap_or(0);
         let max_sequence = read_sequence.max(self.announced.initial_sequence);
@@ -105,14 +104,29 @@ impl DeviceNode {
             let messages = entries.filter(|&(index, _)| index < graph.len() && graph.is_content(index));
             Vec::from_iter(messages.map(|(index, sequence)| (graph.get_id(index), sequence)))
         })?;
-        let mut records = Vec::from_iter(messages.into_iter().filter_map(|(id, arrival_sequence)| {
-            let sequence = super::deferred::find_event_sequence(store, &id, arrival_sequence)?;
-            (sequence <= max_sequence).then(|| encode_record(id.get_prefix(), sequence))
-        }));
-        for (prefix, sequence) in super::deferred::list_lost_event_sequences(store, &feed) {
-            records.extend((sequence <= max_sequence).then(|| encode_record(prefix, sequence)));
+        let records = list_records(store, messages, store.list_lost_sequences(&feed), max_sequence);
+        match records.is_empty() {
+            true => store.drop_tangle(&feed)?,
+            false => store.drop_annotated_tangle(&feed, values::encode_record(&(read_sequence, max_sequence)))?,
         }
-        store.drop_tangle(&feed)?;
+        self.record_deletion(feed, records, read_sequence);
+        Ok(())
+    }
+
+    /// Records the messages of the feeds that were dropped on a full disk, just before a crash.
+    pub(crate) fn complete_interrupted_drops(&mut self) -> Result<()> {
+        for InterruptedDrop { tangle, annotation, messages, lost_sequences } in
+            self.get_store_mut().take_interrupted_drops()?
+        {
+            let (read_sequence, max_sequence) = postcard::from_bytes(&annotation).unwrap_or_default();
+            let records = list_records(self.get_store(), messages, lost_sequences, max_sequence);
+            self.record_deletion(tangle, records, read_sequence);
+        }
+        Ok(())
+    }
+
+    fn record_deletion(&mut self, feed: TangleId, mut records: Vec<Record>, read_sequence: u64) {
+        let (identity, store) = (self.get_identity(), self.context.get_store_mut());
         // An identity log has no events, so its late arrival only takes a sequence number.
         if let Some(last_sequence) = records.iter().map(get_sequence).max()
             && let [sequence] = store.record_late_arrivals(&identity, &[0])[..]
@@ -125,7 +139,6 @@ impl DeviceNode {
             DELETIONS.put(store, &feed.0, deletions);
         }
         self.deferred_events.delete_feed(store, &feed);
-        Ok(())
     }
 
     /// Retires the sequence numbers of the missing messages that a client at `after_sequence` is about to pass.
@@ -199,6 +212,24 @@ impl DeviceNode {
             }
         }
     }
+}
+
+/// Lists the records of the `post` events up to `max_sequence`, from the arrival sequence numbers of a feed's stored
+/// `messages` and of its lost ones.
+fn list_records(
+    store: &Store,
+    messages: impl IntoIterator<Item = (PostId, u64)>,
+    lost_sequences: BTreeMap<[u8; 8], u64>,
+    max_sequence: u64,
+) -> Vec<Record> {
+    let stored_events = messages.into_iter().filter_map(|(id, arrival_sequence)| {
+        Some((id.get_prefix(), super::deferred::find_event_sequence(store, &id, arrival_sequence)?))
+    });
+    let events = stored_events.chain(super::deferred::list_lost_event_sequences(store, lost_sequences));
+    events
+        .filter(|(_, sequence)| *sequence <= max_sequence)
+        .map(|(prefix, sequence)| encode_record(prefix, sequence))
+        .collect()
 }
 
 /// Iterates over the sequence numbers of those of the ascending `records` that have `prefix`.

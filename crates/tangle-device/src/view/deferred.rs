@@ -92,9 +92,11 @@ pub(super) fn list_deferred_prefixes(store: &Store) -> BTreeSet<[u8; 8]> {
     DEFERRALS.list(store).into_iter().map(|(id, _)| PostId(id).get_prefix()).collect()
 }
 
-/// Like [`find_event_sequence`], for each post that a repair has removed from `feed`, by ID prefix.
-pub(super) fn list_lost_event_sequences(store: &Store, feed: &TangleId) -> BTreeMap<[u8; 8], u64> {
-    let mut sequences = store.list_lost_sequences(feed);
+/// Like [`find_event_sequence`], for the arrival `sequences` of the posts that a repair has removed, by ID prefix.
+pub(super) fn list_lost_event_sequences(
+    store: &Store,
+    mut sequences: BTreeMap<[u8; 8], u64>,
+) -> BTreeMap<[u8; 8], u64> {
     for (id, (_, event_sequence)) in DEFERRALS.list(store) {
         let prefix = PostId(id).get_prefix();
         if let Some(sequence) = sequences.remove(&prefix).and(event_sequence) {

@@ -785,34 +785,45 @@ fn a_full_disk_deletes_no_unfollowed_feed_with_stranded_posts() {
     world.wait_for_post_count(member, feed, 30);
 }
 
-/// An expected failure: journal/bugs/crash-after-full-disk-deletion-repeats-events.md.
 #[test]
-#[should_panic(expected = "`post` events are repeated")]
-fn crash_after_full_disk_deletion_repeats_events() {
-    let mut world = World::start();
-    let (author, member, feed) = world.create_shared_feed(Role::Writer);
-    world.publish(author, feed, 1).unwrap();
-    world.wait_for_post_count(member, feed, 1);
-    let mut cursor = EventCursor::default();
-    let ids = read_post_events(&mut world, member, feed, &mut cursor);
-    assert_eq!(ids.len(), 1);
-    let (disk, text) = (world.devices[&member].1.clone(), "x".repeat(40_000));
-    disk.set_capacity(Some(disk.get_used_bytes()));
-    publish_texts(&mut world, author, feed, &[text.as_str(); 40]);
-    world.network.run_for(5 * SECOND);
-    world.call(member, |node, now| node.unfollow_feed(now, feed)).unwrap();
-    world.wait_until(member, |node| !node.get_store().contains_tangle(&feed));
-    let open_copy = || Store::open(Arc::new(disk.copy_contents()), StoreOptions::for_device()).unwrap();
-    for _ in (0..5000).take_while(|_| open_copy().contains_tangle(&feed)) {
-        world.network.run_for(SECOND / 5000);
-    }
-    world.network.stop_node(member, Stop::Kill);
+fn crash_after_full_disk_deletion_repeats_no_event() {
+    for (crash_delay, has_index) in [(0, true), (5, true), (5, false)] {
+        let mut world = World::start();
+        let (author, member, feed) = world.create_shared_feed(Role::Writer);
+        let (text, mut cursor) = ("x".repeat(40_000), EventCursor::default());
+        publish_texts(&mut world, author, feed, &[text.as_str(); 4]);
+        world.wait_for_post_count(member, feed, 4);
+        assert_eq!(read_post_events(&mut world, member, feed, &mut cursor).len(), 4);
+        let mut unread_ids = world.publish(author, feed, 1).unwrap();
+        world.wait_for_post_count(member, feed, 5);
+        let other_feed = world.create_feed(member);
+        world.wait_until_settled(member);
+        let disk = world.devices[&member].1.clone();
+        disk.set_capacity(Some(disk.get_used_bytes()));
+        // These keep the commit failing after the drop.
+        (0..3).for_each(|_| _ = world.publish(member, other_feed, 1000).unwrap());
+        unread_ids.extend(publish_texts(&mut world, author, feed, &[text.as_str(); 40]));
+        world.network.run_for(5 * SECOND);
+        world.call(member, |node, now| node.unfollow_feed(now, feed)).unwrap();
+        world.wait_until(member, |node| !node.get_store().contains_tangle(&feed));
+        let open_copy = || Store::open(Arc::new(disk.copy_contents()), StoreOptions::for_device()).unwrap();
+        for _ in (0..5000).take_while(|_| open_copy().contains_tangle(&feed)) {
+            world.network.run_for(SECOND / 5000);
+        }
+        world.network.run_for(crash_delay * SECOND);
+        assert!(world.get_node(member).get_store().is_disk_full());
+        world.network.stop_node(member, Stop::Kill);
 
-    disk.set_capacity(None);
-    world.start_device(member, true);
-    assert!(!world.get_node(member).get_store().contains_tangle(&feed));
-    world.call(member, |node, now| node.follow_feed(now, feed)).unwrap();
-    world.wait_for_post_count(member, feed, 41);
-    world.network.run_for(5 * SECOND);
-    assert!(!read_post_events(&mut world, member, feed, &mut cursor).contains(&ids[0]), "`post` events are repeated");
+        disk.set_capacity(None);
+        if !has_index {
+            disk.remove_file(FileName::Manifest(tangle_store::TreeName::Index)).unwrap();
+        }
+        world.start_device(member, true);
+        assert!(!world.get_node(member).get_store().contains_tangle(&feed));
+        world.call(member, |node, now| node.follow_feed(now, feed)).unwrap();
+        world.wait_for_post_count(member, feed, 45);
+        world.network.run_for(5 * SECOND);
+        let actual_ids = read_post_events(&mut world, member, feed, &mut cursor);
+        assert_eq!(actual_ids, unread_ids, "crash_delay {crash_delay}, has_index {has_index}");
+    }
 }

@@ -142,9 +142,7 @@ fn an_admins_restore_fetches_a_file_that_only_its_author_has_and_is_saved_with_t
     assert_downloads(&mut world, admin, id);
 }
 
-/// The known issue `earlier_releases_restore_saves_partial_file`.
 #[test]
-#[should_panic(expected = "the post counts as saved with copy_count 0")]
 fn a_post_that_was_saved_as_a_header_is_unsaved_again_until_two_homes_have_its_file() {
     let (mut world, feed, [admin, author]) = start_feed();
     world.network.set_bandwidth(author, 125_000);

@@ -6,6 +6,7 @@
 pub(crate) mod file;
 pub(crate) mod plan;
 mod ranges;
+mod values;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -18,7 +19,9 @@ use tangle_core::{Kind, Post, PostId, TangleId, VerifiedPost, decode_posts, enco
 use self::file::{CopyWrite, FIRST_OFFSET, HEAD_BYTES, Key, NAME, NewRecord, Scanned};
 use self::plan::Item;
 use self::ranges::RangeSet;
+use self::values::{VALUES_ID, ValueCopies};
 use crate::disk::{Disk, is_data_loss};
+use crate::job::CommitTask;
 use crate::log::frame::LogPosition;
 use crate::operation::Operation;
 
@@ -37,6 +40,7 @@ pub(crate) struct Copies {
     tangles: BTreeMap<TangleId, TangleCopies>,
     /// The unsaved posts whose items in the log and here may differ. No set is empty.
     due_posts: BTreeMap<TangleId, BTreeSet<PostId>>,
+    values: ValueCopies,
     /// Their due posts wait for the next commit, after an error.
     paused_tangles: BTreeSet<TangleId>,
     /// Each with its post's number of items.
@@ -108,7 +112,7 @@ impl Copies {
     }
 
     pub fn list_tangles(&self) -> Vec<TangleId> {
-        self.tangles.keys().copied().collect()
+        self.tangles.keys().copied().filter(|tangle| *tangle != VALUES_ID).collect()
     }
 
     pub fn has_unsaved_posts(&self, tangle: &TangleId) -> bool {
@@ -177,7 +181,8 @@ impl Copies {
     pub fn replace_record(&mut self, (key, range): Location) {
         if self.find_range(key) == Some(range) {
             self.release_record(key);
-            self.add_unsaved_posts(key.tangle, [key.post]);
+            // A value is copied again with the retry of its commit, or at the next start.
+            self.add_unsaved_posts(key.tangle, (key.tangle != VALUES_ID).then_some(key.post));
         }
     }
 
@@ -206,13 +211,15 @@ impl Copies {
         self.unwritten_items.push((key, item_count as u32, payload));
     }
 
-    /// Returns the write that accompanies the commit of `operations` at `log_end`, with the copies of their due posts.
+    /// Returns the write that accompanies the commit `task` at `log_end`, with the copies of its due posts and its values.
     pub fn start_commit_write(
         &mut self,
         disk: &Arc<dyn Disk>,
-        operations: &[Operation],
+        CommitTask { operations, value_changes, .. }: &CommitTask,
         log_end: LogPosition,
     ) -> Option<Box<CopyWrite>> {
+        // Values stay longer than posts, so with the lower offsets they leave no gaps.
+        self.queue_values(value_changes, log_end);
         let mut linked_posts = Vec::new();
         for operation in operations {
             let Operation::Entries(entries) = operation else { continue };

@@ -287,6 +287,12 @@ impl Index {
         self.header.dropped_tangles.push(tangle);
     }
 
+    /// Iterates over the values with `prefix` that were written since the last freeze.
+    pub fn iterate_unfrozen_values(&self, prefix: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
+        let keys = self.dirty_values.iter().filter(move |key| key.starts_with(prefix));
+        keys.filter_map(|key| Some((key.as_slice(), self.values.get(key)?.as_slice())))
+    }
+
     /// Returns whether a flush has started and not succeeded.
     pub fn is_flush_pending(&self) -> bool {
         self.frozen_header.is_some()

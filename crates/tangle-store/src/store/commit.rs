@@ -37,6 +37,8 @@ pub(super) struct CommitQueue {
     operations: Vec<Operation>,
     /// Values that are not durable yet, each with the number of the commit that has its last change.
     pub values: BTreeMap<Vec<u8>, (Option<Vec<u8>>, u64)>,
+    /// The values that accompany the drops in `operations` if those go ahead of a failed commit.
+    pub drop_markers: BTreeMap<Vec<u8>, Vec<u8>>,
     open: Commit,
     in_flight: Option<Commit>,
     /// The number of the last commit that was started; the open one has the next.
@@ -199,7 +201,9 @@ impl CommitQueue {
         if self.write_error.is_some() && frees_space {
             // Drops go ahead of a failed commit, for which they make room. They have no number, and no events.
             let operations = self.operations.extract_if(.., |operation| operation.is_drop()).collect();
-            return Some(CommitTask { operations, value_changes: Vec::new(), frees_space });
+            let value_changes =
+                self.drop_markers.iter().map(|(key, value)| (key.clone(), Some(value.clone()))).collect();
+            return Some(CommitTask { operations, value_changes, frees_space });
         }
         self.started_number += 1;
         self.in_flight = Some(std::mem::take(&mut self.open));
@@ -343,7 +347,7 @@ impl Store {
                     self.compute_cheap_digest(&entries.id, entries.first_index + entries.posts.len() as u32);
             }
         }
-        let copies = self.copies.start_commit_write(&self.disk, &task.operations, writer.get_position());
+        let copies = self.copies.start_commit_write(&self.disk, &task, writer.get_position());
         let unsynced = self.unsynced.start_write(&self.disk);
         Some(Task::Disk { disk: self.disk.clone(), writer, unsynced, copies, task })
     }
@@ -375,7 +379,13 @@ impl Store {
     }
 
     fn finish_commit(&mut self, changes: Vec<Change>) {
+        let had_early_drop = self.has_early_drop();
         changes.into_iter().for_each(|change| self.index.apply_change(change));
+        match (had_early_drop, self.has_early_drop()) {
+            (false, true) => self.cancel_compaction(),
+            (true, false) => self.maintenance.backoff_commit_count = 0,
+            _ => {}
+        }
         let Some(Commit { events, .. }) = self.commits.in_flight.take() else {
             // Only drops were committed. The rest is retried when maintenance has freed their space.
             (self.commits.is_awaiting_retry, self.maintenance.backoff_commit_count) = (true, 0);
@@ -396,6 +406,7 @@ impl Store {
         let commits = &mut self.commits;
         commits.durable_number = commits.started_number;
         commits.values.retain(|_, (_, commit_number)| *commit_number > commits.started_number);
+        commits.drop_markers.retain(|key, _| commits.values.contains_key(key));
         if commits.write_error.take().is_some() {
             tracing::info!("the store is writable again");
             self.events.push_back(StoreEvent::WriteRecovered);

@@ -280,6 +280,17 @@ impl Store {
         self.delete_value(&build_key(tangle));
     }
 
+    /// Takes the stored sequence numbers of the lost posts of the dropped `tangle`.
+    pub(super) fn take_lost_sequences(&mut self, tangle: TangleNumber) -> BTreeMap<Fingerprint, u64> {
+        let lost = self.get_value(&build_key(tangle)).and_then(|value| postcard::from_bytes::<LostPosts>(value).ok());
+        let mut lost = lost.unwrap_or_default();
+        lost.record_stored_counts();
+        let sequences = std::mem::take(&mut lost.sequences);
+        self.lost_posts.insert(tangle, lost);
+        self.forget_lost_posts(tangle);
+        sequences
+    }
+
     fn save_lost_posts(&mut self, tangle: TangleNumber) {
         let lost = self.lost_posts.entry(tangle).or_default();
         if lost.incomplete_posts.is_empty() && lost.sequences.is_empty() {

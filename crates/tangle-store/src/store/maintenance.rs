@@ -20,7 +20,7 @@ const MAX_UNDIGESTED_ENTRIES: u32 = 2048;
 const MAX_SHUTDOWN_TASK_BYTES: u64 = 32 << 20;
 /// Up to this size of its log, a store is flushed at each doubling even without new values.
 const MAX_NEW_STORE_BYTES: u32 = 16 << 10;
-const COMMITS_AFTER_FAILURE: u64 = 16;
+pub(super) const COMMITS_AFTER_FAILURE: u64 = 16;
 
 /// Applies the result of a task to the store.
 pub(crate) type Completion = Box<dyn FnOnce(&mut Store) -> io::Result<()> + Send>;
@@ -245,6 +245,7 @@ fn create_index_task(task: MergeTask) -> MaintenanceTask {
         || task.run(),
         |store, outcome| {
             store.index.finish_task(outcome)?;
+            store.copies.release_flushed_values(store.index.flushed_end);
             store.retire_compacted_files();
             Ok(())
         },

@@ -6,6 +6,7 @@ mod cold_graphs;
 mod commit;
 pub(crate) mod content;
 mod disk_health;
+pub(crate) mod early_drops;
 mod first_appends;
 mod full_disk;
 mod graph_cache;

@@ -3,7 +3,7 @@
 use std::io;
 
 use super::Store;
-use super::maintenance::{MaintenanceTask, create_task};
+use super::maintenance::{COMMITS_AFTER_FAILURE, MaintenanceTask, create_task};
 use crate::StoreOptions;
 use crate::disk::{Disk, FileName};
 use crate::index::schema::{DROPPED_WITHHELD_PREFIX, FileUsage, get_space};
@@ -158,7 +158,7 @@ impl Store {
         let max_bytes = self.maintenance.get_max_task_bytes();
         let ends_long_run = self.maintenance.is_closing && self.counters.commit_count >= MIN_LONG_RUN_COMMITS;
         let min_eager_bytes = if ends_long_run { MIN_SHUTDOWN_GARBAGE_BYTES } else { MIN_EAGER_GARBAGE_BYTES };
-        let is_writable = self.get_write_error().is_none();
+        let (is_writable, has_early_drop) = (self.get_write_error().is_none(), self.has_early_drop());
         let (reclamation, header, options) = (&mut self.maintenance.reclamation, &self.index.header, &self.options);
         if reclamation.is_compacting()
             || !reclamation.compacted_files.is_empty()
@@ -174,6 +174,11 @@ impl Store {
         }
         // Unused files delay erasures, so the catalog that releases them does not wait for room for a pack.
         let sources = select_sources(header, max_bytes, options).filter(|_| reclamation.unused_files.is_empty());
+        if has_early_drop && sources.is_some() {
+            // As after a failed compaction, erasures then do not wait for it.
+            self.maintenance.backoff_commit_count = COMMITS_AFTER_FAILURE;
+            return;
+        }
         let Some(sources) = sources.or(reclamation.is_catalog_requested.then(Vec::new)) else { return };
         let sources: Vec<_> = sources.into_iter().map(|file| (file, header.files[&file].length)).collect();
         reclamation.last_pack_number += 1;

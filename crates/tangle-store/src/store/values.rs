@@ -31,6 +31,20 @@ impl Store {
         self.change_value(key, None);
     }
 
+    /// Gives each value with `prefix` a second copy before its commit is reported, and restores those that damage has taken.
+    /// It must precede the first job. A deleted value can return after damage.
+    pub fn copy_values(&mut self, prefix: &'static [u8]) -> crate::Result<()> {
+        self.copies.start_value_copies(prefix, self.index.iterate_unfrozen_values(prefix), self.index.header.end);
+        if self.open_report.is_damaged {
+            for (key, value) in self.copies.read_values(&*self.disk)? {
+                if self.get_value(&key).is_none() {
+                    self.put_value(&key, value);
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Lists the keys that start with `prefix` and their latest values, in ascending order.
     pub fn list_values(&self, prefix: &[u8]) -> Vec<(&[u8], &[u8])> {
         let durable = list_with_prefix(&self.index.values, prefix).map(|(key, value)| (key, Some(value.as_slice())));

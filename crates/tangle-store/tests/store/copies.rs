@@ -253,3 +253,42 @@ fn a_device_announces_the_stored_file_of_a_post_that_returns_after_damage() {
     assert!(store.run_until_idle().unwrap().contains(&expected_event));
     assert_eq!(store.read_parts(&feed.id, index, 0..2).unwrap(), PARTS);
 }
+
+#[test]
+fn a_copied_value_survives_the_loss_of_the_log_and_its_copy_ends_with_a_flush() {
+    let open_copying_store = |disk: &Arc<MemoryDisk>, flush_interval_bytes| {
+        let options = StoreOptions { flush_interval_bytes, ..StoreOptions::for_device() };
+        let mut store = Store::open(disk.clone(), options).unwrap();
+        store.copy_values(b"copied/").unwrap();
+        store
+    };
+    // A crash between a commit and its copy leaves the same files as a store that did not copy the value.
+    for is_copied_at_once in [true, false] {
+        let (disk, feed) = (create_disk(), Feed::new(1, 40, 4000));
+        let mut store = open_copying_store(&disk, u64::MAX);
+        store.insert_verified(feed.id, feed.posts[..30].to_vec(), SOURCE).unwrap();
+        store.close().unwrap();
+        let mut store = match is_copied_at_once {
+            true => open_copying_store(&disk, u64::MAX),
+            false => Store::open(disk.clone(), StoreOptions::for_device()).unwrap(),
+        };
+        store.set_own_identity(&feed.posts[0].id());
+        store.insert_verified(feed.id, feed.posts[30..31].to_vec(), SOURCE).unwrap();
+        [b"copied/key", b"single/key"].iter().for_each(|key| store.put_value(*key, b"value".to_vec()));
+        store.run_until_idle().unwrap();
+        drop(store);
+        if !is_copied_at_once {
+            open_copying_store(&disk, u64::MAX).run_until_idle().unwrap();
+        }
+
+        let (name, offset) = find_bytes(&disk, b"single/key").unwrap();
+        disk.set_length(name, offset).unwrap();
+        for _ in 0..2 {
+            let mut store = open_copying_store(&disk, 1);
+            assert_eq!([b"copied/key", b"single/key"].map(|key| store.get_value(key)), [Some(&b"value"[..]), None]);
+            store.run_until_idle().unwrap();
+            store.close().unwrap();
+            assert!(is_copy_file_empty(&disk));
+        }
+    }
+}

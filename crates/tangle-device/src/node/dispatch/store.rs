@@ -56,6 +56,11 @@ impl DeviceNode {
                 self.outbox.handle_repair(&mut self.context, tangle);
                 self.refresh_feed_list(now, tangle);
             }
+            StoreEvent::RestoreUnsaved { tangle, restore } => {
+                self.run_step(now, tangle, "await a restore's receipts", move |node, _| {
+                    node.outbox.add_restore(&mut node.context, tangle, restore)
+                });
+            }
             StoreEvent::Loaded { tangle } => {
                 self.outbox.handle_load(&mut self.context, tangle);
                 self.feed_list.handle_load();

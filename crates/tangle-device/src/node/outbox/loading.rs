@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tangle_core::{PostId, TangleId};
 
-use super::posts::list_own_posts;
+use super::posts::{OwnPosts, describe_post, get_timestamp, list_own_posts};
 use super::record::Bounds;
 use super::{Outbox, UnreadTangle, list_kept_receipts, record};
 use crate::node::Context;
@@ -27,12 +27,31 @@ impl Outbox {
         for tangle in Vec::from_iter(unsaved.map(|(tangle, _)| *tangle)) {
             outbox.read_tangle(context, tangle);
         }
+        for (tangle, restore) in context.get_store().list_unsaved_restores(None) {
+            if let Err(error) = outbox.add_restore(context, tangle, restore) {
+                outbox.mark_unread(tangle, context.get_store().get_uncommitted_count(&tangle), error);
+            }
+        }
         for tangle in context.get_store().list_copied_tangles() {
             if !outbox.has_unsaved_posts(&tangle) {
                 context.get_store_mut().set_unsaved_posts(tangle, &BTreeSet::new());
             }
         }
         outbox
+    }
+
+    /// Awaits the receipts for another device's `restore` of an own message, unless it is saved or the log lacks it.
+    pub fn add_restore(&mut self, context: &mut Context, tangle: TangleId, restore: PostId) -> Result<()> {
+        let store = context.get_store_mut();
+        if store.contains_tangle(&tangle) && store.is_unsaved_restore(&tangle, &restore) {
+            let posts = store.read_uncommitted_graph(&tangle, |graph| {
+                let index = graph.get_index(&restore)?;
+                let (ranges, details) = (Vec::from_iter(Some(index..index + 1)), vec![describe_post(graph, index)]);
+                Some(OwnPosts { ranges, first_timestamp: get_timestamp(graph, index), details })
+            })?;
+            posts.into_iter().for_each(|posts| self.add_posts(tangle, posts));
+        }
+        Ok(())
     }
 
     /// Searches the whole tangle again, because its log indexes have changed.
@@ -85,6 +104,9 @@ impl Outbox {
             self.tangles.entry(tangle).or_default().held_posts = held_posts;
         }
         posts.into_iter().for_each(|posts| self.add_posts(tangle, posts));
+        for (_, restore) in context.get_store().list_unsaved_restores(Some(&tangle)) {
+            self.add_restore(context, tangle, restore)?;
+        }
         for receipt in list_kept_receipts(context.get_store(), &tangle) {
             let lacks_details =
                 self.tangles.get(&tangle).is_some_and(|outbox| outbox.details.len() < outbox.posts.len());

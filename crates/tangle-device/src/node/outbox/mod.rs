@@ -1,4 +1,4 @@
-//! Own posts that lack two receipts.
+//! Own posts that lack two receipts, and other devices' restores of own messages.
 //!
 //! The posts themselves are in their tangle's log and travel on its channel. The outbox only tracks their receipts. A
 //! receipt usually covers its post's causal past, so the device asks for the newest unsaved post of each tangle.
@@ -132,6 +132,9 @@ impl Outbox {
         let outbox = self.tangles.get(tangle);
         let is_held = outbox.is_some_and(|outbox| outbox.held_posts.contains_key(post));
         let mut index = self.locations.get(post).map(|(_, index)| *index);
+        if index.is_none() && context.get_store().is_unsaved_restore(tangle, post) {
+            return Some(OwnPostState { receipt_count: 0, is_saved: false, has_peer_copy: false });
+        }
         if index.is_none() && !is_held {
             let find_post = |graph: &Graph| graph.get_index(post).map(|index| (index, graph.get_author(index).1));
             let found = context.get_store_mut().read_graph(tangle, find_post).ok().flatten();

@@ -256,7 +256,7 @@ impl TangleOutbox {
     }
 }
 
-fn get_timestamp(graph: &Graph, index: u32) -> u64 {
+pub(super) fn get_timestamp(graph: &Graph, index: u32) -> u64 {
     // An `identity_root` has no time of its own.
     graph.get_timestamp(if index == 0 { graph.len() - 1 } else { index })
 }

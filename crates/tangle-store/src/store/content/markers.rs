@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
-use tangle_core::{Change, ChangeKind, IdentityId, PublicKey, TangleId};
+use tangle_core::{Change, ChangeKind, IdentityId, PostId, PublicKey, TangleId};
 
 use super::bans::{MessageState, Owner};
 use super::rule::{Action, Restore, StoredCopy, Verdict, decide_action};
@@ -32,6 +32,8 @@ struct Decision {
     erasure_count: u32,
     /// Whether this device has signed the restore, and so asks for the copies that others retain.
     is_restored_here: bool,
+    /// For a message that another device has newly restored, that restore.
+    foreign_restore: Option<PostId>,
     /// The changes whose retention periods cover the entry's withheld bytes.
     retaining_changes: Vec<u32>,
 }
@@ -131,6 +133,7 @@ impl Store {
                     state.demand = Some(decision.create_demand(&state));
                     self.put_lift_record(tangle, &mut state, decision.erasure_count);
                     update.add_served_entry(&state, self.own_identity);
+                    decision.foreign_restore.inspect(|restore| self.add_unsaved_restore(*tangle, *restore));
                 }
             }
             if state.has_withheld_bytes() {
@@ -201,7 +204,21 @@ impl Store {
                 };
                 let retaining_changes = message.winners.iter().filter(is_cause).map(|winner| winner.index).collect();
                 let (message_index, erasure_count) = (message.indexes[0], message.erasure_count);
-                (index, Decision { message_index, verdict, erasure_count, is_restored_here, retaining_changes })
+                let is_foreign = index == message_index
+                    && !is_restored_here
+                    && matches!(verdict, Verdict::Restored(Restore { is_uploader: true, is_new: true, .. }));
+                let foreign_restore = message.restores.last().filter(|_| is_foreign).map(|it| graph.get_id(it.index));
+                (
+                    index,
+                    Decision {
+                        message_index,
+                        verdict,
+                        erasure_count,
+                        is_restored_here,
+                        foreign_restore,
+                        retaining_changes,
+                    },
+                )
             };
             indexes.iter().map(decide).collect()
         })

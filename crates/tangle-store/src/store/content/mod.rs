@@ -35,6 +35,7 @@ mod seen_erasures;
 mod state;
 mod stranded_posts;
 mod unsaved_posts;
+mod unsaved_restores;
 
 pub(super) use self::bans::Bans;
 pub use self::bans::RetainedReader;

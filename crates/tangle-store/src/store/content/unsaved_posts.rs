@@ -40,6 +40,7 @@ impl Store {
     /// Zeroes the second copy of `post`, which others have now.
     pub fn release_saved_post(&mut self, tangle: &TangleId, post: PostId) {
         self.copies.release_post(tangle, post);
+        self.remove_unsaved_restore(tangle, &post);
     }
 
     /// Lists the tangles with copies. A crash can leave those of saved posts.

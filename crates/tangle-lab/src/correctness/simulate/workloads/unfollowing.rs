@@ -49,9 +49,8 @@ fn unfollow_on_full_disk(world: &mut World) -> Result<()> {
     if !is_deleted(world) && world.wait_until(Duration::from_secs(8), is_deleted)? {
         world.record_action("full_disk_deletion", host, feed);
     }
-    // A crash before the next commit is the open bug `crash_after_full_disk_deletion_repeats_events`.
     world.machines[host.0].repair_disk();
-    world.wait_for_commit(host).map(drop)
+    Ok(())
 }
 
 fn wipe_both_holders(world: &mut World) -> Result<()> {
