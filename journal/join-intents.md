@@ -28,6 +28,7 @@ Only the chosen options were built. The others were rejected by reasoning, and h
 | | Sync again at doubling intervals | Downloads a feed that the person has left. |
 | | Admins always write to the reply mailbox | 2,000 messages for a full invite stay at the relays for 14 days. |
 | | They write there only if the grant is saved late | Chosen. It misses a person who is offline for three weeks, and an admin of 90e0eba8. |
+| | The device asks the homes for its grants | [Added for those two cases](bugs/cancelled-join-uses-up-invite.md#late_grant_outlasts_absent_leaver). |
 | Two `manage` devices | Both sign at once | The second departure is concurrent with any rejoin, and cancels it. |
 | | They take turns, 1 s apart | Chosen. It does not exclude a second departure, which needs revocations that name grants. |
 | A refused feed | Unfollow it | The grant of another partition never arrives, and other devices take it for a cancellation. |

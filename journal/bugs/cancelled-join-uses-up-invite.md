@@ -28,6 +28,20 @@ the admin [reports a late grant](../join-intents.md). `a_person_who_left_a_publi
 
 ## late_grant_outlasts_absent_leaver
 
-**Open.** The admin repeats that report for a week, and the relays keep it for two more. A person whose `manage` devices are offline for all that time
-keeps the role, and an admin's device of 90e0eba8 sends no report. A device could fetch the feed once more after such an absence. That would cover the
-first case, at the cost of downloading a feed that the person has left.
+**Symptom.** The admin repeats that report for a week, and the relays keep it for two more. A person whose `manage` devices were offline for all that
+time kept the role, and an admin's device of 90e0eba8 sends no report.
+
+**Cause.** The only evidence was a message that expires, although the grant itself stays at the homes.
+
+**Fix.** The device asks the homes for its identity's live grants, on each connection and then at doubling intervals of up to ten minutes. A grant that
+it has not checked starts one sync. That needs nothing from the admin, so the part with 90e0eba8 was not forced. The report stays, because it
+is immediate and passes relays of 90e0eba8.
+
+| Rejected | Objection |
+| --- | --- |
+| Fetch the feed again after a long absence | It downloads a feed that the person has left, and misses an admin of 90e0eba8 |
+| An answer with only the role | A grant by name keeps the role, so each answer would start another download |
+
+**Cost.** One message of 35 bytes for each such feed and interval, and one lookup at each home.
+
+**Tests.** The Rust test of this name, which was the expected failure, and `a_grant_by_name_in_a_left_and_deleted_feed_stays_and_is_downloaded_once`.

@@ -128,6 +128,10 @@ pub(crate) enum SessionRequest {
         identity: IdentityId,
         relay_count: u32,
     },
+    Grants {
+        feed: TangleId,
+        identity: IdentityId,
+    },
     /// A message of a later release, which the receiver skips.
     #[serde(other)]
     Unknown,
@@ -154,6 +158,10 @@ pub(crate) enum SessionResponse {
         receipt: Receipt,
         tangles: Vec<TangleId>,
         stamp: Stamp,
+    },
+    Grants {
+        feed: TangleId,
+        grants: Vec<PostId>,
     },
     /// A message of a later release, which the receiver skips.
     #[serde(other)]

@@ -56,6 +56,10 @@ impl Gateway {
                 request_admin_feeds(context, connection, session);
                 Ok(())
             }
+            ControlMessage::GrantsRequest(feed) => {
+                request_grants(context, connection, session, feed);
+                Ok(())
+            }
             ControlMessage::Receipt(receipt) => {
                 session.add_receipt(context, receipt);
                 Ok(())
@@ -185,6 +189,14 @@ fn request_admin_feeds(context: &mut Context, connection: ConnectionId, session:
     let relays = Vec::from_iter(context.mesh.list_peers().filter(has_index).chain([RelayId::LOCAL]));
     let request = SessionRequest::AdminFeeds { identity: principal.identity, relay_count: relays.len() as u32 };
     relays.into_iter().for_each(|relay| send_request(context, relay, connection, request.clone()));
+}
+
+/// Only a confirmed key of a device learns its identity's grants.
+fn request_grants(context: &mut Context, connection: ConnectionId, session: &Session, feed: TangleId) {
+    let Some(Reader::Key(principal)) = session.reader.as_ref().filter(|reader| reader.may_revoke()) else { return };
+    for relay in context.mesh.list_active(&feed.0, &mut CachedHomes::default()) {
+        send_request(context, relay, connection, SessionRequest::Grants { feed, identity: principal.identity });
+    }
 }
 
 /// Names the relays that [`request_receipts`] asks.

@@ -256,6 +256,7 @@ impl Gateway {
             SessionResponse::Receipt(receipt) => ControlMessage::Receipt(receipt),
             SessionResponse::MailboxMessage { mailbox, message } => ControlMessage::MailboxMessage { mailbox, message },
             SessionResponse::AdminFeeds { feeds, relay_count } => ControlMessage::AdminFeeds { feeds, relay_count },
+            SessionResponse::Grants { feed, grants } => ControlMessage::Grants { feed, grants },
             SessionResponse::Refused(refusal) => ControlMessage::Refused(refusal),
         };
         self.send_roster(context, connection);

@@ -9,6 +9,7 @@ mod control_posts;
 mod daily_quota;
 mod evidence;
 mod grace_period;
+mod grant_lookups;
 mod link_offers;
 mod live_writers;
 mod mailbox;
@@ -78,6 +79,7 @@ pub(crate) struct Home {
     mailboxes: Mailboxes,
     control_posts: ControlPosts,
     signer_logs: SignerLogs,
+    grant_lookups: grant_lookups::GrantLookups,
     start_time: Option<Duration>,
 }
 
@@ -110,6 +112,9 @@ impl Home {
             SessionRequest::AdminFeeds { identity, relay_count } => {
                 let feeds = admin_feeds::list_feeds(context.engine.get_store_mut(), &identity);
                 client.send_response(context, SessionResponse::AdminFeeds { feeds, relay_count })
+            }
+            SessionRequest::Grants { feed, identity } => {
+                self.grant_lookups.answer_request(context, client, feed, identity)
             }
             SessionRequest::Unknown => {}
             SessionRequest::MailboxUnwatch(mailbox) => self.mailboxes.remove_watch(client, mailbox),
@@ -171,6 +176,7 @@ impl Home {
             StoreEvent::Loaded { tangle } => {
                 self.control_posts.handle_load(context, &mut self.admission);
                 self.receipts.check_loaded_tangle(context, tangle);
+                self.grant_lookups.handle_load(context, tangle);
                 self.authenticator.answer_clients(context, replication, tangle);
             }
             _ => {}

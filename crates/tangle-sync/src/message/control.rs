@@ -68,6 +68,13 @@ pub enum ControlMessage {
         feeds: Vec<TangleId>,
         relay_count: u32,
     },
+    /// Asks the homes of a feed for `Grants`.
+    GrantsRequest(TangleId),
+    /// One home's answer: the latest live grants to the device's identity. A home that has none sends nothing.
+    Grants {
+        feed: TangleId,
+        grants: Vec<PostId>,
+    },
     /// Reported as [`Frame::Unknown`](super::Frame::Unknown).
     #[serde(other)]
     Unknown,

@@ -118,6 +118,9 @@ impl DeviceNode {
                 Some(ControlMessage::AdminFeeds { feeds, relay_count }) => {
                     self.handle_admin_feeds(now, &feeds, relay_count)
                 }
+                Some(ControlMessage::Grants { feed, grants }) => {
+                    self.invites.joins.handle_grants(&self.context, feed, grants)
+                }
                 Some(ControlMessage::ReceiptsOutdated) => {
                     self.audit.restart();
                     self.invites.handle_home_loss();

@@ -7,20 +7,20 @@ use tangle_sync::Time;
 
 use super::Connectivity;
 use super::attempt::Attempt;
+use super::leaves::Leaves;
 use super::plan::{FeedFacts, Grant, ListState, OpenJoin, OpenLeave, Request, RequestFacts, SyncState};
 use super::uses::{is_grant_for_request, read_grant_cause};
 use crate::Result;
 use crate::node::Context;
-use crate::node::feed_list::{Closure, FeedList, IntentId, IntentKind, find_closure};
+use crate::node::feed_list::{Closure, FeedList, IntentKind, find_closure};
 
-/// `accepted_leaves` are the leaves whose requests an admin has written that it granted.
 pub(super) fn read_facts(
     context: &mut Context,
     now: Time,
     connectivity: &Connectivity,
     (feed_list, feed): (&FeedList, TangleId),
     attempt: Option<&mut Attempt>,
-    accepted_leaves: &BTreeSet<IntentId>,
+    reports: &Leaves,
 ) -> Result<FeedFacts> {
     let describe_request = |request: &Request| RequestFacts {
         id: request.compute_id(),
@@ -50,7 +50,7 @@ pub(super) fn read_facts(
             is_request_settled: request
                 .is_some_and(|request| find_closure(store, &request.id) == Some(Closure::Settled)),
             is_lapsed: find_closure(store, &id).is_some(),
-            has_acceptance: accepted_leaves.contains(&id),
+            has_reported_grant: reports.has_reported_grant(&feed, &id),
         });
     }
     let attempt = attempt.map(|attempt| (describe_request(&attempt.request), attempt));

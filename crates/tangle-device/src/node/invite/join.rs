@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::Rng;
-use tangle_core::{KeyLevel, SecretKey, TangleId};
+use tangle_core::{KeyLevel, PostId, SecretKey, TangleId};
 use tangle_store::{BarrierId, Store};
 use tangle_sync::{Io, MailboxId, Time};
 
@@ -151,6 +151,13 @@ impl Joins {
         self.active_feeds.extend(self.leaves.handle_message(mailbox, message));
     }
 
+    /// Takes a home's answer to a `GrantsRequest`.
+    pub fn handle_grants(&mut self, context: &Context, feed: TangleId, grants: Vec<PostId>) {
+        if self.leaves.grant_lookups.handle_grants(context.get_store(), feed, grants) {
+            self.active_feeds.insert(feed);
+        }
+    }
+
     pub(super) fn flush(
         &mut self,
         context: &mut Context,
@@ -175,7 +182,9 @@ impl Joins {
             }
         }
         let time = self.is_committed(context).then(|| self.leaves.send_cancellations(now, io, connectivity));
-        time.flatten().into_iter().for_each(|time| self.schedule_flush(time));
+        let gateway = connectivity.gateway.get_trusted_connection();
+        let lookup_time = self.leaves.grant_lookups.send_requests(now, io, gateway);
+        time.flatten().into_iter().chain(lookup_time).for_each(|time| self.schedule_flush(time));
     }
 
     /// Returns whether the feed's plan may change without a call of [`schedule_feed`](Self::schedule_feed).
@@ -188,7 +197,7 @@ impl Joins {
         feed: TangleId,
     ) -> Result<bool> {
         let attempt = self.attempts.get_mut(&feed).filter(|attempt| !matches!(attempt.state, JoinState::Joined { .. }));
-        let facts = read_facts(context, now, connectivity, (feed_list, feed), attempt, &self.leaves.accepted_leaves)?;
+        let facts = read_facts(context, now, connectivity, (feed_list, feed), attempt, &self.leaves)?;
         let plan = plan_feed(&facts);
         let departure_time = plan.gives_up_role.then(|| self.leaves.get_departure_time(context, now, feed_list, feed));
         let departure_time = departure_time.filter(|time| *time > now.monotonic);
@@ -202,6 +211,11 @@ impl Joins {
             let observed_requests = list_requests(feed_list, feed, |id| plan.requests_to_cancel.contains(id));
             feed_list.add_record(context, now, feed, Record::Leave { observed_requests, nonce: None });
             self.handle_command(context, feed);
+        }
+        if plan.is_checked && departure_time.is_none() && self.leaves.grant_lookups.has_unchecked_grants(&feed) {
+            self.leaves.grant_lookups.finish_check(context.get_store_mut(), feed)?;
+            // The next plan ends the sync.
+            self.schedule_flush(now.monotonic);
         }
         self.has_changed |= self.leaves.set_tasks(context, feed_list, feed, &plan, departure_time);
         if !plan.closures.is_empty() && departure_time.is_none() {

@@ -8,6 +8,7 @@ use tangle_core::{KeyLevel, PublicKey, SecretKey, TangleId};
 use tangle_sync::{ConnectionId, ControlMessage, Io, MailboxId, Time, send_control_message};
 
 use super::Connectivity;
+use super::grant_lookups::GrantLookups;
 use super::mailbox::RepeatTimer;
 use super::message::{Answer, seal_cancellation};
 use super::plan::{Plan, Request};
@@ -35,7 +36,8 @@ struct Tasks {
 pub(in crate::node) struct Leaves {
     tasks: BTreeMap<TangleId, Tasks>,
     /// The leaves whose requests an admin has written that it granted.
-    pub(super) accepted_leaves: BTreeSet<IntentId>,
+    accepted_leaves: BTreeSet<IntentId>,
+    pub(super) grant_lookups: GrantLookups,
     repeat_timer: RepeatTimer,
     /// The connections that have got the cancellations in this interval.
     informed_connections: BTreeSet<ConnectionId>,
@@ -55,6 +57,11 @@ impl Leaves {
             tasks.departure_time.is_some()
                 || tasks.needs_sync && !subscriptions.is_synced(feed) && subscriptions.get_refusal(feed).is_none()
         })
+    }
+
+    /// Tells whether an admin or a home of `feed` has reported a grant that may answer the request of `leave`.
+    pub(super) fn has_reported_grant(&self, feed: &TangleId, leave: &IntentId) -> bool {
+        self.accepted_leaves.contains(leave) || self.grant_lookups.has_unchecked_grants(feed)
     }
 
     pub fn poll_changed_feed(&mut self) -> Option<TangleId> {
@@ -138,6 +145,7 @@ impl Leaves {
                 tasks.watches.insert(reply_key.public_key().0, (id, *answer_key, reply_key.clone()));
             }
         }
+        self.grant_lookups.set_watched(context.get_store_mut(), feed, !plan.replies_to_watch.is_empty());
         let has_new_watches = !tasks.watches.keys().eq(previous.watches.keys());
         if tasks.needs_sync != previous.needs_sync {
             self.changed_feeds.insert(feed);

@@ -11,6 +11,7 @@
 //! `probes` answers without an invite's keys, and `late_grants` reports the grants that are uploaded late.
 //!
 //! `plan` is the rule for the person's own joins and leaves. `facts` reads its input, and `join`, `attempt` and `leaves` act on its output.
+//! `grant_lookups` finds the late grants whose reports the device has not received.
 
 mod answer;
 mod attempt;
@@ -18,6 +19,7 @@ mod batch;
 mod body;
 mod confirmations;
 mod facts;
+mod grant_lookups;
 mod join;
 mod late_grants;
 mod leaves;

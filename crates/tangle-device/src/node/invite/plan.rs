@@ -58,8 +58,8 @@ pub(super) struct OpenLeave {
     /// Whether a device has reported the request as joined, or seen its grant.
     pub is_request_settled: bool,
     pub is_lapsed: bool,
-    /// Whether an admin has written that it granted the request.
-    pub has_acceptance: bool,
+    /// Whether an admin or a relay has reported a grant that may answer the request.
+    pub has_reported_grant: bool,
 }
 
 /// A grant to the person.
@@ -127,11 +127,13 @@ pub(super) struct Plan {
     /// Whether to sync the feed although it is not followed.
     pub needs_sync: bool,
     pub gives_up_role: bool,
+    /// Whether the plan has acted on all saved grants of a left feed.
+    pub is_checked: bool,
     /// The own requests that a leave has not observed, and that this device must cancel.
     pub requests_to_cancel: Vec<IntentId>,
     /// The leaves whose cancellations the admins must get.
     pub cancellations_to_send: Vec<IntentId>,
-    /// The leaves whose reply mailboxes would tell of a late grant.
+    /// The leaves whose reply mailboxes, or whose feed's homes, would report a late grant.
     pub replies_to_watch: Vec<IntentId>,
     pub closures: Vec<(IntentId, Closure)>,
 }
@@ -194,6 +196,7 @@ pub(super) fn plan_feed(facts: &FeedFacts) -> Plan {
     let mut live_grants = facts.grants.iter().filter(|grant| grant.is_live).peekable();
     plan.gives_up_role = may_check && live_grants.peek().is_some() && live_grants.all(is_declined);
     let is_checked = plan.gives_up_role || may_check && facts.sync == SyncState::Current;
+    plan.is_checked = is_checked;
     for leave in &facts.leaves {
         let is_void = facts.list == ListState::Followed && facts.are_lists_current;
         let closure = match &leave.request {
@@ -220,7 +223,7 @@ pub(super) fn plan_feed(facts: &FeedFacts) -> Plan {
         }
         if is_left && facts.is_manage_device {
             let is_lapsed = leave.is_lapsed || closure.is_some();
-            plan.needs_sync |= !is_lapsed || leave.has_acceptance;
+            plan.needs_sync |= !is_lapsed || leave.has_reported_grant;
             plan.replies_to_watch.extend(is_lapsed.then_some(leave.id));
         }
     }

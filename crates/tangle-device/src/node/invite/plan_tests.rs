@@ -34,7 +34,7 @@ fn draw_facts(seed: u64) -> FeedFacts {
         has_manage_signer: rng.random(),
         is_request_settled: rng.random_bool(0.2),
         is_lapsed: rng.random_bool(0.2),
-        has_acceptance: rng.random_bool(0.2),
+        has_reported_grant: rng.random_bool(0.2),
     }));
     let grants = Vec::from_iter((0..rng.random_range(0..3)).map(|_| {
         let request = rng.random_bool(0.8).then(|| draw_request(rng));
@@ -150,7 +150,7 @@ fn a_manage_device_syncs_or_watches_for_every_leave_that_is_not_settled() {
         let is_covered = |leave: &OpenLeave| {
             plan.closures.contains(&(leave.id, Closure::Settled))
                 || plan.needs_sync
-                || plan.replies_to_watch.contains(&leave.id) && !leave.has_acceptance
+                || plan.replies_to_watch.contains(&leave.id) && !leave.has_reported_grant
         };
         is_able_to_leave(facts).then(|| facts.leaves.iter().all(is_covered))
     });

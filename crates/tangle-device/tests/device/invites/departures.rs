@@ -57,11 +57,33 @@ fn a_person_who_left_a_public_feed_deletes_it_and_gives_up_a_grant_that_arrives_
     check_late_grant(true, 0);
 }
 
-/// An expected failure: journal/bugs/cancelled-join-uses-up-invite.md.
 #[test]
-#[should_panic(expected = "the person who left has a role")]
 fn late_grant_outlasts_absent_leaver() {
     check_late_grant(true, 30);
+}
+
+#[test]
+fn a_grant_by_name_in_a_left_and_deleted_feed_stays_and_is_downloaded_once() {
+    let (mut world, owner, _) = start_feed();
+    let feed = world.call(owner, |node, now| node.create_feed(now, "feed", true)).unwrap();
+    let ticket = issue_invite(&mut world, owner, feed, 1);
+    world.publish(owner, feed, 1000).unwrap();
+    world.wait_until_settled(owner);
+    world.set_online(owner, false);
+    let (person, _) = add_newcomer(&mut world, &ticket);
+    cancel_join(&mut world, person, feed, true);
+    world.network.run_for(2 * LIFETIME);
+    reconnect_device(&mut world, owner);
+    let contacts = vec![world.get_node(person).get_identity().to_string().parse().unwrap()];
+    world.change_access(owner, tangle_device::AccessChange::Grant { feed, contacts, role: Role::Writer }).unwrap();
+    let has_downloaded = [(); 2].map(|()| {
+        world.network.take_traffic();
+        world.restart_device(person, true);
+        world.network.run_for(Duration::from_secs(120));
+        assert!(world.get_node(person).get_store().get_committed_log(&feed).is_empty());
+        world.network.take_traffic().count_crossing_bytes(&[person]) > 64_000
+    });
+    assert_eq!((has_downloaded, find_role(&mut world, owner, feed, person)), ([true, false], Some(Role::Writer)));
 }
 
 /// The person who left is offline for `offline_day_count` days from the upload of the grant.
