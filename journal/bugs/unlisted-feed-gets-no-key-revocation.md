@@ -33,8 +33,22 @@ Only the person's own devices can post a key notice or run a cascade, and they d
 
 **Tests.** The Rust test of this name, which failed before the fix, and `a_strangers_grant_makes_no_device_download_a_feed`.
 
-## Still open: unlisted_writer_gets_no_label
+## unlisted_writer_gets_no_label
 
-In an unlisted feed where the person is only a writer, the key's posts get no label, and `undo` misses them. The index would need an entry for
-each author of each feed, which takes an index on disk. An entry only for posts that a member passes on would miss a changed program, which
-uploads its posts itself. The Rust test of this name is an expected failure.
+In an unlisted feed where the person was only a writer, the key's posts got no label, and `undo` missed them. A public feed that the thief had
+created was missed too.
+
+**Fix.** The index has all authors. The wrong guess was that this needs an index on disk, keyed by identity. Only a revocation causes requests,
+so a scan is fast enough, and a list for each feed needs no key for each author. The sizes are computed for a relay's share in which all 850,000 members have posted.
+
+| Option | Size | Result |
+| --- | --- | --- |
+| A value for each author and feed, as for the admins | About 170 MB of memory | Over the budget |
+| Rows on disk, by identity | None | The store's rows belong to one tangle each, and a crash may undo them |
+| An entry only for posts that a member passes on | Small | It misses a changed program, which uploads its posts itself |
+| 4 bytes for each author, confirmed in the graph | 5 MB | Each request opens cold graphs, and its answer has to wait for them |
+| 8 bytes for each author, in chunks of 128 | 8 MB | Chosen |
+
+A key's first post counts as unprocessed in its own commit, like a control post, so a crash before the index's commit loses no author.
+
+**Tests.** The Rust test of this name, which was the expected failure, and `a_thiefs_own_public_feed_gets_a_key_notice`.

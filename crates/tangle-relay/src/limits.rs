@@ -330,7 +330,7 @@ pub const SCAN_INTERVAL_PER_RECONCILIATION: Duration = Duration::from_micros(50)
 pub const OFFER_QUEUE_BYTES: usize = 4 * SEND_QUEUE_BYTES;
 /// The most lookups of an identity's grants that wait for the disk. The devices repeat the others.
 pub const MAX_PARKED_GRANT_LOOKUPS: usize = 1024;
-/// The most feeds that a relay names to a device that asks where its identity has acted as an admin.
-pub const MAX_LISTED_ADMIN_FEEDS: usize = 4096;
-/// How many tangles of an earlier release a tick or a load adds to the index of admins.
-pub const SCANNED_ADMIN_FEEDS_PER_TICK: usize = 64;
+/// The most feeds that a relay names to a device that asks where its identity has posted.
+pub const MAX_LISTED_AUTHOR_FEEDS: usize = 4096;
+/// How many tangles of an earlier release, or parts of large ones, a tick or a load adds to the index of authors.
+pub const AUTHOR_SCAN_STEPS_PER_TICK: usize = 64;

@@ -124,7 +124,7 @@ pub(crate) enum SessionRequest {
     /// The device has disconnected.
     End,
     /// To every relay. The answer repeats `relay_count`, the number of those asked.
-    AdminFeeds {
+    AuthorFeeds {
         identity: IdentityId,
         relay_count: u32,
     },
@@ -149,7 +149,7 @@ pub(crate) enum SessionResponse {
         message: Bytes,
     },
     Refused(Refusal),
-    AdminFeeds {
+    AuthorFeeds {
         feeds: Vec<TangleId>,
         relay_count: u32,
     },

@@ -116,6 +116,11 @@ impl Graph {
         get_present(self.log.get_entry(index).chain_predecessor)
     }
 
+    /// Tells whether entry `index` starts a chain, and is no identity post in a feed's log.
+    pub fn is_first_post_of_key(&self, index: u32) -> bool {
+        self.get_chain_predecessor(index).is_none() && !self.log.get_entry(index).kind.is_linked()
+    }
+
     /// Iterates backwards over the posts of the graph's own tangle under `key_grant`, down to index `minimum`.
     fn iterate_own_chain(&self, key_grant: u32, minimum: u32) -> impl Iterator<Item = u32> {
         let tip = self.chains.find_tip(key_grant, false, &self.authority).filter(|&tip| tip >= minimum);

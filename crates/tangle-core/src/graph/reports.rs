@@ -37,23 +37,6 @@ impl Graph {
         admins.filter(|admin| self.has_been_admin(admin)).collect()
     }
 
-    /// Returns the people who have signed a `grant`, a `revoke` or a `merge` as an admin among the entries `range`. For a range
-    /// from the root on it visits only the admins, and returns those who have signed any post.
-    pub fn list_acting_admins(&self, range: std::ops::Range<u32>) -> Vec<IdentityId> {
-        if range.start == 0 {
-            let admins = self.list_all_time_admins().into_iter();
-            return admins.filter(|admin| self.iterate_posts_by(admin).next().is_some()).collect();
-        }
-        let is_admin_action = |&index: &u32| match self.get_control_post(index).map(|post| post.kind()) {
-            None => self.get_proven_rights(index).1 >= Role::Admin,
-            Some(Kind::Grant { .. } | Kind::Revoke { .. }) => self.has_been_admin(&self.get_author(index).0),
-            Some(_) => false,
-        };
-        let admins =
-            self.iterate_non_content_indexes(range).filter(is_admin_action).map(|index| self.get_author(index).0);
-        Vec::from_iter(std::collections::BTreeSet::from_iter(admins))
-    }
-
     /// Returns whether `revoker` has the role and the seniority to remove the other identity `subject`.
     pub fn may_remove(&self, revoker: &IdentityId, subject: &IdentityId) -> bool {
         self.find_live_role_grant(revoker).map(|grant| self.authority.get_grant(grant)).is_some_and(|grant| {

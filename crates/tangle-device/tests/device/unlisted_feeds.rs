@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use tangle_core::{Graph, Role, TangleId};
 use tangle_device::{AccessChange, DeviceNode};
+use tangle_store::{Store, StoreOptions};
 use tangle_sync::{Event, Node};
-use tangle_virtual::HostId;
+use tangle_virtual::{HostId, Stop};
 
 use crate::support::{TIMEOUT, World, get_address};
 
@@ -160,10 +161,32 @@ fn a_strangers_grant_makes_no_device_download_a_feed() {
     assert!(!world.get_node(phone).get_store().contains_tangle(&feed));
 }
 
-/// An expected failure: journal/bugs/unlisted-feed-gets-no-key-revocation.md.
 #[test]
-#[should_panic(expected = "the feed has no key notice")]
 fn unlisted_writer_gets_no_label() {
+    check_unlisted_writer(false);
+}
+
+#[test]
+fn upgraded_relays_index_the_authors_of_their_stored_feeds() {
+    check_unlisted_writer(true);
+}
+
+/// Restarts all relays without their index of authors, as after an upgrade.
+fn delete_author_indexes(world: &mut World) {
+    for (relay, disk) in world.relays.clone().into_iter().zip(world.relay_disks.clone()) {
+        world.network.stop_node(relay, Stop::Kill);
+        let mut store = Store::open(disk.clone(), StoreOptions::for_relay()).unwrap();
+        let keys = Vec::from_iter(store.list_values(b"relay/author").into_iter().map(|(key, _)| key.to_vec()));
+        assert_eq!(keys.len(), 2);
+        keys.iter().for_each(|key| store.delete_value(key));
+        store.run_until_idle().unwrap();
+        drop(store);
+        world.start_relay(relay, disk);
+    }
+    world.network.run_for(TIMEOUT);
+}
+
+fn check_unlisted_writer(is_upgraded: bool) {
     let mut world = World::start();
     let [owner, phone] = [(); 2].map(|()| world.add_person());
     let (stolen, feed) = (world.link_device(phone), world.create_feed(owner));
@@ -175,10 +198,32 @@ fn unlisted_writer_gets_no_label() {
     world.sync_directly(stolen, owner).unwrap();
     world.network.run_for(TIMEOUT);
     assert_eq!(count_posts(&mut world, owner, feed), 1);
+    if is_upgraded {
+        delete_author_indexes(&mut world);
+    }
     assert!(world.revoke_device(phone, stolen).is_confirmed);
     world.network.run_for(3 * TIMEOUT);
     let (identity, key) = (world.get_node(stolen).get_identity(), world.get_node(stolen).get_key());
     let store = world.get_node(owner).get_store_mut();
     let revocation = store.read_graph(&feed, |graph| graph.find_write_revocation(&identity, &key)).unwrap();
     assert!(revocation.is_some(), "the feed has no key notice");
+}
+
+#[test]
+fn a_thiefs_own_public_feed_gets_a_key_notice() {
+    let mut world = World::start();
+    let [reader, phone] = [(); 2].map(|()| world.add_person());
+    let stolen = world.link_device(phone);
+    world.wait_until_settled(stolen);
+    world.set_online(stolen, false);
+    let feed = world.call(stolen, |node, now| node.create_feed(now, "feed", true)).unwrap();
+    world.publish(stolen, feed, 1).unwrap();
+    world.call(reader, |node, now| node.follow_feed(now, feed)).unwrap();
+    world.sync_directly(stolen, reader).unwrap();
+    world.network.run_for(TIMEOUT);
+    assert!(world.revoke_device(phone, stolen).is_confirmed);
+    world.network.run_for(3 * TIMEOUT);
+    let (identity, key) = (world.get_node(stolen).get_identity(), world.get_node(stolen).get_key());
+    let store = world.get_node(reader).get_store_mut();
+    assert!(store.read_graph(&feed, |graph| graph.find_write_revocation(&identity, &key)).unwrap().is_some());
 }

@@ -36,7 +36,7 @@ impl Gateway {
             ControlMessage::Receipt(_) | ControlMessage::Roster(_) | ControlMessage::MailboxRemove(_) => {
                 (length as u64 + SIGNATURE_COST_BYTES, Traffic::Request)
             }
-            ControlMessage::AdminFeedsRequest => {
+            ControlMessage::AuthorFeedsRequest => {
                 (REQUEST_COST_BYTES * context.mesh.get_relay_count() as u64, Traffic::Request)
             }
             _ => (length as u64 + REQUEST_COST_BYTES, Traffic::Request),
@@ -52,8 +52,8 @@ impl Gateway {
                 send_homes(context, connection, &tangles);
                 Ok(())
             }
-            ControlMessage::AdminFeedsRequest => {
-                request_admin_feeds(context, connection, session);
+            ControlMessage::AuthorFeedsRequest => {
+                request_author_feeds(context, connection, session);
                 Ok(())
             }
             ControlMessage::GrantsRequest(feed) => {
@@ -178,16 +178,16 @@ fn request_receipts(
 }
 
 /// Only a confirmed key of a device learns its identity's feeds. Any other gets one empty answer.
-fn request_admin_feeds(context: &mut Context, connection: ConnectionId, session: &Session) {
+fn request_author_feeds(context: &mut Context, connection: ConnectionId, session: &Session) {
     let Some(Reader::Key(principal)) = session.reader.as_ref().filter(|reader| reader.may_revoke()) else {
-        let answer = ControlMessage::AdminFeeds { feeds: Vec::new(), relay_count: 1 };
+        let answer = ControlMessage::AuthorFeeds { feeds: Vec::new(), relay_count: 1 };
         return send_control_message(context.io, connection, &answer);
     };
     let has_index = |&relay: &RelayId| {
-        context.mesh.get_connection(relay).is_some_and(|found| found.features.contains(Features::ADMIN_FEEDS))
+        context.mesh.get_connection(relay).is_some_and(|found| found.features.contains(Features::AUTHOR_FEEDS))
     };
     let relays = Vec::from_iter(context.mesh.list_peers().filter(has_index).chain([RelayId::LOCAL]));
-    let request = SessionRequest::AdminFeeds { identity: principal.identity, relay_count: relays.len() as u32 };
+    let request = SessionRequest::AuthorFeeds { identity: principal.identity, relay_count: relays.len() as u32 };
     relays.into_iter().for_each(|relay| send_request(context, relay, connection, request.clone()));
 }
 

@@ -255,7 +255,7 @@ impl Gateway {
             }
             SessionResponse::Receipt(receipt) => ControlMessage::Receipt(receipt),
             SessionResponse::MailboxMessage { mailbox, message } => ControlMessage::MailboxMessage { mailbox, message },
-            SessionResponse::AdminFeeds { feeds, relay_count } => ControlMessage::AdminFeeds { feeds, relay_count },
+            SessionResponse::AuthorFeeds { feeds, relay_count } => ControlMessage::AuthorFeeds { feeds, relay_count },
             SessionResponse::Grants { feed, grants } => ControlMessage::Grants { feed, grants },
             SessionResponse::Refused(refusal) => ControlMessage::Refused(refusal),
         };
@@ -299,7 +299,7 @@ impl Gateway {
         send_control_message(
             context.io,
             connection,
-            &ControlMessage::Welcome { status, features: Features::SUPPORTED.union(Features::ADMIN_FEEDS) },
+            &ControlMessage::Welcome { status, features: Features::SUPPORTED.union(Features::AUTHOR_FEEDS) },
         );
         let routes = self.routes.list_device_routes(connection);
         if !self.confirm_speculation(context, connection) {

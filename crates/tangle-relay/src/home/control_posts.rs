@@ -6,7 +6,7 @@ use std::ops::Range;
 use tangle_core::TangleId;
 use tangle_store::Store;
 
-use super::admin_feeds::{InitialScan, index_admins};
+use super::author_feeds::{InitialScan, index_authors};
 use super::{Admission, HOME_SOURCE};
 use crate::context::Context;
 
@@ -19,16 +19,16 @@ pub(super) struct ControlPosts {
     parked_ranges: BTreeMap<TangleId, Range<u32>>,
     /// The committed entries that the next tick applies.
     failed_ranges: BTreeMap<TangleId, Range<u32>>,
-    admin_scan: InitialScan,
+    author_scan: InitialScan,
 }
 
 impl ControlPosts {
     pub fn load(store: &mut Store) -> Self {
         let failed_ranges = store.track_control_posts().into_iter().collect();
-        Self { parked_ranges: BTreeMap::new(), failed_ranges, admin_scan: InitialScan::load(store) }
+        Self { parked_ranges: BTreeMap::new(), failed_ranges, author_scan: InitialScan::load(store) }
     }
 
-    /// Updates the quotas, the grace periods, the index of admins and the identity logs by the committed entries `range`.
+    /// Updates the quotas, the grace periods, the index of authors and the identity logs by the committed entries `range`.
     pub fn apply_entries(
         &mut self,
         context: &mut Context,
@@ -42,7 +42,7 @@ impl ControlPosts {
         let (policy, store) = ((context.now, &context.options.limits), context.engine.get_store_mut());
         let result = Store::try_step(store, |store| {
             let result = admission.handle_commit(store, policy, &tangle, range.clone());
-            let result = result.and(index_admins(store, &tangle, range.clone()));
+            let result = result.and(index_authors(store, &tangle, range.clone()));
             // Replication takes such a copy to the identity's homes, which the revoking device may never reach.
             result.and(store.copy_linked_revocations(tangle, range.clone(), HOME_SOURCE))
         });
@@ -74,6 +74,6 @@ impl ControlPosts {
     ) {
         ranges.into_iter().for_each(|(tangle, range)| self.apply_entries(context, admission, tangle, range));
         context.engine.get_store_mut().copy_missed_revocations(SCANNED_TANGLES_PER_STEP, HOME_SOURCE);
-        self.admin_scan.advance(context.engine.get_store_mut());
+        self.author_scan.advance(context.engine.get_store_mut());
     }
 }

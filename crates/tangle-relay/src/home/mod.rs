@@ -2,9 +2,9 @@
 //!
 //! The channels themselves run in the [`Engine`](tangle_sync::Engine), and `replication` decides how current they are.
 
-mod admin_feeds;
 mod admission;
 mod authentication;
+mod author_feeds;
 mod control_posts;
 mod daily_quota;
 mod evidence;
@@ -109,9 +109,9 @@ impl Home {
                 self.mailboxes.put_message(context, (client, address), mailbox, message)
             }
             SessionRequest::MailboxWatch(mailbox) => self.mailboxes.add_watcher(context, client, mailbox),
-            SessionRequest::AdminFeeds { identity, relay_count } => {
-                let feeds = admin_feeds::list_feeds(context.engine.get_store_mut(), &identity);
-                client.send_response(context, SessionResponse::AdminFeeds { feeds, relay_count })
+            SessionRequest::AuthorFeeds { identity, relay_count } => {
+                let feeds = author_feeds::list_feeds(context.engine.get_store_mut(), &identity);
+                client.send_response(context, SessionResponse::AuthorFeeds { feeds, relay_count })
             }
             SessionRequest::Grants { feed, identity } => {
                 self.grant_lookups.answer_request(context, client, feed, identity)

@@ -288,7 +288,10 @@ impl Store {
         let end_index = self.get_loaded(tangle).expect("the graph is loaded").graph.len();
         let range = end_index - posts.len() as u32..end_index;
         self.record_append(tangle, range.start);
-        if posts.iter().any(|post| post.kind().is_control()) {
+        let graph = &self.get_loaded(tangle).expect("the graph is loaded").graph;
+        if posts.iter().any(|post| post.kind().is_control())
+            || range.clone().any(|index| graph.is_first_post_of_key(index))
+        {
             self.mark_unprocessed(*tangle, range);
         }
         let epoch = self.index.get_epoch(number);

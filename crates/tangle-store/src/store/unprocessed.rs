@@ -18,8 +18,8 @@ fn build_key(tangle: &TangleId) -> Vec<u8> {
 }
 
 impl Store {
-    /// Makes each new control post count as unprocessed until [`finish_processing`](Self::finish_processing). Returns
-    /// the entries that an earlier process left unprocessed. It may have acted on some of them.
+    /// Makes each new control post, and each key's first post, count as unprocessed until
+    /// [`finish_processing`](Self::finish_processing). Returns the entries that an earlier process left unprocessed. It may have acted on some of them.
     pub fn track_control_posts(&mut self) -> Vec<(TangleId, Range<u32>)> {
         let decode_range = |(key, value): (&[u8], &[u8])| {
             let tangle = PostId(*key.last_chunk()?);

@@ -61,10 +61,10 @@ pub enum ControlMessage {
     /// From a gateway: whether it withholds new members-only posts, because it has started and has not yet had the
     /// revocations of another relay.
     AwaitingRevocations(bool),
-    /// Asks all relays for `AdminFeeds`.
-    AdminFeedsRequest,
-    /// One of `relay_count` answers: the feeds of one relay in which the device's identity has acted as an admin.
-    AdminFeeds {
+    /// Asks all relays for `AuthorFeeds`.
+    AuthorFeedsRequest,
+    /// One of `relay_count` answers: the feeds of one relay in which the device's identity has posted.
+    AuthorFeeds {
         feeds: Vec<TangleId>,
         relay_count: u32,
     },

@@ -30,8 +30,8 @@ impl Features {
     pub const RETAINED_COPIES: Self = Self(1 << 10);
     /// A relay compares its roster with another one of the same version. It is set in `PeerHello` alone.
     pub const ROSTER_SIGNATURES: Self = Self(1 << 13);
-    /// A relay answers in which feeds an identity has acted as an admin. It is set in `Welcome` and `PeerHello` alone.
-    pub const ADMIN_FEEDS: Self = Self(1 << 26);
+    /// A relay answers in which feeds an identity has posted. It is set in `Welcome` and `PeerHello` alone.
+    pub const AUTHOR_FEEDS: Self = Self(1 << 26);
     /// A relay takes part in the fleet log. It is set in `PeerHello` alone. Bits 12 and 17 are those of what it replaced.
     pub const FLEET_LOG: Self = Self(1 << 28);
     /// The features of this release.
@@ -39,7 +39,7 @@ impl Features {
         Self::REFERENCES.union(Self::HEADERS_FIRST).union(Self::RESTORED_PARTS).union(Self::FINAL_HEADS);
     /// The features of a peer connection between relays of this release.
     pub const SUPPORTED_BY_RELAYS: Self = Self::SUPPORTED
-        .union(Self::ADMIN_FEEDS)
+        .union(Self::AUTHOR_FEEDS)
         .union(Self::MAILBOX_CONFIRMATIONS)
         .union(Self::RETAINED_COPIES)
         .union(Self::FLEET_LOG)

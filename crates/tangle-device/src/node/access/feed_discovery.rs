@@ -1,4 +1,4 @@
-//! Asks the relays for the feeds in which a revoked key may have acted as an admin, although no feed list names them.
+//! Asks the relays for the feeds in which a revoked key may have posted, although no feed list names them.
 //!
 //! A member may upload the thief's posts much later, so the request is repeated at growing intervals.
 
@@ -72,13 +72,13 @@ impl DeviceNode {
     pub(super) fn is_discovering_feeds(&self) -> bool {
         let discovery = &self.access.feed_discovery;
         discovery.answer_deadline.is_some()
-            || discovery.schedule.is_some_and(|schedule| schedule.sent_count == 0) && self.can_request_admin_feeds()
+            || discovery.schedule.is_some_and(|schedule| schedule.sent_count == 0) && self.can_request_author_feeds()
     }
 
     /// A feed would count as unlisted if the device has not read all entries of the feed lists.
-    fn can_request_admin_feeds(&self) -> bool {
+    fn can_request_author_feeds(&self) -> bool {
         self.context.identity.is_live_device()
-            && self.gateway.get_features().contains(Features::ADMIN_FEEDS)
+            && self.gateway.get_features().contains(Features::AUTHOR_FEEDS)
             && self.gateway.get_trusted_connection().is_some()
             && !self.feed_list.has_locked_entries()
             && self.feed_list.lists.iter().all(|list| self.subscriptions.is_synced(list))
@@ -94,10 +94,10 @@ impl DeviceNode {
         if !delay.is_zero() {
             return discovery.request_time = Some(now.monotonic + delay);
         }
-        let Some(connection) = self.gateway.get_trusted_connection().filter(|_| self.can_request_admin_feeds()) else {
+        let Some(connection) = self.gateway.get_trusted_connection().filter(|_| self.can_request_author_feeds()) else {
             return;
         };
-        send_control_message(io, connection, &ControlMessage::AdminFeedsRequest);
+        send_control_message(io, connection, &ControlMessage::AuthorFeedsRequest);
         let (discovery, sent_count) = (&mut self.access.feed_discovery, schedule.sent_count + 1);
         if sent_count == 1 {
             (discovery.answer_deadline, discovery.answer_count) = (Some(now.monotonic + ANSWER_TIMEOUT), 0);
@@ -108,8 +108,8 @@ impl DeviceNode {
     }
 
     /// Takes one of `relay_count` answers. The new feeds then get key notices and cascades like other unfollowed ones.
-    pub(in crate::node) fn handle_admin_feeds(&mut self, now: Time, feeds: &[TangleId], relay_count: u32) {
-        if self.can_request_admin_feeds() {
+    pub(in crate::node) fn handle_author_feeds(&mut self, now: Time, feeds: &[TangleId], relay_count: u32) {
+        if self.can_request_author_feeds() {
             feeds.iter().for_each(|feed| self.feed_list.add_unlisted_feed(&mut self.context, *feed));
             self.propagate_changes(now);
         }

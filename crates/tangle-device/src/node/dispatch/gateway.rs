@@ -115,8 +115,8 @@ impl DeviceNode {
             Ok(Frame::Control(message)) => match gateway.handle_message(context, now, io, message) {
                 None => {}
                 Some(ControlMessage::Homes(homes)) => self.access.deliveries.handle_homes(homes),
-                Some(ControlMessage::AdminFeeds { feeds, relay_count }) => {
-                    self.handle_admin_feeds(now, &feeds, relay_count)
+                Some(ControlMessage::AuthorFeeds { feeds, relay_count }) => {
+                    self.handle_author_feeds(now, &feeds, relay_count)
                 }
                 Some(ControlMessage::Grants { feed, grants }) => {
                     self.invites.joins.handle_grants(&self.context, feed, grants)
