@@ -194,6 +194,17 @@ class View:
         best = next((post for post in summaries if self.select_within_budget([post.id], heads)), None)
         return [*cited, best.id] if best else cited
 
+    def list_earlier_removals(self, subject: str, cited: tuple[str, ...]) -> list[str]:
+        """Returns the revoke posts that a grant of subject cites: all but the late ones that R2 ignores anyway."""
+        authority = self.authority
+        past = authority.get_history(cited + self.list_admin_key_revocations(cited))
+        return [
+            post.id
+            for post in authority.list_revocations(self.feed, subject, self.held)
+            if post.kind == "revoke"
+            and (authority.has_live_proofs(post, past) or not authority.is_late(post, self.held))
+        ]
+
     def select_parents(self, post: Post) -> tuple[str, ...]:
         """Returns the parents of post, whose other fields are set."""
         authority, proof = self.authority, self.authority.get_role_grant(post)
@@ -209,10 +220,7 @@ class View:
         elif post.kind != "key_notice":
             cited += self.list_admin_revocations()
         if post.kind == "grant":
-            earlier = authority.list_revocations(self.feed, post.subjects[0], self.held)
-            cited += [
-                other.id for other in earlier if other.kind == "revoke" and not authority.is_late(other, self.held)
-            ]
+            cited += self.list_earlier_removals(post.subjects[0], (*cited, *post.links))
         heads = self.list_heads(self.add_summary(cited) if post.kind in ("grant", *CONTENT_KINDS) else cited)
         return tuple(dict.fromkeys([post.adopted, *heads])) if post.adopted else heads
 

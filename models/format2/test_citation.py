@@ -97,6 +97,16 @@ class CitationTest(TestCase):
         late = builder.add_removal("bo.phone", "chen", offline)
         self.assertIn(late.id, builder.authority.get_past(builder.add_post("content", "dai.phone")))
 
+    def test_grant_survives_late_removal_with_live_proofs(self) -> None:
+        """The resignation of bo is late by a removal that is late itself, so the grant cites no canceller of it."""
+        builder = Builder({"bo": "writer", "chen": "admin"})
+        offline = builder.create_snapshot()
+        builder.add_removal(OWNER_KEY, "chen")
+        builder.add_removal("chen.phone", "bo", offline)
+        builder.add_removal("bo.phone", "bo", offline)
+        builder.add_grant(OWNER_KEY, "bo", "writer")
+        self.assertTrue(builder.replica.is_valid(builder.add_post("content", "bo.phone")))
+
     def test_past_excludes_other_writers(self) -> None:
         builder = Builder({"bo": "admin", "chen": "writer", "dai": "writer", "en": "writer"})
         builder.add_grant("bo.laptop", "dai", "writer")

@@ -289,8 +289,8 @@ PLANTED_BUGS: list[tuple[Callable[..., Any], str, str, str]] = [
         BUDGETS + "padded_resignation_by_stolen_key_does_not_displace_notice",
     ),
     (
-        View.select_parents,
-        "not authority.is_late(other, self.held)",
+        View.list_earlier_removals,
+        "not authority.is_late(post, self.held)",
         "True",
         BUDGETS + "removed_admin_cannot_enlarge_posts_of_restored_member",
     ),
@@ -299,6 +299,12 @@ PLANTED_BUGS: list[tuple[Callable[..., Any], str, str, str]] = [
         "if has_budget",
         "if False",
         BUDGETS + "removed_admin_cannot_enlarge_posts_of_restored_member",
+    ),
+    (
+        View.list_earlier_removals,
+        "authority.has_live_proofs(post, past)",
+        "False",
+        CITATION + "grant_survives_late_removal_with_live_proofs",
     ),
     (windows.list_window, " <= end", "", WINDOWS + "posts_beyond_horizon_are_outside_window"),
     (
