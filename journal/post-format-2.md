@@ -2,7 +2,7 @@
 
 This is a design with [an executable model](../models/format2/README.md), which states the rules. Nothing is implemented. It is the second design: a review found that
 [the first](#the-rejected-design-lazy-identity-logs) broke promise 3. [The review of this one](#review-of-the-second-design) repaired 13 counterexamples and left 10.
-[The last decisions](#the-last-decisions) resolve those, and have had no independent review. Where earlier sections differ from them, they describe the design before them.
+[The last decisions](#the-last-decisions) resolve those, and [their review](#review-of-the-last-decisions) changed several. Where sections differ, the later one holds.
 
 ## The problem
 
@@ -271,6 +271,69 @@ The review's edits of existing tests were compared with their originals. All are
 
 The random tests of verdicts, windows, epochs and the comparison with format 1 passed on 200 seeds. They have no floods, and the comparison signs no second grants.
 Not modelled: the automatic new grants and removals, the refusal of a large identity log, signing settings again, and the order of sending across feeds.
+
+## Review of the last decisions
+
+The reviewer had not worked on the design. No history was found that breaks promises 2 to 4, and none against the era's bytes or the verdicts of `seniors` and generations. One verdict and one body type changed.
+All counterexamples were found by reasoning. Each has a test, except the body type.
+
+### Repaired
+
+| Counterexample | Repair |
+| --- | --- |
+| A removed admin backdates a copy of a member's removal. An admin who lacks the original restores the member, **and that grant survives the removal** | A copy counts only if its proofs are live in the grant's past. This is the changed verdict. The cost: a delayed copy cancels a grant that was signed after the first copy's key was replaced |
+| **A recovery did not end the thief's reach.** The owner's stolen key pads a backdated `revoke`, which displaces the notice from the budget. An accomplice then hides any later post | Dropped posts have a separate budget |
+| The same key adds the owner's budget, 2 MB, to every later page | That budget is 128 kB |
+| An admin's stolen key displaces the notice by a padded resignation | Posts by live keys come first |
+| An honest admin's notice exceeded its budget from about 2,000 members that it had granted | One grant for each member, which doubles that number |
+| A removed admin backdates each member's removal on a flood. Every restored member's grant cited that, so **every page had the flood for good** | A grant leaves out late removals that cannot cancel it |
+| The same flood is in the bundle of each earlier post, to decide its label | A page cuts those revocations to a budget |
+| A notice did not keep the removals of writers. After an admin replaced a key, they all looked backdated, and **`feed restore --all` would grant those members again** | An admin's grants, removals and notices are all kept |
+| A thief signs only a dense grant. An honest device adds the sparse one by itself, and the accomplice survives the notice | No automatic grant |
+| The owner's device copies a thief's oversized removal by itself, and so cancels the restored grant | No automatic copy |
+| A recovery with `--keep` lets the kept key lapse. If it cites that key, the stolen keys in its past stay live | It cites the kept keys, and names all others in its past |
+| Nothing told a private announcement from a dense one, whose past decides its recipients and verifies its epoch | Body type 35 |
+| A writer posts under an announcement with a missing parent. Every device that loads that page then writes privately until its user acts | A page has envelopes only of valid announcements, so this also needs a lying peer |
+| A removed member forces a rotation with each revocation of its own keys | Only current members' logs count |
+| Posts beyond the horizon are in every window, and never evicted | A window ends at the horizon |
+| Two removed writers have scheduled posts, and fill the newest page at any later time | Posts with an ended proof count as one author's |
+| A device with a reset clock starts an era with each post, also online. Others' offline posts then sort too early | It signs the later of its clock and its relays' time |
+| Conversion gives each appointee of one admin its own budget | Grants with `seniors` share one |
+| Conversion: a false copy, by a removed admin or by the subject's appointee, suppresses the real one | A copy must not be late, and needs seniority |
+| An app key posts as its person in a stranger's feed that names a feed of its scope as `predecessor` | A device follows such a feed only if both roots have the same author |
+
+The first repair of the restored member's grant left out every late removal. Seed 196 of the comparison with format 1 showed that one can cancel the grant, if the revocation that makes it late is left out too.
+
+### Dropped rules
+
+| Rule | Cost |
+| --- | --- |
+| The second, dense grant for every member | **The unseen promotion is a limit again.** A removed writer whom an admin promoted concurrently can cancel the grants that were signed before their granter received that promotion. So can an admin whose removal a budget has skipped. In both formats they can already cancel every grant from before their removal, and the remedy is the same `feed restore`, which still signs a dense grant. The test now asserts this limit, and that both other cases hold |
+| Automatic grants and copies | The owner acts on a warning. A member with only a dense grant has large posts until then |
+| A grant cites a canceller of each of its subject's dead grants | The subject's own backdated resignation may cancel it |
+
+### Sizes
+
+These are for seed 0. The generator now counts the removals of writers in the kept lists. The budgets cut none of the ten-year feed's 184 admin revocations.
+
+| First page | Before | Now | Target |
+| --- | --- | --- | --- |
+| 2,000 members, 1 year, 50 posts | 0.30 MB | 0.24 MB, 0.4 s | 2 s |
+| 10 years, 50 posts | 0.90 MB | 0.83 MB, 1.3 s | 2 s |
+| A new device, 30 feeds, 20 posts | 3.2 MB, 5.1 s | **2.9 MB, 4.6 s** | 5 s |
+
+That leaves 0.4 s for round trips and loss, so the target will probably still be missed. Of a small feed's 94 kB, 57 are identity posts and 13 are kept lists. Three more savings were computed for that feed, and not adopted:
+a first page of 10 posts (25 kB), empty bodies in new `add_key` posts (6 kB), and back-references for subjects in the stream (6 kB). The first needs no new rule.
+
+### Limits that remain
+
+- A notice with over about 4,000 entries is never cited, unless it is the owner's. The stolen key's appointees can then hide later posts, with a label, until the owner removes that admin.
+- An offline recovery cannot revoke the keys of an earlier recovery that it lacked. The user must enter the phrase again, where format 1 revokes them at the next sync.
+- Only the phrase opens a post under a private epoch whose device was lost or revoked before it shared that.
+- Control posts are never evicted, so only the relays' quotas keep a reader's flood out of a device's storage budget.
+- Cascades are not modelled, and their rules read pasts that are now sparse. They need a design before sparse revocations ship.
+
+The random tests of verdicts, budgets, windows, epochs and the comparison with format 1 passed on 300 seeds.
 
 ## Implementation plan
 
