@@ -68,7 +68,7 @@ pub(crate) struct Tree {
     next_run: u32,
     /// All runs are merged while the oldest has a lower number.
     min_oldest_run: u32,
-    /// Unfinished merges. Each has newer runs than the one before it, and goes first.
+    /// Unfinished merges. Each has newer runs than the one before it, is smaller, and goes first.
     merges: Vec<Merge>,
     /// Lowered when a merge fills the disk.
     max_merge_bytes: u64,
@@ -256,7 +256,9 @@ impl Tree {
         let reclaimed_bytes = (is_full_merge_due && !self.has_frozen_rows()).then(|| self.get_disk_bytes());
         let totals = (1..).zip(self.iterate_run_totals()).take_while(|(_, (_, total))| *total <= max_bytes);
         let due = totals.filter(|(_, (bytes, total))| *total >= 2 * bytes || Some(*total) == reclaimed_bytes).last();
-        let merge = match due {
+        // The smaller merge goes first. Otherwise a large run would be rewritten for each small merge that waits below it.
+        let waiting_bytes = self.merges.last().map_or(u64::MAX, Merge::get_input_bytes);
+        let merge = match due.filter(|(_, (_, total))| *total < waiting_bytes) {
             Some((run_count, _)) => self.create_merge(Vec::new(), run_count, live_spaces),
             None => self.merges.pop_if(|merge| merge.get_input_bytes() <= max_bytes)?,
         };

@@ -1,5 +1,7 @@
 //! Reads the latest version of rows from all memtables and runs of a tree.
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::io;
 use std::ops::Bound;
 use std::sync::{Arc, Mutex, PoisonError};
@@ -119,14 +121,17 @@ impl<'a> PinnedTree<'a> {
 
 /// Yields the newest cell of each key in ascending order, tombstones included. It must not be used after an error.
 pub(super) struct MergingCursor {
-    /// Newest first. An exhausted input is removed.
+    /// Newest first.
     inputs: Vec<Input>,
+    /// The key of each input's head, with the index of that input.
+    head_keys: BinaryHeap<Reverse<(RowKey, usize)>>,
+    /// The inputs whose next cell has not been read yet.
+    unread_indexes: Vec<usize>,
 }
 
 struct Input {
     source: Source,
-    /// `None` if the next cell has not been read yet.
-    head: Option<(RowKey, Cell<LazyValue>)>,
+    head: Option<Cell<LazyValue>>,
 }
 
 enum Source {
@@ -139,7 +144,8 @@ impl MergingCursor {
         let start = Bound::Included(RowKey::from_slice(start_key));
         let memtables = version.memtables.iter().map(|memtable| Source::Memtable(memtable.clone(), start.clone()));
         let runs = version.runs.iter().map(|run| Source::Run(RunCursor::new(*run, start_key)));
-        Self { inputs: memtables.chain(runs).map(|source| Input { source, head: None }).collect() }
+        let inputs = Vec::from_iter(memtables.chain(runs).map(|source| Input { source, head: None }));
+        Self { head_keys: BinaryHeap::new(), unread_indexes: (0..inputs.len()).rev().collect(), inputs }
     }
 
     pub fn read_next(
@@ -147,8 +153,9 @@ impl MergingCursor {
         reader: &RunReader,
         live_spaces: Option<&SpaceSet>,
     ) -> io::Result<Option<(RowKey, Cell<LazyValue>)>> {
-        for input in self.inputs.iter_mut().filter(|input| input.head.is_none()) {
-            input.head = match &mut input.source {
+        while let Some(&index) = self.unread_indexes.last() {
+            let input = &mut self.inputs[index];
+            let next = match &mut input.source {
                 Source::Run(cursor) => cursor.read_next(reader, live_spaces)?,
                 Source::Memtable(memtable, start) => {
                     memtable.find_next(start.as_ref().map(RowKey::as_slice)).map(|(key, cell)| {
@@ -157,16 +164,25 @@ impl MergingCursor {
                     })
                 }
             };
-        }
-        self.inputs.retain(|input| input.head.is_some());
-        let get_key = |index: &usize| self.inputs[*index].head.as_ref().map(|(key, _)| key.as_slice());
-        let newest = (0..self.inputs.len()).min_by_key(get_key);
-        let Some((key, mut cell)) = newest.and_then(|index| self.inputs[index].head.take()) else { return Ok(None) };
-        for input in &mut self.inputs {
-            if let Some((_, older)) = input.head.take_if(|(other_key, _)| *other_key == key) {
-                cell.is_fresh = older.is_fresh;
+            if let Some((key, cell)) = next {
+                input.head = Some(cell);
+                self.head_keys.push(Reverse((key, index)));
             }
+            self.unread_indexes.pop();
+        }
+        let Some((key, mut cell)) = self.pop_head() else { return Ok(None) };
+        while self.head_keys.peek().is_some_and(|Reverse((other_key, _))| *other_key == key)
+            && let Some((_, older)) = self.pop_head()
+        {
+            cell.is_fresh = older.is_fresh;
         }
         Ok(Some((key, cell)))
+    }
+
+    /// Returns the newest cell with the lowest key.
+    fn pop_head(&mut self) -> Option<(RowKey, Cell<LazyValue>)> {
+        let Reverse((key, index)) = self.head_keys.pop()?;
+        self.unread_indexes.push(index);
+        Some((key, self.inputs[index].head.take()?))
     }
 }

@@ -117,3 +117,22 @@ fn a_merge_names_the_damaged_spaces_and_succeeds_without_them() {
     flush_tree(&mut tree).and_then(|()| merge_runs(&mut tree, &disk, 1)).unwrap();
     assert_eq!(read_rows(&tree.get_reader().pin_version()).len(), 6000);
 }
+
+#[test]
+fn merges_that_fall_behind_the_flushes_rewrite_each_row_only_a_few_times() {
+    const ROW_COUNT: u32 = 64 * 24;
+    let disk = Arc::new(MemoryDisk::new());
+    let (mut tree, value) = (open_tree(&disk), Bytes::from(vec![7; 64 << 10]));
+    for number in 0..ROW_COUNT {
+        tree.put_cell(1, &number.to_be_bytes(), Cell::new(Some(value.clone())));
+        if number % 24 == 23 {
+            flush_tree(&mut tree).and_then(|()| merge_runs(&mut tree, &disk, (number / 24 % 2) as usize)).unwrap();
+        }
+    }
+    while let Some(task) = tree.start_merge(u64::MAX) {
+        tree.finish_task(task.run()).and_then(|()| merge_runs(&mut tree, &disk, 0)).unwrap();
+    }
+    let reads_per_row = disk.get_read_count() / u64::from(ROW_COUNT);
+    assert!(reads_per_row <= 6, "the merges of 64 runs read each row {reads_per_row} times");
+    assert_eq!(tree.get_reader().pin_version().scan_rows(1, &[], 0).count(), ROW_COUNT as usize);
+}
