@@ -74,6 +74,7 @@ code of its time; [docs/](../docs) describes the present. [bugs/](bugs) has one 
 - [Where the page keeps drafts](draft-storage.md)
 - [How a command reaches the device](command-sessions.md)
 - [A device in a browser](browser-device.md)
+- [Sharing read markers](read-state.md)
 
 ## Testing
 

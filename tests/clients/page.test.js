@@ -96,6 +96,6 @@ test("the feed list has recent feeds first, and tells equal names apart", async 
   const { device, page } = await openGarden(context, 1);
   for (const name of ["Garden", "Zoo"]) await device.callApi("POST", "/feeds", { name });
   await page.getByRole("link", { name: "Zoo" }).waitFor();
-  const names = await page.locator("nav a").allTextContents();
+  const names = await page.locator("nav a .name").allTextContents();
   assert.deepEqual([names[0], ...names.slice(1).sort()], ["Zoo", "Garden (1)", "Garden (2)", "Wu Lin"]);
 });

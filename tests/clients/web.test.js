@@ -57,9 +57,12 @@ test("two people with three devices share a feed, and one device is revoked", as
     await harness.startDevice("--link", await owner.locator(".ticket").innerText()),
     DESKTOP,
   );
-  await closeDialogs(owner);
+  // The owner has read the first reply, and a dialog covers the second.
+  await publishPost(neighbor, "明天见。");
+  await laptop.getByRole("link", { name: "Community garden" }).getByText("明天见").waitFor();
   await laptop.getByRole("link", { name: "Community garden" }).getByLabel("1 unread").click();
   await laptop.getByLabel("1 unread").waitFor({ state: "detached" });
+  await closeDialogs(owner);
   await publishPost(laptop, "Watering starts at six.");
 
   // Edits, deletions and hiding reach the other devices.

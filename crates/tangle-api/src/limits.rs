@@ -28,3 +28,6 @@ pub const WEB_LOGIN_LIFETIME: Duration = Duration::from_secs(600);
 pub const CHANGE_EVENT_INTERVAL: Duration = Duration::from_millis(200);
 /// How long running requests may delay a shutdown.
 pub const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
+/// The feeds of a list that have their `last_post`, and the characters of its text.
+pub const MAX_PREVIEWED_FEED_COUNT: usize = 200;
+pub const MAX_PREVIEW_CHARACTERS: usize = 200;

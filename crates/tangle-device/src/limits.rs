@@ -99,3 +99,16 @@ pub(crate) const MAX_KEY_ANSWER_DELAY: Duration = Duration::from_secs(4);
 pub(crate) const MAX_KEY_REQUESTS_PER_ROUND: usize = 4;
 /// For one member of one feed.
 pub(crate) const MAX_KEY_ANSWERS_PER_HOUR: u32 = 32;
+
+/// The heads by which a read marker names the posts that have been read. Older branches stay unread on other devices.
+pub const MAX_READ_MARKER_HEADS: usize = 1024;
+/// The feeds of which a device takes read markers and muting from the person's other devices.
+pub const MAX_READ_STATE_FEEDS: usize = 2 * MAX_FOLLOWED_FEEDS;
+/// The least time between two of a device's messages to the person's mailbox.
+pub const READ_STATE_INTERVAL: Duration = Duration::from_secs(1);
+/// The entries in one such message, in bytes.
+pub(crate) const MAX_READ_STATE_MESSAGE_BYTES: usize = 32 << 10;
+/// The messages of that mailbox that a device can replace on one connection.
+pub(crate) const MAX_TRACKED_READ_STATE_MESSAGES: usize = 256;
+/// The earlier identity epochs whose mailboxes a recovered device reads.
+pub(crate) const MAX_INHERITED_MAILBOXES: usize = 256;

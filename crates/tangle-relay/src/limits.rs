@@ -41,7 +41,7 @@ impl Default for RelayLimits {
             identity_storage_bytes: 8 << 30,
             address_storage_bytes_per_day: 256 << 30,
             max_send_queue_bytes: 128 << 20,
-            max_mailbox_storage_bytes: 64 << 20,
+            max_mailbox_storage_bytes: 256 << 20,
             grace_period_seconds: 3600,
             retention_seconds: tangle_store::limits::DEFAULT_RETENTION.as_secs(),
         }

@@ -9,6 +9,7 @@ use crate::caller::{Caller, list_visible_feeds};
 use crate::convert::format_ids;
 use crate::error::{ApiError, ApiResult};
 use crate::extract::{JsonBody, Path, Query};
+use crate::limits::{MAX_PREVIEW_CHARACTERS, MAX_PREVIEWED_FEED_COUNT};
 use crate::types::*;
 
 /// Creates a feed, members-only by default.
@@ -30,10 +31,14 @@ pub async fn create_feed(
 pub async fn list_feeds(caller: Caller) -> ApiResult<Json<FeedList>> {
     let scope = caller.get_scope();
     let describe_feeds = move |node: &mut DeviceNode| {
-        list_visible_feeds(node, scope.as_deref()).into_iter().map(|feed| describe_feed(node, feed)).collect()
+        let mut feeds = list_visible_feeds(node, scope.as_deref());
+        // A preview opens its feed's graph, which the other figures do not.
+        feeds.sort_by_cached_key(|feed| std::cmp::Reverse(node.get_store().get_last_arrival(feed)));
+        let feeds = feeds.into_iter().enumerate();
+        feeds.map(|(index, feed)| describe_feed(node, feed, index < MAX_PREVIEWED_FEED_COUNT)).collect()
     };
     let mut feeds: Vec<Feed> = caller.device.read_committed(describe_feeds).await?;
-    feeds.sort_by_cached_key(|feed| feed.name.to_lowercase());
+    feeds.sort_by_cached_key(|feed| (feed.name.to_lowercase(), feed.id.clone()));
     Ok(Json(FeedList { feeds }))
 }
 
@@ -41,8 +46,28 @@ pub async fn list_feeds(caller: Caller) -> ApiResult<Json<FeedList>> {
 #[utoipa::path(get, path = "/v1/feeds/{feed}", params(("feed" = String, Path)), responses((status = 200, body = Feed)))]
 pub async fn get_feed(caller: Caller, Path(feed): Path<String>) -> ApiResult<Json<Feed>> {
     let feed = caller.resolve_feed(&feed).await?;
-    let describe = move |node: &mut DeviceNode| describe_feed(node, feed);
+    let describe = move |node: &mut DeviceNode| describe_feed(node, feed, true);
     Ok(Json(caller.device.read_committed(describe).await?))
+}
+
+/// Mutes or unmutes a feed on all of the person's devices.
+#[utoipa::path(
+    patch,
+    path = "/v1/feeds/{feed}",
+    params(("feed" = String, Path)),
+    request_body = Option<ChangeFeedRequest>,
+    responses((status = 200, body = Feed))
+)]
+pub async fn change_feed(
+    caller: Caller,
+    Path(feed): Path<String>,
+    JsonBody(request): JsonBody<ChangeFeedRequest>,
+) -> ApiResult<Json<Feed>> {
+    let feed = caller.resolve_feed(&feed).await?;
+    if let Some(is_muted) = request.is_muted {
+        caller.device.call_and_commit(move |node, _| node.set_muted(feed, is_muted)).await?;
+    }
+    get_feed(caller, Path(feed.to_string())).await
 }
 
 /// Follows a feed on all of the person's devices. It works offline and before a grant.
@@ -85,7 +110,7 @@ pub async fn list_unread_posts(caller: Caller, Path(feed): Path<String>) -> ApiR
     Ok(Json(IdsResponse { ids: format_ids(&ids) }))
 }
 
-/// Marks the feed's posts as read on this device.
+/// Marks the feed's posts as read on all of the person's devices.
 #[utoipa::path(put, path = "/v1/feeds/{feed}/read-marker", params(("feed" = String, Path), ReadMarkerQuery), responses((status = 204)))]
 pub async fn mark_read(
     caller: Caller,
@@ -106,8 +131,9 @@ pub async fn mark_read(
     Ok(StatusCode::NO_CONTENT)
 }
 
-fn describe_feed(node: &mut DeviceNode, feed: TangleId) -> tangle_device::Result<Feed> {
+fn describe_feed(node: &mut DeviceNode, feed: TangleId, has_preview: bool) -> tangle_device::Result<Feed> {
     let overview = node.get_overview(feed)?;
+    let last_post = if has_preview && overview.post_count > 0 { node.find_last_post(feed)? } else { None };
     Ok(Feed {
         id: feed.to_string(),
         name: node.get_feed_name(feed)?.unwrap_or_default(),
@@ -117,6 +143,16 @@ fn describe_feed(node: &mut DeviceNode, feed: TangleId) -> tangle_device::Result
         is_followed: node.is_feed_followed(&feed),
         post_count: overview.post_count,
         unread_count: overview.unread_count,
+        is_muted: node.is_muted(&feed),
+        last_post: last_post.map(|post| PostPreview {
+            id: post.id.to_string(),
+            identity: post.identity.to_string(),
+            author_name: post.author_name,
+            timestamp: post.timestamp,
+            text: post.text.chars().take(MAX_PREVIEW_CHARACTERS).collect(),
+            state: post.state.into(),
+            attachment_count: post.attachments.len(),
+        }),
         held_count: node.get_store_mut().get_held_count(&feed)? as u64,
         missing_count: node.count_missing_texts(feed)?,
         backlog_count: node.get_backlog_count(&feed),

@@ -59,6 +59,7 @@ pub(crate) fn create_device_routes() -> OpenApiRouter<ApiState> {
         .routes(routes!(login::create_web_login))
         .routes(routes!(login::get_renewal_key))
         .routes(routes!(feeds::create_feed))
+        .routes(routes!(feeds::change_feed))
         .routes(routes!(feeds::follow_feed, feeds::unfollow_feed))
         .routes(routes!(feeds::leave_feed))
         .routes(routes!(feeds::list_unread_posts, feeds::mark_read))

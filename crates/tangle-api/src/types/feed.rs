@@ -34,8 +34,13 @@ pub struct Feed {
     pub is_followed: bool,
     /// The number of shown content posts.
     pub post_count: u64,
-    /// The number of other people's content posts that arrived after the read marker, and are not deleted, removed or hidden.
+    /// The number of other people's content posts that none of the person's devices has marked as read. It omits those
+    /// from before the person joined, and those that are deleted, removed or hidden.
     pub unread_count: u64,
+    /// The same on all of the person's devices. A muted feed still has its `unread_count`.
+    pub is_muted: bool,
+    /// The last post that is not deleted, removed or hidden. A list has it for the 200 feeds with the latest arrivals.
+    pub last_post: Option<PostPreview>,
     pub held_count: u64,
     /// The posts whose text has not arrived yet. It is an estimate above 256.
     pub missing_count: u64,
@@ -47,6 +52,28 @@ pub struct Feed {
     /// Equal on two peers exactly when they have the same valid posts.
     pub digest: String,
     pub is_current: bool,
+}
+
+/// What a list of feeds shows of a post.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct PostPreview {
+    pub id: String,
+    pub identity: String,
+    pub author_name: String,
+    pub timestamp: u64,
+    /// The first 200 characters.
+    pub text: String,
+    pub state: super::PostState,
+    pub attachment_count: usize,
+}
+
+/// The body of `PATCH /v1/feeds/{feed}`, which returns the [`Feed`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ChangeFeedRequest {
+    /// Applies on all of the person's devices.
+    #[serde(default)]
+    pub is_muted: Option<bool>,
 }
 
 /// The query of `PUT /v1/feeds/{feed}/read-marker`, which returns 204.

@@ -1,7 +1,9 @@
 // The pane of the selected feed.
 
 /** @import { Feed, Status } from "./types.js" */
+import { callApi } from "./api.js";
 import { Composer } from "./composer.js";
+import { runAction } from "./dialog.js";
 import { html, renderButton, renderIfChanged } from "./dom.js";
 import { messages } from "./i18n.js";
 import { openInvites } from "./invites.js";
@@ -58,7 +60,8 @@ export class FeedPane {
     ]
       .filter(Boolean)
       .join(" · ");
-    renderIfChanged(this.#header, [feed.name, subtitle], () => [
+    const toggleMuting = () => callApi("PATCH", `/feeds/${feed.id}`, { is_muted: !feed.is_muted });
+    renderIfChanged(this.#header, [feed.name, subtitle, feed.is_muted], () => [
       html("a", { class: "back", href: "#", "aria-label": messages.feeds }, "‹"),
       html(
         "div",
@@ -66,6 +69,7 @@ export class FeedPane {
         html("h2", { class: "truncate" }, feed.name || messages.unnamedFeed),
         html("p", { class: "muted truncate" }, subtitle),
       ),
+      renderButton(feed.is_muted ? messages.unmute : messages.mute, () => runAction(toggleMuting), "quiet"),
       renderButton(messages.members, () => openMembers({ ...feed, role }, status.identity)),
       isAdmin(role) && renderButton(messages.invite, () => openInvites(feed)),
     ]);

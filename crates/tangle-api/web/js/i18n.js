@@ -30,3 +30,13 @@ export function formatTime(timestamp) {
   if (Number.isNaN(date.getTime())) return messages.invalidTime;
   return (date.toDateString() === new Date().toDateString() ? timeFormat : dateTimeFormat).format(date);
 }
+
+const dayFormat = new Intl.DateTimeFormat(language, { month: "short", day: "numeric" });
+const dateFormat = new Intl.DateTimeFormat(language, { dateStyle: "short" });
+
+/** @param {number} timestamp Like `formatTime`, but only today's has a time of day. */
+export function formatShortTime(timestamp) {
+  const [date, today] = [new Date(timestamp), new Date()];
+  if (Number.isNaN(date.getTime()) || date.toDateString() === today.toDateString()) return formatTime(timestamp);
+  return (date.getFullYear() === today.getFullYear() ? dayFormat : dateFormat).format(date);
+}

@@ -108,7 +108,7 @@ async function refreshPage() {
   if (feed && pane)
     feed.unread_count = await pane.refresh({ ...feed, name: getDistinctNames(feeds).get(feed.id) ?? "" }, status);
   renderSidebar(status, feeds, feed?.id);
-  const unreadCount = feeds.reduce((sum, { unread_count }) => sum + unread_count, 0);
+  const unreadCount = feeds.reduce((sum, feed) => sum + (feed.is_muted ? 0 : feed.unread_count), 0);
   document.title = unreadCount > 0 ? `(${unreadCount}) tangle` : "tangle";
   await refreshChangeBanners(status, feeds);
 }

@@ -125,6 +125,10 @@ export const english = {
   unsentEdit: (/** @type {string} */ text) => `Unsent edit: ${text}`,
   missingFile: (/** @type {string} */ name) => `${name} is no longer available. Press Edit, and attach it again.`,
   showUnread: "Show the first",
+  mute: "Mute",
+  unmute: "Unmute",
+  muted: "Muted",
+  attachmentPreview: "[File]",
   markRead: "Mark all as read",
   revokedDevicePost:
     "This post was written or edited on a device that its owner later revoked. If it was stolen by then, do not trust the post.",

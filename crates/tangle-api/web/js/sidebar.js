@@ -5,7 +5,7 @@ import { callApi } from "./api.js";
 import { openDevices } from "./devices.js";
 import { openForm, runAction } from "./dialog.js";
 import { html, renderAvatar, renderButton, renderField, renderIfChanged } from "./dom.js";
-import { messages, toggleLanguage } from "./i18n.js";
+import { formatShortTime, messages, toggleLanguage } from "./i18n.js";
 import { renderTicketInput } from "./ticket.js";
 import { isRecoveryUnconfirmed } from "./warnings.js";
 
@@ -39,12 +39,18 @@ export const sidebar = html(
 /** @type {(status: Status, feeds: Feed[], selectedId: string | undefined) => void} */
 export function renderSidebar(status, feeds, selectedId) {
   const names = getDistinctNames(feeds);
+  /** @param {Feed} feed */
+  const getPriority = (feed) => (feed.is_muted ? 0 : 1 + Math.sign(feed.unread_count));
   const entries = feeds
-    .toSorted(
-      (left, right) =>
-        Math.sign(right.unread_count) - Math.sign(left.unread_count) || right.last_arrival - left.last_arrival,
-    )
-    .map((feed) => ({ id: feed.id, name: names.get(feed.id) ?? "", unread_count: feed.unread_count }));
+    .toSorted((left, right) => getPriority(right) - getPriority(left) || right.last_arrival - left.last_arrival)
+    .map(({ id, unread_count, is_muted, last_post }) => ({
+      id,
+      name: names.get(id) ?? "",
+      unread_count,
+      is_muted,
+      preview: last_post ? describePost(last_post) : "",
+      time: last_post ? formatShortTime(last_post.timestamp) : "",
+    }));
   renderIfChanged(feedList, [entries, selectedId], () =>
     entries.map((feed) => renderFeedLink(feed, feed.id === selectedId)),
   );
@@ -114,19 +120,46 @@ function describeConnection(status) {
     : messages.catchingUp(status.current_feed_count, status.feed_count);
 }
 
-/** @type {(feed: Pick<Feed, "id" | "name" | "unread_count">, isSelected: boolean) => HTMLElement} */
+/** @param {NonNullable<Feed["last_post"]>} post */
+function describePost({ author_name, text, state, attachment_count }) {
+  if (state !== "original" && state !== "edited") return `${author_name}: ${messages.absentTexts[state]}`;
+  return `${author_name}: ${attachment_count > 0 ? `${messages.attachmentPreview} ` : ""}${text}`;
+}
+
+/**
+ * @param {Pick<Feed, "id" | "name" | "unread_count" | "is_muted"> & {preview: string, time: string}} feed
+ * @param {boolean} isSelected
+ */
 function renderFeedLink(feed, isSelected) {
-  const count = feed.unread_count;
+  const [count, name] = [feed.unread_count, feed.name || messages.unnamedFeed];
+  const countLabel = count > 0 ? messages.unreadCount(count) : "";
+  const previewId = `preview-${feed.id}`;
   const link = html(
     "a",
-    { class: "row", href: `#feed=${feed.id}`, "aria-current": isSelected && "page" },
-    html("bdi", { class: "grow truncate" }, feed.name || messages.unnamedFeed),
-    count > 0 &&
-      html(
-        "span",
-        { class: "badge count", role: "img", "aria-label": messages.unreadCount(count) },
-        count.toLocaleString(),
-      ),
+    {
+      href: `#feed=${feed.id}`,
+      "aria-current": isSelected && "page",
+      // The post describes the link, and is no part of its name.
+      "aria-describedby": previewId,
+    },
+    html(
+      "div",
+      { class: "row" },
+      html("bdi", { class: "grow truncate name" }, name),
+      feed.is_muted && html("span", { class: "badge" }, messages.muted),
+      html("time", { class: "muted", "aria-hidden": "true" }, feed.time),
+    ),
+    html(
+      "div",
+      { class: "row" },
+      html("bdi", { id: previewId, class: "grow truncate muted", "aria-hidden": "true" }, feed.preview),
+      count > 0 &&
+        html(
+          "span",
+          { class: feed.is_muted ? "badge" : "badge count", role: "img", "aria-label": countLabel },
+          count.toLocaleString(),
+        ),
+    ),
   );
   return html("li", { "data-key": feed.id }, link);
 }

@@ -41,6 +41,8 @@ export interface Feed {
   is_removed: boolean;
   post_count: number;
   unread_count: number;
+  is_muted: boolean;
+  last_post: (Pick<Post, "id" | "author_name" | "timestamp" | "text" | "state"> & { attachment_count: number }) | null;
   backlog_count: number;
   last_arrival: number;
   digest: string;

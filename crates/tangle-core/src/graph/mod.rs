@@ -14,6 +14,7 @@ mod links;
 mod log;
 mod lookup;
 mod pages;
+mod prefixes;
 mod reachability;
 mod rejected;
 mod reports;

@@ -29,6 +29,7 @@ mod keyring;
 mod outbox;
 mod peer;
 mod publish;
+mod read_state;
 mod rename;
 mod repair;
 mod retention;
@@ -58,6 +59,7 @@ pub use self::invite::{PairingGrant, get_invite_network};
 pub use self::keyring::Plaintext;
 pub(crate) use self::outbox::Outbox;
 pub use self::peer::SyncId;
+pub(crate) use self::read_state::ReadMarker;
 pub use self::repair::{Draft, LostAction, RepairReport};
 pub use self::retention::RestoreProgress;
 
@@ -97,6 +99,7 @@ pub struct DeviceNode {
     access: access::Access,
     key_repair: key_repair::KeyRepair,
     eviction: eviction::Eviction,
+    read_state: read_state::ReadState,
     rename: rename::Rename,
     gateway: gateway::Gateway,
     peers: peer::Peers,

@@ -32,3 +32,5 @@ pub(super) const NEIGHBOR_SEARCH_LENGTH: u32 = 100_000;
 pub const MAX_CURSOR_DELETION_COUNT: usize = 64;
 /// The own deleted or removed posts of which a device remembers that a page has listed them.
 pub const MAX_SHOWN_ERASURE_COUNT: usize = 16_384;
+/// The newest messages among which a feed's last post is sought. It is one that is not deleted, removed or hidden.
+pub(super) const MAX_LAST_POST_CANDIDATES: usize = 64;

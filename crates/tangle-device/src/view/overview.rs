@@ -1,15 +1,17 @@
 //! A stored copy of each feed's figures, so that listing feeds opens no unchanged graph.
 
 use serde::{Deserialize, Serialize};
-use tangle_core::{PostId, Role, TangleId};
+use tangle_core::{IdPrefix, PageFilter, PostId, Role, TangleId};
 
+use super::RenderedPost;
+use super::limits::MAX_LAST_POST_CANDIDATES;
 use crate::node::values::Table;
 use crate::{DeviceNode, Result};
 
-/// Each overview with the read marker that it was computed for. Its digest names the posts that it describes.
-const OVERVIEWS: Table<(u32, FeedOverview)> = Table::new("overview/3/");
-/// Their unread counts include deleted, removed and hidden messages.
-const OUTDATED_OVERVIEWS: Table<(u32, FeedOverview)> = Table::new("overview/2/");
+/// Each overview with the heads of the read marker that it was computed for. Its digest names the posts that it describes.
+const OVERVIEWS: Table<(Vec<IdPrefix>, FeedOverview)> = Table::new("overview/4/");
+/// Their unread counts follow earlier rules.
+const OUTDATED_OVERVIEWS: [Table<()>; 2] = [Table::new("overview/2/"), Table::new("overview/3/")];
 
 /// What a list of feeds shows of one feed's committed posts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +35,23 @@ impl DeviceNode {
         self.refresh_stored_overview(feed)
     }
 
+    /// Returns the last message of `feed` in display order that is not deleted, removed or hidden. No overview stores it,
+    /// since an erasure would have to find that copy.
+    pub fn find_last_post(&mut self, feed: TangleId) -> Result<Option<RenderedPost>> {
+        let list_newest = |graph: &tangle_core::Graph, count| graph.list_page_before(None, count, PageFilter::Content);
+        for count in [1, MAX_LAST_POST_CANDIDATES] {
+            for index in self.get_store_mut().read_graph(&feed, |graph| list_newest(graph, count))?.into_iter().rev() {
+                if !self.is_concealed(feed, index)? {
+                    return self.read_feed(feed, |reader| {
+                        reader.waits_for_bodies = true;
+                        Ok(reader.render_posts(&[index])?.pop())
+                    });
+                }
+            }
+        }
+        Ok(None)
+    }
+
     /// Stores the overviews of the open graphs, for the next start.
     pub(crate) fn store_overviews(&mut self) -> Result<()> {
         let mut feeds = self.list_followed_feeds();
@@ -42,16 +61,17 @@ impl DeviceNode {
 
     pub(super) fn delete_overview(&mut self, feed: &TangleId) {
         OVERVIEWS.delete(self.get_store_mut(), &feed.0);
-        OUTDATED_OVERVIEWS.delete(self.get_store_mut(), &feed.0);
+        OUTDATED_OVERVIEWS.iter().for_each(|table| table.delete(self.get_store_mut(), &feed.0));
     }
 
     fn refresh_stored_overview(&mut self, feed: TangleId) -> Result<FeedOverview> {
         let digest = PostId::from_bytes(self.get_store_mut().get_durable_checkpoint(&feed)?.digest).to_string();
-        let read_count = self.get_read_marker(&feed);
+        let list_heads = |node: &Self| node.get_stored_read_marker(&feed).list_shared_heads();
         match OVERVIEWS.get(self.get_store(), &feed.0) {
-            Some((count, overview)) if count == read_count && overview.digest == digest => Ok(overview),
+            Some((heads, overview)) if heads == list_heads(self) && overview.digest == digest => Ok(overview),
             _ => {
-                let record = (read_count, self.compute_overview(feed)?);
+                let overview = self.compute_overview(feed)?;
+                let record = (list_heads(self), overview);
                 self.delete_overview(&feed);
                 OVERVIEWS.put(self.get_store_mut(), &feed.0, &record);
                 Ok(record.1)

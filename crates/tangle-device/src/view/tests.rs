@@ -283,9 +283,11 @@ async fn a_read_returns_only_what_is_durable_and_misses_no_post_that_awaits_its_
 #[tokio::test]
 async fn a_name_and_an_overview_open_no_unchanged_graph_and_follow_changes() {
     let owner = Peer::create("Wu Lin", None).await;
-    owner.publish_body(Body::from_text("first").encode()).await;
+    owner.publish_body(Body::from_text("before joining").encode()).await;
     let member = owner.add_member("Zhao Min", Role::Reader).await;
     let feed = member.feed;
+    owner.publish_body(Body::from_text("first").encode()).await;
+    member.device.import_posts(feed, owner.read_log().await).await.unwrap();
     let get_overview = async |device: &Device| {
         let read_overview = move |node: &mut crate::DeviceNode, _| {
             let name = node.get_feed_name(feed)?.unwrap();

@@ -29,6 +29,7 @@ mod peer_limits;
 mod peers;
 mod progress;
 mod reactions;
+mod read_state;
 mod restores;
 mod revocations;
 mod shared_uplink;

@@ -68,6 +68,7 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
         let mut notes = list_notes(session, &feed, &args).await?;
         notes.extend(marked.err().map(|error| format!("The posts were not marked as read: {error}")));
         if !args.follow {
+            session.exchange_read_state().await?;
             return Ok(notes);
         }
         notes.iter().for_each(|note| session.output.print_note(note));

@@ -144,6 +144,9 @@ async fn sync_with_relays(session: &Session, is_discovery_enabled: bool) -> anyh
         session.get_relay_wait().wait_until(CARRIED_RECEIPT_TIMEOUT, are_fetched).await?;
         status = wait_for_new_posts().await?;
     }
+    if status.is_current {
+        session.exchange_read_state().await?;
+    }
     if status.is_revoked {
         let hint = match status.unsaved_count {
             0 => "pair it again in a new data directory".to_owned(),

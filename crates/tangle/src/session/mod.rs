@@ -166,6 +166,13 @@ impl Session {
         Ok(device.call(|node, now| Ok(node.is_current() && !node.is_checking_roster(now))).await?)
     }
 
+    /// Waits briefly until a device in this process has exchanged read markers and muting with the relays.
+    pub async fn exchange_read_state(&self) -> anyhow::Result<()> {
+        let Some(device) = &self.device else { return Ok(()) };
+        let is_exchanged = async |_: &Status| Ok(device.call(|node, _| Ok(node.is_read_state_exchanged())).await?);
+        self.relay_wait.wait_until(BRIEF_TIMEOUT, is_exchanged).await.map(drop)
+    }
+
     /// Waits briefly until a device in this process has uploaded its posts. A daemon goes on after the command.
     pub async fn flush_outbox(&self) -> anyhow::Result<()> {
         if self.device.is_some() {

@@ -129,6 +129,11 @@ impl DeviceNode {
                     self.handle_receipt(now, &receipt);
                     self.call_peers(now, io, |peers, scope| peers.handle_gateway_receipt(scope, &receipt));
                 }
+                Some(ControlMessage::MailboxMessage { mailbox, message })
+                    if self.read_state.watches_mailbox(&mailbox) =>
+                {
+                    self.handle_read_state_message(now, &mailbox, &message)
+                }
                 Some(ControlMessage::MailboxMessage { mailbox, message }) => {
                     self.handle_mailbox_message(now, Route::Gateway, &mailbox, &message)
                 }

@@ -81,6 +81,7 @@ impl Node for DeviceNode {
                 self.flush_gateway(now, io);
             }
             self.propagate_changes(now);
+            self.flush_read_state(now, io);
             self.flush_eviction(now);
             self.update_retention_clocks(now);
             if !self.parked_steps.is_empty() {
@@ -114,6 +115,7 @@ impl Node for DeviceNode {
             self.eviction.get_next_timeout(),
             self.peers.get_next_timeout(),
             self.invites.get_next_timeout(),
+            self.read_state.get_next_timeout(),
             self.first_sync.map(|first_sync| first_sync.deadline),
         ];
         timeouts.into_iter().flatten().min()
@@ -269,6 +271,7 @@ impl DeviceNode {
                         node.request_file_parts(now, tangle, index, parts.clone())
                     })
                 }
+                PeerEvent::ReadState(entries) => self.handle_peer_read_state(now, &entries),
                 PeerEvent::MailboxMessage { connection, mailbox, message } => {
                     self.handle_mailbox_message(now, Route::Peer(connection), &mailbox, &message);
                 }
@@ -352,9 +355,9 @@ impl DeviceNode {
                 | EngineEvent::Refused { channel, tangle, .. }
                 | EngineEvent::Closed { channel, tangle, .. } => {
                     if matches!(event, EngineEvent::Synced { .. }) {
-                        self.run_step(now, tangle, "end the first download", move |node, _| {
+                        self.run_step(now, tangle, "end the first download", move |node, now| {
                             node.end_first_download(&tangle);
-                            Ok(())
+                            node.mark_public_history(now, tangle)
                         });
                     }
                     if self.gateway.is_session(channel.connection) {

@@ -97,6 +97,15 @@ impl super::FeedList {
         })?)
     }
 
+    /// Returns the timestamp of the oldest committed entry by which `feed` is followed.
+    pub fn find_follow_time(&self, context: &mut Context, feed: &TangleId) -> Result<Option<u64>> {
+        let Some((list, _)) = self.find_deciding_list(feed) else { return Ok(None) };
+        let indexes = self.entries[&list].follows.get(feed).map_or(&[][..], Vec::as_slice);
+        Ok(context.get_store_mut().read_graph(&list, |graph| {
+            indexes.iter().filter(|&&index| index < graph.len()).map(|&index| graph.get_timestamp(index)).min()
+        })?)
+    }
+
     /// Fails if `new_count` more feeds would exceed the limit. It omits those that only revoked keys have followed, so
     /// that a thief cannot exhaust it.
     pub fn check_capacity(&self, context: &mut Context, new_count: usize) -> Result<()> {

@@ -131,6 +131,11 @@ impl Gateway {
         self.get_trusted_session().map(|session| session.connection)
     }
 
+    /// Returns the time of the last handshake with a relay.
+    pub fn get_round_trip(&self) -> Duration {
+        self.dialer.round_trip.unwrap_or_default()
+    }
+
     pub fn get_salt(&self) -> Option<Salt> {
         self.get_trusted_session().map(|session| session.salt)
     }

@@ -22,6 +22,7 @@ mod key_check;
 mod live;
 mod neighbors;
 mod overlay;
+mod own_devices;
 mod parking;
 mod remembered;
 mod reports;
@@ -95,6 +96,8 @@ enum PeerMessage {
     },
     /// Whether the sender cannot commit, and so passes no new posts on.
     Stalled(bool),
+    /// Read markers and muting, between two devices of one person.
+    ReadState(Vec<super::read_state::FeedEntry>),
     /// A message of a later release, which the receiver skips.
     #[serde(other)]
     Unknown,
@@ -119,6 +122,8 @@ pub(super) enum PeerEvent {
         mailbox: MailboxId,
         message: bytes::Bytes,
     },
+    /// From another live device of the person.
+    ReadState(Vec<super::read_state::FeedEntry>),
     /// Whether `tangle`, or with `None` every feed, must have no channel to the gateway for now.
     Deferral {
         tangle: Option<TangleId>,
@@ -452,6 +457,9 @@ impl Peers {
                 }
                 (Ok(PeerMessage::Stalled(is_stalled)), Mode::Live(_)) => {
                     self.handle_peer_stall(scope, connection, is_stalled)
+                }
+                (Ok(PeerMessage::ReadState(entries)), _) => {
+                    self.events.extend(peer.is_own_device(scope.context).then_some(PeerEvent::ReadState(entries)))
                 }
                 (Ok(PeerMessage::Unknown), _) => {}
                 (Ok(_), _) => return refuse_violation(Violation::UnexpectedMessage),

@@ -12,6 +12,7 @@ mod durability;
 mod graph;
 pub mod history;
 mod publishes;
+mod reading;
 pub mod record;
 mod report;
 mod revocations;
@@ -61,6 +62,7 @@ pub fn check_history(history: &History, report: &mut Report) -> Result<()> {
     access::check_writes(history, report);
     access::check_reads(history, &shown, report);
     apps::check_apps(history, report);
+    reading::check_read_states(history, report);
     admission::check_invites(history, report);
     admission::check_joins(history, report);
     admission::check_removals_past_quota(history, report);

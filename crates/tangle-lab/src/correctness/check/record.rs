@@ -134,6 +134,16 @@ pub enum Operation {
     AppStream {
         has_ended: bool,
     },
+    /// The device had every post of `feed`, and has marked it as read and muted it.
+    ReadAndMuted {
+        feed: String,
+    },
+    /// What a device of the same person reports 10 s after healing.
+    ReadState {
+        feed: String,
+        unread_count: u64,
+        is_muted: bool,
+    },
     /// The device created a feed invite or a device invite.
     Invite {
         invite: String,

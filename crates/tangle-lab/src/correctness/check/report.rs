@@ -48,6 +48,7 @@ pub enum Promise {
     RemovalsPassQuotas,
     Encryption,
     SavedFilesSurvive,
+    ReadStateIsShared,
 }
 
 #[derive(Debug, Serialize)]

@@ -2,6 +2,7 @@
 
 mod invites;
 mod members;
+mod reading;
 mod restore;
 
 use axum::http::Method;
@@ -16,7 +17,7 @@ use crate::context::Context;
 use crate::error::WithHint;
 use crate::input::parse_variant;
 use crate::output::escape_line;
-use crate::output::format::{format_table, format_variant, shorten_id};
+use crate::output::format::{format_table, format_time, format_variant, shorten_id};
 use crate::session::{Session, encode_component, run_synced};
 
 pub const REMOVAL_NOTE: &str = "You were removed from this feed. An admin can add you again.";
@@ -53,6 +54,18 @@ enum Command {
     List,
     /// Show a feed's full ID, your role and its state
     Show {
+        feed: String,
+    },
+    /// Mark all of a feed's posts as read, on all of your devices
+    Read {
+        feed: String,
+    },
+    /// Keep a feed's unread posts out of the page's totals and order, on all of your devices
+    Mute {
+        feed: String,
+    },
+    /// Undo `mute`
+    Unmute {
         feed: String,
     },
     /// Follow a feed on all of your devices; works offline and before you have a role
@@ -99,6 +112,9 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
         Command::Create { name, public } => create_feed(session, name, public).await,
         Command::List => list_feeds(session).await,
         Command::Show { feed } => show_feed(session, &feed).await,
+        Command::Read { feed } => reading::mark_read(session, &feed).await,
+        Command::Mute { feed } => reading::set_muted(session, &feed, true).await,
+        Command::Unmute { feed } => reading::set_muted(session, &feed, false).await,
         Command::Follow { feed } => follow_feed(session, &feed).await,
         Command::Unfollow { feed } => {
             stop_following(session, &feed, Method::DELETE, "subscription", "Unfollowed").await
@@ -165,18 +181,24 @@ async fn create_feed(session: &Session, name: String, is_public: bool) -> anyhow
 }
 
 async fn list_feeds(session: &Session) -> anyhow::Result<()> {
+    session.exchange_read_state().await?;
     let mut list: FeedList = session.client.get("/v1/feeds").await?;
     list.feeds.sort_by_cached_key(|feed| feed.name.to_lowercase());
     session.output.print_result(&list, || {
         let rows = list.feeds.iter().map(|feed| {
-            let (post_count, unread_count) = (feed.post_count.to_string(), feed.unread_count.to_string());
-            [shorten_id(&feed.id).to_owned(), format_own_role(feed), post_count, unread_count, format_feed_name(feed)]
+            let (id, post_count) = (shorten_id(&feed.id).to_owned(), feed.post_count.to_string());
+            let unread_count = format!("{}{}", feed.unread_count, if feed.is_muted { " (muted)" } else { "" });
+            let time = feed.last_post.as_ref().map(|post| format_time(post.timestamp)).unwrap_or_default();
+            let preview = feed.last_post.as_ref().map(|post| format!("  ({})", reading::format_preview(post)));
+            let name = format_feed_name(feed) + &preview.unwrap_or_default();
+            [id, format_own_role(feed), post_count, unread_count, time, name]
         });
-        format_table(["ID", "ROLE", "POSTS", "UNREAD", "NAME"], rows)
+        format_table(["ID", "ROLE", "POSTS", "UNREAD", "LAST POST", "NAME"], rows)
     })
 }
 
 async fn show_feed(session: &Session, feed: &str) -> anyhow::Result<()> {
+    session.exchange_read_state().await?;
     let feed: Feed = session.client.get(&get_feed_path(feed)).await?;
     session.output.print_result(&feed, || {
         let lines = [
@@ -185,6 +207,7 @@ async fn show_feed(session: &Session, feed: &str) -> anyhow::Result<()> {
             format!("Readers  {}", if feed.is_public { "anyone with the ID" } else { "members only" }),
             format!("Role     {}", if feed.is_removed { REMOVAL_NOTE.to_owned() } else { format_own_role(&feed) }),
             format!("Posts    {} shown, {} unread, {} held", feed.post_count, feed.unread_count, feed.held_count),
+            format!("Muted    {}", if feed.is_muted { "yes" } else { "no" }),
             format!(
                 "Digest   {} ({})",
                 feed.digest,

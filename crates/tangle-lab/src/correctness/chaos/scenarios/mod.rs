@@ -5,6 +5,7 @@
 mod access;
 mod credentials;
 mod device_storage;
+mod reading;
 mod relay_storage;
 
 use std::path::Path;
@@ -49,6 +50,7 @@ pub enum ScenarioName {
     Unfollow,
     SlowRelay,
     Restore,
+    ReadMarkers,
 }
 
 pub fn run_scenario(name: ScenarioName, harness: &Harness, seed: u64, history_path: &Path) -> Result<()> {
@@ -74,6 +76,7 @@ pub fn run_scenario(name: ScenarioName, harness: &Harness, seed: u64, history_pa
         ScenarioName::Unfollow => relay_storage::run_unfollow,
         ScenarioName::SlowRelay => relay_storage::run_slow_relay,
         ScenarioName::Restore => relay_storage::run_restore,
+        ScenarioName::ReadMarkers => reading::run_read_markers,
     };
     let network = harness.start_network(RELAY_COUNT)?;
     let followers = (0..FOLLOWER_COUNT).map(|index| harness.create_device(&format!("follower-{index}")));

@@ -23,6 +23,7 @@ mod names;
 mod pairing;
 mod quotas;
 mod read_errors;
+mod read_markers;
 mod reconnects;
 mod removed_writers;
 mod restores;
@@ -72,6 +73,7 @@ const WORKLOADS: &[&Workload] = &[
     &stolen_disks::WORKLOAD,
     &quotas::WORKLOAD,
     &read_errors::WORKLOAD,
+    &read_markers::WORKLOAD,
     &reconnects::WORKLOAD,
     &reconnects::TWO_HOMES,
     &removed_writers::WORKLOAD,
@@ -135,6 +137,7 @@ pub struct WorkloadState {
     identity_flood: identity_flood::State,
     invites: invites::State,
     names: names::State,
+    read_markers: read_markers::State,
     restores: restores::State,
     shown_texts: shown_texts::State,
     stolen_disks: stolen_disks::State,

@@ -1,0 +1,213 @@
+//! The posts of one feed that the person has read. They form a causally closed set, so markers merge by union, and the
+//! set's heads name it on any device. No display order or arrival order is shared.
+
+use std::ops::Range;
+
+use rangemap::RangeSet;
+use serde::{Deserialize, Serialize};
+use tangle_core::{Graph, IdPrefix};
+
+use crate::limits::MAX_READ_MARKER_HEADS;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ReadMarker {
+    /// The log entries that have been read: ascending, and not adjacent.
+    ranges: Vec<Range<u32>>,
+    /// The last of those entries. If the log has another one there, a repair has renumbered it.
+    anchor: IdPrefix,
+    /// The heads of `ranges`, in log order.
+    heads: Vec<IdPrefix>,
+    /// Heads from other devices that have not been found in the log, the oldest first.
+    pending_heads: Vec<IdPrefix>,
+}
+
+impl ReadMarker {
+    /// Returns the number of log entries that have been read.
+    pub fn get_read_count(&self) -> u32 {
+        self.ranges.iter().map(|range| range.end - range.start).sum()
+    }
+
+    pub fn has_heads(&self) -> bool {
+        !self.heads.is_empty() || !self.pending_heads.is_empty()
+    }
+
+    pub fn is_read(&self, index: u32) -> bool {
+        self.ranges
+            .get(self.ranges.partition_point(|range| range.end <= index))
+            .is_some_and(|range| range.start <= index)
+    }
+
+    /// Lists the runs of unread entries among the first `count`, ascending.
+    pub fn list_unread_ranges(&self, count: u32) -> Vec<Range<u32>> {
+        RangeSet::from_iter(self.ranges.iter().cloned()).gaps(&(0..count)).collect()
+    }
+
+    /// Lists what another device needs to have the same marker.
+    pub fn list_shared_heads(&self) -> Vec<IdPrefix> {
+        [&self.heads[..], &self.pending_heads].concat()
+    }
+
+    /// Takes in another device's `heads`, for [`resolve_heads`](Self::resolve_heads).
+    pub fn add_pending_heads(&mut self, heads: &[IdPrefix]) {
+        for head in &heads[..heads.len().min(2 * MAX_READ_MARKER_HEADS)] {
+            if !self.heads.contains(head) && !self.pending_heads.contains(head) {
+                self.pending_heads.push(*head);
+            }
+        }
+        keep_newest(&mut self.pending_heads);
+    }
+
+    pub fn clear_pending_heads(&mut self) {
+        self.pending_heads.clear();
+    }
+
+    /// Marks the pending heads that `graph` has, and their pasts. It must precede every other use with that graph.
+    pub fn resolve_heads(&mut self, graph: &Graph) {
+        let is_renumbered =
+            |last: &Range<u32>| last.end > graph.len() || get_prefix(graph, last.end - 1) != self.anchor;
+        if self.ranges.last().is_some_and(is_renumbered) {
+            let heads = std::mem::take(self).list_shared_heads();
+            self.add_pending_heads(&heads);
+        }
+        let mut indexes = Vec::new();
+        self.pending_heads.retain(|head| find_post(graph, head).inspect(|index| indexes.push(*index)).is_none());
+        self.mark_pasts(graph, indexes);
+    }
+
+    /// Marks the posts at `indexes` and their causal pasts.
+    pub fn mark_pasts(&mut self, graph: &Graph, mut indexes: Vec<u32>) {
+        indexes.retain(|&index| !self.is_read(index));
+        let Some(&last) = indexes.iter().max() else { return };
+        let mut ranges = RangeSet::from_iter(std::iter::once(0..last + 1));
+        for index in graph.list_posts_outside_past(&indexes, |index| self.is_read(index)) {
+            ranges.remove(index..index + 1);
+        }
+        indexes.extend(self.iterate_heads(graph));
+        self.extend_ranges(graph, ranges, graph.list_maximal(&indexes));
+    }
+
+    /// Marks the first `count` entries of the log.
+    pub fn mark_prefix(&mut self, graph: &Graph, count: u32) {
+        if count == 0 {
+            return;
+        }
+        let mut heads = graph.list_prefix_heads(count);
+        // A head of the prefix that was read before, and was no head then, has a read child beyond the prefix.
+        let is_last = self.ranges.last().is_none_or(|last| last.end <= count);
+        heads.retain(|&index| is_last || !self.is_read(index) || self.heads.contains(&get_prefix(graph, index)));
+        if !is_last {
+            heads.extend(self.iterate_heads(graph).filter(|&index| index >= count));
+        }
+        self.extend_ranges(graph, RangeSet::from_iter(std::iter::once(0..count)), heads);
+    }
+
+    fn iterate_heads(&self, graph: &Graph) -> impl Iterator<Item = u32> {
+        self.heads.iter().filter_map(|head| find_post(graph, head))
+    }
+
+    fn extend_ranges(&mut self, graph: &Graph, mut ranges: RangeSet<u32>, heads: Vec<u32>) {
+        ranges.extend(self.ranges.iter().cloned());
+        self.ranges = ranges.into_iter().collect();
+        self.anchor = self.ranges.last().map_or_else(IdPrefix::default, |last| get_prefix(graph, last.end - 1));
+        self.heads = heads.into_iter().map(|index| get_prefix(graph, index)).collect();
+        keep_newest(&mut self.heads);
+    }
+}
+
+fn get_prefix(graph: &Graph, index: u32) -> IdPrefix {
+    graph.get_id(index).get_prefix()
+}
+
+/// Skips the identity posts that the feed links.
+fn find_post(graph: &Graph, prefix: &IdPrefix) -> Option<u32> {
+    graph.find_by_prefix(prefix, |index| {
+        graph.get_control_post(index).is_none_or(|post| post.tangle() == graph.tangle())
+    })
+}
+
+fn keep_newest(heads: &mut Vec<IdPrefix>) {
+    heads.drain(..heads.len().saturating_sub(MAX_READ_MARKER_HEADS));
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use bytes::Bytes;
+    use rand::seq::{IndexedRandom, SliceRandom};
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+    use tangle_core::{Composer, Kind, PostId, VerifiedPost};
+
+    use super::*;
+    use crate::node::Context;
+
+    /// Returns copies of one random DAG, each in another arrival order.
+    fn create_graphs(context: &mut Context, rng: &mut ChaCha8Rng) -> Vec<Graph> {
+        let root = context.identity.personal_feed.unwrap();
+        let log = context
+            .get_store_mut()
+            .read_uncommitted_graph(&root, |graph| graph.list_identity_posts(&graph.get_author(0).0));
+        let root_post = context.get_store_mut().read_uncommitted_graph(&root, |graph| graph.get_root().cloned());
+        let mut posts: Vec<VerifiedPost> = log.unwrap().into_iter().chain(root_post.unwrap()).collect();
+        let mut initial = Graph::new(root);
+        initial.insert(posts.clone());
+        let mut writers = vec![initial; 4];
+        for timestamp in 0..60 {
+            let writer = &mut writers[rng.random_range(0..4)];
+            if rng.random_ratio(1, 3) {
+                writer.insert(posts[..rng.random_range(0..=posts.len())].to_vec());
+            }
+            let (secret_key, identity_log) = (&context.secret_key, &context.identity.log);
+            let mut composer = Composer { secret_key, identity_log, timestamp, rng: &mut context.rng };
+            let composition = composer.compose_feed_post(writer, Kind::Content, Bytes::from_static(b"text")).unwrap();
+            writer.insert(composition.posts.clone());
+            posts.extend(composition.posts);
+        }
+        let shuffle_posts = |_| {
+            let mut graph = Graph::new(root);
+            posts.shuffle(rng);
+            posts.iter().for_each(|post| drop(graph.insert(vec![post.clone()])));
+            graph
+        };
+        (0..3).map(shuffle_posts).collect()
+    }
+
+    fn list_messages(graph: &Graph, indexes: impl IntoIterator<Item = u32>) -> BTreeSet<PostId> {
+        indexes.into_iter().filter(|&index| graph.is_content(index)).map(|index| graph.get_id(index)).collect()
+    }
+
+    #[test]
+    fn a_marker_is_the_union_of_the_prefixes_that_reached_it() {
+        let context = &mut Context::create_for_test(1);
+        for seed in 0..40 {
+            let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+            let graphs = create_graphs(context, rng);
+            let (mut markers, mut expected) = (vec![ReadMarker::default(); 3], vec![BTreeSet::new(); 3]);
+            for _ in 0..30 {
+                let [device, other] = [(); 2].map(|()| *[0, 1, 2].choose(rng).unwrap());
+                let graph = &graphs[device];
+                if device == other {
+                    let count = rng.random_range(0..=graph.len());
+                    markers[device].mark_prefix(graph, count);
+                    expected[device].extend(list_messages(graph, 0..count));
+                } else {
+                    let heads = markers[other].list_shared_heads();
+                    markers[device].add_pending_heads(&heads);
+                    markers[device].resolve_heads(graph);
+                    expected[device] = &expected[device] | &expected[other];
+                }
+                let marker = &markers[device];
+                let unread = list_messages(graph, marker.list_unread_ranges(graph.len()).into_iter().flatten());
+                assert_eq!(&list_messages(graph, 0..graph.len()) - &unread, expected[device], "seed {seed}");
+                let heads = Vec::from_iter(marker.iterate_heads(graph));
+                assert_eq!(graph.list_maximal(&heads), heads, "seed {seed}");
+            }
+            // A repair gives the same posts other indexes.
+            markers[0].resolve_heads(&Graph::new(graphs[0].tangle()));
+            markers[0].resolve_heads(&graphs[1]);
+            let read = (0..graphs[1].len()).filter(|&index| markers[0].is_read(index));
+            assert_eq!(list_messages(&graphs[1], read), expected[0], "seed {seed}");
+        }
+    }
+}
