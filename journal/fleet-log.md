@@ -20,7 +20,7 @@ nobody recorded it. That inference had 70 bugs, and a feed with two absent homes
 | Code | About 1,100 lines, by a review's estimate; not built | About 2,400 lines in `tangle-fleet`, and a library |
 
 With a tenth of 200 relays down, 57% of the devices with 30 feeds follow one with two absent homes. The chain leaves those waiting for a
-person, so it cannot meet the target, and was not built. Its one advantage, an ancestry for rosters, is still missing; see the last section.
+person, so it cannot meet the target, and was not built. Its one advantage, an ancestry for rosters, came with [roster format 2](roster-format-2.md).
 
 ## What the starting rule left open
 
@@ -100,10 +100,8 @@ The last run misses the target of 1.5 times the healthy p99; the cause is not tr
 
 ## What remains
 
-1. Roster changes still take a reservation from a majority of the relays, and the leader logs the newest signed roster. To delete the reservations, let the operator send
-   the signed roster to the leader, which logs it only as the successor of the logged version, and let relays adopt rosters from the log. Keep the reservation while a relay of 90e0eba8 answers.
-2. Rosters name no predecessor. A roster format 2 with the predecessor's hash and the removed keys would end `change_after_restore_repeats_lost_version`, and let forks merge.
-   Give it weights and a second operator key. `Change::Roster` and `Membership` take only keys, zones and draining flags from it.
+1. Done: [roster changes go through the log](roster-format-2.md).
+2. Done: rosters name their predecessor, and forks of additions merge.
 3. A checkpoint waits for every substitute's copy. With large feeds that takes minutes, in which a third absent home blocks a feed. Listings could carry the source's completeness.
 4. `bench churn` needs cuts, longer absences and a run with 200 relays on a quiet machine.
 5. The state is written whole for each view: about 25 kB at 200 relays.

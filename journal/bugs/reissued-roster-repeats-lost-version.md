@@ -11,5 +11,7 @@ compares only versions.
 
 **Test.** `tests/cases/fleet/reissued_roster_repeats_lost_version.py`.
 
-**Open.** `add-relay` or `remove-relay` after such a restore, before a reissue or a device's report, still repeats a lost version.
-Left to try: the device sends its roster's signature after the hello. `change_after_restore_repeats_lost_version` is the expected failure.
+**The same for other changes.** `add-relay` after such a restore also repeats a lost version. A gateway with the device's version now sends 8 bytes of its
+roster's signature. A device with another one calls nothing current and reports its roster, so `network status` names the remedy.
+The test is `a_device_with_a_lost_roster_of_the_present_version_is_not_current_until_a_reissue`. Versions from the clock would prevent the repetition, but
+the device would then drop the lost roster unreported, and with it the only sign that relays outside the restored roster have saved posts.

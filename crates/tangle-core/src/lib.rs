@@ -48,7 +48,9 @@ pub use post::{
 };
 pub use provisional_relay::{PROVISIONAL_ROSTER_VERSION, ProvisionalCertificate};
 pub use receipt::{Coverage, Receipt};
-pub use roster::{NetworkTicket, RelayInfo, Roster, RosterError, SignedRoster};
+pub use roster::{
+    KeyChange, NetworkTicket, OperatorKeys, RelayInfo, Roster, RosterError, RosterExtension, RosterHash, SignedRoster,
+};
 pub use serialize::append_serialized;
 pub use ticket::{TicketError, decode_ticket, encode_ticket};
 pub use verify::verify_posts;

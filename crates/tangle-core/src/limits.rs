@@ -45,6 +45,21 @@ pub const MAX_ENVELOPE_TRIALS: usize = 4;
 
 /// Maximum number of relays in a roster.
 pub const MAX_ROSTER_RELAYS: usize = 4096;
+
+/// The weight of a relay that was given none. By convention a weight is a disk size in GB.
+pub const DEFAULT_RELAY_WEIGHT: u32 = 1000;
+
+/// Maximum weight of a relay.
+pub const MAX_RELAY_WEIGHT: u32 = 1_000_000;
+
+/// Maximum number of removed relays that a roster records.
+pub const MAX_REMOVED_RELAYS: usize = 512;
+
+/// Maximum number of read-only keys in a roster.
+pub const MAX_STATUS_KEYS: usize = 256;
+
+/// Maximum number of times that a network's operator key or backup key is replaced.
+pub const MAX_KEY_CHANGES: usize = 128;
 /// Maximum length of a relay's address or zone name.
 pub const MAX_RELAY_FIELD_BYTES: usize = 300;
 /// Maximum length of a ticket's text. A contact ticket carries a whole identity log.

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tangle_core::{PublicKey, Roster};
+use tangle_core::{PublicKey, Roster, SignedRoster};
 
 use crate::encoding::EncodedHistory;
 use crate::limits::MAX_TRUNCATIONS;
@@ -22,6 +22,8 @@ pub enum Change {
     Stores(Vec<(PublicKey, StoreId, bool)>),
     /// Each included store has copied the others, and also these excluded ones, under the present membership.
     Checkpoint(Vec<StoreId>),
+    /// Like `Roster`, for one that the relays have yet to adopt.
+    SignedRoster(SignedRoster),
 }
 
 /// The memberships between two checkpoints, in which two stores that no checkpoint has copied since may have saved posts.
@@ -140,7 +142,7 @@ impl History {
                 return self.apply_checkpoint(next, sources);
             }
             Change::Checkpoint(_) => return,
-            Change::Roster(roster) => {
+            Change::Roster(roster) | Change::SignedRoster(SignedRoster { roster, .. }) => {
                 let added =
                     Member { store: StoreId::UNKNOWN, is_included: false, has_checkpoint: false, change_view: view };
                 next.members =

@@ -26,13 +26,8 @@ const PHASE_DURATION: Duration = Duration::from_secs(2);
 
 pub static SESSION: LazyLock<Session> = LazyLock::new(Session::record);
 pub static ROSTER: LazyLock<SignedRoster> = LazyLock::new(|| {
-    let create_info = |seed| RelayInfo {
-        key: create_key(seed).public_key(),
-        address: format_address(seed),
-        zone: format!("zone{seed}"),
-        is_draining: false,
-    };
-    let roster = Roster { version: 1, relays: (0..RELAY_COUNT).map(create_info).collect() };
+    let create_info = |seed| RelayInfo::new(create_key(seed).public_key(), format_address(seed), format!("zone{seed}"));
+    let roster = Roster::new(1, (0..RELAY_COUNT).map(create_info).collect());
     SignedRoster::sign(roster, &create_key(99)).unwrap()
 });
 

@@ -16,7 +16,7 @@ use crate::options::RelayOptions;
 pub(crate) const FILE_FORMAT_VERSION: u32 = 1;
 const MIN_PEER_TIMEOUT_MS: u64 = 200;
 
-const TEMPLATE_HEAD: &str = "\
+pub(crate) const TEMPLATE_HEAD: &str = "\
 # The configuration of one tangle relay; see docs/operations.md. It contains the relay's secret key.
 # Add top-level settings here, above the first table:
 #   listen_address = \"0.0.0.0:7400\"
@@ -40,6 +40,8 @@ pub enum ConfigError {
 pub struct RelayConfig {
     pub format_version: u32,
     pub secret_key: SecretKey,
+    /// The ticket whose relays supply `signed_roster` at the first start of a file from `tangle relay init`.
+    pub network: Option<String>,
     /// By default, the port of the relay's roster address, on all interfaces unless that address is a loopback one.
     pub listen_address: Option<String>,
     /// Where `/metrics`, `/healthz` and `/readyz` are served; nowhere by default.
@@ -65,6 +67,7 @@ impl RelayConfig {
         Self {
             format_version: FILE_FORMAT_VERSION,
             secret_key,
+            network: None,
             listen_address: None,
             metrics_address: None,
             allowed_identities: None,
@@ -176,9 +179,8 @@ mod tests {
 
     fn create_config(address: &str) -> RelayConfig {
         let key = SecretKey::from_bytes([1; 32]);
-        let relay =
-            RelayInfo { key: key.public_key(), address: address.to_owned(), zone: String::new(), is_draining: false };
-        let roster = SignedRoster::sign(Roster { version: 1, relays: vec![relay] }, &SecretKey::from_bytes([2; 32]));
+        let relay = RelayInfo::new(key.public_key(), address.to_owned(), String::new());
+        let roster = SignedRoster::sign(Roster::new(1, vec![relay]), &SecretKey::from_bytes([2; 32]));
         RelayConfig::new(key, roster.unwrap())
     }
 

@@ -8,6 +8,7 @@
 mod clock;
 mod config;
 mod context;
+mod enrolment;
 mod gateway;
 mod home;
 mod io;
@@ -28,6 +29,7 @@ mod status;
 mod values;
 
 pub use config::{ConfigError, RelayConfig};
+pub use enrolment::{Enrolment, EnrolmentState};
 pub use limits::RelayLimits;
 pub use node::RelayNode;
 pub use options::RelayOptions;
@@ -35,6 +37,6 @@ pub use placement::list_homes;
 pub use server::{RelayServer, RunRecord, ServerError, back_up_relay, check_relay, record_run};
 pub use shard::{ShardBatch, ShardDriver, ShardNode, ShardReport};
 pub use slowness::SlowResource;
-pub use status::{Counters, DuplicateRelay, RelayStatus, StatusDetails};
+pub use status::{Counters, DuplicateRelay, HostStatus, RelayStatus, StatusDetails};
 pub use tangle_fleet::{FleetStatus, Stamp, is_save_counted};
 pub use tangle_sync::is_clock_wrong;

@@ -91,8 +91,8 @@ pub const MAX_SLOW_HOLD_TIME: Duration = Duration::from_secs(1800);
 pub const LOADED_SLOW_HOLD_TIME: Duration = Duration::from_secs(3);
 /// A second process with a relay's key is forgotten once it has not dialled in for this long.
 pub const DUPLICATE_EXPIRY: Duration = Duration::from_secs(10);
-/// The time for which an operator's command holds the next roster version.
-pub const ROSTER_RESERVATION_TIMEOUT: Duration = Duration::from_secs(20);
+/// How often a relay reads the free space of its data directory.
+pub const FREE_SPACE_INTERVAL: Duration = Duration::from_secs(5);
 /// The bytes of a new roster that a gateway sends to idle devices in each tick.
 pub const ROSTER_BYTES_PER_TICK: usize = 128 << 10;
 
@@ -234,8 +234,6 @@ pub const SMALL_TANGLE_BYTES: u64 = 64 << 10;
 pub const SMALL_COPY_DELAY: Duration = Duration::from_secs(10);
 /// The absences of a relay within this period add up.
 pub const ABSENCE_PERIOD: Duration = Duration::from_secs(24 * 3600);
-/// The most removed relays that a relay remembers, so that a fork cannot bring them back.
-pub const MAX_REMEMBERED_REMOVALS: usize = 1024;
 /// A reissued roster has a multiple of this as its version, and starts a series.
 pub const ROSTER_SERIES_LENGTH: u64 = 1024;
 /// The most earlier rosters by which a gateway tells the homes that are still fetching a tangle.

@@ -11,7 +11,7 @@ use tangle_sync::{Features, MailboxId, MailboxRemoval, Reader, Refusal};
 use crate::replication::RepairMessage;
 use crate::revoked_keys::FilterMessage;
 use crate::slowness::SlowResource;
-use crate::status::{RelayStatus, StatusDetails};
+use crate::status::{HostStatus, RelayStatus, StatusDetails};
 
 /// A gateway's name for one device connection.
 pub(crate) type SessionId = u64;
@@ -51,11 +51,8 @@ pub(crate) enum RelayMessage {
         /// The median of the sender's round trips to the other relays.
         typical_round_trip: Option<Duration>,
     },
-    /// From the operator, before it signs the roster `version`. The status names the reservation that the relay holds.
-    ReserveRoster {
-        version: u64,
-        reservation_id: u64,
-    },
+    /// Keeps the index of a command of release 90e0eba8, whose fields are skipped.
+    RetiredReservation,
     /// The sender's uncorrected wall clock.
     Clock {
         unix_ms: u64,
@@ -71,6 +68,10 @@ pub(crate) enum RelayMessage {
     FleetStatus(FleetStatus),
     /// From the operator: the unreachable relays do not continue the fleet log, so the others may replace it.
     RecoverLog,
+    /// From the operator to the leader of the fleet log, which logs it if it is the successor of the logged roster.
+    ProposeRoster(SignedRoster),
+    /// Precedes `Status` too.
+    HostStatus(HostStatus),
     /// A message of a later release, which the receiver skips.
     #[serde(other)]
     Unknown,

@@ -27,13 +27,14 @@ mod tests {
     use super::*;
 
     fn create_roster(relay_count: usize, zone_count: usize) -> Roster {
-        let create_relay = |index: usize| RelayInfo {
-            key: PublicKey(*blake3::hash(format!("relay {index}").as_bytes()).as_bytes()),
-            address: String::new(),
-            zone: format!("zone {}", index % zone_count),
-            is_draining: false,
+        let create_relay = |index: usize| {
+            RelayInfo::new(
+                PublicKey(*blake3::hash(format!("relay {index}").as_bytes()).as_bytes()),
+                String::new(),
+                format!("zone {}", index % zone_count),
+            )
         };
-        Roster { version: 1, relays: (0..relay_count).map(create_relay).collect() }
+        Roster::new(1, (0..relay_count).map(create_relay).collect())
     }
 
     fn create_placement(roster: &Roster) -> Placement {
@@ -55,6 +56,36 @@ mod tests {
             homes.iter().for_each(|id| loads[id.to_index()] += 1);
         }
         assert!(loads.iter().all(|load| (2750..3250).contains(load)), "{loads:?}");
+    }
+
+    #[test]
+    fn shares_follow_the_weights() {
+        let (mut roster, weights) = (create_roster(198, 1), [200, 1000, 4000]);
+        roster.relays.iter_mut().zip(weights.iter().cycle()).for_each(|(relay, weight)| relay.weight = *weight);
+        let (placement, mut copy_counts) = (create_placement(&roster), [0_u32; 3]);
+        for name in list_names(52_000) {
+            placement.select_relays(&name, |_| true).iter().for_each(|id| copy_counts[id.to_index() % 3] += 1);
+        }
+        for (count, weight) in copy_counts.into_iter().zip(weights) {
+            assert!(count.abs_diff(30 * weight) < weight * 3 / 2, "over 5% from the shares: {copy_counts:?}");
+        }
+    }
+
+    #[test]
+    fn a_weight_moves_only_the_share_of_its_relay() {
+        let before = create_roster(9, 1);
+        for weight in [1, 999, 1001, 4000, 1_000_000] {
+            let (mut scaled, mut after, key) = (before.clone(), before.clone(), before.relays[0].key);
+            scaled.relays.iter_mut().for_each(|relay| relay.weight = weight);
+            after.relays[0].weight = weight;
+            for name in list_names(2000) {
+                let (old_homes, new_homes) = (list_homes(&before, &name), list_homes(&after, &name));
+                assert_eq!(list_homes(&scaled, &name), old_homes);
+                let (lighter, heavier) = if weight < 1000 { (new_homes, old_homes) } else { (old_homes, new_homes) };
+                assert!(heavier.iter().all(|home| *home == key || lighter.contains(home)));
+                assert!(heavier.contains(&key) || !lighter.contains(&key));
+            }
+        }
     }
 
     #[test]

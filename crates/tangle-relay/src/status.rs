@@ -21,7 +21,7 @@ pub struct RelayStatus {
     /// The names of the configured limits at which the relay refuses all devices' requests.
     pub reached_limits: Vec<String>,
     pub duplicates: Vec<DuplicateRelay>,
-    /// The operator's command that may sign the next roster.
+    /// Always `None`. It keeps the encoding of release 90e0eba8.
     pub roster_reservation_id: Option<u64>,
     /// False for a new, restored, rolled-back or damaged disk, until the relay has fetched all that it may have lost.
     #[serde(rename = "has_kept_disk")]
@@ -67,6 +67,17 @@ pub struct RelayStatus {
     /// It has a message of its own too. `None` for a relay of the release before the fleet log.
     #[serde(skip)]
     pub fleet: Option<FleetStatus>,
+    /// So has this. `None` for a relay of a release that reads no roster of format 2.
+    #[serde(skip)]
+    pub host: Option<HostStatus>,
+}
+
+/// The program and the machine of a relay.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostStatus {
+    pub release: String,
+    /// On the file system of the data directory; `None` until that has answered.
+    pub free_bytes: Option<u64>,
 }
 
 /// The part of a status that has a message of its own. It has its default for a relay that does not send it.
@@ -80,7 +91,7 @@ pub struct StatusDetails {
     pub has_unverified_retained_copies: bool,
     /// The part of `under_replicated_count` that lacks only the retained copies that such a target cannot exchange.
     pub awaiting_upgrade_count: u64,
-    /// The newest roster that a device has presented since the relay started, if it is newer than the relay's.
+    /// The newest roster that a device has presented since the relay started, if the relay has neither it nor a later one.
     pub device_roster: Option<SignedRoster>,
 }
 

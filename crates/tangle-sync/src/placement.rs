@@ -1,5 +1,6 @@
-//! Rendezvous hashing: which relays store a tangle.
+//! Weighted rendezvous hashing: which relays store a tangle. It uses integers alone, so that all machines agree.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use smallvec::SmallVec;
@@ -9,6 +10,13 @@ use crate::mix_bits;
 
 /// The number of relays that store each tangle.
 pub const HOME_COUNT: usize = 3;
+
+/// The fractional bits of a logarithm. With 7 bits for its integer part, it can be multiplied by [`WEIGHT_SCALE`].
+const FRACTION_BITS: u32 = 26;
+const WEIGHT_SCALE: u64 = 1 << 31;
+const TABLE_INDEX_BITS: u32 = 8;
+/// `log2(1 + index / 256)`, rounded down to [`FRACTION_BITS`].
+const LOGARITHMS: [u32; (1 << TABLE_INDEX_BITS) + 1] = build_logarithms();
 
 /// One relay's local name for a relay. It stays the same across roster versions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -31,6 +39,8 @@ struct Candidate {
     id: RelayId,
     seed: u64,
     zone: usize,
+    /// [`WEIGHT_SCALE`] divided by the weight.
+    inverse_weight: u64,
 }
 
 /// Ranks the relays of one roster version.
@@ -38,6 +48,8 @@ struct Candidate {
 pub struct Placement {
     /// Ascending by ID.
     candidates: Vec<Candidate>,
+    /// Whether two weights differ.
+    is_weighted: bool,
 }
 
 impl Placement {
@@ -52,11 +64,17 @@ impl Placement {
         let create_candidate = |(id, relay): (RelayId, &'a RelayInfo)| {
             let zone_count = zones.len();
             let zone = *zones.entry(&relay.zone).or_insert(zone_count);
-            Candidate { id, seed: hash_to_u64(&relay.key.0), zone }
+            Candidate {
+                id,
+                seed: hash_to_u64(&relay.key.0),
+                zone,
+                inverse_weight: WEIGHT_SCALE / u64::from(relay.weight.max(1)),
+            }
         };
         let mut candidates: Vec<_> = relays.into_iter().map(create_candidate).collect();
         candidates.sort_unstable_by_key(|candidate| candidate.id);
-        Self { candidates }
+        let is_weighted = candidates.windows(2).any(|pair| pair[0].inverse_weight != pair[1].inverse_weight);
+        Self { candidates, is_weighted }
     }
 
     /// Returns the first three eligible relays in the rank of `name`, in different zones where possible.
@@ -64,29 +82,44 @@ impl Placement {
     /// A relay that is selected among all relays is also selected among any subset that includes it. So a home is
     /// active in every view that reaches it.
     pub fn select_relays(&self, name: &[u8; 32], is_eligible: impl FnMut(RelayId) -> bool) -> RelaySet {
-        select_candidates(self.candidates.iter(), name, is_eligible)
+        self.select_candidates(self.candidates.iter(), name, is_eligible)
     }
 
     /// Like [`Self::select_relays`] with only `relays` eligible, at a cost that does not depend on the roster's size.
     pub fn select_among<'a>(&self, name: &[u8; 32], relays: impl Iterator<Item = &'a RelayId>) -> RelaySet {
         let indexes = relays.filter_map(|relay| self.candidates.binary_search_by_key(relay, |found| found.id).ok());
         let candidates: SmallVec<[_; 8]> = indexes.map(|index| &self.candidates[index]).collect();
-        select_candidates(candidates.iter().copied(), name, |_| true)
+        self.select_candidates(candidates.iter().copied(), name, |_| true)
+    }
+
+    fn select_candidates<'a>(
+        &self,
+        candidates: impl Iterator<Item = &'a Candidate> + Clone,
+        name: &[u8; 32],
+        is_eligible: impl FnMut(RelayId) -> bool,
+    ) -> RelaySet {
+        let name_hash = hash_to_u64(name);
+        let hashes = candidates.map(move |candidate| (mix_bits(name_hash ^ candidate.seed), candidate));
+        if !self.is_weighted {
+            // The cost never grows with the hash, so with equal weights the hash alone gives the same order.
+            return select_by_score(hashes, is_eligible);
+        }
+        let add_cost = |(hash, candidate): (u64, &'a Candidate)| {
+            ((Reverse(compute_negative_log2(hash) * candidate.inverse_weight), hash), candidate)
+        };
+        select_by_score(SmallVec::<[_; 32]>::from_iter(hashes.map(add_cost)).iter().copied(), is_eligible)
     }
 }
 
-fn select_candidates<'a>(
-    candidates: impl Iterator<Item = &'a Candidate> + Clone,
-    name: &[u8; 32],
+fn select_by_score<'a, Score: Ord + Copy>(
+    candidates: impl Iterator<Item = (Score, &'a Candidate)> + Clone,
     mut is_eligible: impl FnMut(RelayId) -> bool,
 ) -> RelaySet {
-    let name_hash = hash_to_u64(name);
     let mut selected: SmallVec<[&Candidate; HOME_COUNT]> = SmallVec::new();
     for _ in 0..HOME_COUNT {
         let mut best = None;
-        for candidate in candidates.clone() {
-            let is_new_zone = selected.iter().all(|other| other.zone != candidate.zone);
-            let rank = (is_new_zone, mix_bits(name_hash ^ candidate.seed));
+        for (score, candidate) in candidates.clone() {
+            let rank = (selected.iter().all(|other| other.zone != candidate.zone), score);
             if best.is_none_or(|(best_rank, _)| rank > best_rank)
                 && selected.iter().all(|other| other.id != candidate.id)
                 && is_eligible(candidate.id)
@@ -99,6 +132,33 @@ fn select_candidates<'a>(
     selected.iter().map(|candidate| candidate.id).collect()
 }
 
+/// Returns `-log2(hash / 2^64)` with [`FRACTION_BITS`], by linear interpolation. It is exponentially distributed, so
+/// the least quotient by a weight falls to each relay in proportion to that weight.
+fn compute_negative_log2(hash: u64) -> u64 {
+    let zero_count = (hash | 1).leading_zeros();
+    let fraction = (hash | 1) << zero_count << 1;
+    let (index, remainder) = ((fraction >> (64 - TABLE_INDEX_BITS)) as usize, fraction << TABLE_INDEX_BITS >> 32);
+    let (low, high) = (u64::from(LOGARITHMS[index]), u64::from(LOGARITHMS[index + 1]));
+    (u64::from(zero_count + 1) << FRACTION_BITS) - low - (((high - low) * remainder) >> 32)
+}
+
+/// Each squaring of a number from 1 to 2 yields the next bit of its logarithm.
+const fn build_logarithms<const LENGTH: usize>() -> [u32; LENGTH] {
+    const POINT: u32 = 62;
+    let (mut table, mut index) = ([1 << FRACTION_BITS; LENGTH], 0);
+    while index < LENGTH - 1 {
+        let (mut value, mut logarithm, mut bit_count) =
+            (((LENGTH - 1 + index) as u128) << (POINT - TABLE_INDEX_BITS), 0, 0);
+        while bit_count < FRACTION_BITS {
+            value = (value * value) >> POINT;
+            let bit = (value >> (POINT + 1)) as u32;
+            (value, logarithm, bit_count) = (value >> bit, logarithm << 1 | bit, bit_count + 1);
+        }
+        (table[index], index) = (logarithm, index + 1);
+    }
+    table
+}
+
 /// Returns the keys of the homes of a tangle or mailbox, in rank order.
 pub fn list_homes(roster: &Roster, name: &[u8; 32]) -> Vec<PublicKey> {
     let placement = Placement::new((0..).map(RelayId).zip(&roster.relays));
@@ -108,4 +168,24 @@ pub fn list_homes(roster: &Roster, name: &[u8; 32]) -> Vec<PublicKey> {
 /// Keys and IDs are uniformly distributed already, so folding them suffices.
 fn hash_to_u64(bytes: &[u8; 32]) -> u64 {
     bytes.as_chunks::<8>().0.iter().fold(0, |hash, word| mix_bits(hash ^ u64::from_le_bytes(*word)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_logarithm_is_accurate_and_monotonic() {
+        let boundaries = (0..64).flat_map(|shift| (256..512_u64).map(move |top| top << 55 >> shift));
+        let near_boundaries = boundaries.flat_map(|hash| [hash.saturating_sub(1), hash]);
+        let mut hashes = Vec::from_iter(near_boundaries.chain((0..100_000).map(mix_bits)).chain([u64::MAX]));
+        hashes.sort_unstable();
+        assert!(hashes.iter().map(|&hash| Reverse(compute_negative_log2(hash))).is_sorted());
+        for hash in hashes {
+            let expected = 64.0 - ((hash | 1) as f64).log2();
+            let actual = compute_negative_log2(hash) as f64 / f64::from(1 << FRACTION_BITS);
+            assert!((actual - expected).abs() < 3e-6, "hash {hash}: {actual}, expected {expected}");
+        }
+        assert!(compute_negative_log2(0).checked_mul(WEIGHT_SCALE).is_some());
+    }
 }

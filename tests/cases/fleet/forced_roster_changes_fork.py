@@ -1,5 +1,4 @@
-# Expected failure: the roster stays forked
-"""Forced roster changes on both sides of a partition fork the roster, and the relays never merge it.
+"""`network status` merges the rosters of forced additions on both sides of a partition.
 
 Steps: 4 relays, and two copies of the network directory. While only relays 0 and 1 run, the first copy runs
 `add-relay --without-majority`. While only relays 2 and 3 run, the second copy does. All four run again.
@@ -43,6 +42,7 @@ with Network(4) as network:
             "tangle", "network", "add-relay", address, "--without-majority", "--network-dir", directories[index]
         )
     run_only(network, network.relays)
-    require(list_addresses(directories[0]) == list_addresses(directories[1]), "the roster stays forked")
+    addresses = list_addresses(directories[0])
+    require(len(addresses) == 6 and addresses == list_addresses(directories[1]), "the roster stays forked")
     for directory in directories:
         run_command("tangle", "network", "status", "--network-dir", directory)

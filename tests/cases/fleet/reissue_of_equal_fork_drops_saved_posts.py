@@ -10,7 +10,7 @@ With the bug: the feeds whose running homes were the copy's added relays are cur
 import shutil
 
 from harness import Network, Node, allocate_address, require, wait_until
-from roster_forks import require_success, run_network_command, run_only
+from roster_forks import require_success, run_network_command, run_only, wait_for_fork
 
 FEED_COUNT = 60
 
@@ -44,9 +44,7 @@ with Network(4) as network:
         author.publish_post(feed, "during the fork", wait_saved=True)
     author.kill()
     run_only(network, network.relays)
-    wait_until(
-        lambda: "two rosters" in run_network_command(first_copy, "status").stdout, "a relay reports the fork", 30
-    )
+    wait_for_fork(first_copy)
     refusal = run_network_command(first_copy, "reissue-roster")
     if refusal.returncode != 0:
         addition = run_network_command(first_copy, "add-relay", allocate_address())

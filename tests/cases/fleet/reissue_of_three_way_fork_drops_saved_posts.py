@@ -1,3 +1,4 @@
+# Variants: --merge
 """After a fork into three rosters of one version, reissue-roster keeps the added relays of only one other side.
 
 Steps: 6 relays and three copies of the network directory. Each pair of relays runs alone, and its copy adds two relays
@@ -5,13 +6,14 @@ without a majority. On the second and third side, an author saves a post in each
 operator reissues the first roster.
 Expected (CUR-1, docs/operations.md): the added relays stay as draining, and no feed is current without its saved post.
 With the bug: two running relays leave without a handoff. --control adds no relays on the third side.
+--merge runs `network status`, which merges the fork, in place of reissue-roster.
 """
 
 import shutil
 import sys
 
 from harness import Network, require, wait_until
-from roster_forks import add_relay, require_success, run_network_command, run_only
+from roster_forks import add_relay, require_success, run_only, wait_for_fork
 
 
 def check_feed(feed):
@@ -37,8 +39,8 @@ with Network(6) as network:
                 author.publish_post(feeds[-1], "during the fork", wait_saved=True)
             author.kill()
     run_only(network, network.relays)
-    wait_until(lambda: "two rosters" in run_network_command(directories[0], "status").stdout, "setup: a fork", 30)
-    require_success(directories[0], "reissue-roster", "--force")
+    wait_for_fork(directories[0])
+    require_success(directories[0], *(["status"] if "--merge" in sys.argv else ["reissue-roster", "--force"]))
     relay_count = len(require_success(directories[0], "status")["relays"])
     print(f"the reissued roster lists {relay_count} of {len(network.relays)} relays")
     reader = network.create_person("Reader")

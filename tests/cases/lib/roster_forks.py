@@ -3,7 +3,7 @@
 import json
 import subprocess
 
-from harness import Node, allocate_port, find_binary, require
+from harness import Node, allocate_port, find_binary, require, wait_until
 
 
 def run_network_command(directory, *arguments):
@@ -31,3 +31,8 @@ def add_relay(network, directory, *options):
     config_path = require_success(directory, "add-relay", f"127.0.0.1:{port}", *options)["config"]
     network.relays.append(Node(network.directory / f"added-{port}", ["relay", "--config", config_path]))
     return network.relays[-1]
+
+
+def wait_for_fork(directory):
+    """Unlike `network status`, `network keys` merges no fork."""
+    wait_until(lambda: "two rosters" in run_network_command(directory, "keys").stderr, "setup: a fork", 30)

@@ -58,13 +58,8 @@ impl World {
         let options = NetworkOptions { latency: ROUND_TRIP / 2..=ROUND_TRIP / 2, ..Default::default() };
         let mut network = Network::new(1, options);
         let relays: Vec<_> = (0..relay_count).map(|index| network.add_host(&get_address(HostId(index)))).collect();
-        let describe = |&host| RelayInfo {
-            key: get_relay_key(host).public_key(),
-            address: get_address(host),
-            zone: String::new(),
-            is_draining: false,
-        };
-        let roster = Roster { version: 1, relays: relays.iter().map(describe).collect() };
+        let describe = |&host| RelayInfo::new(get_relay_key(host).public_key(), get_address(host), String::new());
+        let roster = Roster::new(1, relays.iter().map(describe).collect());
         let roster = SignedRoster::sign(roster, &SecretKey::from_bytes([255; 32])).unwrap();
         let relay_disks = relays.iter().map(|&host| start_relay(&mut network, &roster, host, Arc::default())).collect();
         network.run_for(Duration::from_secs(5));

@@ -81,6 +81,7 @@ impl FleetLog {
 
     pub(super) fn lead_group(&mut self, now: Duration) {
         if !self.log.as_ref().is_some_and(|log| log.group.is_leader()) {
+            self.rosters.proposal = None;
             return self.inclusion.cut_times.clear();
         }
         let local_report = self.create_report();
@@ -131,8 +132,8 @@ impl FleetLog {
         if let Some(checkpoint) = self.choose_checkpoint(reports) {
             return Some(checkpoint);
         }
-        if self.roster.version >= membership.get_roster().version && self.roster != *membership.get_roster() {
-            return Some(Change::Roster(self.roster.clone()));
+        if let Some(change) = self.choose_roster_change() {
+            return Some(change);
         }
         let mut choices = Vec::new();
         for (relay, member) in membership.iterate_members() {

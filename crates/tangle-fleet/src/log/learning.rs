@@ -66,6 +66,9 @@ impl FleetLog {
         self.inclusion.record_exclusions(now, self.history.get_membership(), &change);
         self.history.apply_change(&change);
         log.history_digest = self.history.compute_digest();
+        if let Change::SignedRoster(roster) = &change {
+            self.rosters.logged = Some(roster.clone());
+        }
         log.recent_changes.push_back(change);
         log.recent_changes.drain(..log.recent_changes.len().saturating_sub(MAX_RECENT_CHANGES));
         (self.is_write_due, self.has_input) = (true, true);

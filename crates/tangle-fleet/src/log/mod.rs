@@ -8,6 +8,7 @@ mod durability;
 mod founding;
 mod inclusion;
 mod learning;
+mod rosters;
 mod status;
 mod voters;
 
@@ -22,6 +23,7 @@ use tangle_sync::Time;
 
 use self::founding::Founding;
 use self::inclusion::InclusionState;
+use self::rosters::RosterChanges;
 pub use self::status::FleetStatus;
 use crate::group::{Group, MemberId, RaftMessage, RaftStorage};
 use crate::limits::{LEADER_LOSS_DELAY, TICKS_PER_PEER_TIMEOUT};
@@ -101,6 +103,7 @@ pub struct FleetLog {
     view_source: Option<PublicKey>,
     founding: Founding,
     inclusion: InclusionState,
+    rosters: RosterChanges,
     /// Whether an input has arrived since the last `advance`.
     has_input: bool,
     tick_time: Duration,
@@ -132,6 +135,7 @@ impl FleetLog {
             view_source: None,
             founding: Founding::default(),
             inclusion: InclusionState::default(),
+            rosters: RosterChanges::default(),
             has_input: true,
             tick_time: Duration::ZERO,
             rng,
@@ -222,7 +226,7 @@ impl FleetLog {
 
     /// Takes a verified roster that is newer than the last.
     pub fn set_roster(&mut self, roster: &Roster) {
-        (self.roster, self.has_input) = (roster.clone(), true);
+        (self.roster, self.rosters.proposal, self.has_input) = (roster.clone(), None, true);
         let mut previous = std::mem::take(&mut self.peers);
         let keys = roster.relays.iter().map(|relay| relay.key).filter(|key| *key != self.key);
         self.peers = keys.map(|key| (key, previous.remove(&key).unwrap_or_default())).collect();

@@ -38,14 +38,9 @@ fn get_key(index: usize) -> PublicKey {
 
 impl Network {
     fn start(relay_count: usize, zone_count: usize, seed: u64) -> Self {
-        let create_relay = |index| RelayInfo {
-            key: get_key(index),
-            address: String::new(),
-            zone: (index % zone_count).to_string(),
-            is_draining: false,
-        };
+        let create_relay = |index| RelayInfo::new(get_key(index), String::new(), (index % zone_count).to_string());
         let mut network = Self {
-            roster: Roster { version: 1, relays: (0..relay_count).map(create_relay).collect() },
+            roster: Roster::new(1, (0..relay_count).map(create_relay).collect()),
             hosts: (0..relay_count).map(|_| Host::default()).collect(),
             queues: BTreeMap::new(),
             cut_times: BTreeMap::new(),

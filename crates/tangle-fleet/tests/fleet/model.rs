@@ -88,12 +88,7 @@ pub struct Model {
 
 impl Model {
     pub fn new(relay_count: usize, bug: Option<Bug>) -> Self {
-        let create_relay = |index| RelayInfo {
-            key: PublicKey([index as u8; 32]),
-            address: String::new(),
-            zone: String::new(),
-            is_draining: false,
-        };
+        let create_relay = |index| RelayInfo::new(PublicKey([index as u8; 32]), String::new(), String::new());
         let relays = Vec::from_iter((0..relay_count).map(create_relay));
         let create_store = |relay: &RelayInfo| {
             let id = StoreId::derive_initial(&relay.key, 1);
@@ -102,7 +97,7 @@ impl Model {
         let stores = Vec::from_iter(relays.iter().map(create_store));
         Self {
             bug,
-            histories: vec![History::new(Roster { version: 1, relays: relays.clone() }, |_| true)],
+            histories: vec![History::new(Roster::new(1, relays.clone()), |_| true)],
             relays,
             backups: stores.clone(),
             stores,

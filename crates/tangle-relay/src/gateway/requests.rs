@@ -81,10 +81,7 @@ impl Gateway {
                 Ok(())
             }
             ControlMessage::Roster(signed) => {
-                let newest = self.device_roster.as_ref().unwrap_or(context.mesh.get_roster());
-                if signed.roster.version > newest.roster.version && signed.verify(&newest.operator_key).is_ok() {
-                    self.device_roster = Some(signed);
-                }
+                super::roster::record_device_roster(&mut self.device_roster, context, signed);
                 Ok(())
             }
             _ => Ok(()),

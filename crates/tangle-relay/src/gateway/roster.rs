@@ -1,10 +1,12 @@
 //! Passing a new roster to the devices. At 200 relays that is 140 MB for each gateway, so it is paced.
 
+use tangle_core::SignedRoster;
 use tangle_sync::{ConnectionId, ControlMessage, send_control_message};
 
 use super::Gateway;
 use crate::context::Context;
 use crate::limits::ROSTER_BYTES_PER_TICK;
+use crate::node::is_roster_lost;
 
 impl Gateway {
     pub fn handle_roster_change(&mut self, context: &mut Context) {
@@ -17,8 +19,7 @@ impl Gateway {
         if self.roster_recipients.is_empty() {
             return;
         }
-        let relays = context.mesh.get_roster().roster.relays.iter();
-        let roster_bytes: usize = relays.map(|relay| relay.key.0.len() + relay.address.len() + relay.zone.len()).sum();
+        let roster_bytes = postcard::to_stdvec(context.mesh.get_roster()).map_or(0, |bytes| bytes.len());
         let remaining_count =
             self.roster_recipients.len().saturating_sub(1 + ROSTER_BYTES_PER_TICK / (1 + roster_bytes));
         for connection in self.roster_recipients.split_off(remaining_count) {
@@ -34,7 +35,36 @@ impl Gateway {
         let is_due = |device_version| ![version, u64::MAX].contains(&device_version) && !context.mesh.is_provisional();
         if let Some(session) = self.sessions.get_mut(&connection).filter(|session| is_due(session.roster_version)) {
             session.roster_version = version;
-            send_control_message(context.io, connection, &ControlMessage::Roster(context.mesh.get_roster().clone()));
+            let roster = context.mesh.get_roster();
+            let roster = if session.reads_roster_format_2 { roster.clone() } else { roster.create_summary() };
+            send_control_message(context.io, connection, &ControlMessage::Roster(roster));
         }
+    }
+
+    /// Starts a session with what the roster's version does not tell: whether the device has another roster of that
+    /// version, or that the present operator key has signed a provisional relay's roster.
+    pub(super) fn identify_roster(&self, context: &mut Context, connection: ConnectionId) {
+        let signed = context.mesh.get_roster();
+        let message = match self.sessions.get(&connection) {
+            Some(session) if !session.reads_roster_format_2 || signed.roster.extension.is_none() => return,
+            Some(_) if context.mesh.is_provisional() => ControlMessage::Roster(signed.clone()),
+            Some(session) if session.roster_version == signed.roster.version => {
+                ControlMessage::RosterSignature(signed.signature.0.as_chunks().0[0])
+            }
+            _ => return,
+        };
+        send_control_message(context.io, connection, &message);
+    }
+}
+
+/// Keeps in `device_roster` the newest roster that a device has, and that the network may have lost.
+pub(super) fn record_device_roster(device_roster: &mut Option<SignedRoster>, context: &Context, signed: SignedRoster) {
+    let own = context.mesh.get_roster();
+    let recorded = device_roster.as_ref().filter(|found| is_roster_lost(&own.roster, &found.roster));
+    if is_roster_lost(&own.roster, &signed.roster)
+        && recorded.is_none_or(|found| found.roster.version < signed.roster.version)
+        && signed.verify(&own.operator_key).is_ok_and(|roster| roster.has_key_changes_of(&own.roster))
+    {
+        *device_roster = Some(signed);
     }
 }

@@ -32,6 +32,7 @@ pub(super) struct Session {
     pub salt: Salt,
     /// The newest roster that the device has, or was sent.
     pub roster_version: u64,
+    pub reads_roster_format_2: bool,
     pub identity: Option<IdentityId>,
     key_proof: Bytes,
     identity_homes: CachedHomes,
@@ -75,13 +76,14 @@ impl Gateway {
         info: &ConnectionInfo,
         hello: Hello,
     ) {
-        let Hello { identity, key_proof, roster_version, salt, features: _ } = hello;
+        let Hello { identity, key_proof, roster_version, salt, features } = hello;
         let proof_bytes = key_proof.len();
         let session = Session {
             key: info.peer_key,
             reserve: SessionReserve::new(info.remote_ip, context.now.monotonic),
             salt,
             roster_version,
+            reads_roster_format_2: features.contains(tangle_sync::Features::ROSTER_FORMAT_2),
             identity,
             key_proof,
             identity_homes: CachedHomes::default(),
@@ -100,6 +102,7 @@ impl Gateway {
         context.counters.session_count += 1;
         context.io.get_shards().add_connection(connection);
         context.io.set_keepalive(connection, GATEWAY_KEEPALIVE);
+        self.identify_roster(context, connection);
         self.send_roster(context, connection);
         if let Some(certificate) =
             context.options.provisional_certificate.clone().filter(|_| context.mesh.is_provisional())

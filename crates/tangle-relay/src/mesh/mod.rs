@@ -105,7 +105,7 @@ pub(crate) struct Mesh {
     roster_generation: u32,
     /// The versions of the rosters that this relay has used before since its start, with their placements.
     former_placements: VecDeque<(u64, Placement)>,
-    /// The relays that the last roster change has put into service, or into another zone.
+    /// The relays that the last roster change has put into service, or has given another zone or weight.
     added_relays: Vec<RelayId>,
     /// In roster order.
     roster_relays: Vec<RelayId>,
@@ -200,8 +200,9 @@ impl Mesh {
         self.fleet.set_roster(&self.roster.roster);
         self.index_roster(now);
         let in_service = previous.relays.iter().filter(|relay| !relay.is_draining);
-        let zones: BTreeMap<_, _> = in_service.map(|relay| (relay.key, &relay.zone)).collect();
-        let added = self.roster.roster.relays.iter().filter(|relay| zones.get(&relay.key) != Some(&&relay.zone));
+        let inputs: BTreeMap<_, _> = in_service.map(|relay| (relay.key, (&relay.zone, relay.weight))).collect();
+        let relays = self.roster.roster.relays.iter();
+        let added = relays.filter(|relay| inputs.get(&relay.key) != Some(&(&relay.zone, relay.weight)));
         self.added_relays = added.filter(|relay| !relay.is_draining).map(|relay| self.ids[&relay.key]).collect();
         self.send_to_all(io, &RelayMessage::RosterVersion(self.get_roster_version()));
         if self.is_provisional() {

@@ -29,7 +29,7 @@ impl ConnectionTable {
         info: ConnectionInfo,
     ) -> Result<(), Refusal> {
         let mesh = &context.mesh;
-        if mesh.find_listed_relay(&info.peer_key).is_none() && info.peer_key != mesh.get_roster().operator_key {
+        if mesh.find_listed_relay(&info.peer_key).is_none() && !mesh.get_roster().can_read_status(&info.peer_key) {
             let (address, limits) = (get_limited_address(info.remote_ip), &context.options.limits);
             let address_count = self.address_counts.get(&address).copied().unwrap_or(0);
             if self.addresses.len() >= limits.max_connections {

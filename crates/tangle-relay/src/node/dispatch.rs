@@ -9,14 +9,13 @@ use tangle_fleet::FleetLog;
 use tangle_store::Store;
 use tangle_sync::{
     Admission, ChannelId, ChannelMessage, CloseReason, ConnectionId, ConnectionInfo, ControlMessage, DisconnectReason,
-    Engine, EngineEvent, Frame, FrameError, Io, Reader, Upload, send_control_message, send_relay_message,
+    Engine, EngineEvent, Features, Frame, FrameError, Io, Reader, Upload, send_control_message, send_relay_message,
 };
 
 use super::Roles;
 use super::fleet::send_fleet_messages;
 use crate::clock::FleetClock;
 use crate::context::Context;
-use crate::limits::ROSTER_RESERVATION_TIMEOUT;
 use crate::mesh::MeshEvent;
 use crate::message::{RelayMessage, SessionRequest};
 use crate::placement::RelayId;
@@ -32,6 +31,8 @@ enum Violation {
     Roster(#[from] tangle_core::RosterError),
     #[error("the peer may not send this frame")]
     Unexpected,
+    #[error("the relay runs a release that cannot read the roster")]
+    OutdatedPeer,
 }
 
 impl Roles {
@@ -87,8 +88,14 @@ impl Roles {
             Frame::Unknown => return Ok(()),
             _ => return Err(Violation::Unexpected),
         };
-        let is_operator = info.peer_key == context.mesh.get_roster().operator_key;
+        let is_operator = context.mesh.get_roster().get_operator_keys().contains(&info.peer_key);
         match message {
+            RelayMessage::PeerHello { features, .. }
+                if !features.contains(Features::ROSTER_FORMAT_2)
+                    && context.mesh.get_roster().roster.extension.is_some() =>
+            {
+                return Err(Violation::OutdatedPeer);
+            }
             RelayMessage::PeerHello { features, incarnation, roster_version, health } => {
                 // An unlisted key stays unassigned: it may be a new relay, which is about to send a newer roster.
                 let relay = context.mesh.find_listed_relay(&info.peer_key).filter(|&id| id != RelayId::LOCAL);
@@ -100,7 +107,7 @@ impl Roles {
                 }
                 compare_roster_versions(context, connection, roster_version);
             }
-            RelayMessage::Unknown => {}
+            RelayMessage::Unknown | RelayMessage::RetiredReservation => {}
             RelayMessage::RosterVersion(version) => compare_roster_versions(context, connection, version),
             RelayMessage::Roster(roster) => {
                 // The new relay's `PeerHello` came too early, so it must dial again.
@@ -121,13 +128,10 @@ impl Roles {
                 self.connections.remove_connection(connection);
             }
             RelayMessage::StatusRequest if self.bootstrap_connections.contains(&connection) => {}
-            RelayMessage::StatusRequest if is_operator => self.send_status(context, connection),
-            RelayMessage::ReserveRoster { version, reservation_id } if is_operator => {
-                if version == context.mesh.get_roster_version() + 1 {
-                    let timeout = context.now.monotonic + ROSTER_RESERVATION_TIMEOUT;
-                    self.roster_reservation.get_or_insert((reservation_id, timeout));
-                }
+            RelayMessage::StatusRequest if context.mesh.get_roster().can_read_status(&info.peer_key) => {
+                self.send_status(context, connection)
             }
+            RelayMessage::ProposeRoster(roster) if is_operator => self.propose_roster(context, roster)?,
             RelayMessage::RecoverLog if is_operator => context.mesh.fleet.request_recovery(context.now.monotonic),
             RelayMessage::Bootstrap if is_operator => {
                 self.replication.bootstrap_disk(context);
@@ -153,6 +157,9 @@ impl Roles {
             .fleet
             .iter()
             .for_each(|fleet| send_relay_message(context.io, connection, &RelayMessage::FleetStatus(fleet.clone())));
+        if let Some(host) = &status.host {
+            send_relay_message(context.io, connection, &RelayMessage::HostStatus(host.clone()));
+        }
         send_relay_message(context.io, connection, &RelayMessage::Status(Box::new(status)));
     }
 
@@ -224,7 +231,9 @@ impl Roles {
             | RelayMessage::StatusDetails(_)
             | RelayMessage::FleetStatus(_)
             | RelayMessage::RecoverLog
-            | RelayMessage::ReserveRoster { .. }
+            | RelayMessage::RetiredReservation
+            | RelayMessage::ProposeRoster(_)
+            | RelayMessage::HostStatus(_)
             | RelayMessage::Bootstrap => {
                 return Err(Violation::Unexpected);
             }

@@ -87,6 +87,7 @@ impl Roles {
         if self.fleet.recorded_adoption.replace(adoption) != Some(adoption) {
             self.fleet.recorder.iter().for_each(|recorder| recorder(adoption));
         }
+        self.adopt_logged_roster(context);
         let summary = FleetSummary::new(&context.mesh.fleet);
         let previous = self.fleet.summary.replace(summary);
         if previous == Some(summary) {

@@ -6,7 +6,6 @@ mod fleet;
 mod monitor;
 mod provisional;
 mod read_monitor;
-mod removals;
 mod revocation_wait;
 mod roster;
 mod status;
@@ -27,6 +26,7 @@ use self::fleet::FleetDriver;
 use self::monitor::ResourceMonitor;
 use self::read_monitor::ReadMonitor;
 use self::revocation_wait::{RevocationWait, is_wait_required};
+pub(crate) use self::roster::{is_fork, is_roster_lost};
 use crate::clock::FleetClock;
 use crate::context::Context;
 use crate::gateway::Gateway;
@@ -77,8 +77,8 @@ struct Roles {
     last_reader: Reader,
     /// The value of [`ABSENT_RELAYS_KEY`].
     absences: Vec<(PublicKey, bool)>,
-    /// The ID and the timeout of the reservation of the next roster version.
-    roster_reservation: Option<(u64, Duration)>,
+    /// On the file system of the store, as the driver has last reported it.
+    free_bytes: Option<u64>,
     /// Gets each roster version before the relay uses that roster.
     roster_recorder: Option<Box<dyn Fn(u64) + Send>>,
     /// The operator's connections that get the status once their bootstrap is durable.
@@ -142,7 +142,7 @@ impl RelayNode {
             clock: FleetClock::default(),
             last_reader: Reader::Relay,
             absences,
-            roster_reservation: None,
+            free_bytes: None,
             roster_recorder: None,
             bootstrap_connections: BTreeSet::new(),
             call_time: None,
@@ -189,6 +189,15 @@ impl RelayNode {
     /// Adopts `roster` and passes it on, if it is newer. Returns whether it was.
     pub fn offer_roster(&mut self, now: Time, io: &mut dyn Io, roster: SignedRoster) -> Result<bool, RosterError> {
         self.run_roles(now, io, |roles, context| roles.offer_roster(context, roster))
+    }
+
+    /// Has the fleet log commit `roster`, if this relay leads that and `roster` is the successor of the logged one.
+    pub fn propose_roster(&mut self, now: Time, io: &mut dyn Io, roster: SignedRoster) -> Result<(), RosterError> {
+        self.run_roles(now, io, |roles, context| roles.propose_roster(context, roster))
+    }
+
+    pub(crate) fn set_free_bytes(&mut self, free_bytes: Option<u64>) {
+        self.roles.free_bytes = free_bytes;
     }
 
     /// Applies new options. Sessions of identities that are no longer allowed end.
@@ -382,7 +391,6 @@ impl Roles {
         }
         let lateness = now - std::mem::replace(&mut self.tick_time, now + TICK_INTERVAL);
         self.update_slowness(context, lateness);
-        self.roster_reservation.take_if(|(_, timeout)| *timeout <= now);
         self.read_monitor.handle_tick(now, context.engine.get_store_mut(), context.mesh);
         self.update_disk_state(context);
         if context.mesh.fleet.get_adopted_view().is_some() {

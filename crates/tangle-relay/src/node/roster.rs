@@ -1,12 +1,45 @@
-//! Adopting a newer roster.
+//! Adopting a newer roster, from the fleet log or from anyone who has it, and passing the operator's proposal to the log.
 
-use tangle_core::{RosterError, SignedRoster};
+use tangle_core::{Roster, RosterError, SignedRoster};
 
-use super::{ROSTER_KEY, Roles, provisional, removals};
+use super::{ROSTER_KEY, Roles, provisional};
 use crate::context::Context;
+use crate::limits::ROSTER_SERIES_LENGTH;
 use crate::values::write_value;
 
+/// Tells whether `next`, which is newer than `present`, lacks one of its additions or removals. A reissued roster starts
+/// a series of versions, and decides about all relays.
+pub(crate) fn is_fork(present: &Roster, next: &Roster) -> bool {
+    present.version != tangle_core::PROVISIONAL_ROSTER_VERSION
+        && present.version / ROSTER_SERIES_LENGTH == next.version / ROSTER_SERIES_LENGTH
+        && !next.has_relay_changes_of(present)
+}
+
+/// Tells whether `device_roster` is neither `present` nor older, so that the network may have lost it.
+pub(crate) fn is_roster_lost(present: &Roster, device_roster: &Roster) -> bool {
+    device_roster.version > present.version
+        || (device_roster.version == present.version && device_roster != present && !device_roster.is_summary())
+}
+
 impl Roles {
+    /// Ignores a `roster` that is not the successor of the present one.
+    pub(super) fn propose_roster(&mut self, context: &mut Context, roster: SignedRoster) -> Result<(), RosterError> {
+        let present = context.mesh.get_roster();
+        let verified = roster.verify(&present.operator_key)?;
+        if verified.has_key_changes_of(&present.roster) && !is_fork(&present.roster, verified) {
+            context.mesh.fleet.propose_roster(roster);
+        }
+        Ok(())
+    }
+
+    pub(super) fn adopt_logged_roster(&mut self, context: &mut Context) {
+        if let Some(roster) = context.mesh.fleet.take_logged_roster()
+            && let Err(error) = self.offer_roster(context, roster)
+        {
+            tracing::error!(%error, "the fleet log has an invalid roster");
+        }
+    }
+
     pub(super) fn offer_roster(&mut self, context: &mut Context, roster: SignedRoster) -> Result<bool, RosterError> {
         let precedes_admission =
             context.mesh.is_provisional() && roster.roster.find_relay(&self.key.public_key()).is_none();
@@ -15,20 +48,21 @@ impl Roles {
         if !is_newer || precedes_admission {
             return Ok(false);
         }
-        let verified = roster.verify(&context.mesh.get_roster().operator_key)?;
-        let (store, present) = (context.engine.get_store_mut(), &context.mesh.get_roster().roster);
-        if removals::undoes_removal(store, present, verified) {
+        let present = context.mesh.get_roster();
+        let verified = roster.verify(&present.operator_key)?;
+        if verified.is_summary() || !verified.has_key_changes_of(&present.roster) {
+            return Ok(false);
+        }
+        if is_fork(&present.roster, verified) {
             self.replication.record_fork(context, roster);
             return Ok(false);
         }
-        removals::record_removals(store, present, verified);
         tracing::info!(version = verified.version, relay_count = verified.relays.len(), "adopted a new roster");
         self.roster_recorder.iter().for_each(|recorder| recorder(verified.version));
         write_value(context.engine.get_store_mut(), ROSTER_KEY, &roster);
         provisional::record_replaced_roster(context.mesh, context.engine.get_store_mut(), &roster.roster);
         self.replication.adopt_roster(context, roster);
         self.handle_mesh_events(context);
-        self.roster_reservation = None;
         self.home.handle_view_change();
         self.gateway.handle_roster_change(context);
         Ok(true)

@@ -6,9 +6,9 @@ use tangle_core::SignedRoster;
 use tangle_store::Store;
 use tangle_sync::Engine;
 
-use super::Roles;
 use super::monitor::DiskState;
 use super::revocation_wait::RevocationWait;
+use super::{Roles, is_roster_lost};
 use crate::context::Context;
 use crate::limits::{RelayLimits, STALLED_COMMIT_TIMEOUT};
 use crate::mesh::Mesh;
@@ -16,7 +16,7 @@ use crate::message::Health;
 use crate::placement::{RelayId, can_hold_all_copies};
 use crate::replication::describe_lost_roster;
 use crate::shard::ShardRouter;
-use crate::status::{Counters, RelayStatus, StatusDetails};
+use crate::status::{Counters, HostStatus, RelayStatus, StatusDetails};
 
 impl Roles {
     /// Makes the other relays route around this one while its commits or reads fail or hang.
@@ -111,7 +111,7 @@ impl Roles {
     ) -> RelayStatus {
         let (statistics, now) = (engine.get_store().get_statistics(), self.call_time.unwrap_or_default());
         let send_queue_bytes = shards.sum_usage().sum_bytes();
-        let is_newer = |signed: &&SignedRoster| signed.roster.version > mesh.get_roster_version();
+        let is_lost = |signed: &&SignedRoster| is_roster_lost(&mesh.get_roster().roster, &signed.roster);
         let mut status = RelayStatus {
             roster_version: mesh.get_roster_version(),
             problem: self.find_problem(mesh, engine.get_store()),
@@ -119,7 +119,6 @@ impl Roles {
             slow_resource: mesh.get_health(RelayId::LOCAL).slow_resource,
             reached_limits: self.list_reached_limits(limits, send_queue_bytes),
             duplicates: mesh.list_duplicates(now),
-            roster_reservation_id: self.roster_reservation.map(|(id, _)| id),
             commit_delay_ms: self.monitor.get_commit_delay(now).as_millis() as u64,
             may_have_unreachable_tangles: can_hold_all_copies(&mesh.get_roster().roster, |relay| {
                 mesh.find_listed_relay(&relay.key).is_none_or(|id| mesh.get_connection(id).is_none())
@@ -144,10 +143,11 @@ impl Roles {
             damage_count: statistics.damage_count,
             counters,
             fleet: Some(mesh.fleet.get_status(now)),
+            host: Some(HostStatus { release: env!("CARGO_PKG_VERSION").to_owned(), free_bytes: self.free_bytes }),
             details: StatusDetails {
                 is_copying_mailboxes: self.home.is_copying_mailboxes(mesh),
                 irreplaceable_relays: self.replication.list_irreplaceable_relays(mesh),
-                device_roster: self.gateway.device_roster.as_ref().filter(is_newer).cloned(),
+                device_roster: self.gateway.device_roster.as_ref().filter(is_lost).cloned(),
                 ..StatusDetails::default()
             },
             ..RelayStatus::default()

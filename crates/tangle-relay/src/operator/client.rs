@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::mpsc;
 use std::time::Duration;
 
-use tangle_core::{PublicKey, RelayInfo, Roster, SecretKey, SignedRoster};
+use tangle_core::{RelayInfo, Roster, SecretKey, SignedRoster};
 use tangle_net::{NetError, Transport, TransportOptions};
 use tangle_sync::{ConnectionId, Event, Frame, Io, Node, Time, send_relay_message};
 
 use super::{NetworkStatus, RelayReport};
 use crate::message::RelayMessage;
-use crate::{FleetStatus, RelayStatus, StatusDetails};
+use crate::{FleetStatus, HostStatus, RelayStatus, StatusDetails};
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(4);
 
@@ -18,18 +18,21 @@ enum Answer {
     Status(usize, Result<Box<RelayStatus>, String>),
     /// Also another roster of the same version.
     NewerRoster(SignedRoster),
-    /// That of a relay that has refused the operator's, for a removal that it undoes.
+    /// That of a relay that has refused the operator's, for an addition or a removal that it lacks.
     OlderRoster(Roster),
 }
 
 struct OperatorNode {
     roster: SignedRoster,
+    relays: Vec<RelayInfo>,
+    /// Whether a relay with an older roster may not know the key of the connection.
+    is_key_new: bool,
     /// What each relay is sent ahead of the status request.
-    commands: BTreeMap<PublicKey, RelayMessage>,
-    /// The roster index of each connection; `None` before the first flush.
+    command: Option<RelayMessage>,
+    /// The index in `relays` of each connection; `None` before the first flush.
     indexes: Option<BTreeMap<ConnectionId, usize>>,
     /// What each connection has sent ahead of its status.
-    details: BTreeMap<ConnectionId, (StatusDetails, Option<FleetStatus>)>,
+    details: BTreeMap<ConnectionId, (StatusDetails, Option<FleetStatus>, Option<HostStatus>)>,
     /// The older roster of each connection's relay, and whether a status under it has arrived.
     older_rosters: BTreeMap<ConnectionId, (Roster, bool)>,
     answers: mpsc::Sender<Answer>,
@@ -38,6 +41,13 @@ struct OperatorNode {
 impl Node for OperatorNode {
     fn handle_event(&mut self, _now: Time, event: Event, io: &mut dyn Io) {
         let (connection, result) = match event {
+            // Such a relay has answered without a `HostStatus`, and closes the connection at the operator's roster.
+            Event::Closed { connection, .. }
+                if self.roster.roster.extension.is_some()
+                    && self.details.get(&connection).is_some_and(|(.., host)| host.is_none()) =>
+            {
+                (connection, Err("it refuses the roster, as an earlier release does; upgrade or stop it".to_owned()))
+            }
             Event::Closed { connection, reason } => (connection, Err(reason.to_string())),
             Event::Frame { connection, frame } => {
                 let Ok(Frame::Relay(payload)) = Frame::decode(connection, &frame) else { return };
@@ -51,7 +61,8 @@ impl Node for OperatorNode {
                             }
                             drop(self.answers.send(Answer::OlderRoster(roster.clone())));
                         }
-                        (status.details, status.fleet) = self.details.remove(&connection).unwrap_or_default();
+                        (status.details, status.fleet, status.host) =
+                            self.details.remove(&connection).unwrap_or_default();
                         (connection, Ok(status))
                     }
                     Ok(RelayMessage::StatusDetails(mut details)) => {
@@ -61,14 +72,20 @@ impl Node for OperatorNode {
                     Ok(RelayMessage::FleetStatus(fleet)) => {
                         return self.details.entry(connection).or_default().1 = Some(fleet);
                     }
+                    Ok(RelayMessage::HostStatus(host)) => {
+                        return self.details.entry(connection).or_default().2 = Some(host);
+                    }
                     Ok(RelayMessage::RosterVersion(_)) => {
+                        self.details.entry(connection).or_default();
                         send_relay_message(io, connection, &RelayMessage::Roster(self.roster.clone()));
                         return send_relay_message(io, connection, &RelayMessage::StatusRequest);
                     }
-                    Ok(RelayMessage::Roster(signed)) if signed.verify(&self.roster.operator_key).is_ok() => {
+                    Ok(RelayMessage::Roster(signed))
+                        if signed.verify(&self.roster.operator_key).is_ok_and(|roster| !roster.is_summary()) =>
+                    {
                         if signed.roster.version < self.roster.roster.version {
                             self.older_rosters.entry(connection).or_insert((signed.roster, false));
-                        } else if signed.roster != self.roster.roster {
+                        } else if signed != self.roster && signed.roster.has_key_changes_of(&self.roster.roster) {
                             drop(self.answers.send(Answer::NewerRoster(signed)));
                         }
                         return;
@@ -88,12 +105,15 @@ impl Node for OperatorNode {
         let connect = |(index, relay): (usize, &RelayInfo)| {
             let connection = io.connect(&relay.address, Some(relay.key));
             send_relay_message(io, connection, &RelayMessage::RosterVersion(self.roster.roster.version));
-            self.commands.get(&relay.key).into_iter().for_each(|command| send_relay_message(io, connection, command));
+            if self.is_key_new {
+                send_relay_message(io, connection, &RelayMessage::Roster(self.roster.clone()));
+            }
+            self.command.iter().for_each(|command| send_relay_message(io, connection, command));
             send_relay_message(io, connection, &RelayMessage::StatusRequest);
             (connection, index)
         };
         if self.indexes.is_none() {
-            self.indexes = Some(self.roster.roster.relays.iter().enumerate().map(connect).collect());
+            self.indexes = Some(self.relays.iter().enumerate().map(connect).collect());
         }
     }
 
@@ -102,24 +122,45 @@ impl Node for OperatorNode {
     }
 }
 
-/// Connects to every relay of `roster` with `key`, which must be the operator's, and gives `roster` to those with an
+/// Connects to every relay of `roster` with `key`, which the roster must name, and gives `roster` to those with an
 /// older one. Returns their statuses, and a newer roster, or another of the same version, if one of them has it.
 pub fn query_relays(key: &SecretKey, roster: &SignedRoster) -> Result<(NetworkStatus, Option<SignedRoster>), NetError> {
-    send_command(key, roster, |_| None)
+    send_command(key, roster, None)
 }
 
-/// Like [`query_relays`], and first sends each relay the result of `create_command` for its key.
+/// Like [`query_relays`], and first sends each relay `command`.
 pub(super) fn send_command(
     key: &SecretKey,
     roster: &SignedRoster,
-    create_command: impl Fn(&PublicKey) -> Option<RelayMessage>,
+    command: Option<RelayMessage>,
+) -> Result<(NetworkStatus, Option<SignedRoster>), NetError> {
+    run_round(key, roster, &roster.roster.relays, command)
+}
+
+/// Proposes `successor` to `leader`. Returns whether that still leads, and its roster if that has replaced `roster`.
+pub(super) fn send_proposal(
+    key: &SecretKey,
+    roster: &SignedRoster,
+    leader: &RelayInfo,
+    successor: &SignedRoster,
+) -> Result<(bool, Option<SignedRoster>), NetError> {
+    let command = Some(RelayMessage::ProposeRoster(successor.clone()));
+    let (status, newer_roster) = run_round(key, roster, std::slice::from_ref(leader), command)?;
+    Ok((status.has_leader(), newer_roster))
+}
+
+fn run_round(
+    key: &SecretKey,
+    roster: &SignedRoster,
+    relays: &[RelayInfo],
+    command: Option<RelayMessage>,
 ) -> Result<(NetworkStatus, Option<SignedRoster>), NetError> {
     let (answers, receiver) = mpsc::channel();
-    let commands =
-        roster.roster.relays.iter().filter_map(|relay| Some((relay.key, create_command(&relay.key)?))).collect();
     let node = OperatorNode {
         roster: roster.clone(),
-        commands,
+        relays: relays.to_vec(),
+        is_key_new: key.public_key() != roster.operator_key,
+        command,
         indexes: None,
         details: BTreeMap::new(),
         older_rosters: BTreeMap::new(),
@@ -128,7 +169,7 @@ pub(super) fn send_command(
     let running = Transport::bind(TransportOptions::new(key.clone()))?.start(node)?;
     let error = Some(format!("no answer within {QUERY_TIMEOUT:?}"));
     let create_report = |relay: &RelayInfo| RelayReport { relay: relay.clone(), status: None, error: error.clone() };
-    let mut reports: Vec<_> = roster.roster.relays.iter().map(create_report).collect();
+    let mut reports: Vec<_> = relays.iter().map(create_report).collect();
     let (deadline, mut pending_count, mut rosters) =
         (std::time::Instant::now() + QUERY_TIMEOUT, reports.len(), Vec::new());
     let mut older_rosters = Vec::new();
@@ -182,9 +223,9 @@ mod tests {
     #[test]
     fn only_a_signed_device_roster_counts_as_lost() {
         let (operator_key, key) = (SecretKey::from_bytes([1; 32]), SecretKey::from_bytes([2; 32]).public_key());
-        let relay = RelayInfo { key, address: "relay:1".to_owned(), zone: String::new(), is_draining: false };
+        let relay = RelayInfo::new(key, "relay:1".to_owned(), String::new());
         let sign_roster =
-            |version| SignedRoster::sign(Roster { version, relays: vec![relay.clone()] }, &operator_key).unwrap();
+            |version| SignedRoster::sign(Roster::new(version, vec![relay.clone()]), &operator_key).unwrap();
         for (reported_version, expected) in [(2, Some(2)), (u64::MAX, None)] {
             let mut device_roster = sign_roster(2);
             device_roster.roster.version = reported_version;
@@ -195,7 +236,9 @@ mod tests {
             let ((answers, receiver), roster) = (mpsc::channel(), sign_roster(1));
             let node = OperatorNode {
                 roster,
-                commands: BTreeMap::new(),
+                relays: vec![relay.clone()],
+                is_key_new: false,
+                command: None,
                 indexes: None,
                 details: BTreeMap::new(),
                 older_rosters: BTreeMap::new(),

@@ -2,62 +2,26 @@
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
-use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 use tangle_core::{NetworkTicket, PublicKey, RelayInfo, Roster, SecretKey, SignedRoster};
 
 use super::client::send_command;
+use super::keys::KeyFile;
 use super::provisional::{ProvisionalRelay, read_provisional_relays};
-use super::reissue::get_reservation_version;
-use super::{NetworkStatus, OperatorError, RelayReport, query_relays};
+use super::{NetworkStatus, OperatorError, RelayAddress, query_relays};
 use crate::config::{FILE_FORMAT_VERSION, read_toml, write_toml};
 use crate::limits::QUORUM_COUNT;
 use crate::message::RelayMessage;
-use crate::{ConfigError, RelayConfig};
+use crate::node::is_fork;
+use crate::{ConfigError, Enrolment, RelayConfig};
 
 const KEY_FILE: &str = "operator.key";
 const ROSTER_FILE: &str = "roster.toml";
-const KEY_COMMENT: &str = "# The operator's secret key. It signs rosters. Keep it off the relays, and back it up.\n";
+const KEY_COMMENT: &str = "# A secret key of a tangle network. Keep it off the relays, and back it up.\n";
 const ROSTER_COMMENT: &str = "# The newest roster. Change it with `tangle network add-relay` and `remove-relay`.\n";
 /// The most relay addresses in a network ticket.
 const TICKET_ADDRESS_COUNT: usize = 5;
-
-/// `HOST:PORT`, optionally followed by `=ZONE`.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct RelayAddress {
-    pub address: String,
-    pub zone: String,
-}
-
-impl FromStr for RelayAddress {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Self, String> {
-        let (address, zone) = text.trim().split_once('=').unwrap_or((text.trim(), ""));
-        let (host, port) = address.rsplit_once(':').ok_or("expected HOST:PORT, such as relay.example.org:7400")?;
-        if !port.parse::<u16>().is_ok_and(|port| port != 0) {
-            return Err(format!("the port {port:?} is not a number from 1 to 65535"));
-        }
-        let is_name =
-            !host.is_empty() && host.chars().all(|found| found.is_ascii_alphanumeric() || "-._".contains(found));
-        match address.parse::<std::net::SocketAddr>() {
-            Ok(parsed) if parsed.ip().is_unspecified() => {
-                Err(format!("others cannot connect to {host}; give the relay's public address"))
-            }
-            Err(_) if !is_name => {
-                Err(format!("{host:?} is not a host name, an IPv4 address or an IPv6 address in brackets"))
-            }
-            _ => Ok(Self { address: address.to_owned(), zone: zone.to_owned() }),
-        }
-    }
-}
-
-#[derive(Serialize, Deserialize)]
-struct KeyFile {
-    format_version: u32,
-    secret_key: SecretKey,
-}
 
 #[derive(Serialize, Deserialize)]
 struct RosterFile {
@@ -70,50 +34,63 @@ struct RosterFile {
 pub struct NetworkDirectory {
     pub(super) path: PathBuf,
     pub(super) provisional_relays: Vec<ProvisionalRelay>,
-    operator_key: SecretKey,
+    pub(super) key_file: KeyFile,
+    /// The key that [`Self::create_key`] has made.
+    pub(super) new_key: Option<SecretKey>,
     roster: SignedRoster,
-    /// The relays that only earlier rosters of this directory list. No successor of `roster` lists one.
+    /// The relays that only earlier rosters of this directory list, while `roster` has format 1 and cannot record them.
     pub(super) removed_keys: Vec<PublicKey>,
-    needs_majority: bool,
+    pub(super) needs_majority: bool,
 }
 
 impl NetworkDirectory {
     /// Creates a network, and writes `relay-0.toml`, ... for `addresses`. It overwrites nothing.
     pub fn create(path: &Path, addresses: &[RelayAddress]) -> Result<Self, OperatorError> {
         let config_paths: Vec<_> = (0..addresses.len()).map(|index| get_config_path(path, index)).collect();
-        let other_paths = [path.join(KEY_FILE), path.join(ROSTER_FILE)];
-        if let Some(existing) = other_paths.iter().chain(&config_paths).find(|path| path.exists()) {
+        if let Some(existing) = config_paths.iter().find(|path| path.exists()) {
             return Err(OperatorError::AlreadyExists(existing.clone()));
         }
         let operator_key = SecretKey::generate(&mut rand::rng());
-        let mut relays = Vec::new();
-        let keys =
-            addresses.iter().map(|address| add_relay_info(&mut relays, address)).collect::<Result<Vec<_>, _>>()?;
-        let roster = SignedRoster::sign(Roster { version: 1, relays }, &operator_key)?;
-        let key_file = KeyFile { format_version: FILE_FORMAT_VERSION, secret_key: operator_key.clone() };
-        write_toml(&path.join(KEY_FILE), KEY_COMMENT, &key_file)?;
+        let keys = Vec::from_iter(addresses.iter().map(|_| SecretKey::generate(&mut rand::rng())));
+        let mut draft = Roster::new(1, Vec::new());
+        for (address, key) in addresses.iter().zip(&keys) {
+            add_relay_info(&mut draft, &address.create_info(key.public_key()))?;
+        }
+        let roster = SignedRoster::sign(Roster::new(1, draft.relays), &operator_key)?;
+        let directory = Self::write_directory(path, KeyFile::new(operator_key), roster.clone())?;
         for (key, config_path) in keys.into_iter().zip(config_paths) {
             RelayConfig::new(key, roster.clone()).save(&config_path)?;
         }
-        let mut directory = Self {
-            path: path.to_owned(),
-            operator_key,
-            roster: roster.clone(),
-            removed_keys: Vec::new(),
-            provisional_relays: Vec::new(),
-            needs_majority: true,
-        };
-        directory.save_roster(roster)?;
         Ok(directory)
     }
 
+    /// Writes the key and the roster of a new directory. It overwrites nothing.
+    pub(super) fn write_directory(path: &Path, key_file: KeyFile, roster: SignedRoster) -> Result<Self, OperatorError> {
+        if let Some(existing) =
+            [KEY_FILE, ROSTER_FILE].map(|name| path.join(name)).into_iter().find(|path| path.exists())
+        {
+            return Err(OperatorError::AlreadyExists(existing));
+        }
+        write_toml(&path.join(KEY_FILE), KEY_COMMENT, &key_file)?;
+        let file = RosterFile { format_version: FILE_FORMAT_VERSION, removed_keys: Vec::new(), signed_roster: roster };
+        write_toml(&path.join(ROSTER_FILE), ROSTER_COMMENT, &file)?;
+        Self::open(path)
+    }
+
+    /// Undoes [`Self::write_directory`] as far as it can.
+    pub(super) fn delete_files(self) {
+        let _ = [KEY_FILE, ROSTER_FILE].map(|name| std::fs::remove_file(self.path.join(name)));
+        let _ = std::fs::remove_dir(&self.path);
+    }
+
     pub fn open(path: &Path) -> Result<Self, OperatorError> {
-        let operator_key = read_toml::<KeyFile>(&path.join(KEY_FILE))?.secret_key;
+        let key_file: KeyFile = read_toml(&path.join(KEY_FILE))?;
         let RosterFile { signed_roster: roster, removed_keys, .. } = read_toml(&path.join(ROSTER_FILE))?;
-        roster.verify(&operator_key.public_key())?;
+        roster.verify(&key_file.get_network_key())?;
         Ok(Self {
             path: path.to_owned(),
-            operator_key,
+            key_file,
+            new_key: None,
             roster,
             removed_keys,
             provisional_relays: read_provisional_relays(path)?,
@@ -124,10 +101,6 @@ impl NetworkDirectory {
     /// Lets roster changes proceed with any reachable relay, on the operator's word that the others will not return.
     pub fn waive_majority(&mut self) {
         self.needs_majority = false;
-    }
-
-    pub fn get_operator_key(&self) -> &SecretKey {
-        &self.operator_key
     }
 
     pub fn get_roster(&self) -> &SignedRoster {
@@ -141,14 +114,17 @@ impl NetworkDirectory {
         let addresses = (0..count).map(|index| relays[index * relays.len() / count].address.clone());
         let addresses =
             addresses.chain(self.provisional_relays.iter().map(|other| other.relay.address.clone())).collect();
-        NetworkTicket { operator_key: self.operator_key.public_key(), addresses }
+        NetworkTicket { operator_key: self.roster.operator_key, addresses }
     }
 
     /// Gives the roster to every relay that has an older one, and returns their statuses. If a relay has a newer
-    /// roster, as when this directory was restored from a backup, the directory adopts it. Provisional relays then
-    /// enter the roster.
+    /// roster, as when this directory was restored from a backup, the directory adopts it. Unless the key is
+    /// read-only, forks that need no decision are then merged, and provisional relays enter the roster.
     pub fn sync_with_relays(&mut self) -> Result<NetworkStatus, OperatorError> {
-        let status = self.update_roster()?;
+        let mut status = self.update_roster()?;
+        if status.forked_roster_version.is_some() && self.check_write_access().is_ok() {
+            status = self.merge_forks()?;
+        }
         if self.admit_provisional_relays(&status)? { self.sync_with_relays() } else { Ok(status) }
     }
 
@@ -162,123 +138,93 @@ impl NetworkDirectory {
         let path = self.path.join(KEY_FILE);
         let lock = File::open(&path).and_then(|file| file.lock().map(|()| file));
         let lock = lock.map_err(|cause| ConfigError::Read { path, cause })?;
-        *self = Self { needs_majority: self.needs_majority, ..Self::open(&self.path)? };
+        *self = Self { needs_majority: self.needs_majority, new_key: self.new_key.clone(), ..Self::open(&self.path)? };
         Ok(lock)
     }
 
-    fn exchange_rosters(&mut self) -> Result<NetworkStatus, OperatorError> {
+    pub(super) fn exchange_rosters(&mut self) -> Result<NetworkStatus, OperatorError> {
         loop {
-            let (status, newer_roster) = query_relays(&self.operator_key, &self.roster)?;
+            let (status, newer_roster) = query_relays(self.get_operator_key(), &self.roster)?;
             match newer_roster {
                 Some(signed) if self.is_fork(&signed.roster) => {
                     return Ok(NetworkStatus { forked_roster_version: Some(signed.roster.version), ..status });
                 }
                 Some(roster) => self.save_roster(roster)?,
-                None => return Ok(status),
+                None if self.roster.can_read_status(&self.get_operator_key().public_key()) => return Ok(status),
+                None => return Err(OperatorError::RevokedKey),
             }
         }
     }
 
-    /// Tells whether `other`, which differs from this directory's roster and is not older, cannot be its successor.
+    /// Tells whether `other`, which differs from this directory's roster and is not older, cannot follow it.
     fn is_fork(&self, other: &Roster) -> bool {
         other.version == self.roster.roster.version
-            || self.removed_keys.iter().any(|key| other.find_relay(key).is_some())
+            || is_fork(&self.roster.roster, other)
+            || other.relays.iter().any(|relay| self.has_removed(&relay.key))
     }
 
-    /// Applies `change` to the network's newest roster, calls `prepare` with the signed result, and distributes that.
-    /// That needs a majority of the roster, in which the relay with `lost_key` has no vote unless it answers.
-    pub(super) fn change_roster<T>(
-        &mut self,
-        lost_key: Option<&PublicKey>,
-        change: impl FnOnce(&mut Vec<RelayInfo>, &NetworkStatus) -> Result<T, OperatorError>,
-        prepare: impl FnOnce(&T, &SignedRoster) -> Result<(), ConfigError>,
-    ) -> Result<T, OperatorError> {
-        let (_lock, status) = self.begin_change()?;
-        status.check_roster()?;
-        let (version, mut relays) = (self.roster.roster.version + 1, self.roster.roster.relays.clone());
-        let result = change(&mut relays, &status)?;
-        if relays != self.roster.roster.relays {
-            self.issue_roster(Roster { version, relays }, &status, lost_key, |roster| prepare(&result, roster))?;
-        }
-        Ok(result)
-    }
-
-    /// Returns the lock of the directory, and the status under the network's newest roster.
-    pub(super) fn begin_change(&mut self) -> Result<(File, NetworkStatus), OperatorError> {
-        let (lock, status) = (self.lock_directory()?, self.exchange_rosters()?);
-        if status.reachable_count == 0 { Err(OperatorError::Unreachable) } else { Ok((lock, status)) }
-    }
-
-    pub(super) fn issue_roster(
-        &mut self,
-        roster: Roster,
-        status: &NetworkStatus,
-        lost_key: Option<&PublicKey>,
-        prepare: impl FnOnce(&SignedRoster) -> Result<(), ConfigError>,
-    ) -> Result<(), OperatorError> {
-        let (version, roster) = (roster.version, SignedRoster::sign(roster, &self.operator_key)?);
-        let voter_count = self.count_voters(status, lost_key);
-        check_majority(status.reachable_count, voter_count)?;
-        self.reserve_version(status, voter_count)?;
-        prepare(&roster)?;
-        self.save_roster(roster)?;
-        let answers = self.exchange_rosters()?;
-        let is_informed = |report: &&RelayReport| {
-            answers.find_report(&report.relay.key).map_or(report.status.is_some(), |found| found.status.is_some())
-        };
-        if 2 * status.relays.iter().filter(is_informed).count() <= voter_count {
-            return Err(OperatorError::NotDistributed(version));
-        }
-        if !self.needs_majority && !answers.has_leader() {
-            self.request_recovery()?;
-        }
-        Ok(())
-    }
-
-    /// Returns the number of relays of which a roster change needs a majority.
-    fn count_voters(&self, status: &NetworkStatus, lost_key: Option<&PublicKey>) -> usize {
-        let is_voter = |report: &&RelayReport| {
-            report.status.is_some() || (self.needs_majority && Some(&report.relay.key) != lost_key)
-        };
-        status.relays.iter().filter(is_voter).count()
-    }
-
-    /// Excludes commands on other copies of this directory, by a majority of `voter_count` relays.
-    fn reserve_version(&self, status: &NetworkStatus, voter_count: usize) -> Result<(), OperatorError> {
-        let reservation_id = rand::random();
-        let create_command = |key: &PublicKey| {
-            Some(RelayMessage::ReserveRoster { version: get_reservation_version(status, key), reservation_id })
-        };
-        let (status, _) = send_command(&self.operator_key, &self.roster, create_command)?;
-        let ids = status.relays.iter().filter_map(|report| report.status.as_ref()?.roster_reservation_id);
-        let has_majority = 2 * ids.filter(|id| *id == reservation_id).count() > voter_count;
-        if has_majority { Ok(()) } else { Err(OperatorError::ConcurrentChange) }
+    pub(super) fn has_removed(&self, key: &PublicKey) -> bool {
+        self.removed_keys.contains(key) || self.roster.roster.get_removed_keys().contains(key)
     }
 
     /// Tells the reachable relays that the network is new, so that they do not wait for those that never started.
     pub fn bootstrap_relays(&self) -> Result<NetworkStatus, OperatorError> {
-        Ok(send_command(&self.operator_key, &self.roster, |_| Some(RelayMessage::Bootstrap))?.0)
+        self.check_write_access()?;
+        Ok(send_command(self.get_operator_key(), &self.roster, Some(RelayMessage::Bootstrap))?.0)
     }
 
     /// Tells the reachable relays to replace the fleet log unless they reach its leader. That takes them a second.
     pub fn request_recovery(&self) -> Result<NetworkStatus, OperatorError> {
-        Ok(send_command(&self.operator_key, &self.roster, |_| Some(RelayMessage::RecoverLog))?.0)
+        self.check_write_access()?;
+        Ok(send_command(self.get_operator_key(), &self.roster, Some(RelayMessage::RecoverLog))?.0)
     }
 
     /// Signs a roster with one more relay, and writes its configuration. Returns that file and the relay's key.
     /// If no relay answers, the new one is provisional.
     pub fn add_relay(&mut self, address: &RelayAddress) -> Result<(PathBuf, PublicKey), OperatorError> {
-        let directory = self.path.clone();
-        let add = |relays: &mut Vec<RelayInfo>, _: &NetworkStatus| {
-            Ok((find_free_config_path(&directory, relays.len()), add_relay_info(relays, address)?))
+        let (directory, ticket) = (self.path.clone(), self.get_ticket());
+        let secret_key = SecretKey::generate(&mut rand::rng());
+        let (relay, mut config_path) = (address.create_info(secret_key.public_key()), None);
+        let result = self.change_roster(None, |draft, _| {
+            let path = find_free_config_path(&directory, draft.relays.len());
+            add_relay_info(draft, &relay)?;
+            // The key is on disk before any roster lists it. The file gets no roster that the log may yet reject.
+            if config_path.is_none() {
+                Enrolment::create(&path, secret_key.clone(), ticket.clone())?;
+                config_path = Some(path);
+            }
+            Ok(())
+        });
+        let Some(path) = config_path else {
+            return match result {
+                Ok(()) | Err(OperatorError::Unreachable) => self.add_provisional_relay(address),
+                Err(error) => Err(error),
+            };
         };
-        let result = self
-            .change_roster(None, add, |(path, key), roster| RelayConfig::new(key.clone(), roster.clone()).save(path));
-        let (config_path, key) = match result {
-            Err(OperatorError::Unreachable) => self.add_provisional_relay(address)?,
-            result => result?,
-        };
-        Ok((config_path, key.public_key()))
+        if self.roster.roster.find_relay(&relay.key).is_some() {
+            RelayConfig::new(secret_key, self.roster.clone()).save(&path)?;
+        } else if !matches!(result, Err(OperatorError::NotCommitted(_))) {
+            // A leftover file is harmless.
+            let _ = std::fs::remove_file(&path);
+        }
+        result.map(|()| (path, relay.key))
+    }
+
+    /// Signs a roster with one more relay, whose owner has made its `key`.
+    pub fn enrol_relay(&mut self, address: &RelayAddress, key: PublicKey) -> Result<(), OperatorError> {
+        if self.roster.can_read_status(&key) || key == self.roster.operator_key {
+            return Err(OperatorError::RepeatedKey(key));
+        }
+        self.change_roster(None, |draft, _| add_relay_info(draft, &address.create_info(key)))
+    }
+
+    /// Signs a roster in which the relay has `weight`.
+    pub fn set_weight(&mut self, key: &PublicKey, weight: u32) -> Result<(), OperatorError> {
+        self.change_roster(None, |draft, _| {
+            let relay = draft.relays.iter_mut().find(|relay| relay.key == *key);
+            relay.ok_or_else(|| OperatorError::UnknownRelay(key.to_string()))?.weight = weight;
+            Ok(())
+        })
     }
 
     /// Finds a relay by its address or key.
@@ -292,7 +238,7 @@ impl NetworkDirectory {
 
     /// Signs a roster in which the relay hands off its copies and takes no devices.
     pub fn drain_relay(&mut self, key: &PublicKey, is_forced: bool) -> Result<(), OperatorError> {
-        let drain = |relays: &mut Vec<RelayInfo>, status: &NetworkStatus| {
+        let drain = |Roster { relays, .. }: &mut Roster, status: &NetworkStatus| {
             let report = status.find_report(key).ok_or_else(|| OperatorError::UnknownRelay(key.to_string()))?;
             relays.iter_mut().for_each(|relay| relay.is_draining |= relay.key == *key);
             if relays.iter().filter(|relay| !relay.is_draining).count() < QUORUM_COUNT {
@@ -303,13 +249,13 @@ impl NetworkDirectory {
                 Ok(())
             }
         };
-        self.change_roster(is_forced.then_some(key), drain, |(), _| Ok(()))
+        self.change_roster(is_forced.then_some(key), drain)
     }
 
     /// Signs a roster in which the draining relay is in service again. It must answer, since it would otherwise
     /// not know that it has missed posts.
     pub fn cancel_drain(&mut self, key: &PublicKey) -> Result<(), OperatorError> {
-        let cancel = |relays: &mut Vec<RelayInfo>, status: &NetworkStatus| {
+        let cancel = |Roster { relays, .. }: &mut Roster, status: &NetworkStatus| {
             let index = find_draining_relay(relays, key)?;
             relays[index].is_draining = false;
             match status.relays[index].status {
@@ -317,32 +263,27 @@ impl NetworkDirectory {
                 None => Err(OperatorError::DrainingRelayUnreachable(relays[index].address.clone())),
             }
         };
-        self.change_roster(None, cancel, |(), _| Ok(()))
+        self.change_roster(None, cancel)
     }
 
     /// Signs a roster without the draining relay.
     pub fn remove_relay(&mut self, key: &PublicKey, is_forced: bool) -> Result<(), OperatorError> {
-        let remove = |relays: &mut Vec<RelayInfo>, _: &NetworkStatus| {
-            find_draining_relay(relays, key).map(|index| _ = relays.remove(index))
+        let remove = |draft: &mut Roster, _: &NetworkStatus| match draft.get_removed_keys().contains(key) {
+            true => Ok(()),
+            false => find_draining_relay(&draft.relays, key).map(|index| _ = draft.relays.remove(index)),
         };
-        self.change_roster(is_forced.then_some(key), remove, |(), _| Ok(()))
+        self.change_roster(is_forced.then_some(key), remove)
     }
 
-    fn save_roster(&mut self, signed_roster: SignedRoster) -> Result<(), OperatorError> {
+    pub(super) fn save_roster(&mut self, signed_roster: SignedRoster) -> Result<(), OperatorError> {
         let keys = self.removed_keys.iter().copied().chain(self.roster.roster.relays.iter().map(|relay| relay.key));
-        let removed_keys = keys.filter(|key| signed_roster.roster.find_relay(key).is_none()).collect();
+        let removed_keys = keys
+            .filter(|key| signed_roster.roster.extension.is_none() && signed_roster.roster.find_relay(key).is_none())
+            .collect();
         let file = RosterFile { format_version: FILE_FORMAT_VERSION, removed_keys, signed_roster };
         write_toml(&self.path.join(ROSTER_FILE), ROSTER_COMMENT, &file)?;
         (self.roster, self.removed_keys) = (file.signed_roster, file.removed_keys);
         Ok(())
-    }
-}
-
-fn check_majority(reachable_count: usize, relay_count: usize) -> Result<(), OperatorError> {
-    if 2 * reachable_count > relay_count {
-        Ok(())
-    } else {
-        Err(OperatorError::NoMajority { reachable_count, relay_count })
     }
 }
 
@@ -370,15 +311,20 @@ pub(super) fn is_named(relay: &RelayInfo, name: &str) -> bool {
     relay.address == name.trim() || name.parse().ok() == Some(relay.key)
 }
 
-/// Appends a relay with a new key to `relays`, and returns the key.
-pub(super) fn add_relay_info(relays: &mut Vec<RelayInfo>, address: &RelayAddress) -> Result<SecretKey, OperatorError> {
-    let RelayAddress { address, zone } = address.clone();
-    if relays.iter().any(|relay| relay.address == address) {
-        return Err(OperatorError::RepeatedAddress(address));
+/// Appends `relay` to the relays of `roster`, unless they include it.
+pub(super) fn add_relay_info(roster: &mut Roster, relay: &RelayInfo) -> Result<(), OperatorError> {
+    if roster.relays.contains(relay) {
+        Ok(())
+    } else if roster.relays.iter().any(|other| other.address == relay.address) {
+        Err(OperatorError::RepeatedAddress(relay.address.clone()))
+    } else if roster.find_relay(&relay.key).is_some() {
+        Err(OperatorError::RepeatedKey(relay.key))
+    } else if roster.get_removed_keys().contains(&relay.key) {
+        Err(OperatorError::RemovedKey(relay.key))
+    } else {
+        roster.relays.push(relay.clone());
+        Ok(())
     }
-    let key = SecretKey::generate(&mut rand::rng());
-    relays.push(RelayInfo { key: key.public_key(), address, zone, is_draining: false });
-    Ok(key)
 }
 
 #[cfg(test)]
@@ -386,26 +332,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn parses_addresses_and_zones() {
-        let expected = RelayAddress { address: "[::1]:7400".to_owned(), zone: "汉口".to_owned() };
-        assert_eq!(" [::1]:7400=汉口\r\n".parse(), Ok(expected));
-        for (text, expected) in
-            [("relay", "HOST:PORT"), ("relay:0", "port"), ("0.0.0.0:1", "public"), ("http://relay:1", "host name")]
-        {
-            let message = text.parse::<RelayAddress>().unwrap_err();
-            assert!(message.contains(expected), "{message}");
-        }
-    }
-
-    #[test]
     fn never_overwrites_a_network_or_repeats_an_address() {
         let path = tempfile::tempdir().unwrap();
-        let addresses = ["a:1", "b:1"].map(|text| text.parse().unwrap());
+        let addresses: [RelayAddress; 2] = ["a:1", "b:1"].map(|text| text.parse().unwrap());
         let ticket = NetworkDirectory::create(path.path(), &addresses).unwrap().get_ticket();
         assert!(matches!(NetworkDirectory::create(path.path(), &addresses), Err(OperatorError::AlreadyExists(_))));
         let directory = NetworkDirectory::open(path.path()).unwrap();
         assert_eq!(directory.get_ticket(), ticket);
-        let result = add_relay_info(&mut directory.roster.roster.relays.clone(), &addresses[0]);
+        let result =
+            add_relay_info(&mut directory.roster.roster.clone(), &addresses[0].create_info(PublicKey([1; 32])));
         assert!(matches!(result, Err(OperatorError::RepeatedAddress(_))));
     }
 }

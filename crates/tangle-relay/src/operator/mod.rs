@@ -1,18 +1,23 @@
 //! The operator's side: the files of a network, and the commands that change and inspect it.
 
+mod address;
+mod changes;
 mod client;
 mod directory;
+mod keys;
 mod provisional;
 mod reissue;
 mod status;
 
 use std::path::PathBuf;
 
-use tangle_core::RosterError;
+use tangle_core::{PublicKey, RosterError};
 use tangle_net::NetError;
 
+pub use self::address::{RelayAddress, parse_weight};
 pub use self::client::query_relays;
-pub use self::directory::{NetworkDirectory, RelayAddress};
+pub use self::directory::NetworkDirectory;
+pub use self::keys::KeyRole;
 pub use self::provisional::{CERTIFICATE_LIFETIME, ProvisionalRelay};
 pub use self::status::{FleetLogStatus, NetworkStatus, RelayReport};
 use crate::ConfigError;
@@ -41,7 +46,7 @@ pub enum OperatorError {
         "without this relay, fewer than two reachable relays could save posts; start or add another relay first, or pass --force"
     )]
     WouldStopSaving,
-    #[error("another command is changing the roster, so this one has changed nothing; run it again in 20 s")]
+    #[error("other commands keep changing the roster, so this one has changed nothing; run it again")]
     ConcurrentChange,
     #[error(
         "only {reachable_count} of {relay_count} relays answered, and a roster change needs a majority; start more \
@@ -67,6 +72,28 @@ pub enum OperatorError {
     UnsafeReissue(String),
     #[error("the relay {0} is unreachable, and must answer to return to service; start it first")]
     DrainingRelayUnreachable(String),
+    #[error(
+        "the fleet log has not committed roster {0}, but may still do so; check with `tangle network status` before you repeat the command"
+    )]
+    NotCommitted(u64),
+    #[error("the relay {0} runs a release without weights and further keys; upgrade all relays first")]
+    OutdatedRelay(String),
+    #[error("this directory has a read-only key; use the operator's network directory")]
+    ReadOnlyKey,
+    #[error(
+        "the roster does not name this directory's key, which was replaced or removed; use the directory of a present key"
+    )]
+    RevokedKey,
+    #[error("only the backup key can replace the operator key or itself; pass its directory as --network-dir")]
+    BackupKeyNeeded,
+    #[error("the roster has no read-only key {0}; `tangle network keys` lists the keys")]
+    UnknownStatusKey(PublicKey),
+    #[error("the roster has the key {0} already; each relay needs its own, from `tangle relay init`")]
+    RepeatedKey(PublicKey),
+    #[error("the relay with the key {0} was removed, and no key returns; make a new one with `tangle relay init`")]
+    RemovedKey(PublicKey),
+    #[error("{} already exists, and may have the key of a relay; use another file", .0.display())]
+    ConfigExists(PathBuf),
     #[error("the relay {0} is not draining; its removal was never started, or was cancelled")]
     NotDraining(String),
 }

@@ -4,7 +4,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tangle_core::{PROVISIONAL_ROSTER_VERSION, ProvisionalCertificate, RelayInfo, Roster, SecretKey, SignedRoster};
+use tangle_core::{
+    PROVISIONAL_ROSTER_VERSION, ProvisionalCertificate, PublicKey, RelayInfo, Roster, SecretKey, SignedRoster,
+};
 
 use super::directory::{add_relay_info, find_free_config_path};
 use super::{NetworkDirectory, NetworkStatus, OperatorError, RelayAddress, query_relays};
@@ -47,7 +49,7 @@ impl NetworkDirectory {
     pub(super) fn add_provisional_relay(
         &mut self,
         address: &RelayAddress,
-    ) -> Result<(PathBuf, SecretKey), OperatorError> {
+    ) -> Result<(PathBuf, PublicKey), OperatorError> {
         let _lock = self.lock_directory()?;
         let mut relays = self.get_roster().roster.relays.clone();
         let config_path = find_free_config_path(&self.path, relays.len());
@@ -56,16 +58,19 @@ impl NetworkDirectory {
                 && relays.iter().all(|listed| listed.key != other.key && listed.address != other.address)
         });
         relays.extend(Vec::from_iter(earlier_relays));
-        let key = add_relay_info(&mut relays, address)?;
-        let relay = relays.last().expect("a relay was added").clone();
+        let key = SecretKey::generate(&mut rand::rng());
+        let (relay, mut draft) =
+            (address.create_info(key.public_key()), Roster::new(PROVISIONAL_ROSTER_VERSION, relays));
+        add_relay_info(&mut draft, &relay)?;
         let expiry_time_ms = tangle_net::get_time().unix_ms + CERTIFICATE_LIFETIME.as_millis() as u64;
-        let certificate = ProvisionalCertificate::sign(&relay.key, expiry_time_ms, self.get_operator_key());
-        let config = RelayConfig::new(key.clone(), self.sign_provisional_roster(relays)?);
+        let certificate =
+            ProvisionalCertificate::sign(&relay.key, expiry_time_ms, self.key_file.get_network_secret_key()?);
+        let config = RelayConfig::new(key.clone(), self.sign_provisional_roster(draft.relays)?);
         RelayConfig { provisional_certificate: Some(certificate), ..config }.save(&config_path)?;
         self.provisional_relays.retain(|other| other.relay.address != relay.address);
         self.provisional_relays.push(ProvisionalRelay { expiry_time_ms, relay });
         self.save_provisional_relays()?;
-        Ok((config_path, key))
+        Ok((config_path, key.public_key()))
     }
 
     /// Keeps the provisional relay with the address or key `name`, if there is one, from entering the roster.
@@ -86,14 +91,14 @@ impl NetworkDirectory {
         let (answers, _) = query_relays(self.get_operator_key(), &self.sign_provisional_roster(relays)?)?;
         for report in &answers.relays {
             let (Some(found), relay) = (&report.status, &report.relay) else { continue };
-            let add = |relays: &mut Vec<RelayInfo>, _: &NetworkStatus| {
-                let is_listed = relays.iter().any(|other| other.key == relay.key || other.address == relay.address);
-                relays.extend((!is_listed).then(|| relay.clone()));
+            let add = |draft: &mut Roster, _: &NetworkStatus| {
+                // The roster may have, or have had, its key or another relay at its address.
+                let _ = add_relay_info(draft, relay);
                 Ok(())
             };
             // Otherwise another copy of this directory has admitted it, and may have removed it since.
             if found.roster_version == PROVISIONAL_ROSTER_VERSION {
-                self.change_roster(None, add, |(), _| Ok(()))?;
+                self.change_roster(None, add)?;
             }
             self.withdraw_provisional_relay(&relay.address)?;
         }
@@ -101,7 +106,12 @@ impl NetworkDirectory {
     }
 
     fn sign_provisional_roster(&self, relays: Vec<RelayInfo>) -> Result<SignedRoster, OperatorError> {
-        Ok(SignedRoster::sign(Roster { version: PROVISIONAL_ROSTER_VERSION, relays }, self.get_operator_key())?)
+        let mut roster = Roster::new(PROVISIONAL_ROSTER_VERSION, relays);
+        let key_changes = self.get_roster().roster.get_key_changes();
+        if !key_changes.is_empty() {
+            roster.extension.get_or_insert_default().key_changes = key_changes.to_vec();
+        }
+        self.sign_roster(roster)
     }
 
     fn save_provisional_relays(&self) -> Result<(), ConfigError> {

@@ -1,8 +1,8 @@
-//! Replacing a lost or forked roster.
+//! Merging a forked roster, and replacing a lost one or a fork that cannot be merged.
 
 use std::collections::BTreeMap;
 
-use tangle_core::{PublicKey, RelayInfo, Roster};
+use tangle_core::{RelayInfo, Roster};
 
 use super::{NetworkDirectory, NetworkStatus, OperatorError};
 use crate::limits::{QUORUM_COUNT, ROSTER_SERIES_LENGTH};
@@ -11,14 +11,37 @@ impl NetworkDirectory {
     /// Signs this directory's relays again. The version starts a series whose number is at least the Unix time in seconds, so that it also exceeds
     /// the lost versions that nobody has reported, including those of an earlier reissue.
     pub fn reissue_roster(&mut self, is_forced: bool) -> Result<(), OperatorError> {
-        let (_lock, status) = self.begin_change()?;
+        let (_lock, status) = (self.lock_directory()?, self.begin_change()?);
         let signed_version =
             status.lost_roster_version.max(status.forked_roster_version).max(Some(status.roster_version));
         let series =
             (signed_version.unwrap_or(0) / ROSTER_SERIES_LENGTH + 1).max(tangle_net::get_time().unix_ms / 1000);
-        let version = series * ROSTER_SERIES_LENGTH;
         let relays = self.merge_relays(&status.other_rosters, is_forced)?;
-        self.issue_roster(Roster { version, relays }, &status, None, |_| Ok(()))
+        let mut draft = Roster { version: series.saturating_mul(ROSTER_SERIES_LENGTH), relays, ..self.create_draft() };
+        let device_rosters =
+            status.relays.iter().filter_map(|report| report.status.as_ref()?.details.device_roster.as_ref());
+        for other in status.other_rosters.iter().chain(device_rosters.map(|signed| &signed.roster)) {
+            draft.record_removals(other.get_removed_keys().iter().copied());
+            // A node that has seen a key change takes no roster without it.
+            if other.has_key_changes_of(&draft) {
+                draft.extension.get_or_insert_default().key_changes = other.get_key_changes().to_vec();
+            }
+        }
+        self.distribute_roster(self.sign_draft(draft, &status, None)?, &status, None)
+    }
+
+    /// Signs a roster with the changes of all sides of a fork, if a majority answers and those need no decision.
+    /// Returns the status afterwards.
+    pub(super) fn merge_forks(&mut self) -> Result<NetworkStatus, OperatorError> {
+        let (_lock, status) = (self.lock_directory()?, self.exchange_rosters()?);
+        let roster = &self.get_roster().roster;
+        let is_fork = |other: &Roster| other.version >= roster.version || !roster.has_relay_changes_of(other);
+        let is_due = status.forked_roster_version.is_some()
+            && status.other_rosters.iter().any(is_fork)
+            && 2 * status.reachable_count > status.relays.len();
+        let Some(draft) = roster.merge_forks(&status.other_rosters).filter(|_| is_due) else { return Ok(status) };
+        self.distribute_roster(self.sign_draft(draft, &status, None)?, &status, None)?;
+        self.exchange_rosters()
     }
 
     /// Returns this directory's relays, and as draining those of `other_rosters` that it has not removed.
@@ -29,7 +52,7 @@ impl NetworkDirectory {
         let (removed, added): (Vec<_>, Vec<_>) = BTreeMap::from_iter(other_relays)
             .into_values()
             .filter(|relay| roster.find_relay(&relay.key).is_none())
-            .partition(|relay| self.removed_keys.contains(&relay.key));
+            .partition(|relay| self.has_removed(&relay.key));
         if !is_forced {
             let is_unlisted =
                 |relay: &&RelayInfo| other_rosters.iter().any(|other| other.find_relay(&relay.key).is_none());
@@ -56,10 +79,4 @@ impl NetworkDirectory {
 
 fn join_addresses(relays: &[&RelayInfo]) -> String {
     Vec::from_iter(relays.iter().map(|relay| relay.address.as_str())).join(", ")
-}
-
-/// A relay reserves only the successor of its own roster, whose version differs between the sides of a fork.
-pub(super) fn get_reservation_version(status: &NetworkStatus, key: &PublicKey) -> u64 {
-    let relay_version = status.find_report(key).and_then(|report| Some(report.status.as_ref()?.roster_version));
-    relay_version.filter(|_| status.forked_roster_version.is_some()).unwrap_or(status.roster_version) + 1
 }

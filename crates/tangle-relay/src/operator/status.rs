@@ -7,6 +7,7 @@ use tangle_core::{PublicKey, RelayInfo, Roster};
 
 use super::OperatorError;
 use crate::limits::MAX_COUNTED_COPY_LAG;
+use crate::node::is_roster_lost;
 use crate::placement::can_hold_all_copies;
 use crate::{DuplicateRelay, FleetStatus, RelayStatus};
 
@@ -85,9 +86,9 @@ impl FleetLogStatus {
 #[derive(Clone, Debug, Serialize)]
 pub struct NetworkStatus {
     pub roster_version: u64,
-    /// The version of a newer roster that devices have, and no answering relay.
+    /// The version of a roster that devices have, if it is not older and no answering relay has it.
     pub lost_roster_version: Option<u64>,
-    /// The version of another roster that a relay has, if it is `roster_version`, or if either roster undoes a removal of the other.
+    /// The version of another roster that a relay has, if it is `roster_version`, or if the later roster lacks an addition or a removal of the earlier.
     pub forked_roster_version: Option<u64>,
     /// The relays' rosters of the highest version, except the one of the query, and those of the relays that refuse that. A fork can have several.
     #[serde(skip)]
@@ -135,6 +136,16 @@ impl NetworkStatus {
         self.fleet_log.as_ref().is_some_and(|log| log.leader.is_some())
     }
 
+    pub(super) fn find_leader(&self) -> Option<&RelayInfo> {
+        Some(&self.find_report(&self.fleet_log.as_ref()?.leader?)?.relay)
+    }
+
+    /// Returns an answering relay that reads no roster of format 2.
+    pub(super) fn find_outdated_relay(&self) -> Option<&RelayInfo> {
+        let is_outdated = |report: &&RelayReport| report.status.as_ref().is_some_and(|status| status.host.is_none());
+        self.relays.iter().find(is_outdated).map(|report| &report.relay)
+    }
+
     pub fn count_saving_relays(&self) -> usize {
         self.relays.iter().filter(|report| report.can_save_posts()).count()
     }
@@ -172,11 +183,13 @@ impl NetworkStatus {
         let lacks_only_upgrade = |status: &RelayStatus| {
             (status.under_replicated_count, status.pending_repair_count) == (status.details.awaiting_upgrade_count, 0)
         };
-        let device_roster_version =
-            statuses().filter_map(|status| Some(status.details.device_roster.as_ref()?.roster.version)).max();
+        let device_rosters = statuses().filter_map(|status| Some(&status.details.device_roster.as_ref()?.roster));
         Self {
             roster_version: roster.version,
-            lost_roster_version: device_roster_version.filter(|&version| version > roster.version),
+            lost_roster_version: device_rosters
+                .filter(|found| is_roster_lost(roster, found))
+                .map(|lost| lost.version)
+                .max(),
             forked_roster_version: None,
             other_rosters: Vec::new(),
             reachable_count,

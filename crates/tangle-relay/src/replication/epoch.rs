@@ -29,7 +29,7 @@ pub(super) struct Epoch {
     /// Set until that holds for the last requests.
     inventory_timeout: Option<Duration>,
     pub is_isolated: bool,
-    /// Another roster of the operator that has the present version, or a later one that undoes a removal.
+    /// Another roster of the operator that has the present version, or a later one that lacks an addition or a removal.
     pub forked_roster: Option<SignedRoster>,
     /// Whether each relay has said what it remembers of this store since the start or pause, or was found unreachable.
     pub is_store_checked: bool,
@@ -212,7 +212,7 @@ impl Replication {
         let is_alone = mesh.get_relay_count() == 1 && self.epoch.has_fetched_content;
         if self.epoch.forked_roster.is_some() {
             Some(
-                "two rosters have this version, or a later one undoes a removal; run `tangle network reissue-roster` in the directory whose roster should stay",
+                "two rosters have this version, or a later one lacks its changes; `tangle network status` merges them if it can, and otherwise run `tangle network reissue-roster` in the directory whose roster should stay",
             )
         } else if self.epoch.is_isolated {
             Some("at least half of the relays are silent")

@@ -47,7 +47,10 @@ impl Replication {
         let (own, version) = (context.mesh.get_roster(), roster.roster.version);
         if !context.mesh.is_provisional()
             && version == own.roster.version
-            && roster.verify(&own.operator_key).is_ok_and(|verified| *verified != own.roster)
+            && roster != *own
+            && roster
+                .verify(&own.operator_key)
+                .is_ok_and(|found| !found.is_summary() && found.has_key_changes_of(&own.roster))
         {
             self.record_fork(context, roster);
         }
@@ -60,7 +63,10 @@ impl Replication {
         let is_new = previous.is_none();
         self.epoch.forked_roster = previous.filter(|found| found.roster.version >= version).or(Some(roster));
         if is_new {
-            tracing::error!(version, "the roster has forked; no feed is current until it is reissued");
+            tracing::error!(
+                version,
+                "the roster has forked; no feed is current until `tangle network status` merges it, or it is reissued"
+            );
             self.forget_currentness(context);
         }
     }

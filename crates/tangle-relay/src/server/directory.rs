@@ -35,3 +35,17 @@ pub(super) fn detect_copy(directory: &Path, store: &mut Store) -> io::Result<()>
     }
     Ok(())
 }
+
+/// Starts a thread that tells `node` the free space of `directory`, until the node stops. A hung disk blocks only that thread.
+pub(super) fn track_free_space(directory: std::path::PathBuf, node: tangle_net::NodeHandle<crate::RelayNode>) {
+    std::thread::spawn(move || {
+        let get_free_bytes =
+            || rustix::fs::statvfs(&directory).ok().map(|found| found.f_bavail.saturating_mul(found.f_frsize));
+        for free_bytes in std::iter::repeat_with(get_free_bytes) {
+            if node.submit(move |node, _, _| node.set_free_bytes(free_bytes)).is_err() {
+                break;
+            }
+            std::thread::sleep(crate::limits::FREE_SPACE_INTERVAL);
+        }
+    });
+}

@@ -88,6 +88,7 @@ impl RelayServer {
         let shards = (0..shard_count).map(|_| transport.create_shard()).collect();
         let node = transport.start(node)?;
         run_file.clone().track_progress(node.get_handle());
+        directory::track_free_space(data_directory.to_owned(), node.get_handle());
         let shards = ShardThreads::new(shards, node.get_handle());
         // `wait_for_failure` reports a node that has stopped.
         let _ = node.get_handle().submit(|node, _, _| node.set_shard_driver(shards));

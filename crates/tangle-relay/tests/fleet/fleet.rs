@@ -33,13 +33,13 @@ pub struct Fleet {
     pub store_options: StoreOptions,
 }
 
-fn create_key(domain: u8, index: usize) -> SecretKey {
+pub fn create_key(domain: u8, index: usize) -> SecretKey {
     SecretKey::from_bytes(blake3::hash(&[&[domain][..], &index.to_le_bytes()].concat()).into())
 }
 
 pub fn create_relay_info(index: usize) -> RelayInfo {
     let (key, address) = (create_key(0, index).public_key(), format!("relay{index}:1"));
-    RelayInfo { key, address, zone: String::new(), is_draining: false }
+    RelayInfo::new(key, address, String::new())
 }
 
 /// Returns the root of the identity log `index`, followed by one child for each of `labels`.
@@ -68,7 +68,7 @@ impl Fleet {
     /// Like [`Self::create`], with each relay in the zone of its index modulo `zone_count`.
     pub fn create_with(relay_count: usize, zone_count: usize, options: NetworkOptions) -> Self {
         let create_info = |index| RelayInfo { zone: "z".repeat(index % zone_count), ..create_relay_info(index) };
-        let roster = Roster { version: 1, relays: (0..relay_count).map(create_info).collect() };
+        let roster = Roster::new(1, (0..relay_count).map(create_info).collect());
         let mut network = Network::new(1, options);
         let hosts = roster.relays.iter().map(|relay| network.add_host(&relay.address)).collect();
         let keys = roster.relays.iter().map(|relay| relay.key).collect();
@@ -116,11 +116,15 @@ impl Fleet {
         self.change_roster_on(&Vec::from_iter(0..self.hosts.len()), change);
     }
 
+    pub fn sign_successor(&self, change: impl FnOnce(&mut Vec<RelayInfo>)) -> SignedRoster {
+        let mut relays = self.roster.roster.relays.clone();
+        change(&mut relays);
+        SignedRoster::sign(self.roster.roster.create_successor(relays), &create_key(2, 0)).unwrap()
+    }
+
     /// Signs the next roster, and gives it to those of `recipients` that run.
     pub fn change_roster_on(&mut self, recipients: &[usize], change: impl FnOnce(&mut Vec<RelayInfo>)) {
-        let mut roster = Roster { version: self.roster.roster.version + 1, ..self.roster.roster.clone() };
-        change(&mut roster.relays);
-        self.roster = SignedRoster::sign(roster, &create_key(2, 0)).unwrap();
+        self.roster = self.sign_successor(change);
         for host in recipients.iter().map(|&index| self.hosts[index]) {
             if self.network.is_running(host) {
                 let roster = self.roster.clone();

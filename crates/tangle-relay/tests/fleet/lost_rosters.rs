@@ -74,15 +74,17 @@ fn relays_refuse_a_longer_fork_that_undoes_their_removal_until_it_is_reissued() 
     fleet.wait_until(|fleet| (0..5).all(|index| fleet.get_status(index).problem.is_none()));
 }
 
-/// An expected failure: journal/bugs/reissued-roster-repeats-lost-version.md.
 #[test]
-#[should_panic(expected = "no relay reports the device's roster")]
-fn change_after_restore_repeats_lost_version() {
-    let (mut fleet, reader, _) = lose_roster();
+fn a_device_with_a_lost_roster_of_the_present_version_is_not_current_until_a_reissue() {
+    let (mut fleet, reader, feed) = lose_roster();
     fleet.roster = fleet.get_node(0).get_roster().clone();
     fleet.add_relay();
     fleet.set_online(reader, true);
-    fleet.network.run_for(CONVERGENCE_TIMEOUT);
+    fleet.assert_during(CONVERGENCE_TIMEOUT, |fleet| !fleet.get_device(reader).get_feed(feed).unwrap().is_current);
     let report_count = fleet.sum_statuses(|status| status.details.device_roster.is_some().into());
     assert!(report_count > 0, "no relay reports the device's roster");
+    fleet.roster.roster.version = tangle_relay::limits::ROSTER_SERIES_LENGTH - 1;
+    fleet.change_roster(|_| {});
+    fleet.wait_until(|fleet| fleet.get_device(reader).get_feed(feed).unwrap().is_current);
+    assert_eq!(fleet.sum_statuses(|status| status.details.device_roster.is_some().into()), 0);
 }

@@ -17,6 +17,7 @@ mod repair;
 mod repair_cost;
 mod restores;
 mod retained_copies;
+mod roster_log;
 mod rosters;
 mod run_file;
 mod search;

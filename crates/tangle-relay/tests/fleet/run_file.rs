@@ -7,10 +7,9 @@ use tangle_relay::{RelayConfig, RelayServer};
 #[test]
 fn the_run_file_has_a_roster_version_before_the_relay_uses_that_roster() {
     let (key, directory) = (SecretKey::from_bytes([1; 32]), tempfile::tempdir().unwrap());
-    let relay =
-        RelayInfo { key: key.public_key(), address: "127.0.0.1:1".into(), zone: "a".into(), is_draining: false };
+    let relay = RelayInfo::new(key.public_key(), "127.0.0.1:1".into(), "a".into());
     let sign_roster = |version| {
-        SignedRoster::sign(Roster { version, relays: vec![relay.clone()] }, &SecretKey::from_bytes([2; 32])).unwrap()
+        SignedRoster::sign(Roster::new(version, vec![relay.clone()]), &SecretKey::from_bytes([2; 32])).unwrap()
     };
     let config = RelayConfig { listen_address: Some("127.0.0.1:0".into()), ..RelayConfig::new(key, sign_roster(1)) };
     let (data_directory, run_path) = (directory.path().join("data"), directory.path().join("run"));

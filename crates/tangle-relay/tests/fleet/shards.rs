@@ -42,9 +42,8 @@ struct Fixture {
 impl Fixture {
     fn start() -> Self {
         let (key, directory) = (SecretKey::from_bytes([1; 32]), tempfile::tempdir().unwrap());
-        let relay =
-            RelayInfo { key: key.public_key(), address: "127.0.0.1:1".into(), zone: "a".into(), is_draining: false };
-        let roster = SignedRoster::sign(Roster { version: 1, relays: vec![relay] }, &SecretKey::from_bytes([2; 32]));
+        let relay = RelayInfo::new(key.public_key(), "127.0.0.1:1".into(), "a".into());
+        let roster = SignedRoster::sign(Roster::new(1, vec![relay]), &SecretKey::from_bytes([2; 32]));
         let config =
             RelayConfig { listen_address: Some("127.0.0.1:0".into()), ..RelayConfig::new(key, roster.unwrap()) };
         let (data_directory, run_path) = (directory.path().join("data"), directory.path().join("run"));

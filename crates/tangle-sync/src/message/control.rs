@@ -75,6 +75,9 @@ pub enum ControlMessage {
         feed: TangleId,
         grants: Vec<PostId>,
     },
+    /// From a gateway whose roster has the version of the `Hello`: the start of its signature, by which the device
+    /// notices another roster of that version.
+    RosterSignature([u8; 8]),
     /// Reported as [`Frame::Unknown`](super::Frame::Unknown).
     #[serde(other)]
     Unknown,
@@ -106,7 +109,13 @@ pub enum HelloError {
 impl Hello {
     pub fn new(identity: Option<IdentityId>, key_proof: Option<&KeyProof>, roster_version: u64, salt: Salt) -> Self {
         let key_proof = key_proof.map(KeyProof::encode).unwrap_or_default();
-        Self { features: Features::SUPPORTED, identity, key_proof, roster_version, salt }
+        Self {
+            features: Features::SUPPORTED.union(Features::ROSTER_FORMAT_2),
+            identity,
+            key_proof,
+            roster_version,
+            salt,
+        }
     }
 }
 

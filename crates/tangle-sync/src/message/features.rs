@@ -34,6 +34,8 @@ impl Features {
     pub const AUTHOR_FEEDS: Self = Self(1 << 26);
     /// A relay takes part in the fleet log. It is set in `PeerHello` alone. Bits 12 and 17 are those of what it replaced.
     pub const FLEET_LOG: Self = Self(1 << 28);
+    /// The sender reads rosters of format 2. It is set in `Hello` and `PeerHello` alone.
+    pub const ROSTER_FORMAT_2: Self = Self(1 << 31);
     /// The features of this release.
     pub const SUPPORTED: Self =
         Self::REFERENCES.union(Self::HEADERS_FIRST).union(Self::RESTORED_PARTS).union(Self::FINAL_HEADS);
@@ -43,6 +45,7 @@ impl Features {
         .union(Self::MAILBOX_CONFIRMATIONS)
         .union(Self::RETAINED_COPIES)
         .union(Self::FLEET_LOG)
+        .union(Self::ROSTER_FORMAT_2)
         .union(Self::ROSTER_SIGNATURES);
 
     pub const fn contains(self, other: Self) -> bool {

@@ -35,7 +35,7 @@ fn describe_frame(message: &impl std::fmt::Debug, send: impl FnOnce(&mut Recordi
 
 fn list_control_frames() -> Vec<Value> {
     let (key, bytes, mailbox) = (SecretKey::from_bytes([6; 32]), Bytes::from_static(DATA), [0x22; 32]);
-    let relay = RelayInfo { key: key.public_key(), address: "host:1".into(), zone: "east".into(), is_draining: false };
+    let relay = RelayInfo::new(key.public_key(), "host:1".into(), "east".into());
     let messages = [
         ControlMessage::Hello(Hello {
             features: FEATURES,
@@ -45,7 +45,7 @@ fn list_control_frames() -> Vec<Value> {
             salt: SALT,
         }),
         ControlMessage::Welcome { status: KeyStatus::Revoked, features: FEATURES },
-        ControlMessage::Roster(SignedRoster::sign(Roster { version: 1, relays: vec![relay] }, &key).unwrap()),
+        ControlMessage::Roster(SignedRoster::sign(Roster::new(1, vec![relay]), &key).unwrap()),
         ControlMessage::ReceiptRequest(vec![(ID, PostId([0x33; 32]))]),
         ControlMessage::Receipt(Receipt::sign(vec![ID], &key)),
         ControlMessage::MailboxPut { mailbox, message: bytes.clone() },

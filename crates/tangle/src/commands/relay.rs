@@ -1,20 +1,28 @@
 //! `tangle relay`: runs a relay, and backs up or checks its data directory.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use serde_json::json;
-use tangle_relay::{RelayConfig, RelayServer, back_up_relay, check_relay};
+use tangle_core::{NetworkTicket, SecretKey};
+use tangle_relay::operator::RelayAddress;
+use tangle_relay::{Enrolment, EnrolmentState, RelayConfig, RelayServer, back_up_relay, check_relay};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::context::Context;
 use crate::error::{WithHint, create_error};
+use crate::output::escape_line;
 use crate::signal::ShutdownSignal;
 
 const EXAMPLES: &str = "\
 Examples:
   tangle relay --config relay-0.toml --data-dir /var/lib/tangle-relay
+  tangle relay init --config relay.toml --network TICKET d.example:7400=south@4000
   tangle relay backup --data-dir /var/lib/tangle-relay --output-dir /backup/monday
   tangle relay check --data-dir /backup/monday";
+
+const CONFIG_HINT: &str = "use a file from `tangle network init` or `add-relay`, or from `tangle relay init`";
+const ENROLMENT_POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Run a relay, or back up or check its data
 ///
@@ -22,7 +30,7 @@ Examples:
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES, subcommand_negates_reqs = true)]
 pub struct Args {
-    /// The relay's file from `tangle network init` or `add-relay`
+    /// The relay's file from `tangle network init`, `network add-relay` or `relay init`
     #[arg(long, value_name = "FILE", required = true)]
     config: Option<PathBuf>,
     /// Listen on this address instead of the configured one
@@ -43,6 +51,18 @@ impl Args {
 
 #[derive(clap::Subcommand)]
 enum Command {
+    /// Make a relay's key and configuration on its own machine, and print what the operator needs to add it
+    Init {
+        /// The configuration file to create
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        /// The network's ticket
+        #[arg(long, value_name = "TICKET")]
+        network: NetworkTicket,
+        /// The relay's public address, and optionally its failure domain and the GB of disk that it offers (1000 by default)
+        #[arg(value_name = "HOST:PORT[=ZONE][@WEIGHT]")]
+        address: RelayAddress,
+    },
     /// Copy the data directory of a running or stopped relay
     Backup {
         /// An empty or new directory; it becomes a data directory
@@ -57,17 +77,51 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     // The default data directory is a device's, so a relay has none.
     let data_directory = context.explicit_data_directory.as_deref().ok_or_else(|| {
         create_error("the relay's data directory is not given", "pass --data-dir DIR or set TANGLE_DATA_DIR")
-    })?;
+    });
     match &args.command {
-        None => run_relay(&args, data_directory, context).await,
+        None => run_relay(&args, data_directory?, context).await,
+        Some(Command::Init { config, network, address }) => create_config(config, network, address, context),
         Some(Command::Backup { output_dir }) => {
-            let report = back_up_relay(data_directory, output_dir)?;
+            let report = back_up_relay(data_directory?, output_dir)?;
             context
                 .output
                 .print_result(&report, || format!("Copied {} bytes to {}.", report.byte_count, output_dir.display()))
         }
-        Some(Command::Check) => run_check(data_directory, context),
+        Some(Command::Check) => run_check(data_directory?, context),
     }
+}
+
+fn create_config(path: &Path, ticket: &NetworkTicket, address: &RelayAddress, context: &Context) -> anyhow::Result<()> {
+    let key = Enrolment::create(path, SecretKey::generate(&mut rand::rng()), ticket.clone())?.get_key();
+    context.output.print_result(&json!({ "config": path, "key": key, "address": address.to_string() }), || {
+        format!(
+            "Wrote the relay's secret key to {}. Start the relay, and send the operator this command, which has no secret:\n  \
+             tangle network add-relay '{}' --key {key}",
+            path.display(),
+            escape_line(&address.to_string()).replace('\'', "'\\''")
+        )
+    })
+}
+
+/// Returns once the configuration file has a roster.
+async fn wait_for_enrolment(config_path: &Path) -> anyhow::Result<()> {
+    let mut last_state = None;
+    // The file is read each time, so that an edited ticket takes effect.
+    while let Some(enrolment) = Enrolment::load(config_path).with_hint(CONFIG_HINT)? {
+        let (key, state) = (enrolment.get_key(), tokio::task::spawn_blocking(move || enrolment.fetch_roster()).await??);
+        match state {
+            EnrolmentState::Complete => break,
+            _ if last_state.replace(state) == Some(state) => {}
+            EnrolmentState::Pending => tracing::warn!(%key, "waiting for the operator to add this key to the roster"),
+            EnrolmentState::Unreachable => {
+                tracing::warn!(
+                    "no relay of the ticket answers; check the connection, or put a newer ticket in `network`"
+                )
+            }
+        }
+        tokio::time::sleep(ENROLMENT_POLL_INTERVAL).await;
+    }
+    Ok(())
 }
 
 async fn run_relay(args: &Args, data_directory: &Path, context: &Context) -> anyhow::Result<()> {
@@ -82,7 +136,11 @@ async fn run_relay(args: &Args, data_directory: &Path, context: &Context) -> any
     };
     let (mut shutdown, mut hangup) = (ShutdownSignal::install()?, signal(SignalKind::hangup())?);
     crate::signal::unblock_hangup();
-    let config = load_config().with_hint("use a file from `tangle network init` or `add-relay`")?;
+    tokio::select! {
+        () = shutdown.wait() => return Ok(()),
+        result = wait_for_enrolment(config_path) => result?,
+    }
+    let config = load_config().with_hint(CONFIG_HINT)?;
     let mut server = RelayServer::start(&config, data_directory, &config_path.with_added_extension("run")).await?;
     let (listen_address, key) = (server.get_listen_address(), config.secret_key.public_key());
     let ready =

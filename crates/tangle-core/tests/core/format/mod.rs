@@ -2,6 +2,7 @@
 
 mod bodies;
 mod codec;
+mod rosters;
 mod samples;
 mod shape;
 mod vectors;

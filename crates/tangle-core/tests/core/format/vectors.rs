@@ -23,12 +23,12 @@ fn build_vectors() -> Value {
     let (operator, relay) = (create_key(5), create_key(6));
     let address = "relay.example:4000".to_owned();
     let ticket = NetworkTicket { operator_key: operator.public_key(), addresses: vec![address.clone()] };
-    let relay_info = RelayInfo { key: relay.public_key(), address, zone: "east".to_owned(), is_draining: false };
+    let relay_info = RelayInfo::new(relay.public_key(), address, "east".to_owned());
     json!({
         "posts": posts.iter().map(describe_post).collect::<Vec<_>>(),
         "stream": HEXLOWER.encode(&encode_posts(&posts)),
         "receipt": Receipt::sign(vec![posts[0].id(), posts[1].id()], &relay),
-        "roster": SignedRoster::sign(Roster { version: 1, relays: vec![relay_info] }, &operator).unwrap(),
+        "roster": SignedRoster::sign(Roster::new(1, vec![relay_info]), &operator).unwrap(),
         "network_ticket": ticket.to_string(),
     })
 }

@@ -90,8 +90,7 @@ impl Gateway {
         address: String,
         key: PublicKey,
     ) {
-        let (salt, roster_version) =
-            (context.rng.random(), self.roster.as_ref().map_or(0, |signed| signed.roster.version));
+        let (salt, roster_version) = (context.rng.random(), self.get_roster_version());
         send_control_message(io, connection, &context.identity.create_hello(roster_version, salt));
         self.session = Some(Session {
             connection,
@@ -101,6 +100,7 @@ impl Gateway {
             is_trusted: false,
             is_provisional: false,
             has_older_roster: false,
+            has_provisional_roster: false,
             is_awaiting_revocations: false,
             is_established: false,
             start_time: now.monotonic,

@@ -90,8 +90,10 @@ struct Session {
     is_trusted: bool,
     /// Whether only a certificate says so, and not the roster.
     is_provisional: bool,
-    /// Whether the gateway has sent an older roster than this device's.
+    /// Whether the gateway has sent an older roster than this device's, or has another of the same version.
     has_older_roster: bool,
+    /// Whether the present operator key has signed a provisional roster that lists the gateway.
+    has_provisional_roster: bool,
     /// From the latest `AwaitingRevocations`.
     is_awaiting_revocations: bool,
     /// False while the session's frames are the early data of an attempt, which the dialer still lists.
@@ -332,13 +334,18 @@ impl Gateway {
                 context.record_change();
             }
             ControlMessage::ProvisionalCertificate(certificate) => self.handle_certificate(context, now, &certificate),
+            ControlMessage::Roster(roster) if roster.roster.version == tangle_core::PROVISIONAL_ROSTER_VERSION => {
+                self.handle_provisional_roster(&roster)
+            }
             ControlMessage::Roster(roster)
-                if let Some(own) = self.roster.as_ref().filter(|own| roster.roster.version < own.roster.version)
+                if self.roster.as_ref().is_some_and(|own| roster.roster.version < own.roster.version)
                     && session.is_trusted =>
             {
-                if !std::mem::replace(&mut session.has_older_roster, true) {
-                    // After a restore of the whole network, the operator can learn of this roster only from devices.
-                    send_control_message(io, session.connection, &ControlMessage::Roster(own.clone()));
+                self.report_own_roster(io)
+            }
+            ControlMessage::RosterSignature(prefix) => {
+                if session.is_trusted && self.roster.as_ref().is_some_and(|own| !own.signature.0.starts_with(&prefix)) {
+                    self.report_own_roster(io);
                 }
             }
             ControlMessage::Roster(roster) => match self.adopt_roster(context, roster) {

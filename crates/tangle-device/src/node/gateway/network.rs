@@ -1,8 +1,8 @@
 //! What the device remembers of its relay network: the ticket and the roster.
 
 use rand::Rng;
-use tangle_core::{NetworkTicket, PROVISIONAL_ROSTER_VERSION, PublicKey, SignedRoster};
-use tangle_sync::Time;
+use tangle_core::{NetworkTicket, PROVISIONAL_ROSTER_VERSION, PublicKey, Roster, SignedRoster};
+use tangle_sync::{ControlMessage, Io, Time, send_control_message};
 
 use super::{Gateway, GatewayEvent};
 use crate::Result;
@@ -25,6 +25,21 @@ impl Gateway {
 
     pub fn is_in_roster(&self, key: &PublicKey) -> bool {
         self.roster.as_ref().is_some_and(|signed| signed.roster.find_relay(key).is_some())
+    }
+
+    /// Returns the version for a `Hello`. A summary, as from an earlier release or a pairing, counts as no roster.
+    pub(super) fn get_roster_version(&self) -> u64 {
+        self.roster.as_ref().filter(|signed| !signed.roster.is_summary()).map_or(0, |signed| signed.roster.version)
+    }
+
+    /// Calls nothing current on this session. After a restore of the whole network, the operator can learn of the
+    /// device's roster only from devices.
+    pub(super) fn report_own_roster(&mut self, io: &mut dyn Io) {
+        if let (Some(session), Some(own)) = (&mut self.session, &self.roster)
+            && !std::mem::replace(&mut session.has_older_roster, true)
+        {
+            send_control_message(io, session.connection, &ControlMessage::Roster(own.clone()));
+        }
     }
 
     /// Tells why no feed is current, if the gateway's roster is the reason.
@@ -75,8 +90,15 @@ impl Gateway {
     pub fn adopt_roster(&mut self, context: &mut Context, roster: SignedRoster) -> Result<()> {
         let Some(network) = &self.network else { return Ok(()) };
         let verified = roster.verify(&network.operator_key);
-        let version = verified.map_err(|error| NetworkError::InvalidRoster { detail: error.to_string() })?.version;
-        if self.roster.as_ref().map_or(PROVISIONAL_ROSTER_VERSION, |present| present.roster.version) < version {
+        let verified = verified.map_err(|error| NetworkError::InvalidRoster { detail: error.to_string() })?;
+        // A roster also replaces its own summary.
+        let get_rank = |roster: &Roster| (roster.version, !roster.is_summary());
+        let present = self.roster.as_ref().map(|signed| &signed.roster);
+        if get_rank(verified) > present.map_or((PROVISIONAL_ROSTER_VERSION, true), get_rank) {
+            if present.is_some_and(|present| !verified.has_key_changes_of(present)) {
+                let detail = "the roster is signed by an operator key that has been replaced".to_owned();
+                return Err(NetworkError::InvalidRoster { detail }.into());
+            }
             if let Some(previous) = &self.roster {
                 super::provisional::record_removed_relays(context.get_store_mut(), &previous.roster, &roster.roster);
             }

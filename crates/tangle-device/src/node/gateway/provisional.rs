@@ -1,6 +1,6 @@
 //! A session with a provisional relay, which forwards posts while the device goes on dialing the relays of its roster.
 
-use tangle_core::{ProvisionalCertificate, PublicKey, Roster};
+use tangle_core::{ProvisionalCertificate, PublicKey, Roster, SignedRoster};
 use tangle_store::Store;
 use tangle_sync::Time;
 
@@ -28,6 +28,15 @@ impl Gateway {
         self.session.as_ref().is_some_and(|session| session.is_provisional)
     }
 
+    pub(super) fn handle_provisional_roster(&mut self, signed: &SignedRoster) {
+        if let (Some(session), Some(own)) = (&mut self.session, &self.roster) {
+            let is_valid =
+                |roster: &Roster| roster.has_key_changes_of(&own.roster) && roster.find_relay(&session.key).is_some();
+            session.has_provisional_roster = signed.verify(&own.operator_key).is_ok_and(is_valid);
+        }
+    }
+
+    /// The network key signs `certificate`. Once that key is replaced, the relay also needs a roster from its successor.
     pub(super) fn handle_certificate(
         &mut self,
         context: &mut Context,
@@ -36,7 +45,11 @@ impl Gateway {
     ) {
         let Some(session) = self.session.as_mut().filter(|session| !session.is_trusted) else { return };
         let Some(network) = &self.network else { return };
-        if !certificate.is_valid(&session.key, &network.operator_key, context.clock.get_time_ms(now)) {
+        let is_key_replaced =
+            self.roster.as_ref().is_some_and(|own| !own.get_operator_keys().contains(&own.operator_key));
+        if !certificate.is_valid(&session.key, &network.operator_key, context.clock.get_time_ms(now))
+            || (is_key_replaced && !session.has_provisional_roster)
+        {
             self.close_session(context, now, "the provisional relay's certificate has expired or is invalid");
         } else if REMOVED_RELAYS.get(context.get_store()).unwrap_or_default().contains(&session.key) {
             self.close_session(context, now, "the relay has been removed from the roster");

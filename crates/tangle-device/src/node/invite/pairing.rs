@@ -103,8 +103,13 @@ impl DeviceInvites {
             Ok(()) => PairingMessage::Accepted {
                 key,
                 identity_log: encode_excerpt(&context.identity.log, &key),
-                // A large roster would not fit a mailbox, and the relays supply it anyway.
-                roster: connectivity.gateway.roster.clone().filter(|_| is_direct),
+                // A large roster would not fit a mailbox, and the relays supply it anyway. The other device may read only format 1.
+                roster: connectivity
+                    .gateway
+                    .roster
+                    .as_ref()
+                    .filter(|_| is_direct)
+                    .map(|signed| signed.create_summary()),
                 peer_ticket: connectivity.peers.create_ticket(context.key).filter(|_| is_direct),
             },
             Err(error) if matches!(error.get_kind(), ErrorKind::Storage | ErrorKind::RateLimited) => return Err(error),

@@ -39,13 +39,14 @@ fn increment_port(address: &str) -> anyhow::Result<String> {
 
 impl<'a> CityNetwork<'a> {
     pub fn new(workload: &'a Workload, addresses: &[String]) -> anyhow::Result<Self> {
-        let create_info = |(index, address): (u32, &String)| RelayInfo {
-            key: derive_relay_key(workload, index).public_key(),
-            address: address.trim().to_owned(),
-            zone: workload.get_zone(index, addresses.len() as u32).to_string(),
-            is_draining: false,
+        let create_info = |(index, address): (u32, &String)| {
+            RelayInfo::new(
+                derive_relay_key(workload, index).public_key(),
+                address.trim().to_owned(),
+                workload.get_zone(index, addresses.len() as u32).to_string(),
+            )
         };
-        let roster = Roster { version: 1, relays: (0..).zip(addresses).map(create_info).collect() };
+        let roster = Roster::new(1, (0..).zip(addresses).map(create_info).collect());
         let roster = SignedRoster::sign(roster, &derive_operator_key(workload))?;
         Ok(Self { workload, roster, link_timeout_ms: None })
     }
@@ -100,7 +101,11 @@ impl<'a> CityNetwork<'a> {
                 harness: harness.clone(),
                 directory: write_directory(harness, derive_operator_key(workload), &self.roster)?,
                 old_key: info.key,
-                address: operator::RelayAddress { address: increment_port(&info.address)?, zone: info.zone.clone() },
+                address: operator::RelayAddress {
+                    address: increment_port(&info.address)?,
+                    zone: info.zone.clone(),
+                    weight: info.weight,
+                },
                 listen_address: increment_port(listen_address)?,
             });
         }

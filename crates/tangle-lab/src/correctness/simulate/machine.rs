@@ -122,7 +122,7 @@ impl Machine {
 
     pub fn get_relay_info(&self) -> RelayInfo {
         let key = self.secret_key.as_ref().expect("a relay in the roster has a key").public_key();
-        RelayInfo { key, address: self.address.clone(), zone: self.zone.clone(), is_draining: false }
+        RelayInfo::new(key, self.address.clone(), self.zone.clone())
     }
 
     pub fn is_relay(&self) -> bool {

@@ -146,9 +146,10 @@ impl World {
 
     fn change_roster(&mut self, change: impl FnOnce(&mut Roster)) -> Result<()> {
         self.round.has_forced_roster_change |= !self.has_majority_adopted_roster();
-        let mut roster = self.roster.roster.clone();
-        roster.version += 1;
+        let present = &self.roster.roster;
+        let mut roster = present.create_successor(present.relays.clone());
         change(&mut roster);
+        roster.record_removals(present.relays.iter().map(|relay| relay.key));
         self.roster = SignedRoster::sign(roster, &self.operator_key)?;
         self.announce_roster()
     }

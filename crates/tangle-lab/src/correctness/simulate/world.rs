@@ -106,7 +106,7 @@ impl World {
         let addresses = relays.iter().take(3).map(|relay| relay.address.clone()).collect();
         let mut world = Self {
             ticket: NetworkTicket { operator_key: operator_key.public_key(), addresses },
-            roster: SignedRoster::sign(Roster { version: 1, relays }, &operator_key)?,
+            roster: SignedRoster::sign(Roster::new(1, relays), &operator_key)?,
             adopted_roster_version: 1,
             operator_key,
             workloads,

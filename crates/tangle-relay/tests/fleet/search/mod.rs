@@ -262,7 +262,7 @@ fn relays_with_two_rosters_of_one_version_are_not_current_until_the_next_version
     let (base_roster, tangles) = (fleet.roster.clone(), Vec::from_iter((0..8).map(get_tangle)));
     fleet.fill_relays(tangles.len());
     fleet.partition_relays(&[0, 1]);
-    fleet.add_stopped_relay(&[0, 1]);
+    let unstarted = fleet.add_stopped_relay(&[0, 1]);
     fleet.roster = base_roster;
     let added = fleet.add_stopped_relay(&[2, 3]);
     fleet.start_relay(added);
@@ -275,6 +275,7 @@ fn relays_with_two_rosters_of_one_version_are_not_current_until_the_next_version
     for index in relays {
         assert!(fleet.get_status(index).problem.unwrap().contains("two rosters have this version"));
     }
+    fleet.roster.roster.record_removals([fleet.keys[unstarted]]);
     fleet.change_roster(|_| {});
     for tangle in &tangles {
         let home = fleet.rank_relays(tangle)[0];

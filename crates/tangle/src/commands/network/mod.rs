@@ -1,5 +1,6 @@
 //! `tangle network`: creates, changes and inspects a network of relays.
 
+mod keys;
 mod recovery;
 mod removal;
 mod status;
@@ -8,10 +9,10 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use serde_json::json;
-use tangle_core::TangleId;
+use tangle_core::{PublicKey, TangleId};
 use tangle_relay::list_homes;
 use tangle_relay::operator::{
-    CERTIFICATE_LIFETIME, NetworkDirectory, NetworkStatus, OperatorError, RelayAddress, RelayReport,
+    CERTIFICATE_LIFETIME, NetworkDirectory, NetworkStatus, OperatorError, RelayAddress, RelayReport, parse_weight,
 };
 
 use crate::context::Context;
@@ -42,8 +43,8 @@ enum Command {
         /// The network directory to create
         #[arg(long, value_name = "OUT")]
         output_dir: PathBuf,
-        /// Each relay's public address, and optionally its failure domain
-        #[arg(value_name = "HOST:PORT[=ZONE]", required = true)]
+        /// Each relay's public address, and optionally its failure domain and its weight (1000 by default)
+        #[arg(value_name = "HOST:PORT[=ZONE][@WEIGHT]", required = true)]
         addresses: Vec<RelayAddress>,
     },
     /// Let a new network call feeds current although some of its relays have never run
@@ -80,8 +81,46 @@ enum Command {
     AddRelay {
         #[command(flatten)]
         directory: ChangeArguments,
-        #[arg(value_name = "HOST:PORT[=ZONE]")]
+        /// The relay's public address, and optionally its failure domain and its weight (1000 by default)
+        #[arg(value_name = "HOST:PORT[=ZONE][@WEIGHT]")]
         address: RelayAddress,
+        /// The public key that a volunteer's `tangle relay init` has printed; no configuration is written then
+        #[arg(long)]
+        key: Option<PublicKey>,
+    },
+    /// Change a relay's share of the feeds
+    SetWeight {
+        #[command(flatten)]
+        directory: DirectoryArgument,
+        /// The relay's address or key
+        relay: String,
+        /// Its size relative to the others, such as its disk in GB; relays without one have 1000
+        #[arg(value_parser = parse_weight)]
+        weight: u32,
+    },
+    /// List the operator key, the backup key and the read-only keys
+    Keys {
+        #[command(flatten)]
+        directory: DirectoryArgument,
+    },
+    /// Make a key with a network directory of its own: a new operator key, a backup key or a read-only key
+    ///
+    /// Once the network has a backup key, only its directory can make an operator key or another backup key.
+    CreateKey {
+        /// The directory of the operator key or the backup key
+        #[arg(long, env = "TANGLE_NETWORK_DIR", value_name = "DIR", default_value = ".")]
+        network_dir: PathBuf,
+        role: keys::Role,
+        /// The network directory to create
+        #[arg(long, value_name = "OUT")]
+        output_dir: PathBuf,
+    },
+    /// Remove a read-only key
+    RemoveKey {
+        #[command(flatten)]
+        directory: DirectoryArgument,
+        /// The key, as `tangle network keys` prints it
+        key: PublicKey,
     },
     /// Move a relay's data to the others, and then remove it from the roster
     RemoveRelay {
@@ -162,7 +201,16 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
         Command::Recover { directory } => recovery::recover_log(&mut directory.open()?, context),
         Command::Status { directory, wait } => status::show_status(&mut directory.open()?, wait, context),
         Command::Homes { directory, id } => show_homes(&mut directory.open()?, &id, context),
-        Command::AddRelay { directory, address } => add_relay(&mut directory.open()?, &address, context),
+        Command::AddRelay { directory, address, key: None } => add_relay(&mut directory.open()?, &address, context),
+        Command::AddRelay { directory, address, key: Some(key) } => {
+            enrol_relay(&mut directory.open()?, &address, key, context)
+        }
+        Command::SetWeight { directory, relay, weight } => set_weight(&mut directory.open()?, &relay, weight, context),
+        Command::Keys { directory } => keys::list_keys(&mut directory.open()?, context),
+        Command::CreateKey { network_dir, role, output_dir } => {
+            keys::create_key(&mut DirectoryArgument { network_dir }.open()?, role, &output_dir, context)
+        }
+        Command::RemoveKey { directory, key } => keys::remove_key(&mut directory.open()?, &key, context),
         Command::ReissueRoster { directory, force } => reissue_roster(&mut directory.open()?, force, context),
         Command::RemoveRelay { directory, relay, cancel: true, .. } => {
             removal::cancel_removal(&mut directory.open()?, &relay, context)
@@ -205,12 +253,17 @@ fn bootstrap_network(directory: &mut NetworkDirectory, context: &Context) -> any
     })
 }
 
-fn show_homes(directory: &mut NetworkDirectory, tangle: &TangleId, context: &Context) -> anyhow::Result<()> {
+fn update_roster_unless_offline(directory: &mut NetworkDirectory, context: &Context) -> anyhow::Result<()> {
     let status = (!context.is_offline).then(|| directory.update_roster()).transpose()?;
     status.iter().try_for_each(NetworkStatus::check_roster)?;
     if status.is_some_and(|status| status.reachable_count == 0) {
-        context.output.print_note("No relay answered, so these are the homes by the roster of the network directory.");
+        context.output.print_note("No relay answered, so the answer is by the roster of the network directory.");
     }
+    Ok(())
+}
+
+fn show_homes(directory: &mut NetworkDirectory, tangle: &TangleId, context: &Context) -> anyhow::Result<()> {
+    update_roster_unless_offline(directory, context)?;
     let roster = &directory.get_roster().roster;
     let homes: Vec<_> = list_homes(roster, &tangle.0).iter().filter_map(|key| roster.find_relay(key)).collect();
     context.output.print_result(&json!({ "homes": homes }), || {
@@ -256,6 +309,33 @@ fn add_relay(directory: &mut NetworkDirectory, address: &RelayAddress, context: 
         format!(
             "Added the relay in roster {roster_version}. Start it with the configuration {}.",
             config_path.display()
+        )
+    })
+}
+
+fn enrol_relay(
+    directory: &mut NetworkDirectory,
+    address: &RelayAddress,
+    key: PublicKey,
+    context: &Context,
+) -> anyhow::Result<()> {
+    directory.enrol_relay(address, key)?;
+    let (roster_version, network) = (directory.get_roster().roster.version, directory.get_ticket().to_string());
+    let result = json!({ "config": null, "key": key, "roster_version": roster_version, "network": network, "is_provisional": false });
+    context.output.print_result(&result, || {
+        format!("Added the relay in roster {roster_version}. Once it runs, it fetches that roster and its share.")
+    })
+}
+
+fn set_weight(directory: &mut NetworkDirectory, name: &str, weight: u32, context: &Context) -> anyhow::Result<()> {
+    fetch_newest_roster(directory)?;
+    let relay = directory.find_relay(name)?;
+    directory.set_weight(&relay.key, weight)?;
+    let roster_version = directory.get_roster().roster.version;
+    context.output.print_result(&json!({ "key": relay.key, "weight": weight, "roster_version": roster_version }), || {
+        format!(
+            "{} has the weight {weight} in roster {roster_version}. `tangle network status --wait 1h` ends once the feeds have moved.",
+            escape_line(&relay.address)
         )
     })
 }

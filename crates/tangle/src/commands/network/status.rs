@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use serde_json::json;
 use tangle_relay::limits::QUORUM_COUNT;
 use tangle_relay::operator::{NetworkDirectory, NetworkStatus, OperatorError, RelayReport};
-use tangle_relay::{RelayStatus, SlowResource, is_clock_wrong};
+use tangle_relay::{HostStatus, RelayStatus, SlowResource, is_clock_wrong};
 
 use super::POLL_INTERVAL;
 use crate::context::Context;
@@ -22,6 +22,10 @@ pub fn show_status(directory: &mut NetworkDirectory, wait: Option<Duration>, con
     }
     let ticket = directory.get_ticket().to_string();
     let mut value = serde_json::to_value(&status)?;
+    for (index, host) in status.relays.iter().map(get_host).enumerate() {
+        value["relays"][index]["release"] = json!(host.map(|host| &host.release));
+        value["relays"][index]["free_bytes"] = json!(host.and_then(|host| host.free_bytes));
+    }
     value["network"] = json!(ticket);
     value["provisional_relays"] = json!(directory.list_provisional_relays());
     context.output.print_result(&value, || format!("{}\nNetwork: {ticket}", format_status(&status)))?;
@@ -54,30 +58,41 @@ pub fn show_status(directory: &mut NetworkDirectory, wait: Option<Duration>, con
 
 fn format_status(status: &NetworkStatus) -> String {
     let width = status.relays.iter().map(|report| report.relay.address.len()).max().unwrap_or(0).max(5);
-    let mut text =
-        format!("{:width$}  {:>8}  {:>8}  {:>8}  {:>8}  STATE\n", "RELAY", "DEVICES", "TANGLES", "SHORT", "DISK MB");
+    let format_columns = |columns: [String; 7]| columns.map(|column| format!("{column:>7}")).join("  ");
+    let headings = ["RELEASE", "WEIGHT", "DEVICES", "TANGLES", "SHORT", "DISK MB", "FREE GB"];
+    let mut text = format!("{:width$}  {}  STATE\n", "RELAY", format_columns(headings.map(String::from)));
     for report in &status.relays {
-        let (counts, state) = match &report.status {
-            Some(found) => {
-                let disk_megabytes = found.disk_bytes / 1_000_000;
-                let counts = [found.connection_count, found.tangle_count, found.under_replicated_count, disk_megabytes];
-                (
-                    counts.map(|count| count.to_string()),
-                    describe_state(found, report.relay.is_draining) + describe_role(status, report),
-                )
-            }
-            None => {
-                (["-"; 4].map(String::from), format!("unreachable: {}", report.error.as_deref().unwrap_or_default()))
-            }
+        let state = match &report.status {
+            Some(found) => describe_state(found, report.relay.is_draining) + describe_role(status, report),
+            None => format!("unreachable: {}", report.error.as_deref().unwrap_or_default()),
         };
-        let counts = counts.map(|count| format!("{count:>8}")).join("  ");
-        let _ = writeln!(text, "{:width$}  {counts}  {}", escape_line(&report.relay.address), escape_line(&state));
+        let (address, columns) = (escape_line(&report.relay.address), format_columns(list_columns(report)));
+        let _ = writeln!(text, "{address:width$}  {columns}  {}", escape_line(&state));
     }
     let (version, reachable_count, relay_count) = (status.roster_version, status.reachable_count, status.relays.len());
     let (short_count, verdict, log) = (status.under_replicated_count, describe_verdict(status), describe_log(status));
     format!(
         "{text}{log}\nRoster {version}: {reachable_count} of {relay_count} relays reachable, {short_count} feeds short of copies. {verdict}"
     )
+}
+
+fn list_columns(report: &RelayReport) -> [String; 7] {
+    let (status, host) = (report.status.as_ref(), get_host(report));
+    let format_count = |get_count: fn(&RelayStatus) -> u64| status.map(|found| get_count(found).to_string());
+    [
+        status.map(|_| host.map_or_else(|| "earlier".to_owned(), |host| escape_line(&host.release))),
+        Some(report.relay.weight.to_string()),
+        format_count(|found| found.connection_count),
+        format_count(|found| found.tangle_count),
+        format_count(|found| found.under_replicated_count),
+        format_count(|found| found.disk_bytes / 1_000_000),
+        host.and_then(|host| host.free_bytes).map(|bytes| format!("{:.1}", bytes as f64 / 1e9)),
+    ]
+    .map(|column| column.unwrap_or_else(|| "-".to_owned()))
+}
+
+fn get_host(report: &RelayReport) -> Option<&HostStatus> {
+    report.status.as_ref()?.host.as_ref()
 }
 
 fn describe_log(status: &NetworkStatus) -> String {

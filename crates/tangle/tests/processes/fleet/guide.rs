@@ -1,5 +1,6 @@
 //! Runs the commands of `docs/operations.md`, with its example addresses and paths replaced.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use serde_json::Value;
@@ -9,21 +10,29 @@ use super::Scenario;
 use crate::support::create_harness;
 
 const GUIDE: &str = include_str!("../../../../../docs/operations.md");
-const HOSTS: [&str; 4] = ["a", "b", "c", "d"];
+const HOSTS: [&str; 5] = ["a", "b", "c", "d", "e"];
 
 struct Guide {
     harness: Harness,
     ports: Vec<ReservedPort>,
+    /// The values of words such as `TICKET`.
+    placeholders: BTreeMap<&'static str, String>,
 }
 
 impl Guide {
+    fn create(harness: &Harness) -> Result<Self> {
+        let ports = HOSTS.iter().map(|_| ReservedPort::reserve()).collect::<Result<_>>()?;
+        Ok(Self { harness: harness.clone(), ports, placeholders: BTreeMap::new() })
+    }
+
     /// Returns the `tangle` commands of a section, as they would run on the machine of relay `index`.
     fn list_commands(&self, heading: &str, index: usize) -> Vec<Invocation> {
         let section =
             GUIDE.split("\n## ").find(|section| section.starts_with(heading)).expect("the guide has the section");
         let root = self.harness.get_directory().display();
         let replace_word = |word: &str| match word {
-            "network" => format!("{root}/network"),
+            _ if let Some(value) = self.placeholders.get(word) => value.clone(),
+            directory if directory.starts_with("network") => format!("{root}/{directory}"),
             "/etc/tangle/relay.toml" => format!("{root}/network/relay-{index}.toml"),
             "127.0.0.1:9400" => "127.0.0.1:0".to_owned(),
             "10m" => "1m".to_owned(),
@@ -63,10 +72,7 @@ impl Guide {
 #[test]
 fn the_operators_guide_works_as_written() -> Result<()> {
     let harness = create_harness()?;
-    let guide = Guide {
-        harness: harness.clone(),
-        ports: HOSTS.iter().map(|_| ReservedPort::reserve()).collect::<Result<_>>()?,
-    };
+    let guide = Guide::create(&harness)?;
     let ticket = guide.run_section("Create a network", 0)?["network"].as_str().unwrap().to_owned();
     let mut fleet = Fleet::new(
         &harness,
@@ -127,5 +133,32 @@ fn the_operators_guide_works_as_written() -> Result<()> {
             .iter()
             .any(|record| record["fields"]["message"] == "adopted a new roster" && record["fields"]["version"] == 4)
     );
+    Ok(())
+}
+
+#[test]
+fn the_sections_on_volunteers_weights_and_keys_work_as_written() -> Result<()> {
+    const ENROLMENT: &str = "Enrol a volunteer's relay";
+    let harness = create_harness()?;
+    let mut guide = Guide::create(&harness)?;
+    let ticket = guide.run_section("Create a network", 0)?["network"].as_str().unwrap().to_owned();
+    let mut relays = [0, 1, 2, 4].map(|index| guide.create_relay(index));
+    relays[..3].iter_mut().try_for_each(|relay| relay.start().map(drop))?;
+    guide.placeholders.insert("TICKET", ticket);
+    let created = harness.run_command(guide.list_commands(ENROLMENT, 4).remove(0))?.into_json()?;
+    guide.placeholders.insert("KEY", created["key"].as_str().unwrap().to_owned());
+    harness.run_command(guide.list_commands(ENROLMENT, 4).remove(1))?.into_json()?;
+    relays[3].start()?;
+    guide.run_section("Give relays different shares", 0)?;
+    guide.run_section("Check the network", 0)?;
+
+    let status = guide.run_section("Let others read the status", 0)?;
+    let weights = Vec::from_iter(status["relays"].as_array().unwrap().iter().map(|relay| &relay["weight"]));
+    assert_eq!(weights, [1000, 200, 1000, 4000]);
+    assert_eq!(status["reachable_count"], 4);
+    guide.run_section("Name a backup key", 0)?;
+    std::fs::remove_file(harness.get_directory().join("network/operator.key"))?;
+    let keys = guide.run_section("Replace the operator key", 0)?;
+    assert_eq!((&keys["keys"][0]["role"], &keys["keys"][0]["is_own"]), (&"operator".into(), &true.into()));
     Ok(())
 }

@@ -83,7 +83,7 @@ impl World {
         let are_homes = |pair: [&RelayInfo; 2]| {
             let mut relays = Vec::from(pair.map(|relay| RelayInfo { is_draining: false, ..relay.clone() }));
             relays.extend(intact.iter().map(|(_, relay)| relay.clone()));
-            let homes = list_homes(&Roster { version: 1, relays }, tangle.as_bytes());
+            let homes = list_homes(&Roster::new(1, relays), tangle.as_bytes());
             pair.iter().all(|relay| homes.contains(&relay.key))
         };
         absent.iter().any(|(_, first)| incomplete.iter().any(|(_, second)| are_homes([first, second])))
