@@ -111,6 +111,7 @@ impl Run {
         schedule
             .extend(thefts.chain([Action::WipeDisks]).map(|action| (self.rng.random_range(0..duration_ms), action)));
         if is_roster_round {
+            self.injector.roster.use_backup_key(&mut self.injector.cluster.fleet)?;
             self.injector.roster.back_up_relays(&self.injector.cluster)?;
             schedule.push((self.rng.random_range(0..duration_ms), Action::ChangeRoster));
         }

@@ -18,7 +18,7 @@ use super::world::World;
 const MAX_LOSSES_PER_ROUND: usize = 2;
 pub const DAY: Duration = Duration::from_secs(24 * 3600);
 
-const FAULTS: [Weighted; 21] = [
+const FAULTS: [Weighted; 23] = [
     (8, World::partition_network),
     (6, World::cut_one_way),
     (4, World::delay_host),
@@ -36,6 +36,8 @@ const FAULTS: [Weighted; 21] = [
     (1, World::skip_weeks),
     (2, World::add_relay),
     (2, World::drain_relay),
+    (2, World::set_relay_weight),
+    (1, World::replace_operator_key),
     (1, World::replace_stopped_relays),
     (3, World::make_relay_dishonest),
     (3, World::make_device_dishonest),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use tangle_core::{RelayInfo, Roster, SignedRoster};
+use tangle_core::{KeyChange, OperatorKeys, RelayInfo, Roster, SecretKey, SignedRoster};
 use tangle_relay::operator::{NetworkStatus, RelayReport};
 use tangle_relay::{RelayNode, RelayStatus};
 use tangle_store::MemoryDisk;
@@ -17,6 +17,8 @@ use super::world::World;
 
 const MAX_RELAY_COUNT: usize = 8;
 const MIN_RELAY_COUNT: usize = 3;
+const WEIGHTS: [u32; 5] = [1, 200, 1000, 4000, 50_000];
+const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(1);
 pub const HANDOFF_TIMEOUT: Duration = Duration::from_secs(20);
 
 impl World {
@@ -25,13 +27,37 @@ impl World {
         if self.roster.roster.relays.len() >= MAX_RELAY_COUNT + extra_count || self.has_settled_absence() {
             return Ok(());
         }
-        let mut machine = Machine::create_relay(&mut self.network, self.machines.len(), &mut self.rng);
-        self.change_roster(|roster| roster.relays.push(machine.get_relay_info()))?;
-        machine.configured_roster = Some(self.roster.clone());
-        let host = machine.host;
+        let machine = Machine::create_relay(&mut self.network, self.machines.len(), &mut self.rng);
+        let (host, relay) = (machine.host, machine.get_relay_info());
         self.machines.push(machine);
+        self.change_roster(|roster| roster.relays.push(relay))?;
+        self.machines[host.0].configured_roster = Some(self.roster.clone());
         self.record_action("add_relay", host, ());
         self.start_machine(host)
+    }
+
+    pub fn set_relay_weight(&mut self) -> Result<()> {
+        if self.has_settled_absence() || self.needs_constant_weights() {
+            return Ok(());
+        }
+        let index = self.rng.random_range(0..self.roster.roster.relays.len());
+        let weight = WEIGHTS[self.rng.random_range(0..WEIGHTS.len())];
+        self.record_action("set_weight", HostId(0), (index, weight));
+        self.change_roster(|roster| roster.relays[index].weight = weight)
+    }
+
+    /// The command needs a majority.
+    pub fn replace_operator_key(&mut self) -> Result<()> {
+        if !self.can_change_roster() {
+            return Ok(());
+        }
+        self.record_action("replace_operator_key", HostId(0), ());
+        let previous_key = std::mem::replace(&mut self.operator_key, SecretKey::generate(&mut self.rng));
+        let keys = OperatorKeys { operator_key: self.operator_key.public_key(), backup_key: None };
+        self.change_roster(|roster| {
+            let changes = &mut roster.extension.get_or_insert_default().key_changes;
+            changes.push(KeyChange::sign(changes, keys, &previous_key));
+        })
     }
 
     /// The first step of removing a relay. `remove_drained_relays` is the second.
@@ -150,8 +176,30 @@ impl World {
         let mut roster = present.create_successor(present.relays.clone());
         change(&mut roster);
         roster.record_removals(present.relays.iter().map(|relay| relay.key));
-        self.roster = SignedRoster::sign(roster, &self.operator_key)?;
-        self.announce_roster()
+        self.roster = SignedRoster::sign_with_keys(roster, &self.operator_key, &self.network_key)?;
+        // Without the log, a change can follow a fault at once.
+        if self.rng.random() && self.propose_roster()? { Ok(()) } else { self.announce_roster() }
+    }
+
+    /// Proposes the roster to the relays that lead a fleet log, and returns whether a relay has adopted it from that.
+    fn propose_roster(&mut self) -> Result<bool> {
+        let (hosts, roster, now) =
+            (self.list_hosts(Machine::is_awake_relay), self.roster.clone(), self.network.get_elapsed());
+        let mut has_leader = false;
+        for &host in &hosts {
+            let leader = self.network.get_node::<RelayNode>(host).get_fleet_log().get_status(now).leader;
+            if leader == Some(self.machines[host.0].get_relay_info().key) {
+                has_leader = true;
+                self.record_action("propose_roster", host, roster.roster.version);
+                self.network
+                    .call_node(host, |relay: &mut RelayNode, now, io| relay.propose_roster(now, io, roster.clone()))?;
+            }
+        }
+        let is_adopted = |world: &mut World| {
+            let hosts = world.list_hosts(Machine::is_awake_relay);
+            hosts.into_iter().any(|host| *world.network.get_node::<RelayNode>(host).get_roster() == roster)
+        };
+        Ok(has_leader && self.wait_until(PROPOSAL_TIMEOUT, is_adopted)?)
     }
 
     /// Hands the roster to one relay, which must pass it on.

@@ -56,6 +56,8 @@ pub struct World {
     pub people: Vec<Person>,
     /// The shared feeds, each with whether it is public.
     pub feeds: Vec<(TangleId, bool)>,
+    /// The first operator key.
+    pub network_key: SecretKey,
     pub operator_key: SecretKey,
     pub roster: SignedRoster,
     /// The newest roster version that a majority of its relays has had.
@@ -108,6 +110,7 @@ impl World {
             ticket: NetworkTicket { operator_key: operator_key.public_key(), addresses },
             roster: SignedRoster::sign(Roster::new(1, relays), &operator_key)?,
             adopted_roster_version: 1,
+            network_key: operator_key.clone(),
             operator_key,
             workloads,
             rng,

@@ -46,6 +46,11 @@ fn stop_relay(world: &mut World) -> Result<()> {
 }
 
 impl World {
+    /// Tells whether the workload runs. Its check infers past homes from the present weights.
+    pub fn needs_constant_weights(&self) -> bool {
+        self.state.sudden_absence.is_enabled
+    }
+
     pub fn has_sudden_absence(&self) -> bool {
         self.state.sudden_absence.is_enabled && self.count_absent_relays() > 0
     }
