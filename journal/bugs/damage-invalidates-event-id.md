@@ -1,14 +1,21 @@
-# damage_invalidates_event_id (open)
+# damage_invalidates_event_id
 
 **Found by** a load test that zeroed a sector near the end of a killed device's log, once in 83 such faults. 90e0eba8 has it too.
 
-**Symptom.** The device recovers and fetches the post again. A client whose last event was that post's gets a 409 at every attempt to resume,
-which says that the device never issued the ID.
+**Symptom.** The device recovers and fetches the post again. A client whose last event was that post's gets a 409 at every attempt to resume.
 
-**Likely cause.** `is_known_sequence` accepts only the numbers of stored arrivals. The arrival of a record that was never indexed is lost with
-it, and the post returns under a new number. The old one then looks like a number from before the restore of a backup.
+**Cause.** `is_known_sequence` accepted only the numbers of stored arrivals. The arrival of a record that was never indexed is lost with
+it, so its number looked like one from before the restore of a backup.
 
-**What a fix needs.** The store must know which numbers it may have issued in a damaged range, such as all up to the next intact record's.
-No fix was attempted.
+**Fix.** The file `copies` has a bound of the issued numbers, which is raised by 8,192 at a time before a commit is reported. A recovery that may
+have lost records stores the range from the last certain number to that bound. Those numbers stay valid, and new ones start above them. The log
+alone cannot give the bound: each process skips a random count of numbers, and a truncation hides how much is gone.
+
+**Failed attempt.** The bound as an unsynced value. That file grew at each start, which a test of the padding noticed, and a power loss could revert it.
+
+**Cost.** One more `fdatasync` for a process's first arrival, and for each 8,192 after it.
+
+**What remains.** The lost post returns under a new number, so this client gets its `post` event again, as clients with a later ID already did.
+Only a second copy of every received post's ID could tell which ones a client had. That would be one more write for each delivery, and was not built.
 
 **Test.** `tests/cases/events/damage_invalidates_event_id.py`.

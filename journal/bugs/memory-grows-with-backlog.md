@@ -1,21 +1,22 @@
-# memory_grows_with_backlog (open)
+# memory_grows_with_backlog
 
 **Found by** a model that ran `benchmarks/scale` at ten times its size.
 
 **Symptom.** Saving ten million offline posts took 4.6 GB, and 1,000 stalled event streams 1 GB.
 
-**Cause.** The outbox kept each unsaved post in two maps, which took about 190 bytes for it after a start. An event stream has
-no queue, and reads one batch at a time, so its memory depends on the number of streams only.
+| Cause | Fix | Measured, one run each |
+| --- | --- | --- |
+| The outbox kept each unsaved post in two maps | It keeps ranges of log indexes, and the IDs of only the newest and the requested posts | About 190 bytes less for each post |
+| The index of the second copies had a map entry of 56 bytes for each header and each body | One entry of 24 bytes for both, with 12 bytes of the ID, in 1,024 sorted vectors. A start no longer lists the records | 149 bytes for each post, then 4: the case's first sample includes other memory |
+| A stalled stream held a batch that it had read ahead, the batch in progress, and 400 kB in the HTTP server's buffer | It reads only on request, all streams share 2 MiB for their batches, and at most 32 KiB or one event await the socket | 779 kB for each stream over posts of 64 KiB, then 214 kB |
 
-**Narrowed.** The outbox now keeps ranges of log indexes, and the IDs of only the newest 1,024 to 2,048 posts and the requested ones of each tangle. It reads the others from the log.
+**What remains.** The index still grows, by a thirtieth of the copies' size on disk, and a start lists the unsaved IDs for a moment. A stream holds up to
+two events.
 
-**What remains.** The case still measures 149 bytes for each post. By reading, that is the store's index of second copies, which has a map entry of 56 bytes
-for each header and each body. A start and a large receipt also list all of their IDs for a moment.
-
-**Rejected, untried.** A limit on the posts that have a second copy would give up that promise for the longest backlogs. Entries with ID prefixes would still take
-about 48 bytes for a post. A bound needs that index on disk, without sharing the log's. The event streams have no common budget either.
+**Rejected, untried.** A limit on the posts that have a second copy would give up that promise for the longest backlogs. An index on disk would make
+each erasure and each receipt wait for a read, and could not share the log's. Ranges of log indexes do not survive the repair that needs the copies.
 
 **Earlier attempt.** We looked for a leak or an unbounded queue, and found none. Reading the feed's summary after a start took another 165 bytes for each
 post of the feed, saved or not; that was not traced.
 
-**Test.** `tests/cases/storage/memory_grows_with_backlog.py`, which is expected to fail.
+**Tests.** `tests/cases/storage/memory_grows_with_backlog.py` and `tests/cases/events/stalled_streams_exhaust_memory.py`.

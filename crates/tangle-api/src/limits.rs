@@ -26,6 +26,8 @@ pub const DEFAULT_CURRENT_TIMEOUT: Duration = Duration::from_secs(60);
 pub const WEB_LOGIN_LIFETIME: Duration = Duration::from_secs(600);
 /// The least time between two `change` events of a stream.
 pub const CHANGE_EVENT_INTERVAL: Duration = Duration::from_millis(200);
+/// The events of one stream that may await its socket. A larger event waits alone.
+pub const MAX_UNSENT_EVENT_BYTES: usize = 32 << 10;
 /// How long running requests may delay a shutdown.
 pub const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 /// The feeds of a list that have their `last_post`, and the characters of its text.

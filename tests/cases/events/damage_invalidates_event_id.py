@@ -1,4 +1,3 @@
-# Expected failure: the daemon refused an event ID that it had issued
 """Damage to the record of a client's last event makes the daemon refuse that event's ID for ever.
 
 Steps: a reader's client gets the event of a post. The daemon is killed, and that post's record is zeroed in its log.

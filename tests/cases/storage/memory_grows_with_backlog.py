@@ -1,4 +1,3 @@
-# Expected failure: expected at most 50 bytes for each unsaved post
 """A daemon keeps the location of every unsaved own post's second copy in memory, so a long backlog has no memory bound.
 
 Steps: a device writes 300,000 posts while no relay runs, and restarts. Its anonymous memory is compared with that of a

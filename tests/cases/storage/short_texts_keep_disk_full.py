@@ -3,16 +3,19 @@
 
 Steps: a member's data directory is an 8 MiB tmpfs in a private mount namespace. Another member sends 120,000 posts of 20
 bytes to one feed, which fills it. The member unfollows that feed, and posts to another feed.
-Expected: the post succeeds.
+Expected: the post succeeds. The retry of an earlier reply in the deleted feed, with its Idempotency-Key, returns that reply.
 With the bug: it is refused with ENOSPC.
 --control sends 1,000 posts, so that the disk is not full. Requires root.
 """
 
 import ctypes
+import http.client
+import json
 import os
 import subprocess
 import sys
 import time
+import urllib.parse
 
 from harness import ApiError, Device, Network, require, wait_until
 
@@ -31,6 +34,14 @@ def try_publish(device: Device, feed: str) -> bool:
     return True
 
 
+def reply_with_key(device: Device, feed: str, target: str) -> dict:
+    connection = http.client.HTTPConnection(urllib.parse.urlsplit(device.api["url"]).netloc, timeout=90)
+    headers = {"Authorization": f"Bearer {device.api['token']}", "Idempotency-Key": "request-1"}
+    body = json.dumps({"text": "Tomatoes", "reply_to": target})
+    connection.request("POST", f"/v1/feeds/{feed}/posts?wait=saved", body, headers)
+    return json.loads(connection.getresponse().read())
+
+
 def is_disk_full(device: Device) -> bool:
     return (device.get_status().get("delivery_problem") or {}).get("code") == "storage_failed"
 
@@ -46,6 +57,9 @@ with Network(3) as network:
         member = network.create_person("Member")
         large_feed, small_feed = author.create_feed("Large"), member.create_feed("Small")
         author.add_members(large_feed, [member])
+        target = member.publish_post(large_feed, "What grows here?")
+        reply = reply_with_key(member, large_feed, target)
+        require(reply.get("is_saved"), f"setup: the reply is not saved: {reply}")
         for _ in range(1 if IS_CONTROL else 120):
             author.call("POST", f"/feeds/{large_feed}/posts/batch", {"posts": [{"text": "x" * 20}] * 1000})
         wait_until(lambda: author.get_status()["unsaved_count"] == 0, "setup: the author's posts are saved", 120)
@@ -54,5 +68,7 @@ with Network(3) as network:
         member.call("DELETE", f"/feeds/{large_feed}/subscription")
         time.sleep(20)
         require(try_publish(member, small_feed), "a post is still refused 20 s after the unfollow")
+        actual_reply = reply_with_key(member, large_feed, target)
+        require(actual_reply == reply, f"the retry returned {actual_reply}, expected {reply}")
     finally:
         subprocess.run(["umount", "--lazy", mount_point], check=False)

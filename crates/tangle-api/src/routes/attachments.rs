@@ -10,7 +10,7 @@ use futures_util::{StreamExt, stream};
 use tangle_core::{AttachmentError, NewAttachment};
 use tangle_device::view::AttachmentId;
 
-use super::posts::{publish_posts, read_post};
+use super::posts::{publish_post, read_post};
 use crate::caller::Caller;
 use crate::error::{ApiError, ApiResult};
 use crate::extract::{Path, Query};
@@ -40,8 +40,7 @@ pub async fn upload_post(
         return Err(ApiError::invalid_input("the form has no field `file`"));
     }
     let attachments = Some(caller.device.encrypt_attachments(files).await?);
-    let ids = publish_posts(&caller, feed, &query, &headers, vec![post], attachments).await?;
-    Ok(Json(read_post(&caller, feed, ids[0]).await?.post))
+    publish_post(&caller, feed, &query, &headers, post, attachments).await
 }
 
 /// Streams an attachment, which the device fetches if it lacks it. The response ends early if 30 s bring no data.

@@ -1,7 +1,9 @@
 //! Server-sent events. A stream reads the store from its position, so it has no queue that could overflow.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use axum::body::{Body, Bytes};
 use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::response::sse::{Event, Sse};
@@ -9,11 +11,12 @@ use axum::response::{IntoResponse, Response};
 use futures_util::{Stream, StreamExt, stream};
 use tangle_device::sleep;
 use tangle_device::view::{EventCursor, EventKind, PostEvent, PostStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::caller::Caller;
 use crate::error::{ApiError, ApiResult};
 use crate::extract::Query;
-use crate::limits::CHANGE_EVENT_INTERVAL;
+use crate::limits::{CHANGE_EVENT_INTERVAL, MAX_UNSENT_EVENT_BYTES};
 use crate::server::ApiState;
 use crate::types::*;
 
@@ -57,7 +60,35 @@ pub async fn stream_events(
     let response = Sse::new(events);
     #[cfg(unix)]
     let response = response.keep_alive(Default::default());
-    Ok(response.into_response())
+    Ok(response.into_response().map(limit_unsent_bytes))
+}
+
+/// A chunk of a response, with its share of [`MAX_UNSENT_EVENT_BYTES`].
+struct UnsentChunk {
+    bytes: Bytes,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl AsRef<[u8]> for UnsentChunk {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+/// Polls `body` only while the socket has taken most earlier chunks. The server would buffer 400 kB for a stalled client.
+fn limit_unsent_bytes(body: Body) -> Body {
+    let state = (body.into_data_stream(), Arc::new(Semaphore::new(MAX_UNSENT_EVENT_BYTES)));
+    Body::from_stream(stream::unfold(state, |(mut chunks, semaphore)| async move {
+        drop(semaphore.acquire().await);
+        let chunk = match chunks.next().await? {
+            Ok(bytes) => {
+                let permit = semaphore.clone().acquire_many_owned(bytes.len().min(MAX_UNSENT_EVENT_BYTES) as u32).await;
+                Ok(Bytes::from_owner(UnsentChunk { bytes, _permit: permit.ok()? }))
+            }
+            error => error,
+        };
+        Some((chunk, (chunks, semaphore)))
+    }))
 }
 
 async fn resolve_cursor(caller: &Caller, cursor: &str) -> ApiResult<EventCursor> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::http::HeaderMap;
 use tangle_core::{EncryptedAttachments, PostId, TangleId};
-use tangle_device::view::{PageCursor, PostChange, encode_message};
+use tangle_device::view::{PageCursor, PostChange, RenderedPost, encode_message};
 use tangle_device::{DeviceNode, PublishRequest};
 
 use crate::caller::Caller;
@@ -31,8 +31,7 @@ pub async fn create_post(
     JsonBody(request): JsonBody<CreatePostRequest>,
 ) -> ApiResult<Json<Post>> {
     let feed = caller.resolve_feed(&feed).await?;
-    let ids = publish_posts(&caller, feed, &query, &headers, vec![request], None).await?;
-    Ok(Json(read_post(&caller, feed, ids[0]).await?.post))
+    publish_post(&caller, feed, &query, &headers, request, None).await
 }
 
 /// Publishes up to 1,000 posts: all of them or none.
@@ -58,7 +57,7 @@ pub async fn create_post_batch(
         )));
     }
     Ok(Json(IdsResponse {
-        ids: format_ids(&publish_posts(&caller, feed, &query, &headers, request.posts, None).await?),
+        ids: format_ids(&publish_posts(&caller, feed, &query, &headers, request.posts, None).await?.0),
     }))
 }
 
@@ -163,25 +162,46 @@ pub async fn set_visibility(
     change_post(&caller, id, PostChange::SetHidden { is_hidden: request.is_hidden }).await
 }
 
-pub(super) async fn publish_posts(
+pub(super) async fn publish_post(
+    caller: &Caller,
+    feed: TangleId,
+    query: &CreatePostQuery,
+    headers: &HeaderMap,
+    post: CreatePostRequest,
+    attachments: Option<EncryptedAttachments>,
+) -> ApiResult<Json<Post>> {
+    Ok(Json(match publish_posts(caller, feed, query, headers, vec![post], attachments).await? {
+        (_, Some(deleted_post)) => deleted_post.into(),
+        (ids, None) => read_post(caller, feed, ids[0]).await?.post,
+    }))
+}
+
+/// It also returns the first post if the request is a repetition, and the device has deleted `feed`.
+async fn publish_posts(
     caller: &Caller,
     feed: TangleId,
     query: &CreatePostQuery,
     headers: &HeaderMap,
     posts: Vec<CreatePostRequest>,
     attachments: Option<EncryptedAttachments>,
-) -> ApiResult<Vec<PostId>> {
+) -> ApiResult<(Vec<PostId>, Option<RenderedPost>)> {
     let (idempotency_key, app_key) = (parse_idempotency_key(headers)?, caller.get_app_key());
     let mut bodies = Vec::with_capacity(posts.len());
     for post in posts {
         let reply_to = match post.reply_to {
-            Some(id) => Some(caller.device.call(move |node, _| node.find_post(&id, Some(&[feed]))).await?.1),
+            Some(id) => Some(caller.device.call(move |node, _| resolve_reply_target(node, feed, &id)).await?),
             None => None,
         };
         bodies.push(encode_message(post.text, reply_to)?);
     }
     let request = PublishRequest { bodies, attachments, idempotency_key, app_key, ..PublishRequest::default() };
+    let repeated_request = request.idempotency_key.is_some().then(|| request.clone());
     let ids = caller.device.publish(feed, request).await?;
+    if let Some(request) = repeated_request
+        && let Some(post) = caller.device.call(move |node, _| node.render_deleted_result(feed, &request)).await?
+    {
+        return Ok((ids, Some(post)));
+    }
     if query.wait == Some(WaitCondition::Saved) {
         let timeout = query.timeout_s.map_or(DEFAULT_SAVE_TIMEOUT, |seconds| Duration::from_secs(seconds.into()));
         if let Some(id) = caller.device.wait_until_all_saved(feed, ids.clone(), timeout).await? {
@@ -190,7 +210,15 @@ pub(super) async fn publish_posts(
                 .with_hint("the device keeps sending it, so do not post it again; `tangle status` names the cause"));
         }
     }
-    Ok(ids)
+    Ok((ids, None))
+}
+
+/// A whole ID needs no lookup in a deleted `feed`, where only a repeated request can succeed.
+fn resolve_reply_target(node: &mut DeviceNode, feed: TangleId, query: &str) -> tangle_device::Result<PostId> {
+    match query.trim().parse() {
+        Ok(id) if !node.is_feed_followed(&feed) && !node.get_store().contains_tangle(&feed) => Ok(id),
+        _ => Ok(node.find_post(query, Some(&[feed]))?.1),
+    }
 }
 
 async fn change_post(caller: &Caller, id: String, change: PostChange) -> ApiResult<Json<Post>> {

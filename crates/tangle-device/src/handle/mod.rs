@@ -56,6 +56,7 @@ struct SharedState {
     data_directory: PathBuf,
     listen_address: Option<SocketAddr>,
     counters: Arc<TrafficCounters>,
+    stream_counter: Arc<()>,
 }
 
 impl Device {
@@ -114,6 +115,11 @@ impl Device {
 
     async fn wait_for_capacity(&self) -> Result<()> {
         self.0.driver.wait_for(|node| check_writes(node).map(|()| node.get_store().has_capacity().then_some(()))).await
+    }
+
+    /// Its strong count tells how many event streams are open.
+    pub(crate) fn clone_stream_counter(&self) -> Arc<()> {
+        self.0.stream_counter.clone()
     }
 
     /// Runs `observer` on the device's thread now and after each change, until it returns true or the device stops.

@@ -169,6 +169,7 @@ impl Device {
             node.enable_remembered_peers();
         }
         Ok(Self(Arc::new(SharedState {
+            stream_counter: Arc::default(),
             identity: node.get_identity(),
             key: node.get_key(),
             data_directory: data_directory.to_owned(),

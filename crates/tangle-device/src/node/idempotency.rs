@@ -2,17 +2,19 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
-use tangle_core::{PostId, PublicKey, TangleId};
+use serde::{Deserialize, Deserializer, Serialize};
+use tangle_core::{Graph, PostId, PublicKey, TangleId};
 use tangle_store::Store;
 use tangle_sync::Time;
 
 use super::DeviceNode;
 use super::values::{Table, encode_record};
+use crate::body::Body;
 use crate::error::FeedError;
 use crate::limits::MAX_IDEMPOTENT_POSTS;
-use crate::view::PostChange;
-use crate::{PublishRequest, Result};
+use crate::profile::get_display_name;
+use crate::view::{PostChange, RenderedPost, TextState};
+use crate::{OwnPostState, PublishRequest, Result};
 
 const RESULTS: Table<ResultRecord> = Table::new("idempotency/1/");
 
@@ -21,10 +23,19 @@ struct ResultRecord {
     sequence: u64,
     content_hash: [u8; 16],
     ids: Vec<PostId>,
+    /// That of the first post. The records of earlier releases end before it.
+    #[serde(deserialize_with = "deserialize_trailing_field")]
+    timestamp: Option<u64>,
+}
+
+#[expect(clippy::unnecessary_wraps, reason = "serde requires this signature")]
+fn deserialize_trailing_field<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Option<u64>, D::Error> {
+    Ok(Option::deserialize(deserializer).unwrap_or(None))
 }
 
 /// The hashes of a request's key, with its feed and signer, and of its bodies.
 pub(super) struct IdempotentRequest {
+    feed: TangleId,
     key_hash: [u8; 32],
     content_hash: [u8; 16],
 }
@@ -40,7 +51,7 @@ impl IdempotentRequest {
         request.attachments.iter().for_each(|attachments| _ = hasher.update(attachments.digest()));
         let mut content_hash = [0; 16];
         hasher.finalize_xof().fill(&mut content_hash);
-        Some(Self { key_hash, content_hash })
+        Some(Self { feed: *feed, key_hash, content_hash })
     }
 
     pub fn find_result(&self, store: &Store) -> Result<Option<Vec<PostId>>> {
@@ -77,7 +88,9 @@ impl IdempotencyKeys {
             *self = Self::load(store);
         }
         let sequence = self.results.last_key_value().map_or(0, |(last, _)| last + 1);
-        let record = ResultRecord { sequence, content_hash: request.content_hash, ids: ids.to_vec() };
+        let find_timestamp = |graph: &Graph| Some(graph.get_timestamp(graph.get_index(ids.first()?)?));
+        let timestamp = store.read_uncommitted_graph(&request.feed, find_timestamp).ok().flatten();
+        let record = ResultRecord { sequence, content_hash: request.content_hash, ids: ids.to_vec(), timestamp };
         RESULTS.put(store, &request.key_hash, &record);
         self.results.insert(sequence, (request.key_hash, ids.len()));
         self.post_count += ids.len();
@@ -91,6 +104,41 @@ impl IdempotencyKeys {
 }
 
 impl DeviceNode {
+    /// If `request` repeats a publish to an unfollowed `feed` that a full disk has had deleted, returns its first post as it
+    /// was published. That is saved, or the feed would have stayed.
+    pub fn render_deleted_result(&self, feed: TangleId, request: &PublishRequest) -> Result<Option<RenderedPost>> {
+        let is_deleted = !self.get_store().contains_tangle(&feed);
+        let Some(idempotent_request) = IdempotentRequest::new(&feed, request).filter(|_| is_deleted) else {
+            return Ok(None);
+        };
+        let Some(ids) = idempotent_request.find_result(self.get_store())? else { return Ok(None) };
+        let timestamp = RESULTS.get(self.get_store(), &idempotent_request.key_hash).and_then(|record| record.timestamp);
+        let (Some(&id), Some(timestamp)) = (ids.first(), timestamp) else {
+            return Err(FeedError::NotFollowed { feed }.into());
+        };
+        let (state, text, reply_to) = match request.bodies.first().and_then(|body| Body::decode(body)) {
+            Some(Body::Text { text, reply_to }) => (TextState::Original, text, reply_to),
+            _ => (TextState::Unsupported, String::new(), None),
+        };
+        let post = RenderedPost {
+            id,
+            feed,
+            identity: self.get_identity(),
+            key: request.app_key.unwrap_or(self.get_key()),
+            timestamp,
+            author_name: get_display_name(&self.context.identity.log, &self.get_identity()).unwrap_or_default(),
+            text,
+            state,
+            pending_edit: None,
+            is_original_missing: false,
+            reply_to,
+            attachments: request.attachments.iter().flat_map(|files| files.manifest().attachments()).cloned().collect(),
+            is_concurrent_with_revocation: false,
+            own_state: Some(OwnPostState { receipt_count: 2, is_saved: true, has_peer_copy: false }),
+        };
+        Ok(Some(post))
+    }
+
     /// Edits `target` like [`Self::change_post`], unless a request with `idempotency_key` has already made that edit.
     pub fn edit_post_once(
         &mut self,
@@ -109,5 +157,19 @@ impl DeviceNode {
             self.idempotency.record_result(self.context.engine.get_store_mut(), request, &[target]);
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_record_of_release_90e0eba8_has_no_timestamp() {
+        let bytes = [&[5][..], &[6; 16], &[1], &[7; 32]].concat();
+        let record: ResultRecord = postcard::from_bytes(&bytes).unwrap();
+        assert_eq!((record.sequence, record.content_hash, record.timestamp), (5, [6; 16], None));
+        assert_eq!(record.ids, [PostId([7; 32])]);
+        assert_eq!(encode_record(&ResultRecord { timestamp: Some(9), ..record }), [bytes, vec![1, 9]].concat());
     }
 }

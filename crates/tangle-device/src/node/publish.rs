@@ -21,7 +21,9 @@ impl DeviceNode {
     pub fn publish(&mut self, now: Time, feed: TangleId, request: PublishRequest) -> Result<Vec<PostId>> {
         let idempotent_request = IdempotentRequest::new(&feed, &request);
         if let Some(request) = &idempotent_request
-            && (self.is_feed_followed(&feed) || self.get_store().contains_tangle(&feed))
+            && (!self.feed_list.is_left(&feed)
+                || self.is_feed_followed(&feed)
+                || self.get_store().contains_tangle(&feed))
             && let Some(ids) = request.find_result(self.get_store())?
         {
             return Ok(ids);

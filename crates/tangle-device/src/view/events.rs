@@ -4,7 +4,7 @@ use tangle_core::encryption::KeyPost;
 use tangle_core::{Change, Kind, TangleId};
 use tangle_store::{Arrival, BarrierId};
 
-use super::limits::{MAX_EVENT_BATCH_TEXT_BYTES, READ_CHUNK_POST_COUNT};
+use super::limits::{MAX_EVENT_BATCH_TEXT_BYTES, MAX_TEXT_BYTES, READ_CHUNK_POST_COUNT};
 use super::reader::FeedReader;
 use super::{EventBatch, EventCursor, EventKind, PostEvent, TextState};
 use crate::{DeviceNode, Result};
@@ -23,10 +23,19 @@ impl DeviceNode {
     /// Lists the next events after `cursor`, in `feeds` or else in all feeds. 0 is the start of the history.
     /// Call it within [`read_with_barrier`](Self::read_with_barrier), as [`Device::call`](crate::Device::call) does.
     pub fn list_events(&mut self, cursor: impl Into<EventCursor>, feeds: Option<&[TangleId]>) -> Result<EventBatch> {
-        let mut cursor = cursor.into();
+        self.list_limited_events(cursor.into(), feeds, MAX_EVENT_BATCH_TEXT_BYTES)
+    }
+
+    /// The batch ends once its text reaches `max_text_bytes`.
+    pub(super) fn list_limited_events(
+        &mut self,
+        mut cursor: EventCursor,
+        feeds: Option<&[TangleId]>,
+        max_text_bytes: usize,
+    ) -> Result<EventBatch> {
         self.renumber_lost_messages(cursor.sequence);
         self.record_deletions(&mut cursor, feeds);
-        let mut batch = self.collect_events(&cursor, feeds)?;
+        let mut batch = self.collect_events(&cursor, feeds, max_text_bytes)?;
         // The read may have renumbered a deferred message.
         self.record_deletions(&mut cursor, feeds);
         batch.events.iter_mut().for_each(|event| event.cursor = cursor.advance_to(event.sequence));
@@ -35,7 +44,12 @@ impl DeviceNode {
         Ok(batch)
     }
 
-    fn collect_events(&mut self, cursor: &EventCursor, feeds: Option<&[TangleId]>) -> Result<EventBatch> {
+    fn collect_events(
+        &mut self,
+        cursor: &EventCursor,
+        feeds: Option<&[TangleId]>,
+        max_text_bytes: usize,
+    ) -> Result<EventBatch> {
         let after_sequence = cursor.sequence;
         let mut batch = EventBatch { sequence: after_sequence, ..EventBatch::default() };
         let mut remaining_count = READ_CHUNK_POST_COUNT;
@@ -43,12 +57,12 @@ impl DeviceNode {
             |batch: &EventBatch| batch.events.iter().map(|event| event.post.text.len()).sum::<usize>();
         self.context.has_uncommitted_read |= self.get_store_mut().repeat_discarded_arrivals(after_sequence);
         while remaining_count > 0
-            && count_text_bytes(&batch) < MAX_EVENT_BATCH_TEXT_BYTES
+            && count_text_bytes(&batch) < max_text_bytes
             && let Some((mut arrival, is_body_arrival)) = self.find_next_arrival(batch.sequence)?
         {
             if feeds.is_none_or(|feeds| feeds.contains(&arrival.tangle)) && self.has_messages(&arrival.tangle)? {
                 // The texts' sizes are unknown before a read, so the reads start small.
-                let read_count = remaining_count.min(2 + 3 * batch.events.len());
+                let read_count = remaining_count.min(max_text_bytes.div_ceil(MAX_TEXT_BYTES) + 3 * batch.events.len());
                 arrival.range.end = arrival.range.end.min(arrival.range.start + read_count as u32);
                 remaining_count -= arrival.range.len();
                 let mut events = Vec::new();

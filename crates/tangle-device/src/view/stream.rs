@@ -6,6 +6,7 @@ use tangle_core::TangleId;
 use tangle_store::BarrierId;
 use tokio::sync::watch;
 
+use super::limits::{MAX_EVENT_BATCH_TEXT_BYTES, MAX_STREAM_TEXT_BYTES};
 use super::{EventBatch, EventCursor, PostEvent};
 use crate::{Device, DeviceNode, Error, Result};
 
@@ -25,7 +26,11 @@ struct Cursor {
     /// The end of the last batch.
     position: EventCursor,
     batch: Option<Result<EventBatch>>,
-    /// Whether the device's thread has skipped a read because `batch` was occupied.
+    /// Whether the consumer has asked for the next batch.
+    is_requested: bool,
+    /// Each of the device's streams has a clone.
+    stream_counter: Arc<()>,
+    /// Whether the device's thread has skipped a read because `batch` was occupied or not requested.
     is_behind: bool,
     awaited_feed: Option<TangleId>,
     /// `batch` is withheld until this is reached.
@@ -38,10 +43,14 @@ impl Cursor {
         let has_arrivals = node.get_store().get_last_sequence() > self.position.sequence
             && !self.awaited_feed.is_some_and(|feed| node.expects_bodies(&feed));
         self.is_behind = has_arrivals;
-        if !has_arrivals || self.batch.is_some() {
+        if !has_arrivals || self.batch.is_some() || !self.is_requested {
             return self.barrier.take_if(|barrier| node.is_barrier_reached(*barrier)).is_some();
         }
-        let read = |node: &mut DeviceNode| node.list_events(self.position.clone(), self.feeds.as_deref());
+        let max_text_bytes =
+            (MAX_STREAM_TEXT_BYTES / Arc::strong_count(&self.stream_counter)).clamp(1, MAX_EVENT_BATCH_TEXT_BYTES);
+        let read = |node: &mut DeviceNode| {
+            node.list_limited_events(self.position.clone(), self.feeds.as_deref(), max_text_bytes)
+        };
         let Some(result) = tangle_store::Store::try_step(node, |node| node.read_with_barrier(read)) else {
             self.is_behind = false;
             return false;
@@ -74,6 +83,8 @@ impl PostStream {
             feeds,
             position: cursor.into(),
             batch: None,
+            is_requested: true,
+            stream_counter: device.clone_stream_counter(),
             is_behind: false,
         }));
         let (sender, wake_ups) = watch::channel(());
@@ -96,8 +107,10 @@ impl PostStream {
                 if cursor.barrier.is_none()
                     && let Some(batch) = cursor.batch.take()
                 {
+                    cursor.is_requested = false;
                     return Ok(batch?.events);
                 }
+                cursor.is_requested = true;
                 cursor.is_behind && cursor.barrier.is_none()
             };
             if is_behind {

@@ -7,13 +7,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tangle_core::{PostId, TangleId};
 
+use super::index::truncate_id;
 use super::plan::Item;
 use crate::disk::{Disk, FileName, SECTOR_BYTES, is_data_loss};
 use crate::log::frame::LogPosition;
 
 pub(super) const NAME: FileName = FileName::Copies;
-/// The first sector has the log position of the last commit of own posts.
+/// The first sector has the log position of the last commit of own posts, and a bound of the arrival sequence numbers.
 pub(super) const FIRST_OFFSET: u64 = SECTOR_BYTES as u64;
+const SEQUENCE_BOUND_OFFSET: u64 = 12;
 pub(super) const HEAD_BYTES: usize = 88;
 const MAGIC: [u8; 4] = *b"copy";
 /// The unit of reads and writes. A start does not read a larger payload, and this much of an empty file stays allocated.
@@ -25,6 +27,12 @@ pub(crate) struct Key {
     pub tangle: TangleId,
     pub post: PostId,
     pub item: Item,
+}
+
+impl Key {
+    fn truncate(self) -> Self {
+        Self { post: truncate_id(self.post), ..self }
+    }
 }
 
 pub(super) struct Head {
@@ -61,7 +69,7 @@ impl Head {
 
 /// Returns the payload of `record`, which was read at `offset`, if it is intact and has `key`.
 pub(crate) fn decode_payload(record: &Bytes, offset: u64, key: Key) -> Option<Bytes> {
-    let head = Head::decode(record, offset).filter(|head| head.key == key)?;
+    let head = Head::decode(record, offset).filter(|head| head.key.truncate() == key.truncate())?;
     Some(record.slice(HEAD_BYTES..)).filter(|payload| crc32fast::hash(payload) == head.payload_checksum)
 }
 
@@ -74,20 +82,32 @@ pub(crate) fn read_payload(disk: &dyn Disk, key: Key, range: &Range<u64>) -> io:
     }
 }
 
+/// Returns `field` after its checksum.
+fn encode_header_field(field: [u8; 8]) -> Vec<u8> {
+    [&crc32fast::hash(&field).to_le_bytes()[..], &field].concat()
+}
+
+fn read_header_field(disk: &dyn Disk, offset: u64) -> io::Result<Option<u64>> {
+    let mut bytes = [0; 12];
+    match disk.read_at(NAME, offset, &mut bytes) {
+        Err(error) if is_data_loss(&error) => return Ok(None),
+        result => result?,
+    }
+    Ok(bytes.last_chunk().copied().filter(|field| encode_header_field(*field) == bytes).map(u64::from_le_bytes))
+}
+
 fn encode_durable_end(LogPosition { segment, offset }: LogPosition) -> Vec<u8> {
-    let fields = [segment, offset].map(u32::to_le_bytes).concat();
-    [&crc32fast::hash(&fields).to_le_bytes()[..], &fields].concat()
+    encode_header_field((u64::from(offset) << 32 | u64::from(segment)).to_le_bytes())
 }
 
 /// Returns a position that the log has durably reached.
 pub(crate) fn read_durable_end(disk: &dyn Disk) -> io::Result<Option<LogPosition>> {
-    let mut fields = [[0; 4]; 3];
-    match disk.read_at(NAME, 0, fields.as_flattened_mut()) {
-        Err(error) if is_data_loss(&error) => return Ok(None),
-        result => result?,
-    }
-    let end = LogPosition { segment: u32::from_le_bytes(fields[1]), offset: u32::from_le_bytes(fields[2]) };
-    Ok((encode_durable_end(end) == fields.as_flattened()).then_some(end))
+    Ok(read_header_field(disk, 0)?.map(|field| LogPosition { segment: field as u32, offset: (field >> 32) as u32 }))
+}
+
+/// Returns a number that no reported arrival exceeds, or 0.
+pub(super) fn read_sequence_bound(disk: &dyn Disk) -> io::Result<u64> {
+    Ok(read_header_field(disk, SEQUENCE_BOUND_OFFSET)?.unwrap_or(0))
 }
 
 /// What a range of the file has.
@@ -145,6 +165,7 @@ pub(crate) struct CopyWrite {
     /// The offset after the last record that is in use.
     pub(super) used_length: u64,
     pub(super) writes_durable_end: bool,
+    pub(super) sequence_bound: Option<u64>,
     /// Whether this process has made the file's name durable.
     pub(super) is_name_durable: bool,
     pub(super) is_zeroed: bool,
@@ -184,7 +205,7 @@ impl CopyWrite {
     /// Writes and syncs the new records, whose posts the log must have durably up to `log_end`.
     pub fn write_records(&mut self, log_end: Option<LogPosition>) {
         let log_end = log_end.filter(|_| self.writes_durable_end);
-        if self.is_zeroed && (log_end.is_some() || !self.records.is_empty()) {
+        if self.is_zeroed && (log_end.is_some() || self.sequence_bound.is_some() || !self.records.is_empty()) {
             let result = self.try_write_records(log_end);
             (self.is_written, self.is_name_durable) = (result.is_ok(), result.is_ok());
             if let Err(error) = result {
@@ -214,6 +235,9 @@ impl CopyWrite {
             }
         }
         log_end.into_iter().try_for_each(|end| self.disk.write_at(NAME, 0, &encode_durable_end(end)))?;
+        if let Some(bound) = self.sequence_bound {
+            self.disk.write_at(NAME, SEQUENCE_BOUND_OFFSET, &encode_header_field(bound.to_le_bytes()))?;
+        }
         self.disk.sync_file(NAME)
     }
 }

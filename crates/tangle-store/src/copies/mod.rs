@@ -4,6 +4,7 @@
 //! damage. A commit that erases bytes is written after their copies are durably zeroed.
 
 pub(crate) mod file;
+pub(crate) mod index;
 pub(crate) mod plan;
 mod ranges;
 mod values;
@@ -17,6 +18,7 @@ use bytes::Bytes;
 use tangle_core::{Kind, Post, PostId, TangleId, VerifiedPost, decode_posts, encode_posts, verify_posts};
 
 use self::file::{CopyWrite, FIRST_OFFSET, HEAD_BYTES, Key, NAME, NewRecord, Scanned};
+use self::index::{RecordIndex, get_id_range, truncate_id};
 use self::plan::Item;
 use self::ranges::RangeSet;
 use self::values::{VALUES_ID, ValueCopies};
@@ -25,20 +27,35 @@ use crate::job::CommitTask;
 use crate::log::frame::LogPosition;
 use crate::operation::Operation;
 
-/// A record with its range in the file.
+/// The bound of the arrival sequence numbers is this far ahead of them when it is written.
+const SEQUENCE_BOUND_MARGIN: u64 = 8192;
+
+/// A record with its range in the file. Its key has a [truncated](truncate_id) ID.
 pub(crate) type Location = (Key, Range<u64>);
 
 #[derive(Default)]
 struct TangleCopies {
-    records: BTreeMap<(PostId, Item), Range<u64>>,
-    /// The posts that lacked a record at the start, and those with parts, whose restoration a crash may have interrupted.
-    unchecked_posts: BTreeSet<PostId>,
+    records: RecordIndex,
+    /// By truncated ID, the posts that lacked a record at the start, each with its number of records. Those with parts have
+    /// `u32::MAX`, since a crash may have interrupted their restoration.
+    unchecked_posts: BTreeMap<PostId, u32>,
+}
+
+impl TangleCopies {
+    /// Follows the insertion of the record `key`, whose post had `item_count` records when it was written.
+    fn count_loaded_record(&mut self, key: Key, item_count: u32) {
+        let (post, item_count) = (truncate_id(key.post), if key.item > Item::Body { u32::MAX } else { item_count });
+        let expected_count = self.unchecked_posts.remove(&post).unwrap_or(0).max(item_count);
+        if expected_count == u32::MAX || self.records.iterate_post_records(post).count() < expected_count as usize {
+            self.unchecked_posts.insert(post, expected_count);
+        }
+    }
 }
 
 #[derive(Default)]
 pub(crate) struct Copies {
     tangles: BTreeMap<TangleId, TangleCopies>,
-    /// The unsaved posts whose items in the log and here may differ. No set is empty.
+    /// The unsaved posts whose items in the log and here may differ, by whole or truncated ID. No set is empty.
     due_posts: BTreeMap<TangleId, BTreeSet<PostId>>,
     values: ValueCopies,
     /// Their due posts wait for the next commit, after an error.
@@ -50,6 +67,8 @@ pub(crate) struct Copies {
     free_ranges: RangeSet,
     used_length: u64,
     durable_end: Option<LogPosition>,
+    /// No reported arrival has a higher sequence number, unless a write has failed.
+    pub sequence_bound: u64,
     is_name_durable: bool,
     is_erasure_due: bool,
     /// Whether the stale ranges wait for the next release or commit: after a failure, and after the start.
@@ -76,7 +95,7 @@ pub(crate) fn read_posts(disk: &dyn Disk, locations: &[Location]) -> io::Result<
         let Some(payload) = file::read_payload(disk, *key, range)? else { continue };
         if key.item == Item::Header {
             posts.extend(decode_posts(payload).unwrap_or_default());
-        } else if let Some(post) = posts.last_mut().filter(|post| post.id() == key.post) {
+        } else if let Some(post) = posts.last_mut().filter(|post| truncate_id(post.id()) == key.post) {
             *post = post.with_body(payload).unwrap_or_else(|| post.clone());
         }
     }
@@ -90,22 +109,16 @@ impl Copies {
             length => length?,
         };
         let (used_length, durable_end) = (length.max(FIRST_OFFSET), file::read_durable_end(disk)?);
-        let (mut copies, mut item_counts) = (Self { used_length, durable_end, ..Self::default() }, Vec::new());
+        let mut copies =
+            Self { used_length, durable_end, sequence_bound: file::read_sequence_bound(disk)?, ..Self::default() };
         file::scan_file(disk, length, |range, scanned| match scanned {
             Scanned::Record(head) => {
-                item_counts.push((head.key, head.item_count));
                 copies.insert_record(head.key, range);
+                copies.tangles.entry(head.key.tangle).or_default().count_loaded_record(head.key, head.item_count);
             }
             Scanned::Zeros => copies.free_ranges.insert_range(range),
             Scanned::Garbage => copies.stale_ranges.insert_range(range),
         })?;
-        for (Key { tangle, post, item }, item_count) in item_counts {
-            if item > Item::Body
-                || copies.iterate_records(&tangle, post).take(item_count as usize).count() < item_count as usize
-            {
-                copies.tangles.entry(tangle).or_default().unchecked_posts.insert(post);
-            }
-        }
         // Reading a store does not change it.
         copies.is_zeroing_deferred = true;
         Ok(copies)
@@ -120,21 +133,29 @@ impl Copies {
     }
 
     pub fn list_items(&self, tangle: &TangleId, post: PostId) -> BTreeSet<Item> {
-        self.iterate_records(tangle, post).map(|(key, _)| key.item).collect()
+        self.tangles
+            .get(tangle)
+            .into_iter()
+            .flat_map(|copies| copies.records.iterate_post_records(post))
+            .map(|(item, _)| item)
+            .collect()
     }
 
     pub fn find_range(&self, key: Key) -> Option<Range<u64>> {
-        self.tangles.get(&key.tangle)?.records.get(&(key.post, key.item)).cloned()
+        self.tangles.get(&key.tangle)?.records.find_range(key.post, key.item)
     }
 
-    pub fn list_records(&self, tangle: &TangleId) -> Vec<Location> {
-        let records = self.tangles.get(tangle).into_iter().flat_map(|copies| &copies.records);
-        records.map(|(&(post, item), range)| (Key { tangle: *tangle, post, item }, range.clone())).collect()
+    pub fn iterate_tangle_records(&self, tangle: TangleId) -> impl Iterator<Item = Location> {
+        let records = self.tangles.get(&tangle).into_iter().flat_map(|copies| copies.records.iterate_records());
+        records.map(move |(post, item, range)| (Key { tangle, post, item }, range))
     }
 
     /// Lists the headers of `tangle`, each followed by its body.
     pub fn list_post_records(&self, tangle: &TangleId) -> Vec<Location> {
-        self.list_records(tangle).into_iter().filter(|(key, _)| key.item <= Item::Body).collect()
+        let mut records =
+            Vec::from_iter(self.iterate_tangle_records(*tangle).filter(|(key, _)| key.item <= Item::Body));
+        records.sort_unstable_by_key(|(key, _)| (key.post, key.item));
+        records
     }
 
     pub fn add_unsaved_posts(&mut self, tangle: TangleId, posts: impl IntoIterator<Item = PostId>) {
@@ -145,12 +166,15 @@ impl Copies {
 
     /// Releases the copies of all other posts of `tangle`, and completes those of `posts`.
     pub fn set_unsaved_posts(&mut self, tangle: TangleId, posts: &BTreeSet<PostId>) {
-        let copied = self.list_records(&tangle).into_iter().map(|(key, _)| key.post);
-        let known = BTreeSet::from_iter(copied.chain(self.due_posts.get(&tangle).into_iter().flatten().copied()));
-        known.difference(posts).for_each(|post| self.release_post(&tangle, *post));
+        let copied = self.iterate_tangle_records(tangle).map(|(key, _)| key.post);
+        let known = copied.chain(self.due_posts.get(&tangle).into_iter().flatten().copied());
+        let saved_posts = BTreeSet::from_iter(known.filter(|post| posts.range(get_id_range(*post)).next().is_none()));
+        saved_posts.into_iter().for_each(|post| self.release_post(&tangle, post));
         let unchecked_posts = self.tangles.get_mut(&tangle).map(|copies| std::mem::take(&mut copies.unchecked_posts));
         let unchecked_posts = unchecked_posts.unwrap_or_default();
-        self.add_unsaved_posts(tangle, posts.difference(&known).chain(posts.intersection(&unchecked_posts)).copied());
+        let is_due =
+            |post: &PostId| !self.is_copied(&tangle, *post) || unchecked_posts.contains_key(&truncate_id(*post));
+        self.add_unsaved_posts(tangle, Vec::from_iter(posts.iter().copied().filter(is_due)));
     }
 
     pub fn release_post(&mut self, tangle: &TangleId, post: PostId) {
@@ -167,14 +191,13 @@ impl Copies {
 
     /// Has the log's parts compared with their copies, after it may have lost some of `tangle`.
     pub fn request_part_check(&mut self, tangle: &TangleId) {
-        let slices = self.list_records(tangle).into_iter().filter(|(key, _)| key.item > Item::Body);
-        self.add_unsaved_posts(*tangle, slices.map(|(key, _)| key.post));
+        let slices = self.iterate_tangle_records(*tangle).filter(|(key, _)| key.item > Item::Body);
+        self.add_unsaved_posts(*tangle, Vec::from_iter(slices.map(|(key, _)| key.post)));
     }
 
     /// Has the log's items of `post` compared with their copies, if it has any.
     pub fn request_post_check(&mut self, tangle: &TangleId, post: PostId) {
-        let is_copied = self.iterate_records(tangle, post).next().is_some();
-        self.add_unsaved_posts(*tangle, is_copied.then_some(post));
+        self.add_unsaved_posts(*tangle, self.is_copied(tangle, post).then_some(post));
     }
 
     /// Has the item at `location` copied again, unless it was released since.
@@ -194,7 +217,9 @@ impl Copies {
     }
 
     pub fn finish_due_post(&mut self, tangle: &TangleId, post: PostId) {
-        if self.due_posts.get_mut(tangle).is_some_and(|posts| posts.remove(&post) && posts.is_empty()) {
+        let Some(posts) = self.due_posts.get_mut(tangle) else { return };
+        posts.extract_if(get_id_range(post), |_| true).for_each(drop);
+        if posts.is_empty() {
             self.due_posts.remove(tangle);
         }
     }
@@ -212,11 +237,13 @@ impl Copies {
     }
 
     /// Returns the write that accompanies the commit `task` at `log_end`, with the copies of its due posts and its values.
+    /// `last_sequence` is 0 if arrivals are not tracked.
     pub fn start_commit_write(
         &mut self,
         disk: &Arc<dyn Disk>,
         CommitTask { operations, value_changes, .. }: &CommitTask,
         log_end: LogPosition,
+        last_sequence: u64,
     ) -> Option<Box<CopyWrite>> {
         // Values stay longer than posts, so with the lower offsets they leave no gaps.
         self.queue_values(value_changes, log_end);
@@ -233,9 +260,10 @@ impl Copies {
         }
         // After a loss, the recorded end is past the log's, and would make every start report damage.
         let writes_durable_end = operations.iter().any(Operation::has_own_posts) || self.durable_end > Some(log_end);
-        (writes_durable_end || self.is_erasure_due || self.has_changes()).then(|| {
+        let sequence_bound = (last_sequence > self.sequence_bound).then_some(last_sequence + SEQUENCE_BOUND_MARGIN);
+        (writes_durable_end || sequence_bound.is_some() || self.is_erasure_due || self.has_changes()).then(|| {
             let is_erasure = std::mem::take(&mut self.is_erasure_due);
-            Box::new(CopyWrite { writes_durable_end, is_erasure, ..self.create_write(disk) })
+            Box::new(CopyWrite { writes_durable_end, sequence_bound, is_erasure, ..self.create_write(disk) })
         })
     }
 
@@ -261,6 +289,7 @@ impl Copies {
         if write.is_written && write.writes_durable_end {
             self.durable_end = log_end;
         }
+        self.sequence_bound = write.sequence_bound.filter(|_| write.is_written).unwrap_or(self.sequence_bound);
         let ranges = if write.is_zeroed { &mut self.free_ranges } else { &mut self.stale_ranges };
         write.stale_ranges.into_iter().for_each(|range| ranges.insert_range(range));
         for NewRecord { key, payload, offset, .. } in write.records.into_iter().filter(|_| !write.is_written) {
@@ -277,7 +306,7 @@ impl Copies {
         let (tangle, id) = (post.tangle(), post.id());
         let is_due = self.due_posts.get(&tangle).is_some_and(|posts| posts.contains(&id));
         // A post that a repair inserts again carries no slices.
-        if !is_due || self.iterate_records(&tangle, id).next().is_some() {
+        if !is_due || self.is_copied(&tangle, id) {
             return;
         }
         let mut items = vec![(Item::Header, encode_header(linked_posts, post))];
@@ -311,35 +340,35 @@ impl Copies {
             records,
             used_length: if self.tangles.is_empty() { FIRST_OFFSET } else { self.used_length },
             writes_durable_end: false,
+            sequence_bound: None,
             is_name_durable: self.is_name_durable,
             is_zeroed: false,
             is_written: false,
         }
     }
 
-    fn iterate_records(&self, tangle: &TangleId, post: PostId) -> impl Iterator<Item = Location> {
-        let keys = (post, Item::Header)..=(post, Item::Slice(u32::MAX));
-        let records = self.tangles.get(tangle).map(|copies| copies.records.range(keys)).into_iter().flatten();
-        records.map(move |(&(_, item), range)| (Key { tangle: *tangle, post, item }, range.clone()))
+    fn is_copied(&self, tangle: &TangleId, post: PostId) -> bool {
+        self.tangles.get(tangle).is_some_and(|copies| copies.records.iterate_post_records(post).next().is_some())
     }
 
     fn insert_record(&mut self, key: Key, range: Range<u64>) {
-        if let Some(previous) = self.tangles.entry(key.tangle).or_default().records.insert((key.post, key.item), range)
+        if let Some(previous) =
+            self.tangles.entry(key.tangle).or_default().records.insert_record(key.post, key.item, range)
         {
             self.stale_ranges.insert_range(previous);
         }
     }
 
     fn release_items(&mut self, tangle: &TangleId, post: PostId, first_item: Item) {
-        self.unwritten_items.retain(|(key, ..)| key.post != post || key.item < first_item);
-        for &item in self.list_items(tangle, post).range(first_item..) {
+        self.unwritten_items.retain(|(key, ..)| truncate_id(key.post) != truncate_id(post) || key.item < first_item);
+        for &item in self.list_items(tangle, post).range(first_item..).rev() {
             self.release_record(Key { tangle: *tangle, post, item });
         }
     }
 
     fn release_record(&mut self, key: Key) {
         let Some(copies) = self.tangles.get_mut(&key.tangle) else { return };
-        if let Some(range) = copies.records.remove(&(key.post, key.item)) {
+        if let Some(range) = copies.records.remove_record(key.post, key.item) {
             self.stale_ranges.insert_range(range);
             self.is_zeroing_deferred = false;
         }

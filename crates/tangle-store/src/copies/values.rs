@@ -8,6 +8,7 @@ use tangle_core::{BodyDigest, PostId, TangleId};
 
 use super::Copies;
 use super::file::{Key, read_payload};
+use super::index::truncate_id;
 use super::plan::Item;
 use crate::disk::Disk;
 use crate::log::frame::LogPosition;
@@ -29,13 +30,13 @@ fn build_record_key(key_hash: PostId) -> Key {
 }
 
 fn hash_key(key: &[u8]) -> PostId {
-    PostId(BodyDigest::from_bytes(key).hash)
+    truncate_id(PostId(BodyDigest::from_bytes(key).hash))
 }
 
 impl Copies {
     /// Reads the keys and values of the intact copies.
     pub fn read_values(&self, disk: &dyn Disk) -> io::Result<Vec<(Vec<u8>, Vec<u8>)>> {
-        let payloads = self.list_records(&VALUES_ID).into_iter().map(|(key, range)| read_payload(disk, key, &range));
+        let payloads = self.iterate_tangle_records(VALUES_ID).map(|(key, range)| read_payload(disk, key, &range));
         let payloads = payloads.collect::<io::Result<Vec<_>>>()?;
         Ok(payloads.iter().flatten().filter_map(|payload| postcard::from_bytes(payload).ok()).collect())
     }
@@ -47,7 +48,7 @@ impl Copies {
         unflushed_values: impl Iterator<Item = (&'a [u8], &'a [u8])>,
         log_end: LogPosition,
     ) {
-        let copied_keys = BTreeSet::from_iter(self.list_records(&VALUES_ID).into_iter().map(|(key, _)| key.post));
+        let copied_keys = BTreeSet::from_iter(self.iterate_tangle_records(VALUES_ID).map(|(key, _)| key.post));
         for (key, value) in unflushed_values.filter(|(key, _)| !copied_keys.contains(&hash_key(key))) {
             self.queue_value(key, value, log_end);
         }

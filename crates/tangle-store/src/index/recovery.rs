@@ -26,6 +26,8 @@ pub(crate) struct Recovery {
     /// The length of each segment and pack on the disk.
     pub lengths: BTreeMap<LogFile, u32>,
     pub is_rebuilt: bool,
+    /// The index has the arrivals up to this sequence number without any replay or rebuild.
+    pub indexed_sequence: u64,
     /// Where the last commit of own posts ended.
     pub durable_end: Option<LogPosition>,
     /// Whether the last replayed frame has posts. Damage to it would count as a torn write.
@@ -51,6 +53,7 @@ impl Recovery {
             tail: LogTail::Absent,
             lengths,
             is_rebuilt: false,
+            indexed_sequence: 0,
             durable_end: read_durable_end(&**disk)?,
             has_unconfirmed_posts: false,
             problems: Vec::new(),
@@ -60,6 +63,7 @@ impl Recovery {
         let is_incomplete = |(file, usage): &(_, &super::FileUsage)| recovery.lengths.get(*file) < Some(&usage.length);
         let mut incomplete_file = recovery.index.header.files.iter().find(is_incomplete).map(|(file, _)| *file);
         recovery.is_rebuilt = !is_loaded || incomplete_file.is_some();
+        recovery.indexed_sequence = if recovery.is_rebuilt { 0 } else { recovery.index.header.last_sequence };
         if recovery.is_rebuilt {
             let marker = find_marker(&**disk, &recovery.lengths)?;
             let catalog = Catalog::read_file(&**disk, marker)?;

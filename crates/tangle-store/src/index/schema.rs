@@ -33,6 +33,7 @@ pub(crate) const SEEN_ERASURE_PREFIX: &[u8] = b"\xffseen-erasures/";
 pub(crate) const RETAINED_REQUEST_PREFIX: &[u8] = b"\xffretained-request/";
 pub(crate) const UNSAVED_RESTORE_PREFIX: &[u8] = b"\xffrestores/";
 pub(crate) const EARLY_DROP_PREFIX: &[u8] = b"\xffearly-drop/";
+pub(crate) const LOST_SEQUENCES_PREFIX: &[u8] = b"\xfflost-sequences/";
 pub(crate) const WATCHED_RANGE_PREFIX: &[u8] = b"\xffwatched/";
 pub(crate) const OWN_KEY_KEY: &[u8] = b"\xffkey";
 pub(crate) const RETENTION_PREFIX: &[u8] = b"\xffretention/";

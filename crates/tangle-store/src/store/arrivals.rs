@@ -26,6 +26,7 @@ impl Store {
         if sequence <= self.index.header.migrated_sequence
             || sequence == self.get_last_sequence()
             || self.is_late_sequence(sequence)
+            || self.is_lost_sequence(sequence)
         {
             return Ok(true);
         }

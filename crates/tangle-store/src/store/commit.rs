@@ -104,6 +104,11 @@ impl CommitQueue {
         self.request_commit();
     }
 
+    /// Makes the next new sequence number exceed `sequence`.
+    pub fn skip_sequences(&mut self, sequence: u64) {
+        self.sequence_gap += sequence.saturating_sub(self.last_sequence);
+    }
+
     pub fn allocate_sequences(&mut self, count: u64) -> Range<u64> {
         self.last_sequence += count + std::mem::take(&mut self.sequence_gap);
         self.last_sequence + 1 - count..self.last_sequence + 1
@@ -337,6 +342,7 @@ impl Store {
         self.writer
             .as_ref()
             .filter(|_| !self.loads.delays_commit && !self.unsynced.is_writing && !self.copies.is_writing)?;
+        self.store_lost_sequences();
         let mut task = self.commits.start_commit().or_else(|| self.start_early_commit())?;
         let mut writer = self.writer.take()?;
         if self.commits.sealed_segment == Some(writer.get_position().segment) {
@@ -350,7 +356,8 @@ impl Store {
                     self.compute_cheap_digest(&entries.id, entries.first_index + entries.posts.len() as u32);
             }
         }
-        let copies = self.copies.start_commit_write(&self.disk, &task, writer.get_position());
+        let last_sequence = if self.options.tracks_arrivals { self.commits.last_sequence } else { 0 };
+        let copies = self.copies.start_commit_write(&self.disk, &task, writer.get_position(), last_sequence);
         let unsynced = self.unsynced.start_write(&self.disk);
         Some(Task::Disk { disk: self.disk.clone(), writer, unsynced, copies, task })
     }

@@ -95,7 +95,12 @@ impl Store {
             disk: self.disk.clone(),
             marker,
             scanners,
-            copies: self.copies.list_tangles().iter().flat_map(|tangle| self.copies.list_records(tangle)).collect(),
+            copies: self
+                .copies
+                .list_tangles()
+                .into_iter()
+                .flat_map(|tangle| self.copies.iterate_tangle_records(tangle))
+                .collect(),
             remaining_tangles: self
                 .index
                 .tangles

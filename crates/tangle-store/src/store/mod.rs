@@ -18,6 +18,7 @@ mod load_errors;
 pub(crate) mod loading;
 pub(crate) mod log_check;
 mod lost_posts;
+mod lost_sequences;
 pub(crate) mod maintenance;
 mod opening;
 mod page_source;
@@ -97,6 +98,8 @@ pub struct Store {
     /// Tangles that await repair. Nothing is inserted into them.
     damaged_tangles: BTreeSet<TangleId>,
     lost_posts: BTreeMap<TangleNumber, LostPosts>,
+    /// The sequence numbers that the recovery may have lost, until a commit has them.
+    lost_sequences: Option<std::ops::RangeInclusive<u64>>,
     watched_entries: content::WatchedEntries,
     blob_faults: SharedBlobFaults,
     /// `None` until `track_control_posts` is called.

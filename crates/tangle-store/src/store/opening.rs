@@ -37,8 +37,17 @@ impl Store {
         let (was_empty, files) = (prepare_store(&disk)?, disk.list_files()?);
         let recovery = Recovery::read_disk(&disk, &files, &options)?;
         let mut unused_files = recovery.list_unused_files();
-        let Recovery { index, report, tail, is_rebuilt, has_unconfirmed_posts, problems, suspect_extents, .. } =
-            recovery;
+        let Recovery {
+            index,
+            report,
+            tail,
+            is_rebuilt,
+            has_unconfirmed_posts,
+            indexed_sequence,
+            problems,
+            suspect_extents,
+            ..
+        } = recovery;
         problems.iter().for_each(|problem| tracing::error!(problem, "found damage in the store"));
         let header = &index.header;
         if tail != LogTail::Absent {
@@ -86,6 +95,7 @@ impl Store {
             maintenance: Default::default(),
             damaged_tangles: Default::default(),
             lost_posts: Default::default(),
+            lost_sequences: None,
             watched_entries: Default::default(),
             blob_faults: Default::default(),
             unprocessed: None,
@@ -117,6 +127,14 @@ impl Store {
         }
         if is_catalog_damaged || !problems.is_empty() || catalog.is_some_and(|catalog| catalog.needs_upgrade()) {
             store.maintenance.reclamation.request_catalog();
+        }
+        if store.open_report.may_have_lost_data() {
+            // A torn frame is the last one.
+            store.record_sequence_loss(if store.open_report.is_damaged {
+                indexed_sequence
+            } else {
+                store.get_last_sequence()
+            });
         }
         store.load_row_spaces()?;
         store.load_lost_posts();

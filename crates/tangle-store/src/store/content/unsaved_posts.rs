@@ -8,6 +8,7 @@ use tangle_core::{Graph, Post, PostId, SliceId, TangleId};
 
 use super::state::EntryState;
 use crate::copies::file::{Key, decode_payload};
+use crate::copies::index::{get_id_range, truncate_id};
 use crate::copies::plan::{Item, Transfer, plan_transfers};
 use crate::copies::{encode_header, has_erasable_body, read_posts};
 use crate::disk::{FileName, is_data_loss};
@@ -24,6 +25,12 @@ const MAX_STEP_BYTES: usize = 1 << 20;
 fn list_linked_posts(graph: &Graph, index: u32) -> Vec<Post> {
     let earlier_posts = (0..index).rev().map_while(|index| graph.get_control_post(index));
     earlier_posts.take_while(|post| post.tangle() != graph.tangle()).map(|post| Post::clone(post)).collect()
+}
+
+/// Returns the whole ID and the log index of `post`, which may be truncated.
+fn find_post(graph: &Graph, post: PostId) -> Option<(PostId, u32)> {
+    let post = if post == truncate_id(post) { *graph.list_known_ids(&get_id_range(post)).first()? } else { post };
+    Some((post, graph.get_index(&post)?))
 }
 
 impl Store {
@@ -88,7 +95,7 @@ impl Store {
     /// Takes one step for `post`, and adds what it transfers to `byte_count`. Returns true if none is left.
     fn transfer_items(&mut self, tangle: TangleId, post: PostId, byte_count: &mut usize) -> Result<bool> {
         // A held post is due again when it enters the log.
-        let Some(index) = self.read_graph(&tangle, |graph| graph.get_index(&post))? else { return Ok(true) };
+        let Some((post, index)) = self.read_graph(&tangle, |graph| find_post(graph, post))? else { return Ok(true) };
         let Some(state) = self.read_state(&tangle, index)? else { return Ok(true) };
         let Some(stored) = self.read_posts(&tangle, index..index + 1, usize::MAX)?.pop() else { return Ok(true) };
         let mut logged = BTreeSet::from_iter(state.slice_ids.iter().copied().map(Item::Slice).chain([Item::Header]));
