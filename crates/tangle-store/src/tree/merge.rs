@@ -11,6 +11,11 @@ use super::space::{SpaceSet, split_key};
 use super::writer::RunWriter;
 use crate::disk::FileName;
 
+/// Each run beyond this many adds a buffer to a merge's step, up to the maximum. A busy node starts few tasks, and gets
+/// busier with each run that its lookups must search.
+const TARGET_RUN_COUNT: usize = 10;
+const MAX_STEP_BUFFER_COUNT: usize = 64;
+
 pub(super) struct Merge {
     pub inputs: Version,
     /// No older run exists, so tombstones are dropped.
@@ -37,8 +42,9 @@ impl Merge {
         self.inputs.runs.iter().map(Run::get_byte_count).sum()
     }
 
-    /// Returns the new run after the last step. A flush has only one.
-    fn run_step(&mut self, reader: &RunReader) -> io::Result<Option<Run>> {
+    /// Returns the new run after the last step. A flush has only one. `run_count` is that of the whole tree.
+    fn run_step(&mut self, reader: &RunReader, run_count: usize) -> io::Result<Option<Run>> {
+        let mut buffer_count = run_count.saturating_sub(TARGET_RUN_COUNT).clamp(1, MAX_STEP_BUFFER_COUNT);
         while let Some((full_key, mut cell)) = self.cursor.read_next(reader, Some(&self.live_spaces))? {
             let space = split_key(&full_key).0;
             cell.is_fresh |= self.has_oldest_run;
@@ -49,7 +55,8 @@ impl Merge {
             self.writer.push_cell(&full_key, &Cell { value, is_fresh: cell.is_fresh });
             if self.writer.file.is_buffer_full() {
                 self.writer.file.sync_buffer(&*reader.disk.disk)?;
-                if !self.is_flush() {
+                buffer_count = buffer_count.saturating_sub(1);
+                if buffer_count == 0 && !self.is_flush() {
                     return Ok(None);
                 }
             }
@@ -78,7 +85,9 @@ impl MergeTask {
         let Self { mut merge, reader, mut manifest, layout_version } = self;
         let disk = &*reader.disk.disk;
         // Removing the output at once frees space on a full disk.
-        let step = merge.run_step(&reader).inspect_err(|_| drop(disk.remove_file(merge.get_output_name())));
+        let step = merge
+            .run_step(&reader, manifest.runs.len())
+            .inspect_err(|_| drop(disk.remove_file(merge.get_output_name())));
         let result = step.and_then(|run| {
             let Some(run) = run else { return Ok(None) };
             let start = manifest.runs.iter().position(|run| merge.inputs.runs.contains(run)).unwrap_or(0);

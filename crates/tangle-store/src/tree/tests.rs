@@ -136,3 +136,16 @@ fn merges_that_fall_behind_the_flushes_rewrite_each_row_only_a_few_times() {
     assert!(reads_per_row <= 6, "the merges of 64 runs read each row {reads_per_row} times");
     assert_eq!(tree.get_reader().pin_version().scan_rows(1, &[], 0).count(), ROW_COUNT as usize);
 }
+
+#[test]
+fn runs_stay_few_with_only_one_merge_task_for_each_flush() {
+    let disk = Arc::new(MemoryDisk::new());
+    let (mut tree, value) = (open_tree(&disk), Bytes::from(vec![7; 64 << 10]));
+    for number in 0..100 * 32u32 {
+        tree.put_cell(1, &number.to_be_bytes(), Cell::new(Some(value.clone())));
+        if number % 32 == 31 {
+            flush_tree(&mut tree).and_then(|()| merge_runs(&mut tree, &disk, 1)).unwrap();
+            assert!(tree.version.runs.len() <= 24, "{} runs after row {number}", tree.version.runs.len());
+        }
+    }
+}
