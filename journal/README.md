@@ -60,6 +60,7 @@ code of its time; [docs/](../docs) describes the present. [bugs/](bugs) has one 
 - [A relay's CPU and memory](relay-cost.md)
 - [Fan-out under overload](fan-out.md)
 - [Keeping the tail flat when a relay is slow](slow-relays.md)
+- [Who may fill the disks](vouching.md)
 - [10,000 devices lose their gateway](gateway-failover.md)
 - [Repair that costs what was lost](repair-cost.md)
 - [A relay that is added during an outage](provisional-relays.md)

@@ -99,12 +99,13 @@ fn is_same_timeline(left: &[Post], right: &[Post]) -> bool {
 }
 
 impl Device {
-    /// Runs `tangle init --name`.
+    /// Runs `tangle init --name`. The operator of `network` then vouches for the identity, if a relay answers.
     pub fn init_identity(&mut self, name: &str, network: Option<&Network>) -> Result<()> {
-        match network {
-            Some(network) => self.init(&["--name", name, "--network", &network.ticket], ""),
-            None => self.init(&["--name", name], ""),
-        }
+        let Some(network) = network else { return self.init(&["--name", name], "") };
+        self.init(&["--name", name, "--network", &network.ticket], "")?;
+        // Only the device's network namespace may reach the relays.
+        let invocation = self.create_invocation(&["network", "vouch", &self.account.identity, "--network-dir"]);
+        self.harness.run_command(invocation.with_arguments([&network.directory])).map(drop)
     }
 
     /// Runs `tangle init` with `arguments`, and fills `account`.

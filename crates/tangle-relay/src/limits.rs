@@ -19,6 +19,9 @@ pub struct RelayLimits {
     pub address_upload_bytes_per_second: u64,
     pub address_upload_burst_bytes: u64,
     pub identity_storage_bytes: u64,
+    pub sponsor_storage_bytes: u64,
+    pub stranger_storage_bytes: u64,
+    pub all_strangers_storage_bytes: u64,
     pub address_storage_bytes_per_day: u64,
     pub max_send_queue_bytes: usize,
     pub max_mailbox_storage_bytes: usize,
@@ -39,6 +42,9 @@ impl Default for RelayLimits {
             address_upload_bytes_per_second: 256 << 20,
             address_upload_burst_bytes: 8 << 30,
             identity_storage_bytes: 8 << 30,
+            sponsor_storage_bytes: 64 << 30,
+            stranger_storage_bytes: 32 << 20,
+            all_strangers_storage_bytes: 1 << 30,
             address_storage_bytes_per_day: 256 << 30,
             max_send_queue_bytes: 128 << 20,
             max_mailbox_storage_bytes: 256 << 20,
@@ -332,3 +338,39 @@ pub const MAX_PARKED_GRANT_LOOKUPS: usize = 1024;
 pub const MAX_LISTED_AUTHOR_FEEDS: usize = 4096;
 /// How many tangles of an earlier release, or parts of large ones, a tick or a load adds to the index of authors.
 pub const AUTHOR_SCAN_STEPS_PER_TICK: usize = 64;
+/// A relay without an inbound connection for this long asks another to dial it.
+pub const DIAL_CHECK_INTERVAL: Duration = Duration::from_secs(120);
+/// The time from the start, and from a failed dial, to the next request.
+pub const DIAL_CHECK_RETRY_DELAY: Duration = Duration::from_secs(1);
+pub const DIAL_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
+/// The failed dials in a row, by different relays if there are enough, after which a relay is not ready.
+pub const MIN_DIAL_CHECK_FAILURES: usize = 3;
+/// When a blocked device tries again, and so the longest time that an unblock takes to reach it.
+pub const BLOCK_RETRY_DELAY: Duration = Duration::from_secs(15);
+/// The identities and feeds about which the operator has ever decided, and the most of them in one message.
+pub const MAX_DECISIONS: usize = 50_000;
+pub const MAX_COMMAND_DECISIONS: usize = 1000;
+/// Each takes 17 bytes of every relay's memory.
+pub const MAX_SPONSORED_IDENTITIES: usize = 6_000_000;
+/// The most sponsors between an identity and one that the operator has vouched for.
+pub const MAX_SPONSOR_DEPTH: usize = 64;
+/// What a sponsor's account is charged on every relay for each identity that it vouches for. That bounds their number.
+pub const SPONSORSHIP_COST_BYTES: u64 = 64 << 10;
+/// What a new tangle counts against the limits of sponsors and strangers beyond its posts, since it takes memory.
+pub const NEW_TANGLE_COST_BYTES: u64 = 16 << 10;
+/// A revocation and its causal past may reach this many times those limits.
+pub const REVOCATION_RESERVE_FACTOR: u64 = 2;
+/// The most pairs of a feed and a stranger who has granted roles in it that a relay remembers.
+pub const MAX_UNVOUCHED_GRANTERS: usize = 50_000;
+/// Past this many accounts with unwritten bytes, the smaller half is forgotten.
+pub const MAX_UNWRITTEN_ACCOUNTS: usize = 100_000;
+/// The size from which a message with decisions or sponsors takes no further bucket.
+pub const TABLE_PAGE_BYTES: usize = 128 << 10;
+/// The period at which a relay compares its decisions and sponsors with one other relay.
+pub const TABLE_COMPARISON_INTERVAL: Duration = Duration::from_secs(5);
+/// How long after the last sign of an upgrade a relay applies no shared limit, so that it can first pull the sponsors.
+pub const UPGRADE_SETTLING_TIME: Duration = Duration::from_secs(5);
+/// How many feeds a tick or a load searches for members without a sponsor.
+pub const REVIEWED_FEEDS_PER_STEP: usize = 8;
+/// How many tangles of an earlier release a tick or a load searches for identity logs.
+pub const SCANNED_TANGLES_PER_STEP: usize = 256;

@@ -8,6 +8,8 @@ use tangle_core::{IdentityId, PostId, PublicKey, Receipt, SignedRoster, TangleId
 use tangle_fleet::{FleetMessage, FleetStatus, Stamp};
 use tangle_sync::{Features, MailboxId, MailboxRemoval, Reader, Refusal};
 
+use crate::node::DialMessage;
+use crate::policy::PolicyMessage;
 use crate::replication::RepairMessage;
 use crate::revoked_keys::FilterMessage;
 use crate::slowness::SlowResource;
@@ -72,6 +74,8 @@ pub(crate) enum RelayMessage {
     ProposeRoster(SignedRoster),
     /// Precedes `Status` too.
     HostStatus(HostStatus),
+    Dial(DialMessage),
+    Policy(PolicyMessage),
     /// A message of a later release, which the receiver skips.
     #[serde(other)]
     Unknown,

@@ -7,6 +7,7 @@ use tangle_core::{PublicKey, SignedRoster};
 use tangle_fleet::FleetStatus;
 use tangle_sync::Refusal;
 
+use crate::policy::PolicyStatus;
 use crate::slowness::SlowResource;
 
 /// A relay's state at one moment.
@@ -62,6 +63,11 @@ pub struct RelayStatus {
     /// This relay's wall clock minus the median of the relays' clocks; `None` until another relay has reported.
     pub clock_offset_ms: Option<i64>,
     pub counters: Counters,
+    /// These two are only for the relay's own metrics.
+    #[serde(skip)]
+    pub is_undialable: bool,
+    #[serde(skip)]
+    pub policy: PolicyStatus,
     #[serde(skip)]
     pub details: StatusDetails,
     /// It has a message of its own too. `None` for a relay of the release before the fleet log.

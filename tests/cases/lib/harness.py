@@ -90,9 +90,12 @@ class Node:
     def __init__(self, data_directory: Path, arguments: list[str]) -> None:
         self.data_directory, self.arguments = data_directory, arguments
         self.process: subprocess.Popen[str] | None = None
+        # False while the process is paused, and for an earlier release, which ignores newer operator commands.
+        self.is_responsive = False
 
     def start(self) -> None:
         command = [find_binary("tangle"), *self.arguments, "--data-dir", str(self.data_directory), "--json"]
+        self.is_responsive = command[0] not in map(os.environ.get, ["TANGLE_PREVIOUS_BINARY", "TANGLE_OLD_BINARY"])
         with open(f"{self.data_directory}.log", "a") as log:
             self.process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log, text=True)
         is_ready = select.select([self.process.stdout], [], [], 20)[0] and self.process.stdout.readline()
@@ -106,9 +109,11 @@ class Node:
 
     def pause(self) -> None:
         self.process.send_signal(signal.SIGSTOP)
+        self.is_responsive = False
 
     def resume(self) -> None:
         self.process.send_signal(signal.SIGCONT)
+        self.is_responsive = True
 
     def wipe(self) -> None:
         self.kill()
@@ -249,6 +254,14 @@ class Network:
         return self.devices[-1]
 
     def create_person(self, name: str) -> Device:
+        """Returns a person for whom the operator has vouched, unless no relay of this release answers."""
+        device = self.create_stranger(name)
+        if any(relay.process and relay.is_responsive for relay in self.relays):
+            command = ["network", "vouch", "--network-dir", str(self.directory / "config"), device.identity]
+            subprocess.run([find_binary("tangle"), *command], capture_output=True)
+        return device
+
+    def create_stranger(self, name: str) -> Device:
         return self.start_device("--name", name, "--network", self.ticket)
 
     def link_device(self, inviter: Device, level: str = "standard") -> Device:

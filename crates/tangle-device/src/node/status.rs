@@ -43,7 +43,7 @@ impl DeviceNode {
                 .gateway
                 .describe_revocation_wait()
                 .or_else(|| self.gateway.describe_older_roster())
-                .or_else(|| self.gateway.get_refusal().map(|refusal| refusal.reason.clone())),
+                .or_else(|| Some(self.gateway.get_refusal().or(self.subscriptions.find_block())?.reason.clone())),
             local_peer_count: self.peers.list_live_connections().count(),
             feed_count: self.feed_list.followed.len(),
             current_feed_count: self.feed_list.followed.len().saturating_sub(stale_feed_count),

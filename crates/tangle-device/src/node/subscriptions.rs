@@ -102,6 +102,8 @@ pub(super) struct Subscriptions {
     are_feeds_deferred: bool,
     /// Whether the channels upload nothing.
     is_receive_only: bool,
+    /// The tangle that a relay has last refused as blocked by the operator.
+    blocked_tangle: Option<TangleId>,
     reopen_times: BTreeSet<(Duration, TangleId)>,
     obsolete_channels: Vec<ChannelId>,
     /// When the previous connection stopped carrying posts.
@@ -160,6 +162,10 @@ impl Subscriptions {
     pub fn get_backlog_count(&self, engine: &Engine, tangle: &TangleId) -> u64 {
         let channel = self.tangles.get(tangle).and_then(|state| state.session.channel);
         channel.map_or(0, |channel| engine.get_backlog_count(channel).into())
+    }
+
+    pub fn find_block(&self) -> Option<&Refusal> {
+        self.get_refusal(self.blocked_tangle.as_ref()?)
     }
 
     pub fn get_refusal(&self, tangle: &TangleId) -> Option<&Refusal> {
@@ -520,6 +526,9 @@ impl Subscriptions {
         let Some(state) = self.tangles.get_mut(&tangle) else { return };
         let delay = refusal.retry_after.clamp(REOPEN_DELAY_STEP, MAX_REFUSAL_DELAY);
         let is_first = state.session.refusal.replace(refusal.clone()).is_none();
+        if refusal.code == RefusalCode::IdentityNotAllowed {
+            self.blocked_tangle = Some(tangle);
+        }
         if is_first {
             tracing::warn!(%tangle, %refusal, "a relay refused a feed or its posts");
         }

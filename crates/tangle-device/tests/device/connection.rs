@@ -220,6 +220,7 @@ fn reconnecting_2000_unchanged_feeds_costs_at_most_56_bytes_of_frames_a_feed() {
     const FEED_COUNT: u64 = 2000;
     let mut world = World::start();
     let phone = world.add_person();
+    world.vouch_for(phone);
     (0..FEED_COUNT).for_each(|_| _ = world.create_feed(phone));
     world.wait_until_settled(phone);
     world.set_online(phone, false);

@@ -79,6 +79,7 @@ fn a_follower_without_a_role_cannot_pass_on_the_posts_of_a_removed_member() {
 #[test]
 fn a_backlog_that_is_interrupted_for_longer_than_the_period_arrives_whole() {
     let (mut world, feed, [_, phone, _]) = start_feed();
+    world.vouch_for(phone);
     let mut ids = Vec::new();
     for _ in 0..10 {
         let request = PublishRequest { bodies: vec![Bytes::from(vec![1; 40_000]); 100], ..Default::default() };

@@ -42,6 +42,10 @@ pub fn get_relay_key(host: HostId) -> SecretKey {
     SecretKey::from_bytes([200 + host.0 as u8; 32])
 }
 
+fn get_operator_key() -> SecretKey {
+    SecretKey::from_bytes([255; 32])
+}
+
 fn start_relay(network: &mut Network, roster: &SignedRoster, host: HostId, disk: Arc<MemoryDisk>) -> Arc<MemoryDisk> {
     let store = Store::open(disk.clone(), StoreOptions::for_relay()).unwrap();
     let node = RelayNode::new(get_relay_key(host), roster.clone(), RelayOptions::default(), store, host.0 as u64);
@@ -60,7 +64,7 @@ impl World {
         let relays: Vec<_> = (0..relay_count).map(|index| network.add_host(&get_address(HostId(index)))).collect();
         let describe = |&host| RelayInfo::new(get_relay_key(host).public_key(), get_address(host), String::new());
         let roster = Roster::new(1, relays.iter().map(describe).collect());
-        let roster = SignedRoster::sign(roster, &SecretKey::from_bytes([255; 32])).unwrap();
+        let roster = SignedRoster::sign(roster, &get_operator_key()).unwrap();
         let relay_disks = relays.iter().map(|&host| start_relay(&mut network, &roster, host, Arc::default())).collect();
         network.run_for(Duration::from_secs(5));
         let ticket = NetworkTicket {
@@ -77,6 +81,15 @@ impl World {
 
     pub fn start_relay(&mut self, relay: HostId, disk: Arc<MemoryDisk>) {
         self.relay_disks[relay.0] = start_relay(&mut self.network, &self.roster, relay, disk);
+    }
+
+    /// Gives the identity of `device` the full storage quota, as `tangle network vouch` does.
+    pub fn vouch_for(&mut self, device: HostId) {
+        let (id, list) = (self.get_status(device).identity, tangle_relay::PolicyList::VouchedIdentities);
+        let record = tangle_relay::Decision::new(&self.roster, (list, id), 1, true).sign(&get_operator_key());
+        for &relay in &self.relays {
+            self.network.call_node(relay, |node: &mut RelayNode, now, io| node.offer_decisions(now, io, &record));
+        }
     }
 
     /// Counts the relays that have committed `post`.

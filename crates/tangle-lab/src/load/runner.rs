@@ -1,6 +1,7 @@
 //! Starts the load generator's threads, and adds up their results.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
@@ -8,7 +9,8 @@ use anyhow::{Result, bail, ensure};
 use tangle_core::SecretKey;
 use tangle_harness::{Network, Relay};
 use tangle_net::{RunningNode, Transport, TransportOptions, get_time, raise_open_file_limit};
-use tangle_relay::RelayConfig;
+use tangle_relay::operator::NetworkDirectory;
+use tangle_relay::{PolicyList, RelayConfig};
 
 use super::client::Client;
 use super::gateway::RelayAddress;
@@ -25,6 +27,8 @@ const WAIT_TIMEOUT: Duration = Duration::from_secs(300);
 #[derive(Clone)]
 pub struct LoadOptions {
     pub relays: Vec<RelayAddress>,
+    /// If present, the operator vouches for the owners of the feeds that [`Load::create_feeds`] uploads.
+    pub network_directory: Option<PathBuf>,
     pub thread_count: usize,
     /// The cores of the threads; empty for all. A thread that wakes on a relay's core preempts it at every write.
     pub cores: Vec<usize>,
@@ -48,13 +52,24 @@ impl LoadOptions {
             address: relay.proxy.as_ref().map_or(relay.address.clone(), |proxy| proxy.target.to_string()),
             key: RelayConfig::load(&relay.config_path).expect("the harness wrote the file").secret_key.public_key(),
         };
-        Self::from_relays(network.relays.iter().map(get_address).collect(), thread_count)
+        let options = Self::from_relays(network.relays.iter().map(get_address).collect(), thread_count);
+        Self { network_directory: Some(network.directory.clone()), ..options }
     }
 
     pub fn from_relays(relays: Vec<RelayAddress>, thread_count: usize) -> Self {
-        let (cores, is_setup, timeline) = Default::default();
+        let (network_directory, cores, is_setup, timeline) = Default::default();
         let (max_unsaved_count, keeps_gateway, timeout) = (usize::MAX, true, WAIT_TIMEOUT);
-        Self { relays, thread_count, cores, max_unsaved_count, is_setup, keeps_gateway, timeline, timeout }
+        Self {
+            relays,
+            network_directory,
+            thread_count,
+            cores,
+            max_unsaved_count,
+            is_setup,
+            keeps_gateway,
+            timeline,
+            timeout,
+        }
     }
 }
 
@@ -81,6 +96,10 @@ impl Load {
     pub fn create_feeds(population: &Arc<Population>, options: &LoadOptions) -> Result<()> {
         let options = LoadOptions { is_setup: true, max_unsaved_count: 16, ..options.clone() };
         let mut sessions = SessionSpec::list_uploaders(population, 0..population.feeds.len(), 0);
+        if let Some(directory) = &options.network_directory {
+            let owners = Vec::from_iter(sessions.iter().map(|session| population.people[session.person].identity));
+            NetworkDirectory::open(directory)?.change_list(PolicyList::VouchedIdentities, &owners, true)?;
+        }
         for session in &mut sessions {
             session.relay_index = population.people[session.person].select_relay(options.relays.len());
         }

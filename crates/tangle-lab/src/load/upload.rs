@@ -8,6 +8,8 @@ use anyhow::Result;
 use bytes::Bytes;
 use tangle_core::{Checkpoint, PostEncoder, PostId, TangleId, VerifiedPost};
 use tangle_harness::Network;
+use tangle_relay::PolicyList;
+use tangle_relay::operator::NetworkDirectory;
 
 use super::population::Person;
 use super::{Feed, Load, LoadOptions, Population, Progress, SessionSpec, Upload};
@@ -33,6 +35,7 @@ pub fn upload_posts(
         .iter_mut()
         .zip(&network.relays)
         .for_each(|(target, relay)| target.address.clone_from(&relay.address));
+    NetworkDirectory::open(&network.directory)?.change_list(PolicyList::VouchedIdentities, &[person.identity], true)?;
     let start = Instant::now();
     let load = Load::start(&population, &options, SessionSpec::list_uploaders(&population, 0..1, 0))?;
     load.start_schedule()?;

@@ -397,6 +397,10 @@ pub(super) fn check_policy(context: &mut Context, identity: Option<IdentityId>) 
             RefusalCode::IdentityNotAllowed,
             format!("the network is closed; ask its operator to allow identity {identity}"),
         ),
+        (Some(identity), _) => {
+            let result = crate::policy::check_identity(context.engine.get_store(), &identity);
+            return result.map_err(|refusal| context.counters.record_refusal(refusal));
+        }
         _ => return Ok(()),
     };
     Err(context.create_refusal(code, reason, POLICY_RETRY_DELAY))

@@ -18,6 +18,7 @@ use super::grace_period::{Decision, GracePeriods};
 use super::live_writers::{get_author, iterate_ancestors, list_admitting_posts};
 use super::storage_quota::StorageQuota;
 use crate::limits::{OVERLOAD_RETRY_DELAY, POLICY_RETRY_DELAY, RelayLimits};
+use crate::policy::{NetworkPolicy, list_granters};
 
 /// What a post counts against a quota beyond its body, references and subjects.
 const POST_OVERHEAD_BYTES: usize = 160;
@@ -61,8 +62,8 @@ impl Uploader {
     }
 }
 
-#[derive(Default)]
 pub(crate) struct Admission {
+    pub network_policy: NetworkPolicy,
     pub(super) evidence: ReceiptEvidence,
     grace_periods: GracePeriods,
     storage_quota: StorageQuota,
@@ -77,16 +78,31 @@ pub(crate) struct Admission {
 }
 
 impl Admission {
+    pub(super) fn load(store: &mut Store) -> Self {
+        Self {
+            network_policy: NetworkPolicy::load(store),
+            evidence: ReceiptEvidence::default(),
+            grace_periods: GracePeriods::default(),
+            storage_quota: StorageQuota::default(),
+            daily_quotas: DailyQuotas::default(),
+            omitting_channels: BTreeMap::new(),
+            incomplete_channels: BTreeSet::new(),
+            outdated_channels: Vec::new(),
+        }
+    }
+
+    /// Refuses a device of a blocked identity, and any device in a blocked feed.
+    pub fn check_blocks(&self, store: &Store, reader: &Reader, tangle: &TangleId) -> Result<(), Refusal> {
+        let Some(uploader) = Uploader::from_reader(reader) else { return Ok(()) };
+        self.network_policy.check_blocks(store, &uploader.identity, tangle)
+    }
+
     pub fn admit_upload(&mut self, store: &mut Store, policy: Policy, upload: &mut Upload) -> Result<(), Refusal> {
         let Some(uploader) = Uploader::from_reader(upload.uploader) else { return Ok(()) };
+        self.network_policy.check_blocks(store, &uploader.identity, upload.tangle)?;
         if upload.body_bytes > 0 {
             // Their headers have passed the other checks.
-            return self.storage_quota.charge_upload(
-                store,
-                policy.1.identity_storage_bytes,
-                (upload.tangle, &uploader),
-                (upload.body_bytes, 0),
-            );
+            return self.charge_storage(store, policy.1, (&uploader, upload), (upload.body_bytes, 0), false);
         }
         let is_member = store.read_uncommitted_graph(upload.tangle, |graph| {
             matches!(upload.uploader, Reader::Key(principal) | Reader::UnconfirmedKey(principal) if uploader.identity == *upload.tangle
@@ -122,6 +138,7 @@ impl Admission {
         }
         for grant in &grants {
             let Kind::Grant { identities, .. } = grant.kind() else { continue };
+            self.network_policy.handle_grant(store, tangle, &grant.identity(), identities);
             let subjects = identities.iter().copied().map(Some).chain([None]);
             let channels = subjects.filter_map(|subject| self.omitting_channels.remove(&(*tangle, subject)));
             self.outdated_channels.extend(channels.flatten().map(|channel| (*tangle, channel)));
@@ -140,6 +157,7 @@ impl Admission {
             !channels.is_empty()
         });
         self.incomplete_channels.retain(|channel| engine.get_tangle(*channel).is_some());
+        self.network_policy.remove_expired_state(engine);
         self.storage_quota.trim_counters();
         self.daily_quotas.remove_full_buckets(now);
     }
@@ -170,6 +188,7 @@ impl Admission {
         // A parked read could not be repeated once the evidence is taken.
         measure_upload(store, &uploader.identity, upload, true).map_err(convert_store_error)?;
         let prefetch = |graph: &_| {
+            _ = list_granters(graph, &uploader.identity);
             upload
                 .posts
                 .chunks(1)
@@ -249,16 +268,28 @@ impl Admission {
             measure_upload(store, &uploader.identity, upload, is_revocation_upload).map_err(convert_store_error)?;
         let charge =
             self.daily_quotas.prepare_charge(now.monotonic, (upload.tangle, uploader), &size, is_revocation_upload)?;
-        if !is_revocation_upload {
-            let byte_counts = (size.sum_bytes() - size.carried_bytes, size.carried_bytes);
-            self.storage_quota.charge_upload(
-                store,
-                limits.identity_storage_bytes,
-                (upload.tangle, uploader),
-                byte_counts,
-            )?;
-        }
+        let byte_counts = (size.sum_bytes() - size.carried_bytes, size.carried_bytes);
+        self.charge_storage(store, limits, (uploader, upload), byte_counts, is_revocation_upload)?;
         self.daily_quotas.apply_charge(charge);
+        Ok(())
+    }
+
+    /// Charges the identity's own quota and the one that it shares with others, or neither.
+    fn charge_storage(
+        &mut self,
+        store: &mut Store,
+        limits: &RelayLimits,
+        (uploader, upload): (&Uploader, &Upload),
+        byte_counts @ (own_bytes, carried_bytes): (u64, u64),
+        is_revocation_upload: bool,
+    ) -> Result<(), Refusal> {
+        let payer = (&uploader.identity, is_revocation_upload.then_some(&uploader.key));
+        let charge = self.network_policy.prepare_charge(store, limits, upload, payer, own_bytes + carried_bytes)?;
+        if !is_revocation_upload {
+            let limit = limits.identity_storage_bytes;
+            self.storage_quota.charge_upload(store, limit, (upload.tangle, uploader), byte_counts)?;
+        }
+        self.network_policy.apply_charge(store, charge);
         Ok(())
     }
 }
@@ -279,7 +310,7 @@ fn measure_upload(
     store.read_uncommitted_graph(upload.tangle, |graph| UploadSize::measure(graph, uploader, upload.posts, &logged_ids))
 }
 
-fn convert_store_error(error: StoreError) -> Refusal {
+pub(crate) fn convert_store_error(error: StoreError) -> Refusal {
     Refusal::new(RefusalCode::StoreUnavailable, error.to_string(), OVERLOAD_RETRY_DELAY)
 }
 

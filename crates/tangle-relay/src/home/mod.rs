@@ -27,7 +27,7 @@ use std::time::Duration;
 use tangle_store::{Source, Store, StoreEvent};
 use tangle_sync::{CloseReason, ConnectionId, send_relay_message};
 
-pub(crate) use self::admission::Admission;
+pub(crate) use self::admission::{Admission, convert_store_error};
 use self::authentication::Authenticator;
 use self::control_posts::ControlPosts;
 use self::mailbox::Mailboxes;
@@ -70,7 +70,6 @@ fn list_clients_on<T>(clients: &BTreeMap<Client, T>, peer_connection: Connection
     clients.range(range).map(|(client, _)| *client).collect()
 }
 
-#[derive(Default)]
 pub(crate) struct Home {
     pub admission: Admission,
     pub link_offers: link_offers::LinkOffers,
@@ -85,7 +84,17 @@ pub(crate) struct Home {
 
 impl Home {
     pub fn load(store: &mut Store) -> Self {
-        Self { control_posts: ControlPosts::load(store), ..Self::default() }
+        Self {
+            admission: Admission::load(store),
+            link_offers: Default::default(),
+            grant_lookups: Default::default(),
+            authenticator: Authenticator::default(),
+            receipts: ReceiptIssuer::default(),
+            mailboxes: Mailboxes::default(),
+            control_posts: ControlPosts::load(store),
+            signer_logs: SignerLogs::default(),
+            start_time: None,
+        }
     }
 
     pub fn handle_request(
@@ -152,6 +161,7 @@ impl Home {
         self.mailboxes.scan.is_due = true;
         self.mailboxes.confirmations.add_relay(context.mesh, relay, is_starting);
         self.mailboxes.announce_completions(context);
+        self.admission.network_policy.handle_connected(context, relay);
     }
 
     pub fn handle_disconnected(
@@ -161,11 +171,13 @@ impl Home {
         peer_connection: ConnectionId,
     ) {
         self.mailboxes.confirmations.remove_relay(relay);
+        self.admission.network_policy.handle_disconnected(relay);
         self.authenticator.remove_gateway(replication, peer_connection);
         self.mailboxes.remove_gateway(peer_connection);
     }
 
     pub fn handle_store_event(&mut self, context: &mut Context, replication: &mut Replication, event: &StoreEvent) {
+        self.admission.network_policy.handle_store_event(context, event);
         match event {
             StoreEvent::Committed { tangle, range, .. } => {
                 self.receipts.check_requests(context, tangle, range.clone());
@@ -188,6 +200,7 @@ impl Home {
         for identity in replication.take_caught_up_identities() {
             self.authenticator.answer_clients(context, replication, &identity);
         }
+        self.admission.outdated_channels.append(&mut self.admission.network_policy.outdated_channels);
         for (tangle, channel) in std::mem::take(&mut self.admission.outdated_channels) {
             context.engine.close_channel(context.io, channel, CloseReason::Resync);
             replication.handle_closed(context, &tangle, channel, &CloseReason::Resync);

@@ -17,12 +17,19 @@ use crate::status::DuplicateRelay;
 
 impl Peer {
     fn dial_address(&self, io: &mut dyn Io, options: &RelayOptions) -> Option<ConnectionId> {
-        let address = options.peer_addresses.get(&self.key).or(self.address.as_ref())?;
-        Some(io.connect(address, Some(self.key)))
+        Some(io.connect(self.find_address(options)?, Some(self.key)))
+    }
+
+    fn find_address<'a>(&'a self, options: &'a RelayOptions) -> Option<&'a String> {
+        options.peer_addresses.get(&self.key).or(self.address.as_ref())
     }
 }
 
 impl Mesh {
+    pub fn find_dial_address<'a>(&'a self, relay: RelayId, options: &'a RelayOptions) -> Option<&'a String> {
+        self.get_peer(relay).find_address(options)
+    }
+
     pub fn get_next_timeout(&self) -> Option<Duration> {
         self.next_timeout
     }

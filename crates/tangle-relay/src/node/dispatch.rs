@@ -9,16 +9,18 @@ use tangle_fleet::FleetLog;
 use tangle_store::Store;
 use tangle_sync::{
     Admission, ChannelId, ChannelMessage, CloseReason, ConnectionId, ConnectionInfo, ControlMessage, DisconnectReason,
-    Engine, EngineEvent, Features, Frame, FrameError, Io, Reader, Upload, send_control_message, send_relay_message,
+    Engine, EngineEvent, Features, Frame, FrameError, Io, Reader, Upload, send_channel_message, send_control_message,
+    send_relay_message,
 };
 
-use super::Roles;
 use super::fleet::send_fleet_messages;
+use super::{DialMessage, Roles};
 use crate::clock::FleetClock;
 use crate::context::Context;
 use crate::mesh::MeshEvent;
 use crate::message::{RelayMessage, SessionRequest};
 use crate::placement::RelayId;
+use crate::policy::{OperatorRequest, PolicyMessage};
 
 /// Why a connection is closed.
 #[derive(Debug, thiserror::Error)]
@@ -37,6 +39,11 @@ enum Violation {
 
 impl Roles {
     pub(super) fn handle_connected(&mut self, context: &mut Context, connection: ConnectionId, info: ConnectionInfo) {
+        if !info.is_outbound {
+            self.dial_check.record_success(context.now.monotonic);
+        } else if self.dial_check.finish_dial(context, connection, Ok(())) {
+            return;
+        }
         context.mesh.handle_connected(context.now.monotonic, context.io, context.options, connection);
         if let Err(refusal) = self.connections.add_connection(context, connection, info) {
             send_control_message(context.io, connection, &ControlMessage::Refused(refusal));
@@ -45,6 +52,7 @@ impl Roles {
     }
 
     pub(super) fn handle_closed(&mut self, context: &mut Context, connection: ConnectionId, reason: &DisconnectReason) {
+        self.dial_check.finish_dial(context, connection, Err(reason));
         self.connections.remove_connection(connection);
         self.gateway.close_session(context, connection);
         context.mesh.handle_closed(context.now.monotonic, connection, reason);
@@ -133,6 +141,13 @@ impl Roles {
             }
             RelayMessage::ProposeRoster(roster) if is_operator => self.propose_roster(context, roster)?,
             RelayMessage::RecoverLog if is_operator => context.mesh.fleet.request_recovery(context.now.monotonic),
+            RelayMessage::Policy(PolicyMessage::Request(request))
+                if is_operator
+                    || !matches!(request, OperatorRequest::Decide(_))
+                        && context.mesh.get_roster().can_read_status(&info.peer_key) =>
+            {
+                self.home.admission.network_policy.handle_operator_request(context, connection, request)
+            }
             RelayMessage::Bootstrap if is_operator => {
                 self.replication.bootstrap_disk(context);
                 self.bootstrap_connections.insert(connection);
@@ -152,6 +167,8 @@ impl Roles {
         for roster in self.replication.get_forked_roster().into_iter().chain([context.mesh.get_roster()]) {
             send_relay_message(context.io, connection, &RelayMessage::Roster(roster.clone()));
         }
+        let undialable = DialMessage::Undialable(self.dial_check.list_undialable_relays(context));
+        send_relay_message(context.io, connection, &RelayMessage::Dial(undialable));
         send_relay_message(context.io, connection, &RelayMessage::StatusDetails(status.details.clone()));
         status
             .fleet
@@ -202,6 +219,8 @@ impl Roles {
                 self.revoked_keys.handle_message(context, relay, message);
                 self.handle_filter_progress(context);
             }
+            RelayMessage::Dial(message) => self.dial_check.handle_message(context, relay, message),
+            RelayMessage::Policy(message) => self.home.admission.network_policy.handle_message(context, relay, message),
             RelayMessage::Stopping => context.mesh.expect_restart(context.now.monotonic, relay),
             RelayMessage::Probe => {
                 context.send_to_relay(relay, &context.mesh.create_probe_answer(context.now.monotonic))
@@ -249,6 +268,12 @@ impl Roles {
                     return self.replication.accept_channel(context, relay, channel, &open);
                 }
                 Ok(ChannelMessage::ProxiedOpen { reader, salt, gateway_features, open }) => {
+                    if let Err(refusal) =
+                        self.home.admission.check_blocks(context.engine.get_store(), &reader, &open.tangle)
+                    {
+                        let reason = CloseReason::Refused(context.counters.record_refusal(refusal));
+                        return send_channel_message(context.io, channel, &ChannelMessage::Close(reason));
+                    }
                     // A device's channels arrive together, and then share one copy of its principal.
                     if self.last_reader != reader {
                         self.last_reader = reader;

@@ -1,6 +1,7 @@
 //! The relay as a [`Node`]: it owns the roles, and runs them until none has more to do.
 
 mod connections;
+mod dial_check;
 mod dispatch;
 mod fleet;
 mod monitor;
@@ -22,6 +23,8 @@ use tangle_sync::limits::STORE_RETRY_DELAY;
 use tangle_sync::{ConnectionId, Engine, Event, Io, Node, Reader, Time};
 
 use self::connections::ConnectionTable;
+use self::dial_check::DialCheck;
+pub(crate) use self::dial_check::DialMessage;
 use self::fleet::FleetDriver;
 use self::monitor::ResourceMonitor;
 use self::read_monitor::ReadMonitor;
@@ -64,6 +67,7 @@ pub struct RelayNode {
 struct Roles {
     key: SecretKey,
     connections: ConnectionTable,
+    dial_check: DialCheck,
     monitor: ResourceMonitor,
     read_monitor: ReadMonitor,
     fleet: FleetDriver,
@@ -134,6 +138,7 @@ impl RelayNode {
             revocation_wait,
             key,
             connections: ConnectionTable::default(),
+            dial_check: DialCheck::default(),
             monitor: ResourceMonitor::default(),
             read_monitor: ReadMonitor::new(seed),
             fleet: FleetDriver::default(),
@@ -215,6 +220,11 @@ impl RelayNode {
                 roles.gateway.retry_refused_uploads(context);
             }
         });
+    }
+
+    /// Applies and passes on the operator's decisions among `records`, which are results of [`Decision::sign`](crate::Decision::sign).
+    pub fn offer_decisions(&mut self, now: Time, io: &mut dyn Io, records: &[u8]) {
+        self.run_roles(now, io, |roles, context| roles.home.admission.network_policy.merge_decisions(context, records));
     }
 
     /// Returns why the relay should get no traffic, or `None` if it is ready.
@@ -404,6 +414,7 @@ impl Roles {
             self.absences = absences;
         }
         self.connections.close_expired(context);
+        self.dial_check.handle_tick(context);
         if let Some(bounds) = self.clock.update_median(context) {
             self.gateway.announce_time(context, bounds);
         }
@@ -414,6 +425,9 @@ impl Roles {
         self.gateway.handle_tick(context);
         self.revoked_keys.handle_tick(context, |context| context.mesh.is_store_complete());
         self.home.handle_tick(context, &mut self.replication);
+        if self.home.admission.network_policy.handle_tick(context) {
+            self.gateway.apply_policy(context);
+        }
         self.replication.handle_tick(context);
         self.advance_revocation_wait(context);
         if now >= self.write_retry_time && context.engine.get_store().get_write_error().is_some() {

@@ -93,6 +93,8 @@ impl Roles {
             Some(problem.to_owned())
         } else if !mesh.is_in_service(RelayId::LOCAL) {
             Some("the roster lists this relay as draining, or not at all".to_owned())
+        } else if let Some(problem) = self.dial_check.find_problem() {
+            Some(problem)
         } else {
             let problem = self.replication.find_problem(mesh).or_else(|| self.home.find_problem());
             let wait = matches!(self.revocation_wait, RevocationWait::Filter(_))
@@ -142,6 +144,8 @@ impl Roles {
             write_failure_count: statistics.write_failure_count,
             damage_count: statistics.damage_count,
             counters,
+            is_undialable: self.dial_check.is_undialable(),
+            policy: self.home.admission.network_policy.get_status(engine.get_store(), limits),
             fleet: Some(mesh.fleet.get_status(now)),
             host: Some(HostStatus { release: env!("CARGO_PKG_VERSION").to_owned(), free_bytes: self.free_bytes }),
             details: StatusDetails {

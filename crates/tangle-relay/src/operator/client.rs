@@ -4,15 +4,16 @@ use std::collections::BTreeMap;
 use std::sync::mpsc;
 use std::time::Duration;
 
-use tangle_core::{RelayInfo, Roster, SecretKey, SignedRoster};
+use tangle_core::{PublicKey, RelayInfo, Roster, SecretKey, SignedRoster};
 use tangle_net::{NetError, Transport, TransportOptions};
 use tangle_sync::{ConnectionId, Event, Frame, Io, Node, Time, send_relay_message};
 
 use super::{NetworkStatus, RelayReport};
 use crate::message::RelayMessage;
+use crate::node::DialMessage;
 use crate::{FleetStatus, HostStatus, RelayStatus, StatusDetails};
 
-const QUERY_TIMEOUT: Duration = Duration::from_secs(4);
+pub(super) const QUERY_TIMEOUT: Duration = Duration::from_secs(4);
 
 enum Answer {
     Status(usize, Result<Box<RelayStatus>, String>),
@@ -20,6 +21,8 @@ enum Answer {
     NewerRoster(SignedRoster),
     /// That of a relay that has refused the operator's, for an addition or a removal that it lacks.
     OlderRoster(Roster),
+    /// The relays that the sender has a peer connection to, and has failed to dial.
+    Undialable(Vec<PublicKey>),
 }
 
 struct OperatorNode {
@@ -74,6 +77,9 @@ impl Node for OperatorNode {
                     }
                     Ok(RelayMessage::HostStatus(host)) => {
                         return self.details.entry(connection).or_default().2 = Some(host);
+                    }
+                    Ok(RelayMessage::Dial(DialMessage::Undialable(keys))) => {
+                        return drop(self.answers.send(Answer::Undialable(keys)));
                     }
                     Ok(RelayMessage::RosterVersion(_)) => {
                         self.details.entry(connection).or_default();
@@ -172,7 +178,7 @@ fn run_round(
     let mut reports: Vec<_> = relays.iter().map(create_report).collect();
     let (deadline, mut pending_count, mut rosters) =
         (std::time::Instant::now() + QUERY_TIMEOUT, reports.len(), Vec::new());
-    let mut older_rosters = Vec::new();
+    let (mut older_rosters, mut undialable_keys) = (Vec::new(), Vec::new());
     while pending_count > 0
         && let Ok(answer) = receiver.recv_timeout(deadline.saturating_duration_since(std::time::Instant::now()))
     {
@@ -181,11 +187,16 @@ fn run_round(
                 (reports[index].status, reports[index].error) = (result.as_deref().ok().cloned(), result.err());
                 pending_count -= 1;
             }
+            Answer::Undialable(keys) => undialable_keys.extend(keys),
             Answer::OlderRoster(roster) => older_rosters.extend((!older_rosters.contains(&roster)).then_some(roster)),
             Answer::NewerRoster(roster) => rosters.extend((!rosters.contains(&roster)).then_some(roster)),
         }
     }
     running.shutdown()?;
+    for report in reports.iter_mut().filter(|report| undialable_keys.contains(&report.relay.key)) {
+        let hint = "it runs, but nobody can dial it: open or forward its TCP port, or correct its listen_address";
+        report.error = report.error.take().map(|error| format!("{error}; {hint}"));
+    }
     let max_version = rosters.iter().map(|signed| signed.roster.version).max();
     rosters.retain(|signed| Some(signed.roster.version) == max_version);
     let forked_roster_version = older_rosters.iter().map(|roster: &Roster| roster.version).max();

@@ -5,6 +5,7 @@ mod changes;
 mod client;
 mod directory;
 mod keys;
+mod policy;
 mod provisional;
 mod reissue;
 mod status;
@@ -32,6 +33,20 @@ pub enum OperatorError {
     Net(#[from] NetError),
     #[error("{} already exists, and may belong to a running network; use another directory", .0.display())]
     AlreadyExists(PathBuf),
+    #[error(
+        "no relay answered this command; `tangle network status` shows whether they run, are upgraded and accept this directory's key"
+    )]
+    NoPolicyAnswer,
+    #[error(
+        "only one relay has stored the decision, so it would be lost with that relay's disk; it applies there and \
+         spreads from there, but repeat the command once more relays run"
+    )]
+    SingleDecisionCopy,
+    #[error(
+        "the relays have refused the decision: they keep decisions about at most {} identities and feeds",
+        crate::limits::MAX_DECISIONS
+    )]
+    TooManyDecisions,
     #[error("the roster would have the address {0} twice")]
     RepeatedAddress(String),
     #[error("the roster has no relay with the address or key {0:?}; `tangle network status` lists them")]

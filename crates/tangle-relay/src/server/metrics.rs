@@ -71,6 +71,7 @@ fn format_metrics(status: &RelayStatus, traffic: &TrafficCounters) -> String {
     #[rustfmt::skip]
     let metrics = [
         ("ready", "1 if /readyz succeeds", u64::from(status.problem.is_none())),
+        ("undialable", "1 if the other relays cannot dial this one", u64::from(status.is_undialable)),
         ("roster_version", "Version of the roster in use", status.roster_version),
         ("roster_relays", "Relays in the roster", status.roster_relay_count),
         ("linked_relays", "Reachable relays, including this one", status.connected_relay_count),
@@ -99,6 +100,14 @@ fn format_metrics(status: &RelayStatus, traffic: &TrafficCounters) -> String {
         ("held_bytes", "Posts that wait for ancestors", status.held_bytes),
         ("mailbox_bytes", "Stored invite messages, as they count against the limit", status.mailbox_bytes),
         ("disk_bytes", "Size of the store", status.disk_bytes),
+        ("disk_free_bytes", "Free space of the file system of the data directory", status.host.as_ref().and_then(|host| host.free_bytes).unwrap_or(0)),
+        ("operator_decisions", "Identities and feeds that the operator has ever blocked or vouched for", status.policy.decision_count),
+        ("sponsored_identities", "Identities of the network that have a sponsor", status.policy.sponsored_count),
+        ("stranger_bytes", "Uploads of identities that nobody has vouched for", status.policy.stranger_bytes),
+        ("stranger_limit_bytes", "The limit all_strangers_storage_bytes", status.policy.max_stranger_bytes),
+        ("clock_error_milliseconds", "Distance of this relay's clock from the median of the relays' clocks", status.clock_offset_ms.map_or(0, i64::unsigned_abs)),
+        ("stranger_refusals_total", "Uploads refused because nobody has vouched for their identity", status.policy.stranger_refusal_count),
+        ("sponsor_refusals_total", "Uploads of vouched identities refused at sponsor_storage_bytes", status.policy.sponsor_refusal_count),
         ("sessions_total", "Device connections", counters.session_count),
         ("deliveries_total", "Live frames copied to devices", counters.delivery_count),
         ("receipts_total", "Signed receipts", counters.receipt_count),

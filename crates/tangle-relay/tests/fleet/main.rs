@@ -11,6 +11,7 @@ mod fleet;
 mod lost_rosters;
 mod lost_stores;
 mod mailboxes;
+mod policy;
 mod reads;
 mod removal;
 mod repair;

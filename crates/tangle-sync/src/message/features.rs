@@ -36,12 +36,18 @@ impl Features {
     pub const FLEET_LOG: Self = Self(1 << 28);
     /// The sender reads rosters of format 2. It is set in `Hello` and `PeerHello` alone.
     pub const ROSTER_FORMAT_2: Self = Self(1 << 31);
+    /// A relay dials another one that asks whether it can be dialled. It is set in `PeerHello` alone.
+    pub const DIAL_CHECKS: Self = Self(1 << 34);
+    /// A relay exchanges the operator's decisions and the identities' sponsors. It is set in `PeerHello` alone.
+    pub const NETWORK_POLICY: Self = Self(1 << 35);
     /// The features of this release.
     pub const SUPPORTED: Self =
         Self::REFERENCES.union(Self::HEADERS_FIRST).union(Self::RESTORED_PARTS).union(Self::FINAL_HEADS);
     /// The features of a peer connection between relays of this release.
     pub const SUPPORTED_BY_RELAYS: Self = Self::SUPPORTED
         .union(Self::AUTHOR_FEEDS)
+        .union(Self::DIAL_CHECKS)
+        .union(Self::NETWORK_POLICY)
         .union(Self::MAILBOX_CONFIRMATIONS)
         .union(Self::RETAINED_COPIES)
         .union(Self::FLEET_LOG)

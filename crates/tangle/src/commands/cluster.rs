@@ -23,6 +23,10 @@ Examples:
   tangle cluster --data-dir relays                 keep the network and its posts for the next start
   tangle init --name \"Wu Lin\" --network TICKET     in another terminal, with the printed ticket";
 
+/// Only this machine's users reach the relays, so nobody needs to be vouched for.
+const LIMITS: &str =
+    "[limits]\nstranger_storage_bytes = 0x1000_0000_0000\nall_strangers_storage_bytes = 0x1000_0000_0000";
+
 const SUPERVISION_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Start a network of relay processes on this machine
@@ -51,6 +55,11 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
         Some(directory) => open_kept_network(&harness, directory, args.relays.into())?,
         None => (harness.create_network(args.relays.into())?, Vec::new()),
     };
+    for relay in &network.relays {
+        if !std::fs::read_to_string(&relay.config_path)?.contains("[limits]") {
+            relay.configure(LIMITS)?;
+        }
+    }
     network.start_relays()?;
     let relays: Vec<_> = network
         .relays

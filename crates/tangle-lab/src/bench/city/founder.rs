@@ -70,6 +70,10 @@ impl<'a> Founder<'a> {
         Self { plan, person, identity_posts, member_logs: vec![OnceLock::new(); plan.workload.devices as usize] }
     }
 
+    pub fn get_identity(&self) -> IdentityId {
+        self.person.identity
+    }
+
     fn start_feed(&self, index: u32) -> (FeedBuilder, Draft) {
         let nonce = self.plan.workload.create_rng("feed", index).random();
         FeedBuilder::new(&self.person, false, nonce, SETUP_TIMESTAMP_MS, Bytes::new())

@@ -14,7 +14,8 @@ use super::barrier::{Barrier, Stage};
 use super::clock::LoadClock;
 use super::device_host::{DeviceHost, RELAY_MARGIN_S, wait_until_ready};
 use super::devices::{HostDevices, start_devices};
-use super::emulation::Districts;
+use super::emulation::{Districts, describe_city};
+use super::founder::Founder;
 use super::history::{HistoryRecorder, Sample};
 use super::layout::Layout;
 use super::measurements::Measurements;
@@ -233,7 +234,9 @@ impl Host<'_> {
         let mut relays = layout.get_relays(index).map(start_relay).collect::<Result<Vec<_>>>()?;
         wait_for_hosts(Stage::RelaysStarted)?;
         if index == 0 {
-            network.bootstrap_relays(harness)?;
+            let mut organizers = describe_city(&plan.workload, addresses.roster.len()).list_organizers();
+            organizers.push(Founder::new(plan).get_identity());
+            network.bootstrap_relays(harness, &organizers)?;
         }
         wait_for_hosts(Stage::Bootstrapped)?;
         districts.upload_feeds()?;

@@ -1,7 +1,7 @@
 //! Configures relays from the seed, applies the planned faults to them and samples their resource use.
 
 use anyhow::Context;
-use tangle_core::{NetworkTicket, RelayInfo, Roster, SecretKey, SignedRoster};
+use tangle_core::{IdentityId, NetworkTicket, RelayInfo, Roster, SecretKey, SignedRoster};
 use tangle_harness::Harness;
 use tangle_relay::operator::{self, NetworkDirectory};
 
@@ -64,10 +64,12 @@ impl<'a> CityNetwork<'a> {
         relays.map(|relay| RelayAddress { address: relay.address.clone(), key: relay.key }).collect()
     }
 
-    /// Does what `tangle network bootstrap` does.
-    pub fn bootstrap_relays(&self, harness: &Harness) -> anyhow::Result<()> {
+    /// Does what `tangle network bootstrap` does, and `tangle network vouch` for `organizers`.
+    pub fn bootstrap_relays(&self, harness: &Harness, organizers: &[IdentityId]) -> anyhow::Result<()> {
         let directory = write_directory(harness, derive_operator_key(self.workload), &self.roster)?;
-        NetworkDirectory::open(&directory)?.bootstrap_relays()?;
+        let directory = NetworkDirectory::open(&directory)?;
+        directory.bootstrap_relays()?;
+        directory.change_list(tangle_relay::PolicyList::VouchedIdentities, organizers, true)?;
         Ok(())
     }
 

@@ -6,7 +6,7 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use tangle_core::encryption::{Audience, Epoch, EpochOrigin, EpochSecret, KeyPost, KeyRecord, build_key_parts};
-use tangle_core::{Kind, PostId, Role};
+use tangle_core::{IdentityId, Kind, PostId, Role};
 
 use super::{CitySpec, KEYS_PER_PERSON, get_feed_size};
 use crate::history::{self, FeedBuilder, START_TIME_MS};
@@ -80,6 +80,24 @@ fn create_feed(
     (Feed::from_log(members[0], log, setup_count), proofs)
 }
 
+/// Returns the members of the district's feed `index`, of whom the first is the owner, and the feed's generator.
+fn select_members(spec: &CitySpec, district: u32, index: usize) -> (Vec<usize>, ChaCha8Rng) {
+    let (person_count, mut rng) = (spec.count_people(district), spec.create_rng("feed", district, index));
+    let member_count = (get_feed_size(spec.get_rank(district, index)) as usize).min(person_count);
+    (rand::seq::index::sample(&mut rng, person_count, member_count).into_vec(), rng)
+}
+
+impl CitySpec {
+    /// Lists the owner of each district's first feed. The operator vouches for these, and grants do so for everybody else.
+    pub fn list_organizers(&self) -> Vec<IdentityId> {
+        let derive_organizer = |district| {
+            let index = select_members(self, district, 0).0[0];
+            generate_person(&mut self.create_rng("person", district, index)).identity
+        };
+        (0..self.district_count).map(derive_organizer).collect()
+    }
+}
+
 pub(super) fn create_population(spec: &CitySpec, district: u32) -> (Population, Vec<FeedPlan>) {
     let (person_count, shares) = (spec.count_people(district), spec.list_post_shares(district));
     let generate = |index| generate_person(&mut spec.create_rng("person", district, index));
@@ -87,9 +105,7 @@ pub(super) fn create_population(spec: &CitySpec, district: u32) -> (Population, 
     let people: Vec<_> = authors.par_iter().map(Person::from).collect();
     let total_history_count = f64::from(spec.history_post_count) * shares.len() as f64 * f64::from(spec.district_count);
     let create_shared_feed = |(index, &post_share): (usize, &f64)| {
-        let mut rng = spec.create_rng("feed", district, index);
-        let member_count = (get_feed_size(spec.get_rank(district, index)) as usize).min(person_count);
-        let members = rand::seq::index::sample(&mut rng, person_count, member_count).into_vec();
+        let (members, mut rng) = select_members(spec, district, index);
         let history_count = (total_history_count * post_share).round() as u32;
         let (feed, members) = create_feed((&authors, &people), &members, history_count, &mut rng);
         (feed, FeedPlan { members, post_share, history_count })

@@ -1,6 +1,7 @@
 //! `tangle network`: creates, changes and inspects a network of relays.
 
 mod keys;
+mod policy;
 mod recovery;
 mod removal;
 mod status;
@@ -146,6 +147,8 @@ enum Command {
         #[arg(long)]
         force: bool,
     },
+    #[command(flatten)]
+    Policy(policy::Command),
 }
 
 #[derive(clap::Args)]
@@ -197,6 +200,7 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
                 )
             })
         }
+        Command::Policy(command) => policy::run(command, context),
         Command::Bootstrap { directory } => bootstrap_network(&mut directory.open()?, context),
         Command::Recover { directory } => recovery::recover_log(&mut directory.open()?, context),
         Command::Status { directory, wait } => status::show_status(&mut directory.open()?, wait, context),

@@ -35,6 +35,7 @@ impl Guide {
             directory if directory.starts_with("network") => format!("{root}/{directory}"),
             "/etc/tangle/relay.toml" => format!("{root}/network/relay-{index}.toml"),
             "127.0.0.1:9400" => "127.0.0.1:0".to_owned(),
+            "ID" => tangle_core::TangleId::from_bytes([7; 32]).to_string(),
             "10m" => "1m".to_owned(),
             path if path.starts_with('/') => format!("{root}/machine-{index}{path}"),
             _ => HOSTS.iter().zip(&self.ports).fold(word.to_owned(), |word, (host, port)| {
@@ -84,6 +85,8 @@ fn the_operators_guide_works_as_written() -> Result<()> {
     fleet.network.relays[..2].iter_mut().try_for_each(|relay| relay.process.terminate().map(drop))?;
     let mut scenario = Scenario::start_on(fleet)?;
     let mut feeds = scenario.create_public_feeds(6, 20)?;
+    assert_eq!(guide.run_section("Vouch for people", 0)?["is_vouched"], true);
+    assert_eq!(guide.run_section("Block an identity or a feed", 0)?["relay_count"], 3);
 
     scenario.run_under_load(&mut feeds, |scenario| {
         let added = guide.run_section("Add a relay", 0)?;

@@ -66,7 +66,7 @@ impl EmulationResult {
 }
 
 /// A `--rate-step` changes the emulated people's rate by the same factor as that of the device processes.
-fn describe_city(workload: &Workload, relay_count: usize) -> CitySpec {
+pub fn describe_city(workload: &Workload, relay_count: usize) -> CitySpec {
     let (emulation, seconds) = (&workload.emulation, |time_s: u32| Duration::from_secs(time_s.into()));
     let get_rate = |rate: Option<u32>, divisor| rate.map_or(f64::from(emulation.people) / divisor, f64::from);
     let post_rate = get_rate(emulation.emulated_posts_per_second, PEOPLE_PER_POST);

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rand::Rng;
+use tangle_relay::PolicyList;
+use tangle_relay::operator::NetworkDirectory;
 
 use super::{RELAY_COUNT, STEP_TIMEOUT, Scenario, User, read_final_states};
 use crate::correctness::chaos::CONVERGENCE_LIMIT;
@@ -225,4 +227,25 @@ pub fn run_quota(scenario: &mut Scenario) -> Result<()> {
     scenario.publish_saved(&mut member, &feed)?;
     scenario.observe_convergence(&mut [&mut owner, &mut member, &mut removed])?;
     read_final_states(&mut [&mut owner, &mut member, &mut removed])
+}
+
+/// The operator blocks a member while a relay is down. The member posts, and the operator ends the block while another is down.
+pub fn run_block(scenario: &mut Scenario) -> Result<()> {
+    let mut owner = scenario.start_person("owner")?;
+    let feed = scenario.create_feed(&mut owner)?;
+    let mut member = scenario.add_writer(&mut owner, &feed, "member", true)?;
+    scenario.wait_until_replicated(&[&owner, &member])?;
+    let (directory, identity) =
+        (NetworkDirectory::open(&scenario.fleet.network.directory)?, member.get_identity().parse()?);
+    for (index, is_blocked) in [(0, true), (1, false)] {
+        scenario.kill_relays([index]);
+        scenario.record_fault(&format!("set the block of the member to {is_blocked}"));
+        directory.change_list(PolicyList::BlockedIdentities, &[identity], is_blocked)?;
+        member.client.publish_batch(&feed, 3)?;
+        scenario.fleet.network.relays[index].start()?;
+        scenario.publish_saved(&mut owner, &feed)?;
+    }
+    scenario.publish_saved(&mut member, &feed)?;
+    scenario.observe_convergence(&mut [&mut owner, &mut member])?;
+    read_final_states(&mut [&mut owner, &mut member])
 }

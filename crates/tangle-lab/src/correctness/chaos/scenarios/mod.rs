@@ -51,6 +51,7 @@ pub enum ScenarioName {
     SlowRelay,
     Restore,
     ReadMarkers,
+    Block,
 }
 
 pub fn run_scenario(name: ScenarioName, harness: &Harness, seed: u64, history_path: &Path) -> Result<()> {
@@ -70,6 +71,7 @@ pub fn run_scenario(name: ScenarioName, harness: &Harness, seed: u64, history_pa
         ScenarioName::AppFlood => credentials::run_app_flood,
         ScenarioName::RacedDeletion => access::run_raced_deletion,
         ScenarioName::Cascade => access::run_cascade,
+        ScenarioName::Block => access::run_block,
         ScenarioName::Quota => access::run_quota,
         ScenarioName::ReadErrors => device_storage::run_read_errors,
         ScenarioName::Damage => device_storage::run_damage,

@@ -21,6 +21,7 @@ mod long_history;
 mod maintenance;
 mod names;
 mod pairing;
+mod policy;
 mod quotas;
 mod read_errors;
 mod read_markers;
@@ -71,6 +72,7 @@ const WORKLOADS: &[&Workload] = &[
     &pairing::WORKLOAD,
     // Its set-up converges, which the posts of other workloads would prevent under a quota.
     &stolen_disks::WORKLOAD,
+    &policy::WORKLOAD,
     &quotas::WORKLOAD,
     &read_errors::WORKLOAD,
     &read_markers::WORKLOAD,
@@ -138,6 +140,7 @@ pub struct WorkloadState {
     invites: invites::State,
     names: names::State,
     read_markers: read_markers::State,
+    policy: policy::State,
     restores: restores::State,
     shown_texts: shown_texts::State,
     stolen_disks: stolen_disks::State,

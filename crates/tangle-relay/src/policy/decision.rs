@@ -1,0 +1,164 @@
+//! The operator's signed decisions: which identities and feeds are blocked, and for which identities it vouches.
+
+use serde::{Deserialize, Serialize};
+use tangle_core::{IdPrefix, IdentityId, PublicKey, SecretKey, Signature, SignedRoster, TangleId};
+use tangle_store::Store;
+use tangle_sync::{Refusal, RefusalCode};
+
+use super::table::Layout;
+use crate::limits::{BLOCK_RETRY_DELAY, MAX_DECISIONS};
+
+const DECISION_DOMAIN: &[u8] = b"tangle/decision/v1\0";
+/// The ID and the list, which are the key; the key generation and the version, big-endian; `is_listed`; the signer.
+const SIGNED_BYTES: usize = 32 + 1 + 2 + 8 + 1 + 32;
+
+pub(super) const LAYOUT: Layout = Layout {
+    prefix: b"relay/decision/",
+    bucket_count: 256,
+    key_bytes: 33,
+    record_bytes: SIGNED_BYTES + 64,
+    max_bucket_records: 1024,
+    max_records: MAX_DECISIONS,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum PolicyList {
+    BlockedIdentities = 0,
+    BlockedFeeds = 1,
+    VouchedIdentities = 2,
+}
+
+impl PolicyList {
+    const ALL: [Self; 3] = [Self::BlockedIdentities, Self::BlockedFeeds, Self::VouchedIdentities];
+}
+
+/// Adds `id` to `list`, or removes it. Of two decisions about the same entry, the one of the later key generation
+/// holds, and then the one with the higher version. So no decision of a stolen key outranks those of its replacement.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Decision {
+    pub id: TangleId,
+    pub list: PolicyList,
+    /// The number of key changes in the signer's roster.
+    pub key_generation: u16,
+    /// The Unix time of the decision in milliseconds, or more if an earlier decision had that.
+    pub version: u64,
+    pub is_listed: bool,
+}
+
+impl Decision {
+    /// Returns a decision that the present operator keys of `roster` may sign.
+    pub fn new(roster: &SignedRoster, (list, id): (PolicyList, TangleId), version: u64, is_listed: bool) -> Self {
+        Self { id, list, key_generation: roster.roster.get_key_changes().len() as u16, version, is_listed }
+    }
+
+    /// Returns the record of the decision.
+    pub fn sign(&self, operator_key: &SecretKey) -> Vec<u8> {
+        let (version, signer) =
+            ([&self.key_generation.to_be_bytes()[..], &self.version.to_be_bytes()].concat(), operator_key.public_key());
+        let signed = [&self.id.0[..], &[self.list as u8], &version, &[self.is_listed.into()], &signer.0].concat();
+        let signature = operator_key.sign(&[DECISION_DOMAIN, &signed].concat());
+        [&signed[..], &signature.0].concat()
+    }
+
+    /// Returns `None` for a list of a later release. It does not verify the signature.
+    fn decode(record: &[u8]) -> Option<Self> {
+        let (id, rest) = record.split_first_chunk()?;
+        let (&[list], rest) = rest.split_first_chunk()?;
+        let (key_generation, rest) = rest.split_first_chunk()?;
+        let (version, rest) = rest.split_first_chunk()?;
+        Some(Self {
+            id: TangleId::from_bytes(*id),
+            list: *PolicyList::ALL.get(usize::from(list))?,
+            key_generation: u16::from_be_bytes(*key_generation),
+            version: u64::from_be_bytes(*version),
+            is_listed: *rest.first()? != 0,
+        })
+    }
+
+    /// Returns the decisions among `records` that the operator of `roster` has signed.
+    pub(crate) fn decode_signed(records: &[u8], roster: &SignedRoster) -> Vec<Self> {
+        let records = records.chunks_exact(LAYOUT.record_bytes);
+        records.filter(|record| is_signed(record, roster)).filter_map(Self::decode).collect()
+    }
+}
+
+pub(super) fn is_signed(record: &[u8], roster: &SignedRoster) -> bool {
+    let verify = || {
+        let (signed, signature) = record.split_last_chunk()?;
+        let signer = PublicKey(*signed.last_chunk()?);
+        let is_operator = match u16::from_be_bytes(*signed.get(LAYOUT.key_bytes..)?.first_chunk()?).checked_sub(1) {
+            Some(index) => roster.roster.get_key_changes().get(usize::from(index))?.keys.contains(&signer),
+            None => signer == roster.operator_key,
+        };
+        Some(is_operator && signer.verify(&[DECISION_DOMAIN, signed].concat(), &Signature(*signature)))
+    };
+    verify().unwrap_or(false)
+}
+
+pub(super) fn iterate_decisions(records: &[u8]) -> impl Iterator<Item = Decision> {
+    records.chunks_exact(LAYOUT.record_bytes).filter_map(Decision::decode)
+}
+
+/// Tells whether `list` has an ID that starts with `prefix`.
+fn is_listed(store: &Store, list: PolicyList, prefix: &[u8]) -> bool {
+    let mut decisions = LAYOUT.iterate_records(store, prefix).filter_map(Decision::decode);
+    decisions.any(|decision| decision.list == list && decision.is_listed)
+}
+
+pub(super) fn is_blocked(store: &Store, identity: &IdPrefix) -> bool {
+    is_listed(store, PolicyList::BlockedIdentities, identity)
+}
+
+pub(super) fn is_vouched_by_operator(store: &Store, identity: &IdPrefix) -> bool {
+    is_listed(store, PolicyList::VouchedIdentities, identity)
+}
+
+pub(crate) fn check_identity(store: &Store, identity: &IdentityId) -> Result<(), Refusal> {
+    check_list(store, PolicyList::BlockedIdentities, identity, || {
+        format!("the network's operator has blocked identity {identity}; ask the operator to unblock it")
+    })
+}
+
+pub(super) fn check_feed(store: &Store, feed: &TangleId) -> Result<(), Refusal> {
+    check_list(store, PolicyList::BlockedFeeds, feed, || {
+        format!("the network's operator has blocked feed {feed}; unfollow it, or ask the operator to unblock it")
+    })
+}
+
+fn check_list(
+    store: &Store,
+    list: PolicyList,
+    id: &TangleId,
+    describe_block: impl FnOnce() -> String,
+) -> Result<(), Refusal> {
+    match is_listed(store, list, &id.0) {
+        true => Err(Refusal::new(RefusalCode::IdentityNotAllowed, describe_block(), BLOCK_RETRY_DELAY)),
+        false => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tangle_core::Roster;
+
+    use super::*;
+
+    #[test]
+    fn only_an_unchanged_record_of_the_operator_counts() {
+        let [operator_key, other_key] = [1, 2].map(|seed| SecretKey::from_bytes([seed; 32]));
+        let relay = tangle_core::RelayInfo::new(other_key.public_key(), "relay:1".to_owned(), String::new());
+        let roster = SignedRoster::sign(Roster::new(1, vec![relay]), &operator_key).unwrap();
+        let decision = Decision::new(&roster, (PolicyList::BlockedFeeds, [3; 32].into()), 255, true);
+        let record = decision.sign(&operator_key);
+        assert_eq!(Decision::decode_signed(&record, &roster), [decision]);
+        assert!(record < Decision { version: 256, is_listed: false, ..decision }.sign(&operator_key));
+        assert!(!is_signed(&decision.sign(&other_key), &roster));
+        let next_generation = Decision { key_generation: 1, version: 0, ..decision }.sign(&operator_key);
+        assert!(record < next_generation && !is_signed(&next_generation, &roster));
+        for index in 0..record.len() {
+            let mut changed = record.clone();
+            changed[index] ^= 1;
+            assert!(!is_signed(&changed, &roster), "byte {index}");
+        }
+    }
+}

@@ -1,0 +1,224 @@
+//! How grants vouch for their subjects, and which accounts an upload counts against.
+
+use std::task::Poll;
+
+use tangle_core::{Graph, IdPrefix, IdentityId, PublicKey, TangleId};
+use tangle_store::{Store, StoreError};
+use tangle_sync::{Refusal, RefusalCode, Upload};
+
+use super::NetworkPolicy;
+use super::ledger::Account;
+use super::sponsors::{Chain, create_next_record, find_chain, find_sponsor};
+use crate::limits::{
+    MAX_SPONSOR_DEPTH, NEW_TANGLE_COST_BYTES, POLICY_RETRY_DELAY, REVIEWED_FEEDS_PER_STEP, REVOCATION_RESERVE_FACTOR,
+    RelayLimits, SPONSORSHIP_COST_BYTES,
+};
+
+/// The accounts that an admitted upload counts against.
+#[derive(Default)]
+pub(crate) struct SharedCharge {
+    accounts: smallvec::SmallVec<[Account; 8]>,
+    byte_count: u64,
+}
+
+fn iterate_accounts(chain: &Chain) -> impl Iterator<Item = Account> {
+    chain.iter().copied().map(Account::Sponsor)
+}
+
+/// Lists the admins who have changed the role of `member`, latest first, or nobody if it has no role.
+pub(crate) fn list_granters(graph: &Graph, member: &IdentityId) -> Vec<IdentityId> {
+    let indexes = graph.get_role(member).map(|_| graph.list_role_changes(member)).unwrap_or_default();
+    indexes.into_iter().rev().map(|index| graph.get_author(index).0).filter(|admin| admin != member).collect()
+}
+
+impl NetworkPolicy {
+    fn is_anybody_vouched(&self) -> bool {
+        self.decisions.table.record_count + self.sponsors.table.record_count > 0
+    }
+
+    /// Returns the chain of `identity` if that has room for `byte_count` more bytes.
+    fn find_chain_with_room(&self, store: &Store, identity: IdPrefix, byte_count: u64, limit: u64) -> Option<Chain> {
+        let chain = self.is_anybody_vouched().then(|| find_chain(store, identity))??;
+        self.ledger.has_room(store, iterate_accounts(&chain), byte_count, limit).then_some(chain)
+    }
+
+    /// Makes the first of `admins` that can take it the sponsor of `member`, who is about to store `byte_count` bytes.
+    fn assign_sponsor(
+        &mut self,
+        store: &mut Store,
+        limits: &RelayLimits,
+        (member, byte_count): (IdPrefix, u64),
+        admins: &[IdentityId],
+    ) {
+        let own_bytes = self.ledger.get_usage(store, Account::Sponsor(member)) + byte_count;
+        let Some(limit) = limits.sponsor_storage_bytes.checked_sub(own_bytes) else { return };
+        let can_sponsor = |admin: &IdPrefix| {
+            let chain = self.find_chain_with_room(store, *admin, SPONSORSHIP_COST_BYTES + byte_count, limit);
+            chain.is_some_and(|chain| chain.len() < MAX_SPONSOR_DEPTH && !chain.contains(&member))
+        };
+        let sponsor = admins.iter().map(IdentityId::get_prefix).find(can_sponsor);
+        let sponsor = sponsor.filter(|sponsor| find_sponsor(store, &member) != Some(*sponsor));
+        if let Some(record) = sponsor.and_then(|sponsor| create_next_record(store, &member, &sponsor)) {
+            self.create_sponsor_records(store, limits, &record);
+        }
+    }
+
+    /// Stores `records`, and has the next tick send them to all relays.
+    pub(super) fn create_sponsor_records(&mut self, store: &mut Store, limits: &RelayLimits, records: &[u8]) {
+        let merged = self.merge_sponsor_records(store, limits, records);
+        self.unsent_records.extend(merged.concat());
+    }
+
+    pub(super) fn merge_sponsor_records<'a>(
+        &mut self,
+        store: &mut Store,
+        limits: &RelayLimits,
+        records: &'a [u8],
+    ) -> Vec<&'a [u8]> {
+        let merged = self.sponsors.table.merge_records(store, records, |_| true);
+        for &identity in merged.iter().filter_map(|record| record.first_chunk()) {
+            // Every relay keeps the record in memory, so every relay charges for it.
+            let sponsors = find_chain(store, identity).unwrap_or_default();
+            self.ledger.add_bytes(store, iterate_accounts(&sponsors).skip(1), SPONSORSHIP_COST_BYTES);
+            self.handle_vouched(store, limits, identity);
+        }
+        merged
+    }
+
+    /// Moves what `identity` has stored out of the strangers' share, repeats its refused uploads, and passes the vouching on.
+    pub(super) fn handle_vouched(&mut self, store: &mut Store, limits: &RelayLimits, identity: IdPrefix) {
+        let (byte_count, feeds) =
+            (self.ledger.get_usage(store, Account::Stranger(identity)), self.granters.list_feeds(store, &identity));
+        let has_work = byte_count > 0 || !feeds.is_empty() || self.refused_channels.contains_key(&identity);
+        if has_work && find_chain(store, identity).is_none() {
+            self.incomplete_chains.insert(identity);
+            return;
+        }
+        if byte_count > 0
+            && let Some(chain) = self.find_chain_with_room(store, identity, byte_count, limits.sponsor_storage_bytes)
+        {
+            let total_bytes = self.ledger.get_usage(store, Account::AllStrangers);
+            self.ledger.set_usage(store, Account::AllStrangers, total_bytes.saturating_sub(byte_count));
+            self.ledger.set_usage(store, Account::Stranger(identity), 0);
+            self.ledger.add_bytes(store, iterate_accounts(&chain), byte_count);
+        }
+        self.outdated_channels.extend(self.refused_channels.remove(&identity).into_iter().flatten());
+        self.granters.remove_feeds(store, &identity, &feeds);
+        self.unreviewed_feeds.extend(feeds);
+    }
+
+    /// Takes a committed grant of `admin` to `subjects`.
+    pub fn handle_grant(&mut self, store: &mut Store, feed: &TangleId, admin: &IdentityId, subjects: &[IdentityId]) {
+        let is_vouched = |identity: &IdentityId| find_chain(store, identity.get_prefix()).is_some();
+        if subjects.iter().all(is_vouched) {
+            return;
+        }
+        if is_vouched(admin) {
+            self.unreviewed_feeds.insert(*feed);
+        } else {
+            let admin = admin.get_prefix();
+            self.granters.add_feed(store, &admin, feed);
+            self.incomplete_chains.extend(find_sponsor(store, &admin).map(|_| admin));
+        }
+    }
+
+    /// Gives a sponsor to each member of the unreviewed feeds who is not vouched for, and whose admin is.
+    pub(super) fn review_feeds(&mut self, store: &mut Store, limits: &RelayLimits) {
+        for feed in Vec::from_iter(self.unreviewed_feeds.iter().take(REVIEWED_FEEDS_PER_STEP).copied()) {
+            let Poll::Ready(result) = store.try_read(|store| list_unvouched_members(store, &feed)) else { continue };
+            self.unreviewed_feeds.remove(&feed);
+            // After a failed read, each member's next upload finds its sponsor.
+            for (member, admins) in result.unwrap_or_default() {
+                self.assign_sponsor(store, limits, (member.get_prefix(), 0), &admins);
+            }
+        }
+    }
+
+    /// Decides whether the uploader's sponsors, or else the strangers' share, have room for `byte_count` bytes.
+    pub fn prepare_charge(
+        &mut self,
+        store: &mut Store,
+        limits: &RelayLimits,
+        upload: &Upload,
+        (identity, revoking_key): (&IdentityId, Option<&PublicKey>),
+        byte_count: u64,
+    ) -> Result<SharedCharge, Refusal> {
+        if byte_count == 0 || self.is_upgrading() {
+            return Ok(SharedCharge::default());
+        }
+        let byte_count = byte_count + if store.contains_tangle(upload.tangle) { 0 } else { NEW_TANGLE_COST_BYTES };
+        let (prefix, factor) = (identity.get_prefix(), revoking_key.map_or(1, |_| REVOCATION_RESERVE_FACTOR));
+        let sponsor_limit = limits.sponsor_storage_bytes.saturating_mul(factor);
+        let mut chain = self.find_chain_with_room(store, prefix, byte_count, sponsor_limit);
+        // The engine cannot repeat the admission of bodies, so that reads nothing.
+        if chain.is_none() && upload.body_bytes == 0 && self.is_anybody_vouched() {
+            let admins = store.read_uncommitted_graph(upload.tangle, |graph| list_granters(graph, identity));
+            let admins = admins.map_err(crate::home::convert_store_error)?;
+            self.assign_sponsor(store, limits, (prefix, byte_count), &admins);
+            chain = self.find_chain_with_room(store, prefix, byte_count, sponsor_limit);
+        }
+        if let Some(chain) = chain {
+            return Ok(SharedCharge { accounts: iterate_accounts(&chain).collect(), byte_count });
+        }
+        // A thief must not be able to use up the account from which another device revokes its key.
+        let own = Account::Stranger(revoking_key.map_or(prefix, |key| key.0.as_chunks().0[0]));
+        let (accounts, own_limit) = ([own, Account::AllStrangers], limits.stranger_storage_bytes);
+        let has_own_room = self.ledger.has_room(store, [own].into_iter(), byte_count, own_limit.saturating_mul(factor));
+        let total_limit = limits.all_strangers_storage_bytes.saturating_mul(factor);
+        if has_own_room && self.ledger.has_room(store, accounts.into_iter(), byte_count, total_limit) {
+            return Ok(SharedCharge { accounts: accounts.into_iter().collect(), byte_count });
+        }
+        Err(self.refuse_upload(store, limits, upload, identity, has_own_room))
+    }
+
+    fn refuse_upload(
+        &mut self,
+        store: &Store,
+        limits: &RelayLimits,
+        upload: &Upload,
+        identity: &IdentityId,
+        has_own_room: bool,
+    ) -> Refusal {
+        let cause = if find_chain(store, identity.get_prefix()).is_some() {
+            self.sponsor_refusal_count += 1;
+            format!(
+                "this identity and the others that its sponsors have invited exceed their storage limit of {} bytes on this relay",
+                limits.sponsor_storage_bytes
+            )
+        } else {
+            self.stranger_refusal_count += 1;
+            let (subject, limit) = match has_own_room {
+                true => ("all such identities together", limits.all_strangers_storage_bytes),
+                false => ("such an identity", limits.stranger_storage_bytes),
+            };
+            format!("nobody has vouched for this identity, and {subject} may store only {limit} bytes on this relay")
+        };
+        let channels = self.refused_channels.entry(identity.get_prefix()).or_default();
+        if channels.is_empty() {
+            tracing::warn!(%identity, tangle = %upload.tangle, cause, "refusing the uploads of an identity");
+        }
+        channels.insert((*upload.tangle, upload.channel));
+        let reason = format!(
+            "{cause}; join a feed by an invite from a member of the network, or ask its operator to run \
+             `tangle network vouch {identity}`"
+        );
+        Refusal::new(RefusalCode::IdentityStorage, reason, POLICY_RETRY_DELAY)
+    }
+
+    pub fn apply_charge(&mut self, store: &mut Store, charge: SharedCharge) {
+        self.ledger.add_bytes(store, charge.accounts.into_iter(), charge.byte_count);
+    }
+}
+
+/// Lists the members of `feed` that are not vouched for, each with its granters.
+fn list_unvouched_members(
+    store: &mut Store,
+    feed: &TangleId,
+) -> Result<Vec<(IdentityId, Vec<IdentityId>)>, StoreError> {
+    if !store.contains_tangle(feed) {
+        return Ok(Vec::new());
+    }
+    let members = store.read_graph(feed, Graph::list_members)?.into_iter().map(|member| member.identity);
+    let members = Vec::from_iter(members.filter(|member| find_chain(store, member.get_prefix()).is_none()));
+    store.read_graph(feed, |graph| members.iter().map(|member| (*member, list_granters(graph, member))).collect())
+}
