@@ -13,6 +13,14 @@ pub const MAX_BODY_BYTES: usize = 128 * 1024;
 /// Maximum number of grants along a `role_proof` chain.
 pub const MAX_PROOF_CHAIN_LENGTH: usize = 64;
 
+/// Maximum number of identities in the `seniors` of a grant of format 2.
+pub const MAX_SENIORS: usize = 64;
+/// Maximum numbers of entries in the two seen lists of a post of format 2.
+pub const MAX_KEPT_IDS: usize = 4096;
+pub const MAX_SPANS: usize = 1024;
+/// Maximum size of the body of a post with an entry in those lists. It keeps the post within `MAX_ENCODED_POST_BYTES`.
+pub const MAX_LISTING_BODY_BYTES: usize = 8 * 1024;
+
 /// Maximum size of a [`ClearBody`](crate::ClearBody).
 pub const MAX_CLEAR_BODY_BYTES: usize = 256;
 /// Maximum numbers of extra parts of a post.

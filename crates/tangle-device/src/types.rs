@@ -127,6 +127,7 @@ pub struct FeedStatus {
     /// `None` until the feed's root has arrived.
     pub name: Option<String>,
     pub is_public: Option<bool>,
+    pub format: Option<tangle_core::PostFormat>,
     pub owner: Option<IdentityId>,
     pub role: Option<Role>,
     /// Whether the person has lost their role, other than by leaving.

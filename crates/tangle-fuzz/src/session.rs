@@ -94,6 +94,15 @@ pub fn create_owner(disk: Arc<MemoryDisk>) -> (DeviceNode, Invites) {
     (node, Invites { feed, feed_invite, device_invite, peer_ticket, phrase })
 }
 
+/// Returns the log of a feed of post format 2, from the pinned vectors. It has a post of every kind.
+pub fn create_format_2_log() -> (TangleId, Vec<Post>) {
+    let fixture = include_str!("../../tangle-core/tests/fixtures/format-v2.json");
+    let digits = fixture.split('"').skip_while(|token| *token != "stream").nth(2).unwrap();
+    let parse_byte = |index| u8::from_str_radix(&digits[index..index + 2], 16).unwrap();
+    let posts = tangle_core::decode_posts((0..digits.len()).step_by(2).map(parse_byte).collect()).unwrap();
+    (posts.last().unwrap().tangle(), posts)
+}
+
 pub fn create_member(disk: Arc<MemoryDisk>, invites: &Invites) -> DeviceNode {
     let (mut node, _) = create_device(MEMBER, disk);
     node.start_join(START_TIME, &invites.feed_invite).unwrap();

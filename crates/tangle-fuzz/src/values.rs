@@ -2,11 +2,14 @@
 
 use bytes::{Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
-use tangle_core::{ChangeBody, Post, PostDecoder, PostEncoder, PostId, SignedRoster, decode_posts, encode_posts};
+use tangle_core::{
+    ChangeBody, Graph, PageFilter, Post, PostDecoder, PostEncoder, PostId, SignedRoster, VerifiedPost, decode_posts,
+    encode_posts,
+};
 use tangle_device::body::{Body, ChangeKind};
 use tangle_sync::{ChannelMessage, ConnectionId, Frame};
 
-use crate::session::{ROSTER, SESSION};
+use crate::session::{ROSTER, SESSION, create_format_2_log};
 use crate::{join_parts, split_parts};
 
 // The module is private in tangle-net, and this target is no reason to publish it.
@@ -25,7 +28,22 @@ pub fn check_posts(input: &[u8]) -> bool {
         assert_eq!((actual.signature(), actual.slices()), (expected.signature(), expected.slices()));
     }
     posts.iter().for_each(|post| drop(tangle_device::profile::decode_name(post)));
+    check_graph(posts);
     is_accepted
+}
+
+/// Takes the signatures as valid, so that mutated headers reach the graph. Its result must not depend on their order.
+fn check_graph(posts: Vec<Post>) {
+    let Some(tangle) = posts.last().map(Post::tangle) else { return };
+    let posts = Vec::from_iter(posts.into_iter().map(VerifiedPost::from_trusted_storage));
+    let describe_graph = |posts| {
+        let mut graph = Graph::new(tangle);
+        graph.insert(posts);
+        let page = graph.list_page_after(None, usize::MAX, PageFilter::AllKinds).into_iter();
+        let page = Vec::from_iter(page.map(|index| (graph.get_id(index), graph.is_concurrent_with_revocation(index))));
+        (graph.get_checkpoint(graph.len()), page)
+    };
+    assert_eq!(describe_graph(posts.iter().rev().cloned().collect()), describe_graph(posts));
 }
 
 pub fn list_post_seeds() -> Vec<Vec<u8>> {
@@ -37,7 +55,7 @@ pub fn list_post_seeds() -> Vec<Vec<u8>> {
             chunk
         }))
     };
-    SESSION.list_logs().into_iter().map(encode_chunks).collect()
+    SESSION.list_logs().into_iter().chain([create_format_2_log()]).map(encode_chunks).collect()
 }
 
 /// Asserts that `message` encodes to bytes that decode and encode to the same bytes.

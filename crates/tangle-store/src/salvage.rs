@@ -9,7 +9,8 @@ use std::io;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tangle_core::{
-    Header, IdentityId, Kind, Post, PostBody, PostId, PublicKey, TangleId, verify_post_signature, verify_posts,
+    ContentExtension, Header, IdentityId, Kind, Post, PostBody, PostFormat, PostId, PublicKey, TangleId,
+    verify_post_signature, verify_posts,
 };
 
 use crate::entry::*;
@@ -27,13 +28,21 @@ pub(crate) const RETIRED_FLAG: u64 = 1 << 63;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct IncompletePost {
     id: PostId,
-    is_merge: bool,
+    kind: ContentKind,
     timestamp: u64,
     parent_count: u16,
     /// The key proof, the role proof, the parents and the links.
     references: Vec<Reference>,
     is_detached: bool,
     payload: Bytes,
+}
+
+/// The first two variants have the bytes of the boolean `is_merge` that earlier releases stored.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum ContentKind {
+    Content,
+    Merge,
+    Format2 { is_merge: bool, extension: Box<ContentExtension> },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -71,7 +80,12 @@ impl IncompletePost {
     }
 
     pub fn is_merge(&self) -> bool {
-        self.is_merge
+        matches!(self.kind, ContentKind::Merge | ContentKind::Format2 { is_merge: true, .. })
+    }
+
+    /// Returns `None` in post format 1.
+    pub fn get_extension(&self) -> Option<ContentExtension> {
+        if let ContentKind::Format2 { extension, .. } = &self.kind { Some(**extension) } else { None }
     }
 
     /// Returns the author and the signing key, unless the post's key proof is the one that was lost.
@@ -81,10 +95,11 @@ impl IncompletePost {
 
     /// Tells whether `key` signed the post. Unlike [`Self::get_author`], it needs no key proof.
     pub fn is_signed_by(&self, key: &PublicKey) -> bool {
+        let format = self.get_extension().map_or(PostFormat::V1, |_| PostFormat::V2);
         match self.get_author() {
             Some((_, signing_key)) => signing_key == *key,
             None => decode_payload(&self.payload, self.is_detached)
-                .is_some_and(|(signature, _)| verify_post_signature(key, &self.id, &signature)),
+                .is_some_and(|(signature, _)| verify_post_signature(key, format, &self.id, &signature)),
         }
     }
 
@@ -160,7 +175,8 @@ impl IncompletePost {
                 links: chosen.map(|link| link.id).collect(),
                 key_proof: Some(key_proof.id),
                 role_proof: Some(role_proof.id),
-                kind: if self.is_merge { Kind::Merge } else { Kind::Content },
+                kind: if self.is_merge() { Kind::Merge } else { Kind::Content },
+                format_2: self.get_extension().map(Into::into),
             };
             let (signature, body) = decode_payload(&self.payload, self.is_detached)?;
             Post::new(header, body, signature).ok().filter(|post| post.id() == self.id)
@@ -230,7 +246,12 @@ impl ScanResolver {
         encode_payload(&signature, &body, &mut payload);
         // An erasure or a later supply of the body leaves `entry.is_detached` unchanged.
         let (is_merge, is_detached) = (entry.is_merge, body.is_detached());
-        Some(IncompletePost { id, is_merge, timestamp, parent_count, references, is_detached, payload: payload.into() })
+        let kind = match entry.extension {
+            Some(&extension) => ContentKind::Format2 { is_merge, extension: Box::new(extension) },
+            None if is_merge => ContentKind::Merge,
+            None => ContentKind::Content,
+        };
+        Some(IncompletePost { id, kind, timestamp, parent_count, references, is_detached, payload: payload.into() })
     }
 }
 

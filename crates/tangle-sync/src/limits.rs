@@ -124,6 +124,12 @@ pub const MAX_TANGLES_WITHOUT_REFERENCES: usize = 1024;
 
 /// The retry time of a channel that was closed because the store was busy or failed.
 pub const STORE_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// A home sends the newest page of a feed of post format 2 ahead of a backlog of at least this many entries.
+pub(crate) const MIN_PAGE_FIRST_POSTS: usize = 1024;
+/// The messages of that page.
+pub(crate) const NEWEST_PAGE_POSTS: usize = 50;
+/// The retry time for a feed whose post format the peer does not read.
+pub(crate) const FORMAT_RETRY_DELAY: Duration = Duration::from_secs(30);
 
 /// A `Fetch` is ignored while the channel has this many ranges queued.
 pub const MAX_FETCH_QUEUE_RANGES: usize = 4096;

@@ -156,7 +156,8 @@ class Device(Node):
         return self.call("POST", "/sync", {"peer": peer.get_status()["peer_ticket"]})
 
     def create_feed(self, name: str, is_public: bool = False) -> str:
-        return self.call("POST", "/feeds", {"name": name, "is_public": is_public})["id"]
+        post_format = {"format": int(text)} if (text := os.environ.get("TANGLE_FEED_FORMAT")) else {}
+        return self.call("POST", "/feeds", {"name": name, "is_public": is_public} | post_format)["id"]
 
     def follow_feed(self, feed: str) -> None:
         self.call("PUT", f"/feeds/{feed}/subscription")

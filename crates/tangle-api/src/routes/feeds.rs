@@ -2,7 +2,7 @@
 
 use axum::Json;
 use axum::http::StatusCode;
-use tangle_core::TangleId;
+use tangle_core::{PostFormat, TangleId};
 use tangle_device::DeviceNode;
 
 use crate::caller::{Caller, list_visible_feeds};
@@ -23,7 +23,11 @@ pub async fn create_feed(
     caller: Caller,
     JsonBody(request): JsonBody<CreateFeedRequest>,
 ) -> ApiResult<Json<IdResponse>> {
-    Ok(Json(caller.device.create_feed(request.name, request.is_public.unwrap_or(false)).await?.into()))
+    let format = request.format.map_or(Ok(PostFormat::default()), PostFormat::try_from);
+    let format = format.map_err(|error| ApiError::invalid_input(error.to_string()))?;
+    Ok(Json(
+        caller.device.create_feed_in_format(request.name, request.is_public.unwrap_or(false), format).await?.into(),
+    ))
 }
 
 /// Lists the followed feeds by name.
@@ -140,6 +144,7 @@ fn describe_feed(node: &mut DeviceNode, feed: TangleId, has_preview: bool) -> ta
         role: overview.role.map(Into::into),
         is_removed: overview.is_removed,
         is_public: overview.is_public.unwrap_or(false),
+        format: overview.format.map(Into::into),
         is_followed: node.is_feed_followed(&feed),
         post_count: overview.post_count,
         unread_count: overview.unread_count,
@@ -159,6 +164,7 @@ fn describe_feed(node: &mut DeviceNode, feed: TangleId, has_preview: bool) -> ta
         last_arrival: node.get_store().get_last_arrival(&feed),
         head_count: overview.head_count,
         digest: overview.digest,
+        has_newest_page: node.has_newest_page(&feed),
         is_current: node.is_tangle_current(&feed),
     })
 }

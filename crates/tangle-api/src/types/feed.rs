@@ -12,6 +12,10 @@ pub struct CreateFeedRequest {
     pub name: String,
     #[serde(default)]
     pub is_public: Option<bool>,
+    /// The post format: 1, the default, or the experimental 2, which earlier releases cannot read.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(minimum = 1, maximum = 2)]
+    pub format: Option<u8>,
 }
 
 /// The response of `GET /v1/feeds`.
@@ -31,6 +35,9 @@ pub struct Feed {
     /// Whether the person has lost their role, other than by leaving. A members-only feed then gets no new posts.
     pub is_removed: bool,
     pub is_public: bool,
+    /// The post format, once the feed's root post has arrived.
+    #[serde(default)]
+    pub format: Option<u8>,
     pub is_followed: bool,
     /// The number of shown content posts.
     pub post_count: u64,
@@ -51,6 +58,9 @@ pub struct Feed {
     pub head_count: u64,
     /// Equal on two peers exactly when they have the same valid posts.
     pub digest: String,
+    /// Whether the newest posts that the relays have can be shown. In format 2 this precedes the rest of a long download.
+    #[serde(default)]
+    pub has_newest_page: bool,
     pub is_current: bool,
 }
 

@@ -94,7 +94,9 @@ impl Authority {
     pub(super) fn has_seniority(&self, revoker: u32, grant: u32) -> bool {
         self.sets.add_steps(1 + usize::from(self.get_grant(grant).depth));
         self.get_grant(grant).rank < Role::Admin as u8
-            || self.iterate_chain(grant).any(|grant| self.get_grant(grant).subject == revoker)
+            || self
+                .iterate_chain(grant)
+                .any(|grant| self.get_grant(grant).subject == revoker || self.is_listed_senior(revoker, grant))
     }
 
     /// R1 and R2, for a revocation that names the subject of `grant`.
@@ -106,9 +108,15 @@ impl Authority {
         let (grant_past, proofs) = (self.get_control(grant.control).history, revocation.proofs);
         grant.rank > revocation.kept_rank
             && !self.sets.contains(grant_past, revocation_index)
-            && !self.is_shielded(grant.control, proofs.role_grant)
-            && !self.is_cancelled(proofs.key_grant, grant_past)
+            && self.has_live_proofs(revocation_index, grant.control)
             && self.has_seniority(self.get_grant(proofs.role_grant).subject, grant_index)
+            && !self.follows_live_copy(grant.control, revocation_index)
+    }
+
+    /// Tells whether the past of the `grant` post `control` cancels neither proof of `revocation`, which names its subject.
+    pub(super) fn has_live_proofs(&self, revocation: u32, control: u32) -> bool {
+        let Proofs { key_grant, role_grant } = self.get_control(revocation).proofs;
+        !self.is_shielded(control, role_grant) && !self.is_cancelled(key_grant, self.get_control(control).history)
     }
 
     /// Returns the revocations from control index `minimum` on that end one of a feed post's `proofs`:
@@ -143,7 +151,7 @@ impl Authority {
             false => self.list_ending_revocations(self.get_control(grant.control).proofs, minimum),
         };
         if !(grant.is_key && grant.get_level() == KeyLevel::App) {
-            cancellers.retain(|&revocation| !self.sets.contains(self.get_control(revocation).history, grant.control));
+            cancellers.retain(|&revocation| !self.has_seen_control(revocation, grant.control));
         }
         let revocations = get_suffix(&self.get_grant_subject(grant_index).get_details().revocations, minimum);
         self.sets.add_steps(revocations.len() + cancellers.len());
@@ -211,7 +219,8 @@ impl Authority {
             let revokers = self
                 .list_candidates(revocations, count, |control| control.first_grant == NONE)
                 .into_iter()
-                .filter(|&revocation| !self.sets.contains(past, revocation))
+                // In format 2, a revocation in the past may be a copy of a later one.
+                .filter(|&revocation| self.seen_index.is_some() || !self.sets.contains(past, revocation))
                 .map(|revocation| self.get_control(revocation).proofs.role_grant);
             deduplicate_indexes(revokers, self.grants.len())
                 .filter(|&revoker| self.is_cancelled(revoker, past))

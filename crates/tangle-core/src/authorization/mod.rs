@@ -10,6 +10,7 @@ mod permissions;
 mod recording;
 mod rejection;
 mod rows;
+mod seen;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -21,6 +22,7 @@ pub(crate) use self::recording::PreparedControl;
 pub use self::rejection::{Action, Rejection};
 use self::rows::Cancellers;
 pub(crate) use self::rows::{Control, Grant, NONE, Proofs, Subject, estimate_post_bytes, get_present};
+pub(crate) use self::seen::SeenIndex;
 use crate::paging::{PagedTable, PrefixIndex, Table};
 use crate::{IdPrefix, IdentityId, Kind, Post, PostId, TangleId, VerifiedPost};
 
@@ -57,6 +59,9 @@ pub(crate) struct Authority {
     /// By stored grant: cancellers that are too costly to compute again after the eviction of its page.
     #[serde(skip)]
     unstored_cancellers: RefCell<BTreeMap<u32, Cancellers>>,
+    /// Present from the root of a feed of format 2 on.
+    #[serde(skip)]
+    pub seen_index: Option<Box<SeenIndex>>,
 }
 
 impl Authority {
@@ -75,6 +80,7 @@ impl Authority {
             revocation_bound: 0,
             has_key_revocation: false,
             unstored_cancellers: RefCell::default(),
+            seen_index: None,
         }
     }
 
@@ -219,10 +225,25 @@ impl Authority {
         Some(Proofs { key_grant, role_grant: role_grants.next().filter(|_| role_grants.next().is_none())? })
     }
 
-    /// Lists the tables in the order of their numbers.
-    pub fn list_tables(&mut self) -> [&mut dyn PagedTable; 9] {
-        let Self { sets, controls, posts, grants, subjects, members, admins, control_ids, subject_names, .. } = self;
-        [sets.get_table_mut(), controls, posts, grants, subjects, members, admins, control_ids, subject_names]
+    /// Lists the tables in the order of their numbers, and then those of format 2.
+    pub fn list_tables(&mut self) -> ([&mut dyn PagedTable; 9], Option<[&mut dyn PagedTable; 2]>) {
+        let Self {
+            sets,
+            controls,
+            posts,
+            grants,
+            subjects,
+            members,
+            admins,
+            control_ids,
+            subject_names,
+            seen_index,
+            ..
+        } = self;
+        (
+            [sets.get_table_mut(), controls, posts, grants, subjects, members, admins, control_ids, subject_names],
+            seen_index.as_mut().map(|index| index.list_tables()),
+        )
     }
 
     pub fn estimate_changed_bytes(&self) -> usize {
@@ -235,6 +256,7 @@ impl Authority {
             + self.admins.estimate_changed_bytes()
             + self.control_ids.estimate_changed_bytes()
             + self.subject_names.estimate_changed_bytes()
+            + self.seen_index.as_ref().map_or(0, |index| index.estimate_changed_bytes())
             + self.unstored_cancellers.borrow().len() * 2 * size_of::<(u32, Cancellers)>()
     }
 }

@@ -16,7 +16,7 @@ pub(crate) struct Actor<'a> {
 fn get_requirements(kind: &Kind, author: &IdentityId) -> (Action, KeyLevel, Role) {
     match kind {
         Kind::Content => (Action::PostContent, KeyLevel::App, Role::Writer),
-        Kind::Merge => (Action::MergeFeed, KeyLevel::App, Role::Reader),
+        Kind::Merge | Kind::ControlMerge => (Action::MergeFeed, KeyLevel::App, Role::Reader),
         Kind::KeyNotice => (Action::PostKeyNotice, KeyLevel::Standard, Role::Reader),
         Kind::Revoke { identities, .. } if identities.contains(author) => {
             (Action::LeaveFeed, KeyLevel::Manage, Role::Reader)
@@ -125,6 +125,9 @@ impl Authority {
                 keys.iter().try_for_each(|key| match iterate_grants(key).next() {
                     None => Err(Rejection::SubjectKeyNotAdded { key: *key }),
                     Some(grant) if self.is_root_grant(grant) => Err(Rejection::SubjectIsRecoveryKey),
+                    Some(_) if !iterate_grants(key).all(|grant| self.may_revoke_generation(key_grant, grant)) => {
+                        Err(Rejection::LaterGeneration { key: *key })
+                    }
                     Some(_) if *key == actor.key || iterate_grants(key).all(is_own_app_grant) => Ok(()),
                     Some(_) => check_level(Action::RevokeOtherKey, KeyLevel::Manage, actor.level),
                 })
@@ -155,7 +158,10 @@ impl Authority {
         }
         actor.check_feed_level(action, required_level)?;
         let get_feed = || self.get_grant_subject(role_grant).get_tangle();
-        if actor.level == KeyLevel::App && !actor.scope.contains(&get_feed()) {
+        if actor.level == KeyLevel::App
+            && !actor.scope.contains(&get_feed())
+            && self.get_predecessor().is_none_or(|feed| !actor.scope.contains(&feed))
+        {
             return Err(Rejection::OutOfScope { key: actor.key, feed: get_feed() });
         }
         match kind {

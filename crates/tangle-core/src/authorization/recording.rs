@@ -4,6 +4,7 @@ use std::cell::Cell;
 
 use smallvec::{SmallVec, smallvec};
 
+use super::seen::SetUpdate;
 use super::{Authority, Cancellers, Control, ControlSet, Grant, NONE, Proofs, Subject, get_control_key, get_present};
 use crate::{KeyLevel, Kind, Post, Role, VerifiedPost};
 
@@ -15,6 +16,7 @@ pub(crate) struct PreparedControl {
     /// What each subject is granted, apart from the field `subject`.
     grant: Option<Grant>,
     shielded_grants: Vec<(u32, u32)>,
+    set_updates: Vec<SetUpdate>,
 }
 
 fn list_subject_names(post: &Post) -> SmallVec<[[u8; 32]; 1]> {
@@ -24,7 +26,7 @@ fn list_subject_names(post: &Post) -> SmallVec<[[u8; 32]; 1]> {
         Kind::FeedRoot { .. } | Kind::KeyNotice => smallvec![post.identity().0],
         Kind::Grant { identities, .. } | Kind::Revoke { identities, .. } => identities.iter().map(|id| id.0).collect(),
         Kind::RevokeKey { keys } => keys.iter().map(|key| key.0).collect(),
-        Kind::IdentityMerge | Kind::Content | Kind::Merge => SmallVec::new(),
+        Kind::IdentityMerge | Kind::Content | Kind::Merge | Kind::ControlMerge => SmallVec::new(),
     }
 }
 
@@ -55,6 +57,7 @@ impl Authority {
             subjects: list_subject_names(post).into_iter().map(find_subject).collect(),
             grant: self.create_grant(post.kind(), index, proofs),
             shielded_grants,
+            set_updates: self.list_set_updates(post, index),
         }
     }
 
@@ -82,12 +85,15 @@ impl Authority {
 
     /// Records `post`, and returns its control index.
     pub fn add_control(&mut self, post: &VerifiedPost, prepared: PreparedControl) -> u32 {
-        let PreparedControl { control, subjects, grant, shielded_grants } = prepared;
+        let PreparedControl { control, subjects, grant, shielded_grants, set_updates } = prepared;
         let first_grant = if grant.is_some() && !subjects.is_empty() { self.grants.len() } else { NONE };
         let index = self.controls.push(Control { first_grant, ..control });
         self.posts.push(if post.body().is_empty() { post.clone() } else { post.with_slices(Vec::new()).detach() });
         self.control_ids.insert_index(get_control_key(post.id().get_prefix()), index);
         self.record_shielded_grants(shielded_grants);
+        if let Some(seen_index) = &mut self.seen_index {
+            seen_index.apply_updates(set_updates);
+        }
         for (name, subject_index) in subjects {
             let subject_index = subject_index.unwrap_or_else(|| {
                 self.subject_names.insert_index(Subject::hash_name(&post.tangle(), &name), self.subjects.len());

@@ -51,6 +51,14 @@ pub enum Rejection {
     MissingSeniority { identity: IdentityId, grant: PostId },
     #[error("the proof chain would have more than {MAX_PROOF_CHAIN_LENGTH} grants; use a more senior issuer")]
     ProofChainTooLong,
+    #[error("parent {parent} has another post format")]
+    WrongFormat { parent: PostId },
+    #[error("parent {parent} is neither a control post, nor the post's target, nor a `merge` with that target")]
+    ContentParent { parent: PostId },
+    #[error(
+        "key {key} derives from a recovery that the signing key does not follow; revoking it requires the recovery key"
+    )]
+    LaterGeneration { key: PublicKey },
 }
 
 /// An operation that requires a right.

@@ -198,6 +198,7 @@ pub(crate) fn estimate_post_bytes(post: &Post) -> usize {
     /// The shared allocation with the ID, signature and header, and the allocator's overhead.
     const FIXED_BYTES: usize = 512;
     let header = post.header();
-    let subject_count = header.kind.get_subject_count();
+    let subject_count =
+        header.count_list_entries() + header.format_2.as_deref().map_or(0, size_of_val) / size_of::<PostId>();
     FIXED_BYTES + (header.parents.len() + header.links.len() + subject_count) * size_of::<PostId>() + post.body().len()
 }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::body::{ChangeBody, ChangeKind, ChangedValue, encode_edit};
 pub use self::repetition::RepetitionBody;
-use crate::{Graph, IdentityId, KeyLevel, PostId, PublicKey, Role};
+use crate::{Graph, IdentityId, KeyLevel, PostFormat, PostId, PublicKey, Role};
 
 /// Why a key may not make a change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,9 +65,10 @@ impl Change {
     }
 
     /// Returns whether the change can count. Only that of 0.1 may precede its target, so `has_right` decides later.
+    /// In format 2, such a body is no change.
     pub fn has_target_in_past(&self, graph: &Graph, target: &PostId) -> bool {
         let is_in_past = |target| graph.is_content(target) && graph.is_in_past(target, self.index);
-        self.is_legacy || graph.get_index(target).is_some_and(is_in_past)
+        if self.is_legacy { graph.format() == PostFormat::V1 } else { graph.get_index(target).is_some_and(is_in_past) }
     }
 
     /// Returns whether the change's own proofs permit it, and no revocation of 0.1 has voided it.
@@ -75,7 +76,9 @@ impl Change {
         let ((identity, key), (level, role)) = (graph.get_author(self.index), graph.get_proven_rights(self.index));
         let signer = ChangeSigner { identity, key, is_app: level == KeyLevel::App, role: Some(role) };
         signer.check_change(self.kind.get_value(), graph.get_author(target_index)).is_ok()
-            && !(self.is_legacy && graph.is_voided_by_legacy_revocation(self.index, self.kind != ChangeKind::Delete))
+            && !(self.is_legacy
+                && (graph.format() != PostFormat::V1
+                    || graph.is_voided_by_legacy_revocation(self.index, self.kind != ChangeKind::Delete)))
     }
 
     /// Returns whether `self` makes `earlier` irrelevant to every outcome. Under the same proofs it has the same right,

@@ -8,7 +8,14 @@ use super::{Author, DETACHED_FLAG, DecodeError, LITERAL, SLICES_TAG, Unsupported
 use crate::limits::{
     MAX_ADDRESSED_PARTS, MAX_BODY_BYTES, MAX_LINKS, MAX_PARENTS, STREAM_AUTHOR_WINDOW, STREAM_VALUE_WINDOW,
 };
-use crate::{BodyDigest, FORMAT_VERSION, FormatError, Header, Kind, Post, PostBody, PostId, PublicKey, Signature};
+use crate::{
+    BodyDigest, Format2Fields, FormatError, Header, Kind, Order, Post, PostBody, PostFormat, PostId, PublicKey,
+    Signature,
+};
+
+/// The numbers of two kinds. Those from `FEED_ROOT_TAG` on belong to feeds.
+const ADD_KEY_TAG: u8 = 1;
+const FEED_ROOT_TAG: u8 = 4;
 
 /// The receiving end of one post stream.
 #[derive(Default)]
@@ -64,13 +71,44 @@ impl PostDecoder {
     }
 
     fn read_post(&mut self, reader: &mut Reader, chunk: &Bytes) -> Result<Post, DecodeError> {
-        let [_version, tag] = reader.read_array()?;
+        let [version, tag] = reader.read_array()?;
+        if version == PostFormat::V1 as u8 {
+            return self.read_fields::<false>(tag, reader, chunk);
+        }
+        let length = reader.read_varint()?;
+        let reader = &mut Reader { remaining: reader.read_slice(length)? };
+        let post = match tag & !DETACHED_FLAG {
+            ADD_KEY_TAG => Self::new().read_fields::<true>(tag, reader, chunk)?,
+            _ => self.read_fields::<true>(tag, reader, chunk)?,
+        };
+        match reader.remaining {
+            [] => Ok(post),
+            _ => Err(DecodeError::InvalidValue { field: "post length", value: length as u64 }),
+        }
+    }
+
+    /// Reads a post from its author on.
+    fn read_fields<const IS_FORMAT_2: bool>(
+        &mut self,
+        tag: u8,
+        reader: &mut Reader,
+        chunk: &Bytes,
+    ) -> Result<Post, DecodeError> {
         let Author { key, ids: [tangle, identity, key_proof, role_proof] } = self.read_author(reader)?;
         let timestamp = self.previous_timestamp.wrapping_add_signed(reader.read_varint()?);
         self.previous_timestamp = timestamp;
+        let order = match IS_FORMAT_2 && tag & !DETACHED_FLAG >= FEED_ROOT_TAG {
+            true => Order { era: reader.read_varint()?, time: timestamp.wrapping_add_signed(reader.read_varint()?) },
+            false => Order::default(),
+        };
         let parents = self.read_ids(reader, "parents", MAX_PARENTS)?;
         let links = self.read_ids(reader, "links", MAX_LINKS)?;
         let kind = reader.read_kind(tag & !DETACHED_FLAG)?;
+        let mut format_2 = None;
+        if IS_FORMAT_2 {
+            let fields = reader.read_format_2_fields(&kind, |reader| self.read_value(reader).map(PostId))?;
+            format_2 = Some(Box::new(Format2Fields { order, ..fields }));
+        }
         let size = reader.read_varint()?;
         if size > MAX_BODY_BYTES {
             return Err(FormatError::BodyTooLarge { size }.into());
@@ -80,7 +118,7 @@ impl PostDecoder {
             _ if size == 0 => return Err(DecodeError::InvalidValue { field: "detached body length", value: 0 }),
             _ => PostBody::Detached(BodyDigest { length: size as u32, hash: reader.read_array()? }),
         };
-        let header = Header { tangle, identity, key, timestamp, parents, links, key_proof, role_proof, kind };
+        let header = Header { tangle, identity, key, timestamp, parents, links, key_proof, role_proof, kind, format_2 };
         let post = Post::new(header, body, Signature(reader.read_array()?))?;
         self.values.push(post.id().0);
         Ok(post)
@@ -142,11 +180,12 @@ fn read_slices(reader: &mut Reader, chunk: &Bytes, posts: &mut [Post]) -> Result
 
 /// Checks the version and the kind of the post at the start of `stream`.
 fn find_unsupported_post(stream: &[u8]) -> Option<UnsupportedPost> {
-    match *stream {
-        [version, ..] if version != FORMAT_VERSION => Some(UnsupportedPost::Version(version)),
-        [_, tag, ..] if tag & !DETACHED_FLAG > Kind::Merge.tag() => Some(UnsupportedPost::Kind(tag & !DETACHED_FLAG)),
-        _ => None,
-    }
+    let last_kind = match PostFormat::try_from(*stream.first()?) {
+        Ok(PostFormat::V1) => Kind::Merge,
+        Ok(PostFormat::V2) => Kind::ControlMerge,
+        Err(unknown) => return Some(UnsupportedPost::Version(unknown.0)),
+    };
+    Some(stream.get(1)? & !DETACHED_FLAG).filter(|tag| *tag > last_kind.tag()).map(UnsupportedPost::Kind)
 }
 
 fn resolve_reference<T: Copy, const CAPACITY: usize>(

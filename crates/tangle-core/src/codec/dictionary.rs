@@ -96,6 +96,7 @@ impl PostEncoder {
     pub fn load_entries(&self, graph: &Graph, indexes: &[u32], is_shared: impl Fn(u32) -> bool) {
         visit_past_faults(indexes, |&index| {
             let ancestors = graph.get_parents(index).iter().chain(graph.get_links(index));
+            graph.get_references(index);
             ancestors
                 .clone()
                 .filter(|&&ancestor| is_shared(ancestor))

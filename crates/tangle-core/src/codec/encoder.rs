@@ -7,8 +7,8 @@ use foldhash::HashMap;
 use super::window::IndexedWindow;
 use super::{Author, DETACHED_FLAG, LITERAL};
 use crate::limits::{STREAM_AUTHOR_WINDOW, STREAM_VALUE_WINDOW};
-use crate::post::write_kind_fields;
-use crate::{FORMAT_VERSION, Graph, Kind, Post, PostBody, PostId, Signature};
+use crate::post::{Field, write_kind_fields};
+use crate::{ContentExtension, Graph, Kind, Order, Post, PostBody, PostFormat, PostId, Signature};
 
 /// The sending end of one post stream. One [`PostDecoder`](super::PostDecoder) must receive all of
 /// its output, in order, in chunks that each consist of whole posts.
@@ -31,7 +31,11 @@ impl PostEncoder {
 
     /// Appends `post` to `output`.
     pub fn encode(&mut self, post: &Post, output: &mut Vec<u8>) {
-        self.write_post(post, output, |encoder, id| encoder.values.find_distance(&id.0));
+        let find_id = |encoder: &Self, id: &PostId| encoder.values.find_distance(&id.0);
+        match is_self_contained(post) {
+            true => Self::new().write_post(post, output, find_id),
+            false => self.write_post(post, output, find_id),
+        }
     }
 
     /// Appends entry `index` of `graph`, which has `signature` and `body`. It finds authors and ancestors by their log
@@ -45,21 +49,32 @@ impl PostEncoder {
         output: &mut Vec<u8>,
     ) {
         if let Some(post) = graph.get_control_post(index) {
+            if is_self_contained(post) {
+                return self.encode(post, output);
+            }
             let mut ancestors = graph.get_parents(index).iter().chain(graph.get_links(index));
             self.write_post(post, output, |encoder, _| encoder.find_entry(graph, *ancestors.next()?));
         } else {
             let kind = if graph.is_content(index) { Kind::Content } else { Kind::Merge };
-            write_type(&kind, body, output);
+            let extension = graph.get_content_extension(index);
+            let start = write_type(graph.format(), &kind, body, output);
             self.write_entry_author(graph, index, output);
-            self.write_timestamp(graph.get_timestamp(index), output);
+            self.write_times(graph.get_timestamp(index), extension.map(|extension| extension.order), output);
             for list in [graph.get_parents(index), graph.get_links(index)] {
                 write_varint(list.len(), output);
                 for &ancestor in list {
                     self.write_value(self.find_entry(graph, ancestor), || graph.get_id(ancestor).0, output);
                 }
             }
-            write_payload(body, signature, output);
-            self.values.push_placeholder();
+            if let Some(ContentExtension { references, .. }) = &extension {
+                references.write_fields(&kind, &mut |field| self.write_field(field, output));
+                write_payload(body, signature, output);
+                insert_length(start, output);
+                self.values.push(graph.get_id(index).0);
+            } else {
+                write_payload(body, signature, output);
+                self.values.push_placeholder();
+            }
         }
         if self.entry_positions.len() == STREAM_VALUE_WINDOW {
             self.entry_positions.pop_front();
@@ -106,9 +121,9 @@ impl PostEncoder {
     ) {
         let header = post.header();
         output.reserve(post.body().bytes_or_empty().len() + 128);
-        write_type(&header.kind, post.body(), output);
+        let start = write_type(header.format(), &header.kind, post.body(), output);
         self.write_author(Author::from_header(header), output);
-        self.write_timestamp(header.timestamp, output);
+        self.write_times(header.timestamp, header.get_order(), output);
         for list in [&header.parents, &header.links] {
             write_varint(list.len(), output);
             for id in list {
@@ -116,13 +131,29 @@ impl PostEncoder {
             }
         }
         write_kind_fields(&header.kind, &mut |bytes| output.extend_from_slice(bytes));
+        if let Some(fields) = &header.format_2 {
+            fields.write_kind_fields(&header.kind, &mut |field| self.write_field(field, output));
+        }
         write_payload(post.body(), &post.signature(), output);
+        if header.format_2.is_some() {
+            insert_length(start, output);
+        }
         self.values.push(post.id().0);
     }
 
-    fn write_timestamp(&mut self, timestamp: u64, output: &mut Vec<u8>) {
+    fn write_field(&mut self, field: Field, output: &mut Vec<u8>) {
+        match field {
+            Field::Bytes(bytes) => output.extend_from_slice(bytes),
+            Field::Reference(id) => self.write_value(self.values.find_distance(&id.0), || id.0, output),
+        }
+    }
+
+    fn write_times(&mut self, timestamp: u64, order: Option<Order>, output: &mut Vec<u8>) {
         write_varint(timestamp.wrapping_sub(self.previous_timestamp).cast_signed(), output);
         self.previous_timestamp = timestamp;
+        if let Some(Order { era, time }) = order {
+            write_varint((era, time.wrapping_sub(timestamp).cast_signed()), output);
+        }
     }
 
     fn write_entry_author(&mut self, graph: &Graph, index: u32, output: &mut Vec<u8>) {
@@ -159,8 +190,24 @@ impl PostEncoder {
     }
 }
 
-fn write_type(kind: &Kind, body: &PostBody, output: &mut Vec<u8>) {
-    output.extend_from_slice(&[FORMAT_VERSION, kind.tag() | if body.is_detached() { DETACHED_FLAG } else { 0 }]);
+/// Tells whether `post` neither uses nor changes the windows. An `add_key` of format 2 travels among posts of format 1, also to
+/// peers that skip it.
+fn is_self_contained(post: &Post) -> bool {
+    post.format() == PostFormat::V2 && post.kind().is_in_identity_log()
+}
+
+/// Returns the length of `output` afterwards.
+fn write_type(format: PostFormat, kind: &Kind, body: &PostBody, output: &mut Vec<u8>) -> usize {
+    output.extend_from_slice(&[format as u8, kind.tag() | if body.is_detached() { DETACHED_FLAG } else { 0 }]);
+    output.len()
+}
+
+/// Puts the length of `output[start..]` before those bytes.
+fn insert_length(start: usize, output: &mut Vec<u8>) {
+    let end = output.len();
+    write_varint(end - start, output);
+    let length_bytes = output.len() - end;
+    output[start..].rotate_right(length_bytes);
 }
 
 fn write_payload(body: &PostBody, signature: &Signature, output: &mut Vec<u8>) {

@@ -16,7 +16,7 @@ pub use decoder::PostDecoder;
 pub use dictionary::Dictionary;
 pub use encoder::PostEncoder;
 
-use crate::{FORMAT_VERSION, FormatError, Graph, Header, PartSlice, Post, PostId, PublicKey};
+use crate::{FormatError, Graph, Header, PartSlice, Post, PostId, PublicKey};
 
 /// The reference that announces an entry which follows in full and then enters its window.
 const LITERAL: usize = 0;
@@ -52,9 +52,9 @@ impl Author {
 /// A post of a later release. A stream gives its length, so a decoder skips it without a verdict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum UnsupportedPost {
-    #[error("the post has format version {0}; this build supports version {FORMAT_VERSION}")]
+    #[error("the post has format version {0}; this build supports versions 1 and 2")]
     Version(u8),
-    #[error("the post has kind {0}, which format version {FORMAT_VERSION} of this build does not have")]
+    #[error("the post has kind {0}, which its format version does not have in this build")]
     Kind(u8),
 }
 

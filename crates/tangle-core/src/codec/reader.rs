@@ -1,7 +1,9 @@
 //! Bounds-checked reading of a stream's stateless fields.
 
 use super::DecodeError;
-use crate::{FormatError, KeyLevel, Kind, PostId, PublicKey, Role, Signature};
+use crate::{
+    ContentReferences, Format2Fields, FormatError, KeyLevel, Kind, PostId, PublicKey, Role, SeenLists, Signature, Span,
+};
 
 pub(super) struct Reader<'a> {
     pub remaining: &'a [u8],
@@ -54,10 +56,7 @@ impl<'a> Reader<'a> {
             },
             2 => Kind::RevokeKey { keys: self.read_list(PublicKey)? },
             3 => Kind::IdentityMerge,
-            4 => Kind::FeedRoot {
-                is_public: self.read_choice("is_public", 0, &[false, true])?,
-                nonce: self.read_array()?,
-            },
+            4 => Kind::FeedRoot { is_public: self.read_flag("is_public")?, nonce: self.read_array()? },
             5 => Kind::Grant {
                 role: self.read_choice("role", 1, &[Reader, Writer, Admin])?,
                 identities: self.read_list(PostId)?,
@@ -69,8 +68,57 @@ impl<'a> Reader<'a> {
             7 => Kind::KeyNotice,
             8 => Kind::Content,
             9 => Kind::Merge,
+            10 => Kind::ControlMerge,
             _ => return Err(DecodeError::InvalidValue { field: "kind", value: tag.into() }),
         })
+    }
+
+    /// Reads what `Format2Fields::write_kind_fields` writes, and leaves the order at its default.
+    pub fn read_format_2_fields(
+        &mut self,
+        kind: &Kind,
+        mut read_reference: impl FnMut(&mut Self) -> Result<PostId, DecodeError>,
+    ) -> Result<Format2Fields, DecodeError> {
+        let mut fields = Format2Fields::default();
+        match kind {
+            Kind::FeedRoot { .. } => {
+                fields.predecessor =
+                    self.read_flag("predecessor")?.then(|| self.read_array().map(PostId)).transpose()?;
+            }
+            Kind::Grant { .. } => fields.seniors = self.read_list(PostId)?,
+            _ if kind.has_seen_lists() => {
+                fields.operation = matches!(kind, Kind::Revoke { .. }).then(|| self.read_array()).transpose()?;
+                let (has_adopted, kept) = (self.read_flag("has_adopted")?, self.read_list(PostId)?);
+                let span_count = u16::from_le_bytes(self.read_array()?);
+                let read_span = |_| {
+                    Ok(Span {
+                        head: PostId(self.read_array()?),
+                        first_sequence: u32::from_le_bytes(self.read_array()?),
+                    })
+                };
+                fields.seen = SeenLists {
+                    has_adopted,
+                    kept,
+                    spans: (0..span_count).map(read_span).collect::<Result<_, DecodeError>>()?,
+                };
+            }
+            Kind::Content | Kind::Merge => {
+                let sequence = u32::from_le_bytes(self.read_array()?);
+                fields.references = Some(ContentReferences {
+                    sequence,
+                    previous: (sequence > 1).then(|| read_reference(self)).transpose()?,
+                    skip: ContentReferences::has_skip_field(sequence).then(|| read_reference(self)).transpose()?,
+                    epoch: self.read_flag("epoch")?.then(|| read_reference(self)).transpose()?,
+                    has_target: *kind == Kind::Merge && self.read_flag("has_target")?,
+                });
+            }
+            _ => {}
+        }
+        Ok(fields)
+    }
+
+    fn read_flag(&mut self, field: &'static str) -> Result<bool, DecodeError> {
+        self.read_choice(field, 0, &[false, true])
     }
 
     /// Reads one byte that selects among `choices`, which are numbered from `first_code`.

@@ -18,15 +18,18 @@ pub(super) struct Ancestors {
 }
 
 impl Ancestors {
-    /// Starts from `parents`, and adds the ancestors that put every control post of `feed` in the past.
-    pub fn new(feed: &Graph, parents: &[u32]) -> Self {
-        let sets = &feed.authority.sets;
-        let mut ancestors = Self {
+    pub fn from_parents(feed: &Graph, parents: &[u32]) -> Self {
+        Self {
             parents: parents.iter().map(|&parent| feed.get_id(parent)).collect(),
             links: Vec::new(),
             identity_posts: Vec::new(),
-            history: sets.compute_union(parents.iter().map(|&parent| feed.get_history(parent))),
-        };
+            history: feed.authority.sets.compute_union(parents.iter().map(|&parent| feed.get_history(parent))),
+        }
+    }
+
+    /// Starts from `parents`, and adds the ancestors that put every control post of `feed` in the past.
+    pub fn new(feed: &Graph, parents: &[u32]) -> Self {
+        let (sets, mut ancestors) = (&feed.authority.sets, Self::from_parents(feed, parents));
         // Descendants have greater indexes, so a descending pass adds only posts that no other covers.
         for index in sets.list_members(feed.history, ancestors.history, 0).into_iter().rev() {
             if !sets.contains(ancestors.history, index) {
@@ -38,7 +41,17 @@ impl Ancestors {
         ancestors
     }
 
-    /// Links the heads of `identity_log` that `feed` lacks. The others are already in the past.
+    /// Links the heads of `identity_log` that `feed` has outside the past.
+    pub fn link_known_heads(&mut self, feed: &Graph, identity_log: &Graph) {
+        let is_outside = |id: &PostId| {
+            let control = feed.authority.find_control(id).filter(|_| feed.contains_control(id));
+            control.is_some_and(|control| !feed.authority.sets.contains(self.history, control))
+        };
+        let heads = identity_log.list_heads().into_iter().map(|head| identity_log.get_id(head));
+        self.links.extend(heads.filter(is_outside));
+    }
+
+    /// Links the heads of `identity_log` that `feed` lacks.
     pub fn link_identity_log(&mut self, feed: &Graph, identity_log: &Graph) {
         let is_new = |id: &PostId| !feed.contains_control(id);
         let link_count = self.links.len();

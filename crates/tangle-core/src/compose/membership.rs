@@ -1,12 +1,13 @@
 //! Composes grants and removals for any number of people, all or none.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use bytes::Bytes;
 
 use super::{ComposeError, Composer, Composition, RequiredAncestors};
 use crate::limits::MAX_SUBJECTS;
-use crate::{Graph, IdentityId, Kind, Member, RemovalCause, Role, VerifiedPost};
+use crate::{Graph, IdentityId, Kind, Member, PostFormat, RemovalCause, Role, VerifiedPost};
 
 /// One subject of a `revoke`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,22 +42,31 @@ impl Composer<'_> {
         subject_posts: &[VerifiedPost],
         body: Bytes,
     ) -> Result<Composition, ComposeError> {
-        self.compose_grant_after(feed, identities, role, subject_posts, body, &[])
+        self.compose_grant_after(feed, identities, role, subject_posts, &|_| body.clone(), &[])
     }
 
-    /// Like [`Composer::compose_grant`], with the distinct entries `required_parents` in the grant's past.
+    /// Like [`Composer::compose_grant`], with the distinct entries `required_parents` in the grant's past. In format 2 each
+    /// subject gets a grant of its own, so `create_body` is called with the range of `identities` that a grant names.
     pub fn compose_grant_after(
         &mut self,
         feed: &Graph,
         identities: Vec<IdentityId>,
         role: Role,
         subject_posts: &[VerifiedPost],
-        body: Bytes,
+        create_body: &dyn Fn(Range<usize>) -> Bytes,
         required_parents: &[u32],
     ) -> Result<Composition, ComposeError> {
         let subject_logs = build_identity_logs(identities.iter(), subject_posts);
         let required = RequiredAncestors { epochs: &[], parents: required_parents, identity_logs: &subject_logs };
-        self.compose_sequence(feed, draft_grant(feed, identities, role, body), required)
+        let drafts = match feed.format() {
+            PostFormat::V2 if identities.len() > 1 => {
+                let draft_single =
+                    |(index, identity)| draft_grant(feed, vec![identity], role, create_body(index..index + 1));
+                identities.into_iter().enumerate().flat_map(draft_single).collect()
+            }
+            _ => draft_grant(feed, identities.clone(), role, create_body(0..identities.len())),
+        };
+        self.compose_sequence(feed, drafts, required)
     }
 
     /// Like [`Composer::compose_grant`], with as many posts as the roles and the limit on subjects require.

@@ -2,6 +2,7 @@
 //! post that would be rejected given everything that the device holds.
 
 mod ancestors;
+mod format_2;
 mod membership;
 mod short_copies;
 mod signer;
@@ -16,7 +17,8 @@ pub use self::membership::Removal;
 use self::signer::Signer;
 use crate::limits::{MAX_LINKS, SAMPLED_PARENT_COUNT};
 use crate::{
-    FormatError, Graph, IdentityId, Kind, PostId, PublicKey, Rejection, Role, SecretKey, TangleId, VerifiedPost,
+    Format2Fields, FormatError, Graph, IdentityId, Kind, Order, PostFormat, PostId, PublicKey, Rejection, Role,
+    SecretKey, TangleId, VerifiedPost,
 };
 
 /// Signs posts for one key. It changes no graph: insert each [`Composition`] before composing the next one.
@@ -53,7 +55,8 @@ impl Composition {
     }
 }
 
-/// What feed posts must have in their past, beyond what every post of an honest device has.
+/// What feed posts must have in their past, beyond what every post of an honest device has. In format 2, an encrypted post
+/// names its epoch by a reference, and only a change can have a `content` or `merge` post in its past.
 #[derive(Clone, Copy, Default)]
 pub struct RequiredAncestors<'a> {
     /// Up to `MAX_EPOCH_LINKS` distinct `merge` entries, which become the first parents of every post.
@@ -75,6 +78,8 @@ pub enum ComposeError {
     EmptyTangle(TangleId),
     #[error("a post of kind `{kind}` cannot be added to tangle {tangle}")]
     WrongKind { kind: &'static str, tangle: TangleId },
+    #[error("a feed of post format 2 ignores a change in the layout of version 0.1")]
+    LegacyChange,
 }
 
 /// Returns a live grant of the identity's highest role: the owner's newest, or else the first received.
@@ -95,7 +100,8 @@ pub fn prefetch_composition(feed: &Graph, identity_log: &Graph, key: &PublicKey)
     let identity = identity_log.tangle();
     let mut parents = feed.list_heads();
     parents.drain(..parents.len().saturating_sub(SAMPLED_PARENT_COUNT));
-    let steps: [&dyn Fn(); 4] = [
+    let steps: [&dyn Fn(); 5] = [
+        &|| _ = (feed.format() == PostFormat::V2).then(|| feed.load_last_run(&identity, key)),
         &|| Ancestors::new(feed, &parents).link_identity_log(feed, identity_log),
         &|| _ = select_role_grant(feed, &identity).map(|grant| feed.authority.get_grant_control(grant)),
         &|| _ = feed.get_latest_post(&identity, key),
@@ -109,6 +115,12 @@ fn list_head_ids(graph: &Graph) -> Vec<PostId> {
 }
 
 impl Graph {
+    /// In format 2, returns the order of the next post of a device whose clock reads `clock_ms`.
+    pub fn compute_next_order(&self, clock_ms: u64) -> Option<Order> {
+        let greatest = self.find_greatest_order(Order::compute_horizon(clock_ms));
+        (self.format() == PostFormat::V2).then(|| Order::compute_next(greatest, clock_ms))
+    }
+
     /// Returns `identity_log` together with the identity's posts that only this feed has.
     pub fn merge_identity_log<'a>(&self, identity_log: &'a Graph) -> Cow<'a, Graph> {
         let mut log = Cow::Borrowed(identity_log);
@@ -140,6 +152,16 @@ impl<'a> Composer<'a> {
 
     /// Composes the root of a new feed, which the result's `tangle` names.
     pub fn compose_feed_root(&mut self, is_public: bool, body: Bytes) -> Result<Composition, ComposeError> {
+        self.compose_root_in_format(PostFormat::V1, is_public, body)
+    }
+
+    /// Like [`Composer::compose_feed_root`], for a feed of any format.
+    pub fn compose_root_in_format(
+        &mut self,
+        format: PostFormat,
+        is_public: bool,
+        body: Bytes,
+    ) -> Result<Composition, ComposeError> {
         let log = self.identity_log;
         let key_grant = self.find_live_key_grant(log)?;
         log.authority.get_actor(key_grant).check_feed_root()?;
@@ -149,7 +171,9 @@ impl<'a> Composer<'a> {
         if links.len() > MAX_LINKS {
             links = vec![signer.sign_with_merges(Kind::IdentityMerge, Bytes::new(), &[], links, Vec::new())?];
         }
-        let id = signer.sign_one(Kind::FeedRoot { is_public, nonce: self.rng.random() }, body, Vec::new(), links)?;
+        signer.order = (format == PostFormat::V2).then(|| Order::compute_next(None, self.timestamp));
+        let kind = Kind::FeedRoot { is_public, nonce: self.rng.random() };
+        let id = signer.sign_one((kind, Format2Fields::default()), body, Vec::new(), links)?;
         Ok(Composition { tangle: id, posts: signer.composition.posts, ids: vec![id] })
     }
 
@@ -208,6 +232,10 @@ impl<'a> Composer<'a> {
         let Some(mut signer) = self.authorize_drafts(feed, &identity_log, &drafts)? else {
             return Ok(Composition { tangle: feed.tangle(), posts: Vec::new(), ids: Vec::new() });
         };
+        if feed.format() == PostFormat::V2 {
+            signer.order = feed.compute_next_order(self.timestamp);
+            return self.compose_format_2((feed, &identity_log), signer, drafts, post_parents, required);
+        }
         let heads_per_post = SAMPLED_PARENT_COUNT - 1;
         let (mut parents, spare_heads) = if drafts.iter().any(|(kind, _)| kind.is_revocation()) {
             (feed.list_heads(), Vec::new())
@@ -274,6 +302,7 @@ impl<'a> Composer<'a> {
             timestamp: self.timestamp,
             key_proof,
             role_proof,
+            order: None,
             composition: Composition { tangle, posts: Vec::new(), ids: Vec::new() },
         }
     }

@@ -1,7 +1,8 @@
 //! Repeats a revocation on the shortest causal past that gives it the same effect.
 //!
 //! A revocation has all that its device holds in its past, which a stolen key can make arbitrarily large. A copy cancels no
-//! grant and labels no post that the original does not, unless its caller excludes posts.
+//! grant and labels no post that the original does not, unless its caller excludes posts. A `revoke` of format 2 has
+//! no content in its past, and gets no copy.
 
 use std::collections::BTreeSet;
 
@@ -9,7 +10,7 @@ use bytes::Bytes;
 
 use super::signer::Signer;
 use super::{ComposeError, Composition};
-use crate::{Graph, Header, IdentityId, KeyLevel, Kind, PostId, PublicKey, RemovalCause, Role, SecretKey};
+use crate::{Graph, Header, IdentityId, KeyLevel, Kind, PostFormat, PostId, PublicKey, RemovalCause, Role, SecretKey};
 
 impl Graph {
     /// Composes a copy of the `revoke` or `revoke_key` entry `index`, which `secret_key` signed. The last of the result's
@@ -28,7 +29,7 @@ impl Graph {
         let mut signer = self.create_copy_signer(header, secret_key);
         match &header.kind {
             Kind::RevokeKey { .. } => self.copy_key_revocation(&mut signer, &self.list_batch_keys(header))?,
-            Kind::Revoke { identities, kept_role } => {
+            Kind::Revoke { identities, kept_role } if self.format() == PostFormat::V1 => {
                 // The copy would cancel a later grant.
                 let identities = identities.iter().copied().filter(|other| self.get_role(other) == *kept_role);
                 self.copy_removal(
@@ -53,7 +54,7 @@ impl Graph {
         let mut signer = None;
         for post in &original.posts {
             let Kind::Revoke { identities, kept_role } = post.kind() else { continue };
-            if identities.contains(&post.identity()) {
+            if identities.contains(&post.identity()) || self.format() == PostFormat::V2 {
                 return Ok(None);
             }
             let signer = signer.get_or_insert_with(|| self.create_copy_signer(post.header(), secret_key));
@@ -88,7 +89,13 @@ impl Graph {
         let header = self.get_control_post(index).expect("the entry is a key notice").header();
         let mut signer = self.create_copy_signer(header, secret_key);
         let links = self.list_minimal_ids(key_revocations.iter().copied().chain(self.get_index(&signer.key_proof)));
-        signer.sign_with_merges(Kind::Merge, Bytes::new(), &[], Vec::from_iter(header.role_proof), links)?;
+        signer.sign_with_merges(
+            signer.get_merge_kind(),
+            Bytes::new(),
+            &[],
+            Vec::from_iter(header.role_proof),
+            links,
+        )?;
         Ok(signer.composition)
     }
 
@@ -173,6 +180,7 @@ impl Graph {
             timestamp: header.timestamp,
             key_proof: header.key_proof.expect("only an identity_root has no key_proof"),
             role_proof: header.role_proof,
+            order: self.compute_next_order(header.timestamp),
             composition: Composition { tangle: self.tangle(), posts: Vec::new(), ids: Vec::new() },
         }
     }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 
 use super::Composition;
 use crate::limits::{MAX_LINKS, MAX_PARENTS};
-use crate::{FormatError, Header, IdentityId, Kind, PostId, SecretKey, sign_post};
+use crate::{Format2Fields, FormatError, Header, IdentityId, Kind, Order, PostId, SecretKey, sign_post};
 
 /// The body of a grant or revocation that has no other. Those of version 0.1 are empty, and keep their effect on its edits
 /// and deletions.
@@ -16,6 +16,8 @@ pub(super) struct Signer<'a> {
     pub timestamp: u64,
     pub key_proof: PostId,
     pub role_proof: Option<PostId>,
+    /// In format 2, the order of the next feed post.
+    pub order: Option<Order>,
     pub composition: Composition,
 }
 
@@ -33,6 +35,20 @@ impl Signer<'_> {
         kind: Kind,
         body: Bytes,
         epochs: &[PostId],
+        parents: Vec<PostId>,
+        links: Vec<PostId>,
+    ) -> Result<PostId, FormatError> {
+        let id = self.sign_with_fields((kind, Format2Fields::default()), body, epochs, parents, links)?;
+        self.composition.ids.push(id);
+        Ok(id)
+    }
+
+    /// Like `sign_with_merges`, but does not record the ID. Format 1 ignores `fields`.
+    pub fn sign_with_fields(
+        &mut self,
+        (kind, fields): (Kind, Format2Fields),
+        body: Bytes,
+        epochs: &[PostId],
         mut parents: Vec<PostId>,
         mut links: Vec<PostId>,
     ) -> Result<PostId, FormatError> {
@@ -47,25 +63,35 @@ impl Signer<'_> {
             }
         }
         while is_over_limit(&parents, &links) {
-            let merge_kind = if self.role_proof.is_some() { Kind::Merge } else { Kind::IdentityMerge };
+            let merge_kind = if self.role_proof.is_some() { self.get_merge_kind() } else { Kind::IdentityMerge };
             let merged_parents = parents.split_off(parents.len().saturating_sub(MAX_PARENTS));
             let merged_links = links.split_off(links.len().saturating_sub(MAX_LINKS));
-            parents.push(self.sign_one(merge_kind, Bytes::new(), merged_parents, merged_links)?);
+            parents.push(self.sign_one(
+                (merge_kind, Format2Fields::default()),
+                Bytes::new(),
+                merged_parents,
+                merged_links,
+            )?);
         }
         parents.splice(..0, epochs.iter().copied());
         let needs_marker = body.is_empty() && (kind.is_revocation() || matches!(kind, Kind::Grant { .. }));
-        let id = self.sign_one(kind, if needs_marker { MARKER_BODY } else { body }, parents, links)?;
-        self.composition.ids.push(id);
-        Ok(id)
+        self.sign_one((kind, fields), if needs_marker { MARKER_BODY } else { body }, parents, links)
+    }
+
+    /// Returns the kind of a feed post that only joins its ancestors.
+    pub fn get_merge_kind(&self) -> Kind {
+        if self.order.is_some() { Kind::ControlMerge } else { Kind::Merge }
     }
 
     pub fn sign_one(
         &mut self,
-        kind: Kind,
+        (kind, fields): (Kind, Format2Fields),
         body: Bytes,
         parents: Vec<PostId>,
         links: Vec<PostId>,
     ) -> Result<PostId, FormatError> {
+        let order = self.order.filter(|_| !kind.is_in_identity_log());
+        self.order = order.map(|order| Order::compute_next(Some(order), self.timestamp)).or(self.order);
         let header = Header {
             tangle: (!kind.is_root()).then_some(self.composition.tangle),
             identity: Some(self.identity),
@@ -76,6 +102,7 @@ impl Signer<'_> {
             key_proof: Some(self.key_proof),
             role_proof: self.role_proof,
             kind,
+            format_2: order.map(|order| Box::new(Format2Fields { order, ..fields })),
         };
         let post = sign_post(header, body, self.secret_key)?;
         let id = post.id();

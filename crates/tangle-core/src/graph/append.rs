@@ -4,7 +4,7 @@
 
 use smallvec::SmallVec;
 
-use super::log::{EntryKind, NewEntry, ProofPosts};
+use super::log::{ContentIndex, EntryKind, NewEntry, ProofPosts};
 use super::{Graph, RestoreError, RootKind, StoredContent};
 use crate::authorization::{Control, ControlSet, PreparedControl, Proofs, get_present};
 use crate::limits::{MAX_LINKS, MAX_PARENTS};
@@ -20,7 +20,7 @@ pub(super) fn iterate_ancestors(post: &Post) -> impl Iterator<Item = &PostId> {
 impl Graph {
     /// Appends a stored `content` or `merge` post without authorizing it again.
     pub fn restore_content(&mut self, entry: StoredContent<'_>) -> Result<(), RestoreError> {
-        let StoredContent { id, is_merge, timestamp, parents, links, key_proof, role_proof } = entry;
+        let StoredContent { id, is_merge, timestamp, parents, links, key_proof, role_proof, extension } = entry;
         let index = self.len();
         let create_error = |reason| RestoreError { id, index, reason };
         if parents.is_empty() || parents.len() > MAX_PARENTS || links.len() > MAX_LINKS {
@@ -29,12 +29,18 @@ impl Graph {
         if parents.iter().chain(links).chain([&key_proof, &role_proof]).any(|&ancestor| ancestor >= index) {
             return Err(create_error("an ancestor or proof is not an earlier entry"));
         }
+        if extension.is_some() != self.log.content_index.is_some() {
+            return Err(create_error("it has another format than the feed"));
+        }
         let proofs =
             self.resolve_stored_proofs(key_proof, role_proof).ok_or_else(|| create_error("a proof names no grant"))?;
         let history = self.unite_histories(parents.iter().chain(links));
         let kind = if is_merge { EntryKind::Merge } else { EntryKind::Content };
         self.prepare_entry(proofs, false);
-        self.mutate(|graph| graph.append_entry(NewEntry { id, kind, timestamp, parents, links, history, proofs }));
+        let (order, references) = extension.map(|extension| (extension.order, &extension.references)).unzip();
+        self.mutate(|graph| {
+            graph.append_entry(NewEntry { id, kind, timestamp, parents, links, history, proofs, order, references })
+        });
         Ok(())
     }
 
@@ -129,7 +135,23 @@ impl Graph {
         let Control { id, history, proofs, identity_root, .. } = *self.authority.get_control(control);
         let ((parents, links), timestamp) = (edges.split_at(post.header().parents.len()), post.header().timestamp);
         let kind = if post.tangle() == self.tangle { EntryKind::Control(control) } else { EntryKind::Linked(control) };
-        let index = self.append_entry(NewEntry { id, kind, timestamp, parents, links, history, proofs });
+        let order = post.header().get_order();
+        if id == self.tangle && order.is_some() {
+            self.log.content_index = Some(Box::new(ContentIndex::new(self.log.len())));
+            self.authority.seen_index = Some(Box::default());
+            self.attach_tables();
+        }
+        let index = self.append_entry(NewEntry {
+            id,
+            kind,
+            timestamp,
+            parents,
+            links,
+            history,
+            proofs,
+            order,
+            references: None,
+        });
         let controls = &mut self.authority.controls;
         controls.get_mut(control).log_index = index;
         if let Some(root) = get_present(identity_root) {

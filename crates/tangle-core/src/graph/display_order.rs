@@ -1,4 +1,4 @@
-//! Pages in display order: ascending `(order_times, depth, timestamp, id)`.
+//! Pages in display order: ascending `(order_times, depth, timestamp, id)`, and in format 2 `(era, time, id)`.
 
 use std::cmp::Ordering;
 use std::collections::BinaryHeap;
@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use super::log::{EntryKind, Log, OrderPosition, ZONE_LEVEL_COUNT, get_zone_length};
 use super::{Graph, PageFilter};
+use crate::Order;
 
 type SortKey = (OrderPosition, [u8; 32]);
 
@@ -27,9 +28,9 @@ struct OrderedScan<'a> {
 }
 
 impl<'a> OrderedScan<'a> {
-    fn new(graph: &'a Graph, start: Option<u32>, is_inverted: bool, filter: PageFilter) -> Self {
+    fn new(graph: &'a Graph, start: Option<SortKey>, is_inverted: bool, filter: PageFilter) -> Self {
         let mut scan = Self { log: &graph.log, is_inverted, filter, bound: None, candidates: BinaryHeap::new() };
-        scan.bound = start.map(|index| scan.orient_key(get_sort_key(scan.log, index)));
+        scan.bound = start.map(|key| scan.orient_key(key));
         let mut covered_count = 0;
         for level in (0..=ZONE_LEVEL_COUNT).rev() {
             let length = get_zone_length(level);
@@ -79,6 +80,18 @@ impl Iterator for OrderedScan<'_> {
 }
 
 impl Graph {
+    /// Iterates backwards in display order over the posts, in format 2 over those whose orders are at most `horizon`.
+    pub fn iterate_newest_posts(&self, horizon: Order, filter: PageFilter) -> impl Iterator<Item = u32> {
+        let start = self.log.content_index.as_ref().map(|_| ([horizon.era, horizon.time, 1, 0, 0, 0], [0; 32]));
+        OrderedScan::new(self, start, false, filter)
+    }
+
+    /// In format 2, returns the greatest order that is at most `horizon`.
+    pub(crate) fn find_greatest_order(&self, horizon: Order) -> Option<Order> {
+        let greatest = Some(self.log.content_index.as_ref()?.greatest_order).filter(|order| *order <= horizon);
+        greatest.or_else(|| self.get_order(self.iterate_newest_posts(horizon, PageFilter::AllKinds).next()?))
+    }
+
     /// Compares two entries in display order.
     pub fn compare_display_order(&self, left: u32, right: u32) -> Ordering {
         get_sort_key(&self.log, left).cmp(&get_sort_key(&self.log, right))
@@ -86,12 +99,15 @@ impl Graph {
 
     /// Returns, in display order, the first `limit` posts after entry `after`, or from the start.
     pub fn list_page_after(&self, after: Option<u32>, limit: usize, filter: PageFilter) -> Vec<u32> {
-        OrderedScan::new(self, after, true, filter).take(limit).collect()
+        OrderedScan::new(self, after.map(|index| get_sort_key(&self.log, index)), true, filter).take(limit).collect()
     }
 
     /// Returns, in display order, the last `limit` posts before entry `before`, or before the end.
     pub fn list_page_before(&self, before: Option<u32>, limit: usize, filter: PageFilter) -> Vec<u32> {
-        let mut page: Vec<u32> = OrderedScan::new(self, before, false, filter).take(limit).collect();
+        let mut page: Vec<u32> =
+            OrderedScan::new(self, before.map(|index| get_sort_key(&self.log, index)), false, filter)
+                .take(limit)
+                .collect();
         page.reverse();
         page
     }

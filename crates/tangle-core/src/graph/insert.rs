@@ -270,7 +270,18 @@ impl Graph {
         } else {
             let kind = if matches!(post.kind(), Kind::Content) { EntryKind::Content } else { EntryKind::Merge };
             let ((parents, links), timestamp) = (edges.split_at(post.header().parents.len()), post.header().timestamp);
-            self.append_entry(NewEntry { id, kind, timestamp, parents, links, history: past, proofs });
+            let (order, references) = (post.header().get_order(), post.header().get_references());
+            self.append_entry(NewEntry {
+                id,
+                kind,
+                timestamp,
+                parents,
+                links,
+                history: past,
+                proofs,
+                order,
+                references,
+            });
         }
         insertion.outcome.appended.push(post);
         self.held.release_dependents(&id);
@@ -281,7 +292,19 @@ impl Graph {
         if entry.kind.is_linked() || post.kind().is_in_identity_log() != self.is_identity_log() {
             return Err(Rejection::ForeignParent { parent: entry.id });
         }
-        Ok(())
+        if entry.has_signed_order != post.header().get_order().is_some() {
+            return Err(Rejection::WrongFormat { parent: entry.id });
+        }
+        if entry.can_be_head() {
+            return Ok(());
+        }
+        let target =
+            post.header().get_references().filter(|references| references.has_target).map(|_| post.header().parents[0]);
+        let parent_target = if entry.kind == EntryKind::Content { Some(parent) } else { self.get_target(parent) };
+        match target.is_some() && target == parent_target.map(|index| self.get_id(index)) {
+            true => Ok(()),
+            false => Err(Rejection::ContentParent { parent: entry.id }),
+        }
     }
 
     fn authorize_with_logged_links(&self, post: &Post, edges: Edges) -> Result<Authorization, Rejection> {

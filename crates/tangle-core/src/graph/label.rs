@@ -1,7 +1,7 @@
-//! The `concurrent_with_revocation` label, which asks whether a content post is in a revocation's past.
+//! The `concurrent_with_revocation` label, which asks whether a content post was seen by a revocation.
 
 use super::Graph;
-use crate::Role;
+use crate::{PostFormat, Role};
 
 impl Graph {
     /// Returns whether entry `index` is a `content` post whose key can no longer write in the feed,
@@ -28,10 +28,13 @@ impl Graph {
         if !authority.is_cancelled(proofs.key_grant, self.history) && has_role() {
             return None;
         }
-        let mut revocations = authority.list_ending_revocations(proofs, 0).into_iter();
-        revocations.find(|&revocation| {
-            authority.sets.contains(self.history, revocation)
-                && !self.is_in_past(index, authority.get_control(revocation).log_index)
-        })
+        let mut revocations = authority.list_ending_revocations(proofs, 0);
+        revocations.retain(|&revocation| authority.sets.contains(self.history, revocation));
+        // In format 2, a peer may lack any other post that links the key's revocation.
+        let cancels_key = |&other: &u32| authority.is_cancelled(proofs.key_grant, authority.get_control(other).history);
+        if self.format() == PostFormat::V2 && !revocations.iter().any(cancels_key) && has_role() {
+            return None;
+        }
+        revocations.into_iter().find(|&revocation| !self.has_seen(authority.get_control(revocation).log_index, index))
     }
 }

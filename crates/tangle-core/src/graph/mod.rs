@@ -13,11 +13,13 @@ mod label;
 mod links;
 mod log;
 mod lookup;
+mod newest_page;
 mod pages;
 mod prefixes;
 mod reachability;
 mod rejected;
 mod reports;
+mod spans;
 mod types;
 
 use std::cell::{Cell, RefCell};
@@ -36,11 +38,13 @@ use self::log::{EntryKind, Log};
 pub use self::pages::PAGE_FORMAT_VERSION;
 use self::reachability::PastCache;
 use self::rejected::RejectedPosts;
+pub(crate) use self::spans::Run;
 pub use self::types::*;
 use crate::authorization::{Authority, ControlSet, ProofPrefixes, Proofs, get_present};
 use crate::paging::Pager;
 use crate::{
-    Header, IdentityId, Kind, PageFault, PostId, PublicKey, Rejection, TangleId, VerifiedPost, catch_page_fault,
+    Header, IdentityId, Kind, Order, PageFault, PostFormat, PostId, PublicKey, Rejection, TangleId, VerifiedPost,
+    catch_page_fault,
 };
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -157,6 +161,30 @@ impl Graph {
         self.get_root_kind() == Some(RootKind::Feed { is_public: true })
     }
 
+    /// Returns the format of the root, or [`PostFormat::V1`] until that has arrived.
+    pub fn format(&self) -> PostFormat {
+        if self.log.content_index.is_some() { PostFormat::V2 } else { PostFormat::V1 }
+    }
+
+    /// Returns the signed order of a feed post of format 2.
+    pub fn get_order(&self, index: u32) -> Option<Order> {
+        let entry = self.log.get_entry(index);
+        entry.has_signed_order.then(|| entry.order_times.to_order())
+    }
+
+    /// Returns the target in the header of a `merge` post of format 2.
+    pub fn get_target(&self, index: u32) -> Option<u32> {
+        self.get_references(index)?.has_target.then(|| self.get_parents(index)[0])
+    }
+
+    /// Returns the announcement that an encrypted body of entry `index` names with `position`, which the log may lack.
+    pub fn get_epoch(&self, index: u32, position: usize) -> Option<PostId> {
+        match self.format() {
+            PostFormat::V1 => self.get_parents(index).get(position).map(|&parent| self.get_id(parent)),
+            PostFormat::V2 => self.get_references(index)?.epoch,
+        }
+    }
+
     pub fn get_id(&self, index: u32) -> PostId {
         self.log.get_entry(index).id
     }
@@ -191,6 +219,17 @@ impl Graph {
 
     pub fn is_content(&self, index: u32) -> bool {
         self.log.get_entry(index).kind == EntryKind::Content
+    }
+
+    /// Tells whether entry `index` is a `merge` or a `control_merge`.
+    pub fn is_merge(&self, index: u32) -> bool {
+        match self.log.get_entry(index).kind {
+            EntryKind::Merge => true,
+            EntryKind::Control(control) if self.format() == PostFormat::V2 => {
+                *self.authority.get_post(control).kind() == Kind::ControlMerge
+            }
+            _ => false,
+        }
     }
 
     /// Returns `None` for `content` and `merge` posts.
@@ -265,6 +304,7 @@ impl Graph {
             key_proof: Some(key_proof),
             role_proof: Some(role_proof),
             kind: if self.is_content(index) { Kind::Content } else { Kind::Merge },
+            format_2: self.get_content_extension(index).map(Into::into),
         }
     }
 
@@ -273,7 +313,7 @@ impl Graph {
         let entry = self.log.get_entry(index);
         entry.get_parents().iter().chain(entry.get_links()).for_each(|&ancestor| _ = self.log.get_entry(ancestor));
         if self.get_control_post(index).is_none() {
-            let _ = (self.get_author(index), self.get_proof_ids(index));
+            let _ = (self.get_author(index), self.get_proof_ids(index), self.get_references(index));
         }
     }
 
@@ -283,11 +323,16 @@ impl Graph {
         (self.authority.get_grant_control(key_grant).id, self.authority.get_grant_control(role_grant).id)
     }
 
+    /// Tells whether every entry is a head or in the past of one. In format 2, content is neither.
+    pub fn do_heads_cover_log(&self) -> bool {
+        self.format() == PostFormat::V1
+    }
+
     pub fn get_head_count(&self) -> usize {
         self.log.count_heads(self.len()) as usize
     }
 
-    /// Returns the posts of this tangle that have no child, ascending.
+    /// Returns the posts of this tangle that have no child, ascending. In format 2, only control posts count as either.
     pub fn list_heads(&self) -> Vec<u32> {
         self.log.list_heads(self.len()).iter().filter(|head| !head.is_linked).map(|head| head.index).collect()
     }

@@ -7,9 +7,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::chains::ChainIndex;
-use super::log::Log;
+use super::log::{ContentIndex, Log};
 use super::{Graph, RootKind};
-use crate::authorization::{Authority, ControlSet, estimate_post_bytes};
+use crate::authorization::{Authority, ControlSet, SeenIndex, estimate_post_bytes};
 use crate::paging::{PagedTable, Pager};
 use crate::{PageFault, PageKey, PageSource, TangleId, append_serialized};
 
@@ -32,15 +32,25 @@ struct Summary<'a> {
     member_count: (ControlSet, u32),
 }
 
+/// Follows the [`Summary`] of a feed of format 2.
+type Format2Summary = (Box<ContentIndex>, Box<SeenIndex>);
+
+fn decode_summary(bytes: &[u8]) -> Option<Summary<'static>> {
+    let (mut summary, remaining) = postcard::take_from_bytes::<Summary>(bytes).ok()?;
+    if !remaining.is_empty() {
+        (summary.log.to_mut().content_index, summary.authority.to_mut().seen_index) =
+            Some(postcard::from_bytes::<Format2Summary>(remaining).ok()?).unzip();
+    }
+    Some(summary).filter(|summary| summary.version == PAGE_FORMAT_VERSION)
+}
+
 impl Graph {
     /// Opens the graph as it was at its last [`Graph::take_changed_pages`], without its held and rejected posts.
     /// An empty source gives an empty graph.
     pub fn open(tangle: TangleId, source: Arc<dyn PageSource>) -> Result<Self, PageFault> {
         let bytes = source.read_page(SUMMARY_KEY, false).map_err(|error| PageFault { key: SUMMARY_KEY, error })?;
         let Some(bytes) = bytes else { return Ok(Self::new(tangle).with_source(source)) };
-        let summary =
-            postcard::from_bytes::<Summary>(&bytes).ok().filter(|summary| summary.version == PAGE_FORMAT_VERSION);
-        let summary = summary.ok_or_else(|| PageFault::for_malformed_page(SUMMARY_KEY))?;
+        let summary = decode_summary(&bytes).ok_or_else(|| PageFault::for_malformed_page(SUMMARY_KEY))?;
         let graph = Self {
             log: summary.log.into_owned(),
             chains: summary.chains.into_owned(),
@@ -62,11 +72,17 @@ impl Graph {
 
     /// Gives a graph from [`Graph::new`] an empty source for its pages.
     pub fn with_source(mut self, source: Arc<dyn PageSource>) -> Self {
-        let pager = Arc::new(Pager::new(source));
+        self.pager = Some(Arc::new(Pager::new(source)));
+        self.attach_tables();
+        self
+    }
+
+    /// Gives every table the graph's pager and its number.
+    pub(super) fn attach_tables(&mut self) {
+        let Some(pager) = self.pager.clone() else { return };
         self.iterate_tables()
             .zip(1..)
             .for_each(|(table, number)| table.get_pages_mut().set_pager(pager.clone(), number));
-        Self { pager: Some(pager), ..self }
     }
 
     /// Returns a copy that reads its pages from the same source, and so must not outlive a write.
@@ -76,7 +92,8 @@ impl Graph {
     }
 
     fn iterate_tables(&mut self) -> impl Iterator<Item = &mut dyn PagedTable> {
-        self.log.iterate_tables().chain(self.chains.list_tables()).chain(self.authority.list_tables())
+        let ((log, content), (authority, seen)) = (self.log.iterate_tables(), self.authority.list_tables());
+        log.chain(self.chains.list_tables()).chain(authority).chain(content.into_iter().chain(seen).flatten())
     }
 
     /// Returns the number of log entries that the source's pages cover.
@@ -107,6 +124,9 @@ impl Graph {
         };
         let mut bytes = Vec::new();
         append_serialized(&summary, &mut bytes);
+        if let Some(indexes) = self.log.content_index.as_ref().zip(self.authority.seen_index.as_ref()) {
+            append_serialized(&indexes, &mut bytes);
+        }
         pages.push((SUMMARY_KEY, bytes.into()));
         Some(pages)
     }

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 use super::Graph;
-use super::log::Log;
+use super::log::{EntryKind, Log};
 use crate::limits::MAX_PAST_CACHE_BYTES;
 use crate::paging::get_allocated_bytes;
 
@@ -58,7 +58,8 @@ impl Traversal {
             frontier: BTreeSet::from([start]),
             unvisited_head_count: log.get_entry(start).head_count,
             outside_parents: BTreeSet::new(),
-            has_skipped_entries: false,
+            // In format 2, the heads say nothing about the entries that a traversal visits.
+            has_skipped_entries: log.content_index.is_some(),
             counted_bytes: 0,
         }
     }
@@ -86,7 +87,7 @@ impl Traversal {
         // This is the only read, so a page fault leaves the traversal unchanged.
         let entry = log.get_entry(self.position - 1);
         self.position -= 1;
-        self.unvisited_head_count -= u32::from(entry.first_child > self.start);
+        self.unvisited_head_count = self.unvisited_head_count.saturating_sub(u32::from(entry.first_child > self.start));
         self.outside_parents.remove(&self.position);
         if !self.frontier.remove(&self.position) {
             self.outside_parents.extend(entry.get_parents().iter().filter(|parent| !self.frontier.contains(parent)));
@@ -110,10 +111,19 @@ impl Graph {
         if let Some(control) = earlier.kind.get_control() {
             return self.authority.sets.contains(later.history, control);
         }
-        if earlier.first_child > descendant || earlier.depth >= later.depth {
+        if earlier.has_signed_order {
+            // Its only descendants are the changes of itself or of its target.
+            let target = if earlier.kind == EntryKind::Content { Some(ancestor) } else { self.get_target(ancestor) };
+            if target.is_none() || target != self.get_target(descendant) {
+                return false;
+            }
+        } else if earlier.first_child > descendant {
             return false;
         }
-        if later.head_count == 1 || later.get_parents().contains(&ancestor) {
+        if earlier.depth >= later.depth {
+            return false;
+        }
+        if (later.head_count == 1 && !later.has_signed_order) || later.get_parents().contains(&ancestor) {
             return true;
         }
         let cache = &mut *self.past_cache.borrow_mut();

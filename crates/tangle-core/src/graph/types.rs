@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{IdentityId, KeyLevel, PostId, PublicKey, Rejection, Role, TangleId, VerifiedPost};
+use crate::{ContentExtension, IdentityId, KeyLevel, PostId, PublicKey, Rejection, Role, TangleId, VerifiedPost};
 
 /// The effect of one [`Graph::insert`](super::Graph::insert).
 #[derive(Clone, Debug, Default)]
@@ -30,7 +30,7 @@ pub enum Verdict {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Checkpoint {
     pub count: u32,
-    /// The BLAKE3 hash of the prefix's sorted heads; all zeros for the empty prefix.
+    /// The BLAKE3 hash of the prefix's sorted heads and, in format 2, of a hash of its content; all zeros for the empty prefix.
     pub digest: [u8; 32],
 }
 
@@ -44,6 +44,8 @@ pub struct StoredContent<'a> {
     pub links: &'a [u32],
     pub key_proof: u32,
     pub role_proof: u32,
+    /// Present in format 2.
+    pub extension: Option<&'a ContentExtension>,
 }
 
 /// A stored entry does not fit the entries before it.

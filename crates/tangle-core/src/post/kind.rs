@@ -78,6 +78,8 @@ pub enum Kind {
     KeyNotice,
     Content,
     Merge,
+    /// Only in format 2: a control post that needs what a `merge` needs, and grants and cancels nothing.
+    ControlMerge,
 }
 
 impl Kind {
@@ -94,11 +96,12 @@ impl Kind {
             Self::KeyNotice => "key_notice",
             Self::Content => "content",
             Self::Merge => "merge",
+            Self::ControlMerge => "control_merge",
         }
     }
 
     /// Returns the length of the kind's list of identities, keys or feeds.
-    pub fn get_subject_count(&self) -> usize {
+    pub(super) fn get_subject_count(&self) -> usize {
         match self {
             Self::AddKey { scope: ids, .. }
             | Self::Grant { identities: ids, .. }
@@ -124,6 +127,11 @@ impl Kind {
         matches!(self, Self::RevokeKey { .. } | Self::Revoke { .. } | Self::KeyNotice)
     }
 
+    /// Tells whether a post of this kind has [`SeenLists`](crate::SeenLists) in format 2.
+    pub(crate) fn has_seen_lists(&self) -> bool {
+        matches!(self, Self::Revoke { .. } | Self::KeyNotice | Self::ControlMerge)
+    }
+
     /// Returns the kind's number in the canonical header and in the stream codec.
     pub(crate) fn tag(&self) -> u8 {
         match self {
@@ -137,6 +145,7 @@ impl Kind {
             Self::KeyNotice => 7,
             Self::Content => 8,
             Self::Merge => 9,
+            Self::ControlMerge => 10,
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Posts. `docs/format.md` specifies their bytes.
 
 mod body;
+mod format_2;
 mod header;
 mod kind;
 mod parts;
@@ -14,6 +15,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 pub use body::{BodyDigest, ClearBody, PostBody};
+pub(crate) use format_2::Field;
+pub use format_2::{
+    ContentExtension, ContentReferences, Format2Fields, Order, PostFormat, SeenLists, Span, UnknownFormat,
+};
 pub use header::Header;
 pub(crate) use header::write_kind_fields;
 pub use kind::{KeyLevel, Kind, Role};
@@ -25,9 +30,6 @@ pub use sign::{
 };
 
 use crate::{IdentityId, PostId, Signature, TangleId};
-
-/// The version of the post format and of the validity rules.
-pub const FORMAT_VERSION: u8 = 1;
 
 /// A post of valid shape whose signatures have not been checked. Clones share their data.
 #[derive(Clone, PartialEq, Eq)]
@@ -74,6 +76,10 @@ impl Post {
 
     pub fn kind(&self) -> &Kind {
         &self.0.header.kind
+    }
+
+    pub fn format(&self) -> PostFormat {
+        self.0.header.format()
     }
 
     pub fn body(&self) -> &PostBody {

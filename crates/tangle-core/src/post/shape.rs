@@ -1,8 +1,11 @@
 //! The well-formedness rules that need neither other posts nor curve arithmetic.
 
-use super::{Header, KeyLevel, Kind, Role};
+use super::{ContentReferences, Format2Fields, Header, KeyLevel, Kind, Order, Role, SeenLists};
 use crate::PublicKey;
-use crate::limits::{MAX_BODY_BYTES, MAX_LINKS, MAX_PARENTS, MAX_SCOPE_FEEDS, MAX_SUBJECTS};
+use crate::limits::{
+    MAX_BODY_BYTES, MAX_KEPT_IDS, MAX_LINKS, MAX_LISTING_BODY_BYTES, MAX_PARENTS, MAX_SCOPE_FEEDS, MAX_SENIORS,
+    MAX_SPANS, MAX_SUBJECTS,
+};
 
 /// Up to this length, comparing all pairs of a list is cheaper than sorting a copy.
 const MAX_PAIRWISE_LENGTH: usize = 16;
@@ -34,6 +37,12 @@ pub enum FormatError {
     InvalidConsent(PublicKey),
     #[error("the header names key {expected}, but the signing key is {actual}")]
     WrongSigningKey { expected: PublicKey, actual: PublicKey },
+    #[error("post format {version} has no kind `{kind}`")]
+    UnexpectedKind { kind: &'static str, version: u8 },
+    #[error("only the recovery key can sign an `add_key` of format 2")]
+    GenerationWithoutRecoveryKey,
+    #[error("the body of a post with `kept` or `spans` has {size} bytes; the limit is {MAX_LISTING_BODY_BYTES}")]
+    ListingBodyTooLarge { size: usize },
 }
 
 pub(super) fn check_shape(header: &Header, body_size: usize) -> Result<(), FormatError> {
@@ -57,7 +66,48 @@ pub(super) fn check_shape(header: &Header, body_size: usize) -> Result<(), Forma
     }
     check_list("parents", &header.parents, MAX_PARENTS)?;
     check_list("links", &header.links, MAX_LINKS)?;
-    check_kind_fields(kind)
+    check_kind_fields(kind)?;
+    match &header.format_2 {
+        Some(fields) => check_format_2_fields(header, fields, body_size),
+        None if matches!(kind, Kind::ControlMerge) => {
+            Err(FormatError::UnexpectedKind { kind: kind.name(), version: 1 })
+        }
+        None => Ok(()),
+    }
+}
+
+fn check_format_2_fields(header: &Header, fields: &Format2Fields, body_size: usize) -> Result<(), FormatError> {
+    let (kind, Format2Fields { order, predecessor, seniors, operation, seen, references }) = (&header.kind, fields);
+    let check_permitted =
+        |field, is_present: bool, is_permitted: bool| check_presence(kind, field, is_present && !is_permitted, false);
+    match kind {
+        Kind::AddKey { .. } if header.key_proof != header.tangle => {
+            return Err(FormatError::GenerationWithoutRecoveryKey);
+        }
+        Kind::AddKey { .. } => check_permitted("order", *order != Order::default(), false)?,
+        Kind::Grant { identities, .. } | Kind::Revoke { identities, .. } => check_list("identities", identities, 1)?,
+        _ if kind.is_in_identity_log() => return Err(FormatError::UnexpectedKind { kind: kind.name(), version: 2 }),
+        _ => {}
+    }
+    check_permitted("predecessor", predecessor.is_some(), kind.is_root())?;
+    let is_appointment_by_owner =
+        matches!(kind, Kind::Grant { role: Role::Admin, .. }) && header.role_proof == header.tangle;
+    check_permitted("seniors", !seniors.is_empty(), is_appointment_by_owner)?;
+    check_list("seniors", seniors, MAX_SENIORS)?;
+    check_presence(kind, "operation", operation.is_some(), matches!(kind, Kind::Revoke { .. }))?;
+    check_permitted("seen", *seen != SeenLists::default(), kind.has_seen_lists())?;
+    check_list("kept", &seen.kept, MAX_KEPT_IDS)?;
+    check_list("spans", &seen.spans, MAX_SPANS)?;
+    if body_size > MAX_LISTING_BODY_BYTES && !(seen.kept.is_empty() && seen.spans.is_empty()) {
+        return Err(FormatError::ListingBodyTooLarge { size: body_size });
+    }
+    check_presence(kind, "sequence", references.is_some_and(|chain| chain.sequence > 0), !kind.is_control())?;
+    references.map_or(Ok(()), |ContentReferences { sequence, previous, skip, has_target, .. }| {
+        check_permitted("sequence", true, !kind.is_control())?;
+        check_presence(kind, "previous", previous.is_some(), sequence > 1)?;
+        check_presence(kind, "skip", skip.is_some(), ContentReferences::has_skip_field(sequence))?;
+        check_permitted("has_target", has_target, *kind == Kind::Merge)
+    })
 }
 
 fn check_kind_fields(kind: &Kind) -> Result<(), FormatError> {

@@ -3,10 +3,12 @@
 use bytes::Bytes;
 
 use super::shape::check_shape;
-use super::{FormatError, Header, KeyLevel, Kind, Post, PostBody, VerifiedPost};
+use super::{FormatError, Header, KeyLevel, Kind, Post, PostBody, PostFormat, VerifiedPost};
 use crate::{IdentityId, PostId, PublicKey, SecretKey, Signature, TangleId};
 
-const POST_DOMAIN: &[u8; 15] = b"tangle/post/v1\0";
+/// By format.
+const POST_DOMAINS: [&[u8; POST_DOMAIN_BYTES]; 2] = [b"tangle/post/v1\0", b"tangle/post/v2\0"];
+const POST_DOMAIN_BYTES: usize = 15;
 const CONSENT_DOMAIN: &[u8] = b"tangle/consent/v1\0";
 
 /// Signs a post, or reports why it would not be well formed.
@@ -19,14 +21,14 @@ pub fn sign_post(header: Header, body: Bytes, key: &SecretKey) -> Result<Verifie
     check_granted_key(&header)?;
     let body = PostBody::Present(body);
     let id = header.compute_id(&body);
-    let signature = key.sign(&build_post_message(&id));
+    let signature = key.sign(&build_post_message(header.format(), &id));
     Ok(VerifiedPost(Post::from_checked_parts(id, header, body, signature)))
 }
 
 /// Returns whether `signature` is that of `key` for the post `id`. It needs no header.
 #[must_use]
-pub fn verify_post_signature(key: &PublicKey, id: &PostId, signature: &Signature) -> bool {
-    key.verify(&build_post_message(id), signature)
+pub fn verify_post_signature(key: &PublicKey, format: PostFormat, id: &PostId, signature: &Signature) -> bool {
+    key.verify(&build_post_message(format, id), signature)
 }
 
 /// Creates the `identity_root` of `recovery_key`. The result depends on nothing else, so the
@@ -81,10 +83,10 @@ pub(crate) fn check_granted_key(header: &Header) -> Result<(), FormatError> {
 }
 
 /// Returns the message that a post's signature covers.
-pub(crate) fn build_post_message(id: &PostId) -> [u8; POST_DOMAIN.len() + 32] {
-    let mut message = [0; POST_DOMAIN.len() + 32];
-    message[..POST_DOMAIN.len()].copy_from_slice(POST_DOMAIN);
-    message[POST_DOMAIN.len()..].copy_from_slice(&id.0);
+pub(crate) fn build_post_message(format: PostFormat, id: &PostId) -> [u8; POST_DOMAIN_BYTES + 32] {
+    let mut message = [0; POST_DOMAIN_BYTES + 32];
+    message[..POST_DOMAIN_BYTES].copy_from_slice(POST_DOMAINS[format as usize - 1]);
+    message[POST_DOMAIN_BYTES..].copy_from_slice(&id.0);
     message
 }
 
@@ -110,5 +112,6 @@ fn build_identity_root_header(key: PublicKey) -> Header {
         key_proof: None,
         role_proof: None,
         kind: Kind::IdentityRoot,
+        format_2: None,
     }
 }

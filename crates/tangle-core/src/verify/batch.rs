@@ -9,11 +9,12 @@ use sha2::{Digest, Sha512};
 
 use super::key_cache::decompress_keys;
 use crate::post::build_post_message;
-use crate::{Post, PostId, PublicKey, Signature};
+use crate::{Post, PostFormat, PostId, PublicKey, Signature};
 
 /// What verification reads of a post.
 #[derive(Clone, Copy)]
 pub(super) struct Item {
+    format: PostFormat,
     id: PostId,
     key: PublicKey,
     signature: Signature,
@@ -21,13 +22,13 @@ pub(super) struct Item {
 
 impl From<&Post> for Item {
     fn from(post: &Post) -> Self {
-        Self { id: post.id(), key: post.header().key, signature: post.signature() }
+        Self { format: post.format(), id: post.id(), key: post.header().key, signature: post.signature() }
     }
 }
 
 impl Item {
     pub fn verify(&self) -> bool {
-        crate::verify_post_signature(&self.key, &self.id, &self.signature)
+        crate::verify_post_signature(&self.key, self.format, &self.id, &self.signature)
     }
 
     /// Returns the signature's `R` and `s`, and the challenge `k`. Returns `None` if `R` is not a curve point or `s`
@@ -35,7 +36,7 @@ impl Item {
     fn parse_signature(&self) -> Option<(EdwardsPoint, Scalar, Scalar)> {
         let [commitment, response] = self.signature.0.as_chunks::<32>().0 else { return None };
         let hash = Sha512::new().chain_update(commitment).chain_update(self.key.0);
-        let challenge = hash.chain_update(build_post_message(&self.id)).finalize();
+        let challenge = hash.chain_update(build_post_message(self.format, &self.id)).finalize();
         Some((
             CompressedEdwardsY(*commitment).decompress()?,
             Scalar::from_canonical_bytes(*response).into_option()?,
@@ -101,12 +102,13 @@ mod tests {
 
     fn create_item(key: [u8; 32], commitment: [u8; 32], response: [u8; 32]) -> Item {
         let signature = Signature([commitment, response].as_flattened().try_into().unwrap());
-        Item { id: PostId([1; 32]), key: PublicKey(key), signature }
+        Item { format: PostFormat::V1, id: PostId([1; 32]), key: PublicKey(key), signature }
     }
 
     fn sign_item(seed: u8) -> Item {
         let (key, id) = (SecretKey::from_bytes([seed % 20; 32]), PostId([seed; 32]));
-        Item { id, key: key.public_key(), signature: key.sign(&build_post_message(&id)) }
+        let format = PostFormat::V1;
+        Item { format, id, key: key.public_key(), signature: key.sign(&build_post_message(format, &id)) }
     }
 
     /// Checks that ed25519-zebra, a small batch and a batch that uses the key cache all give `is_valid`.

@@ -98,7 +98,7 @@ impl From<ComposeError> for Error {
             ) => FeedError::UnknownSubject { rejection },
             ComposeError::Rejected(rejection) => FeedError::Unauthorized { rejection },
             ComposeError::EmptyTangle(feed) => FeedError::NoGrant { feed },
-            ComposeError::Format(_) | ComposeError::WrongKind { .. } => {
+            ComposeError::Format(_) | ComposeError::WrongKind { .. } | ComposeError::LegacyChange => {
                 FeedError::MalformedPost { detail: error.to_string() }
             }
         })

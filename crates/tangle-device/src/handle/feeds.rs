@@ -17,6 +17,16 @@ impl Device {
         self.call_and_commit(move |node, now| node.create_feed(now, &name, is_public)).await
     }
 
+    /// Like [`create_feed`](Self::create_feed). Format 2 is experimental, and earlier releases cannot read it.
+    pub async fn create_feed_in_format(
+        &self,
+        name: String,
+        is_public: bool,
+        format: tangle_core::PostFormat,
+    ) -> Result<TangleId> {
+        self.call_and_commit(move |node, now| node.create_feed_in_format(now, &name, is_public, format)).await
+    }
+
     pub async fn list_feeds(&self) -> Result<Vec<FeedStatus>> {
         self.read_committed(|node| node.list_feeds()).await
     }

@@ -16,11 +16,18 @@ pub(crate) struct Clock {
     network_time: Option<NetworkTime>,
     correction: Option<(u64, u64)>,
     offset_ms: Option<i64>,
+    /// The time of the last `update_offset`.
+    last_update_time: Option<Time>,
 }
 
 impl Clock {
     pub fn load(store: &Store) -> Self {
-        Self { network_time: None, correction: CORRECTION.get(store).flatten(), offset_ms: None }
+        Self {
+            network_time: None,
+            correction: CORRECTION.get(store).flatten(),
+            offset_ms: None,
+            last_update_time: None,
+        }
     }
 
     pub fn get_time_ms(&self, now: Time) -> u64 {
@@ -33,6 +40,11 @@ impl Clock {
         let readings = [now.unix_ms, now.unix_ms.saturating_add(network_ms).saturating_sub(wall_clock_ms)];
         let earliest_ms = network_ms.saturating_sub(CLOCK_TOLERANCE.as_millis() as u64 / 2);
         readings.into_iter().filter(|&reading| reading >= earliest_ms).min().unwrap_or(network_ms)
+    }
+
+    /// Returns the order at which the newest page of a feed of post format 2 ends, as of the node's last flush.
+    pub fn get_horizon(&self) -> tangle_core::Order {
+        tangle_core::Order::compute_horizon(self.last_update_time.map_or(0, |now| self.get_time_ms(now)))
     }
 
     /// Tells whether `unix_ms` has passed by the relays' time. What cannot be undone never rests on the wall clock alone.
@@ -77,6 +89,7 @@ impl Clock {
 
     /// Stores the correction after a new measurement or a step of the wall clock.
     pub fn update_offset(&mut self, store: &mut Store, now: Time) {
+        self.last_update_time = Some(now);
         let Some(network_time) = self.network_time else { return };
         let offset_ms = network_time.get_offset_ms(now);
         if self.offset_ms.replace(offset_ms).is_none_or(|previous| is_clock_wrong(previous.saturating_sub(offset_ms))) {

@@ -35,7 +35,7 @@ pub(super) enum HeadsRequest {
 pub(super) fn list_final_heads(context: &mut Context, tangle: &TangleId, unsaved: Range<u32>) -> Result<Vec<PostId>> {
     let keys = context.other_local_keys.iter().chain([&context.key]).chain(&context.identity.local_recovery_key);
     Ok(context.engine.get_store_mut().read_uncommitted_graph(tangle, |graph| {
-        let mut indexes = Vec::from_iter(keys.filter_map(|key| graph.get_latest_post(&context.identity.id, key)));
+        let mut indexes = Vec::from_iter(keys.flat_map(|key| graph.list_final_posts(&context.identity.id, key)));
         indexes.sort_unstable_by_key(|&index| std::cmp::Reverse(index));
         let distance = MIN_MILESTONE_DISTANCE.max(unsaved.len().div_ceil(MAX_FINAL_HEADS / 2));
         indexes.extend(unsaved.step_by(distance).skip(1).filter(|&index| index < graph.len()));

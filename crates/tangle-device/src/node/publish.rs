@@ -4,7 +4,7 @@ use bytes::Bytes;
 use tangle_core::encryption::ENCRYPTION_OVERHEAD_BYTES;
 use tangle_core::limits::MAX_BODY_BYTES;
 use tangle_core::{
-    ChangeBody, ChangeKind, ClearBody, ComposeError, Composer, Composition, Graph, Kind, PostId, PublicKey,
+    ChangeBody, ChangeKind, ClearBody, ComposeError, Composer, Composition, Graph, Kind, PostFormat, PostId, PublicKey,
     RequiredAncestors, SecretKey, TangleId, encode_edit, encode_with_attachments,
 };
 use tangle_sync::{KeyStatus, Time};
@@ -155,10 +155,21 @@ impl DeviceNode {
 
     /// Creates a feed and follows it.
     pub fn create_feed(&mut self, now: Time, name: &str, is_public: bool) -> Result<TangleId> {
+        self.create_feed_in_format(now, name, is_public, PostFormat::default())
+    }
+
+    /// Like [`create_feed`](Self::create_feed). Format 2 is experimental, and earlier releases cannot read it.
+    pub fn create_feed_in_format(
+        &mut self,
+        now: Time,
+        name: &str,
+        is_public: bool,
+        format: PostFormat,
+    ) -> Result<TangleId> {
         let name = check_name("feed name", name)?;
         self.feed_list.check_capacity(&mut self.context, 1)?;
         self.check_key_status()?;
-        let feed = super::feed_names::create_named_feed(&mut self.context, now, name, is_public)?;
+        let feed = super::feed_names::create_named_feed(&mut self.context, now, name, is_public, format)?;
         self.follow_feed(now, feed)?;
         Ok(feed)
     }

@@ -134,6 +134,7 @@ impl DeviceNode {
                 id: feed,
                 name,
                 is_public: root.map(|_| graph.is_public()),
+                format: root.map(|root| root.format()),
                 owner: root.map(|root| root.identity()),
                 role,
                 is_removed: revocation.is_some_and(|index| graph.get_author(index).0 != identity),

@@ -578,6 +578,13 @@ impl DeviceNode {
         self.subscriptions.get_backlog_count(&self.context.engine, tangle)
     }
 
+    /// Tells whether the device can show the newest messages that the reachable relays have of `feed`. In post format 2
+    /// that precedes the rest of a long download.
+    pub fn has_newest_page(&self, feed: &TangleId) -> bool {
+        let channel = self.subscriptions.tangles.get(feed).and_then(|state| state.session.channel);
+        self.is_tangle_synced(feed) || channel.is_some_and(|channel| self.context.engine.has_newest_page(channel))
+    }
+
     /// Returns the smallest backlog of the tangles that are not current.
     pub(super) fn find_smallest_backlog_count(&self) -> Option<u64> {
         self.subscriptions.stale.iter().map(|tangle| self.get_backlog_count(tangle)).min()

@@ -155,8 +155,10 @@ impl FeedReader<'_> {
     /// Returns the event of the entry at `index`, if it has one, with the index of the post that the event carries.
     fn classify_entry(&mut self, index: u32, is_late: bool) -> Result<Option<(EventKind, u32)>> {
         let (is_content, is_revocation) = self.read_graph(|graph| {
-            let is_revocation =
-                graph.get_control_post(index).map(|post| matches!(post.kind(), Kind::Revoke { .. } | Kind::KeyNotice));
+            let is_revocation = graph
+                .get_control_post(index)
+                .filter(|_| !graph.is_merge(index))
+                .map(|post| matches!(post.kind(), Kind::Revoke { .. } | Kind::KeyNotice));
             (graph.is_content(index), is_revocation)
         })?;
         if is_content {

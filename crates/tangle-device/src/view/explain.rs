@@ -196,6 +196,7 @@ fn describe_post(kind: &Kind, subjects: &str) -> String {
         Kind::Revoke { .. } => format!("removes {subjects}"),
         Kind::KeyNotice => "announces a revoked key".to_owned(),
         Kind::Content => "posts a message".to_owned(),
+        Kind::ControlMerge => "merges branches, or distributes keys or invites".to_owned(),
         Kind::Merge => "merges branches or changes a message".to_owned(),
     }
 }

@@ -18,6 +18,7 @@ const OUTDATED_OVERVIEWS: [Table<()>; 2] = [Table::new("overview/2/"), Table::ne
 pub struct FeedOverview {
     /// `None` until the feed's root has arrived.
     pub is_public: Option<bool>,
+    pub format: Option<tangle_core::PostFormat>,
     pub role: Option<Role>,
     pub is_removed: bool,
     pub post_count: u64,
@@ -38,9 +39,12 @@ impl DeviceNode {
     /// Returns the last message of `feed` in display order that is not deleted, removed or hidden. No overview stores it,
     /// since an erasure would have to find that copy.
     pub fn find_last_post(&mut self, feed: TangleId) -> Result<Option<RenderedPost>> {
-        let list_newest = |graph: &tangle_core::Graph, count| graph.list_page_before(None, count, PageFilter::Content);
+        let horizon = self.context.clock.get_horizon();
+        let list_newest = |graph: &tangle_core::Graph, count| {
+            Vec::from_iter(graph.iterate_newest_posts(horizon, PageFilter::Content).take(count))
+        };
         for count in [1, MAX_LAST_POST_CANDIDATES] {
-            for index in self.get_store_mut().read_graph(&feed, |graph| list_newest(graph, count))?.into_iter().rev() {
+            for index in self.get_store_mut().read_graph(&feed, |graph| list_newest(graph, count))? {
                 if !self.is_concealed(feed, index)? {
                     return self.read_feed(feed, |reader| {
                         reader.waits_for_bodies = true;
@@ -83,6 +87,7 @@ impl DeviceNode {
         let status = self.get_feed(feed)?;
         Ok(FeedOverview {
             is_public: status.is_public,
+            format: status.format,
             role: status.role,
             is_removed: status.is_removed,
             post_count: status.post_count,

@@ -1,6 +1,6 @@
 //! Pages of messages in display order.
 
-use tangle_core::{Graph, PageFilter, TangleId};
+use tangle_core::{Graph, Order, PageFilter, TangleId};
 
 use super::limits::{MAX_PAGE_POST_COUNT, MAX_PAGE_TEXT_BYTES, READ_CHUNK_POST_COUNT};
 use super::{Page, PageCursor};
@@ -18,8 +18,10 @@ impl DeviceNode {
         if self.is_feed_followed(&feed) && !self.get_store().contains_tangle(&feed) {
             return Ok(Page { posts: Vec::new(), has_more: false, sequence, last_arrived_id: None });
         }
-        let indexes =
-            self.read_feed(feed, |reader| reader.read_graph(|graph| list_page_indexes(graph, cursor, limit + 1))?)?;
+        let horizon = self.context.clock.get_horizon();
+        let indexes = self.read_feed(feed, |reader| {
+            reader.read_graph(|graph| list_page_indexes(graph, cursor, horizon, limit + 1))?
+        })?;
         self.fetch_missing_bodies(&feed, &indexes[..limit.min(indexes.len())])?;
         let page = self.read_feed(feed, |reader| {
             let mut posts = Vec::new();
@@ -74,12 +76,13 @@ impl DeviceNode {
 }
 
 /// Lists up to `count` content posts, nearest to the cursor first.
-fn list_page_indexes(graph: &Graph, cursor: PageCursor, count: usize) -> Result<Vec<u32>> {
+fn list_page_indexes(graph: &Graph, cursor: PageCursor, horizon: Order, count: usize) -> Result<Vec<u32>> {
     let (PageCursor::After(id) | PageCursor::Before(id)) = cursor;
     let is_in_feed = |index: &u32| graph.get_control_post(*index).is_none_or(|post| post.tangle() == graph.tangle());
     let start = id.map(|id| graph.get_index(&id).filter(is_in_feed).ok_or(ViewError::NotMessage { id })).transpose()?;
     Ok(match cursor {
         PageCursor::After(_) => graph.list_page_after(start, count, PageFilter::Content),
+        PageCursor::Before(None) => graph.iterate_newest_posts(horizon, PageFilter::Content).take(count).collect(),
         PageCursor::Before(_) => graph.list_page_before(start, count, PageFilter::Content).into_iter().rev().collect(),
     })
 }

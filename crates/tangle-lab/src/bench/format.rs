@@ -89,6 +89,7 @@ fn sign_backlog(args: &Args) -> Result<(Vec<Post>, f64)> {
                 key_proof,
                 role_proof,
                 kind,
+                format_2: None,
             },
             key,
         )

@@ -79,6 +79,7 @@ impl Author {
             key_proof: Some(self.key_proof),
             role_proof: self.role_proof,
             kind,
+            format_2: None,
         };
         Draft::new(header, body, self.secret_key.clone())
     }

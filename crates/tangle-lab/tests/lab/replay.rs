@@ -39,6 +39,12 @@ fn change_scenarios_agree_in_any_order() {
 }
 
 #[test]
+fn format_2_scenarios_agree_in_any_order() {
+    let lines = include_str!("../fixtures/format-2-scenarios.jsonl");
+    assert_scenarios_agree(lines, lines.lines().count().max(12));
+}
+
+#[test]
 fn command_prints_verdicts_and_fails_only_on_a_wrong_expectation() {
     let mut scenario: serde_json::Value = serde_json::from_str(NAMED_SCENARIOS.lines().next().unwrap()).unwrap();
     let expected: Verdicts = serde_json::from_value(scenario["expected"].take()).unwrap();

@@ -318,5 +318,5 @@ pub(super) fn estimate_stored_bytes(post: &Post) -> usize {
     POST_OVERHEAD_BYTES
         + post.body().bytes_or_empty().len()
         + size_of::<u32>() * (post.header().parents.len() + post.header().links.len())
-        + size_of::<TangleId>() * post.kind().get_subject_count()
+        + size_of::<TangleId>() * post.header().count_list_entries()
 }

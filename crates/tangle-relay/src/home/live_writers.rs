@@ -14,8 +14,10 @@ pub(super) fn get_author(post: &Post) -> Author {
     (post.identity(), post.header().key)
 }
 
+/// In post format 2 it includes the key's previous post, so that a final head stands for its chain.
 pub(super) fn iterate_ancestors(post: &Post) -> impl Iterator<Item = &PostId> {
-    post.header().parents.iter().chain(&post.header().links)
+    let previous = post.header().get_references().and_then(|references| references.previous.as_ref());
+    post.header().parents.iter().chain(&post.header().links).chain(previous)
 }
 
 /// Returns each live writer's last post in `posts` that descends from a post of `revoked_authors`, or from one for which

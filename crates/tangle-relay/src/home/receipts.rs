@@ -257,16 +257,21 @@ fn find_coverage(
 ) -> tangle_store::Result<Option<(Coverage, AbsentBytes)>> {
     // A restore makes its message missing.
     store.apply_changes(tangle)?;
+    // Devices take a receipt for the causal pasts of a log's heads as one for the log.
+    let full_coverage = match store.read_graph(tangle, Graph::do_heads_cover_log)? {
+        true => Coverage::CausalPast,
+        false => Coverage::NamedPosts,
+    };
     if !store.may_lack_bodies(tangle) || store.load_newest_missing_body(tangle, u32::MAX)?.is_none() {
-        return Ok(Some((Coverage::CausalPast, AbsentBytes::None)));
+        return Ok(Some((full_coverage, AbsentBytes::None)));
     }
     let Some(index) = store.read_graph(tangle, |graph| graph.get_index(post))? else { return Ok(None) };
     if store.load_newest_missing_body(tangle, index + 1)?.is_none() {
-        return Ok(Some((Coverage::CausalPast, AbsentBytes::None)));
+        return Ok(Some((full_coverage, AbsentBytes::None)));
     }
     let epoch_position =
         store.read_payloads(tangle, index..index + 1, 1)?.pop().and_then(|(_, body)| body.get_epoch_position());
-    let epoch_index = store.read_graph(tangle, |graph| graph.get_parents(index).get(epoch_position?).copied())?;
+    let epoch_index = store.read_graph(tangle, |graph| graph.get_index(&graph.get_epoch(index, epoch_position?)?))?;
     let is_complete_message = store.read_graph(tangle, |graph| graph.is_content(index))?
         && store.load_newest_missing_body(tangle, index + 1)? != Some(index);
     let erasable_indexes =

@@ -139,7 +139,8 @@ impl Replication {
             return None;
         };
         let list_heads = |graph: &Graph| {
-            let heads = (graph.get_head_count() <= MAX_OFFER_HEADS).then(|| graph.list_heads())?;
+            let heads = (graph.get_head_count() <= MAX_OFFER_HEADS && graph.do_heads_cover_log())
+                .then(|| graph.list_heads())?;
             let is_complete =
                 heads.len() == graph.get_head_count() && heads.iter().all(|&head| head < checkpoint.count);
             is_complete.then(|| heads.into_iter().map(|index| graph.get_id(index)).collect())

@@ -3,7 +3,7 @@
 //! A commit writes each entry by itself. In a pack, a content entry that follows another is relative to it.
 
 use smallvec::SmallVec;
-use tangle_core::{PostId, append_serialized};
+use tangle_core::{ContentExtension, PostId, append_serialized};
 
 use super::{ContentEntry, ContentFields, Entry, Hint, get_hint};
 use crate::serialization::take_value;
@@ -14,6 +14,7 @@ const IS_DETACHED: u8 = 2;
 const IS_RELATIVE: u8 = 4;
 const HAS_SAME_PROOFS: u8 = 8;
 const HAS_SAME_COUNTS: u8 = 16;
+const HAS_EXTENSION: u8 = 32;
 
 const PROOF_COUNT: usize = 2;
 
@@ -24,6 +25,8 @@ struct Context {
     fields: Option<ContentFields>,
     ancestors: SmallVec<[u32; 16]>,
     hints: SmallVec<[Hint; 16]>,
+    /// Only a decoder sets it.
+    extension: Option<ContentExtension>,
 }
 
 impl Entry<'_> {
@@ -55,6 +58,7 @@ impl EntryEncoder {
             (previous.is_some(), IS_RELATIVE),
             (has_same_proofs, HAS_SAME_PROOFS),
             (has_same_counts, HAS_SAME_COUNTS),
+            (entry.extension.is_some(), HAS_EXTENSION),
         ];
         output.push(1 + flags.into_iter().map(|(is_set, flag)| u8::from(is_set) * flag).sum::<u8>());
         output.extend_from_slice(&fields.id.0);
@@ -82,6 +86,9 @@ impl EntryEncoder {
                 output.extend_from_slice(hint);
             }
         }
+        if let Some(extension) = entry.extension {
+            append_serialized(extension, output);
+        }
         (self.0.fields, self.0.ancestors) = (Some(fields), ancestors);
     }
 }
@@ -100,7 +107,8 @@ impl<'a> EntryDecoder<'a> {
 
     /// Decodes the next entry, whose log index is `index`. Returns `None` if it is malformed.
     pub fn decode_entry(&mut self, index: u32) -> Option<Entry<'_>> {
-        let (input, Context { fields: last_fields, ancestors, hints }) = (&mut self.input, &mut self.context);
+        let (input, Context { fields: last_fields, ancestors, hints, extension }) =
+            (&mut self.input, &mut self.context);
         let previous = last_fields.take();
         let Some(flags) = input.split_off_first()?.checked_sub(1) else { return take_value(input).map(Entry::Control) };
         let has_flag = |flag| flags & flag != 0;
@@ -133,6 +141,16 @@ impl<'a> EntryDecoder<'a> {
         let ((parents, links), slot_index) = (ancestors.split_at(parent_count.into()), self.slot_count);
         self.slot_count += 1;
         let (is_merge, is_detached) = (has_flag(IS_MERGE), has_flag(IS_DETACHED));
-        Some(Entry::Content(ContentEntry { fields, is_merge, is_detached, parents, links, hints, slot_index }))
+        let extension = if has_flag(HAS_EXTENSION) { Some(&*extension.insert(take_value(input)?)) } else { None };
+        Some(Entry::Content(ContentEntry {
+            fields,
+            is_merge,
+            is_detached,
+            parents,
+            links,
+            hints,
+            slot_index,
+            extension,
+        }))
     }
 }

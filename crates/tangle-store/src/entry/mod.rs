@@ -11,8 +11,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tangle_core::{
-    BodyDigest, Graph, Header, Kind, Post, PostBody, PostDecoder, PostEncoder, PostId, Signature, TangleId,
-    append_serialized,
+    BodyDigest, ContentExtension, Graph, Header, Kind, Post, PostBody, PostDecoder, PostEncoder, PostId, Signature,
+    TangleId, append_serialized,
 };
 
 pub(crate) use self::codec::{EntryDecoder, EntryEncoder};
@@ -48,6 +48,8 @@ pub(crate) struct ContentEntry<'a> {
     /// One for each item of `iterate_references`.
     pub hints: &'a [Hint],
     pub slot_index: usize,
+    /// Present in post format 2. Its references need not be in the log, so they are whole IDs.
+    pub extension: Option<&'a ContentExtension>,
 }
 
 pub(crate) enum Entry<'a> {
@@ -102,6 +104,7 @@ pub(crate) fn encode_metadata(graph: &Graph, index: u32, post: &Post, output: &m
         links: graph.get_links(index),
         hints: &references.map(get_hint).collect::<SmallVec<[Hint; 16]>>(),
         slot_index: 0,
+        extension: header.format_2.as_ref().and_then(|fields| fields.get_content_extension()).as_ref(),
     })
     .encode(index, output);
 }
@@ -204,6 +207,7 @@ impl Entry<'_> {
             key_proof: Some(key_proof.id()),
             role_proof: Some(resolver.resolve_id(entry.fields.role_proof)?),
             kind: if entry.is_merge { Kind::Merge } else { Kind::Content },
+            format_2: entry.extension.map(|&extension| extension.into()),
         };
         let (signature, body) = payload?;
         let post = Post::new(header, body, signature).ok()?;

@@ -200,6 +200,7 @@ fn decode_entry<'a, 'input: 'a>(
     let (parents, links) = ancestors.split_at(parent_count.into());
     let fields = ContentFields { id, timestamp, key_proof, role_proof, parent_count, link_count };
     let entry = ContentEntry {
+        extension: None,
         fields,
         is_merge: entry_type == 2,
         is_detached: false,

@@ -112,10 +112,19 @@ impl TangleReader {
             Entry::Control(encoded) => {
                 graph.restore_control(VerifiedPost::from_trusted_storage(decode_control_post(encoded)?)).ok()
             }
-            Entry::Content(ContentEntry { fields, is_merge, parents, links, .. }) => {
+            Entry::Content(ContentEntry { fields, is_merge, parents, links, extension, .. }) => {
                 let ContentFields { id, timestamp, key_proof, role_proof, .. } = fields;
                 graph
-                    .restore_content(StoredContent { id, is_merge, timestamp, parents, links, key_proof, role_proof })
+                    .restore_content(StoredContent {
+                        id,
+                        is_merge,
+                        timestamp,
+                        parents,
+                        links,
+                        key_proof,
+                        role_proof,
+                        extension,
+                    })
                     .ok()
             }
         });

@@ -37,6 +37,7 @@ impl Feed {
             key_proof: Some(root.id()),
             role_proof: None,
             kind: Kind::AddKey { key: key.public_key(), level, scope: vec![], consent },
+            format_2: None,
         };
         let add_key = sign_post(header.clone(), Bytes::new(), &recovery_key).unwrap();
         let header = Header {

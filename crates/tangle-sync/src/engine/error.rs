@@ -3,7 +3,7 @@
 use tangle_core::DecodeError;
 use tangle_store::StoreError;
 
-use crate::limits::STORE_RETRY_DELAY;
+use crate::limits::{FORMAT_RETRY_DELAY, STORE_RETRY_DELAY};
 use crate::message::{CloseReason, FrameError, Refusal, RefusalCode, Violation};
 use crate::reconcile::ReconcileError;
 
@@ -39,6 +39,10 @@ pub(super) enum ChannelError {
     HeldLimit(u32),
     #[error("{0} bytes of posts already await decoding")]
     InboxLimit(usize),
+    #[error(
+        "this feed has post format 2, which the relay or device that accepted its channel does not read; that one needs an upgrade"
+    )]
+    UnsupportedFormat,
 }
 
 impl ChannelError {
@@ -55,6 +59,7 @@ impl From<ChannelError> for CloseReason {
             ChannelError::Store(_) | ChannelError::NotStored(_) => {
                 refuse(RefusalCode::StoreUnavailable, STORE_RETRY_DELAY)
             }
+            ChannelError::UnsupportedFormat => refuse(RefusalCode::UnsupportedFormat, FORMAT_RETRY_DELAY),
             ChannelError::HeldLimit(_) => refuse(RefusalCode::HeldLimit, STORE_RETRY_DELAY),
             ChannelError::InboxLimit(_) | ChannelError::StoreBusy => refuse(RefusalCode::Overloaded, STORE_RETRY_DELAY),
             ChannelError::Reconcile(ReconcileError::Overloaded { retry_after }) => {

@@ -187,9 +187,14 @@ impl Engine {
         let own_features = own_features.union(Features::COMMIT_ACKS);
         let features =
             options.gateway_features.into_iter().fold(open.features.intersection(own_features), Features::intersection);
-        if features != open.features {
+        let features = features.union(open.features.intersection(Features::POST_FORMAT_2));
+        if open.count > 0 && self.store.get_committed_log(&options.tangle).is_empty() {
+            send_channel_message(io, id, &ChannelMessage::Features(features.union(Features::POST_FORMAT_2)));
+        } else if features != open.features {
             send_channel_message(io, id, &ChannelMessage::Features(features));
         }
+        // An opener that has entries reads their format, also if this end has yet to get them.
+        let features = if open.count > 0 { features.union(Features::POST_FORMAT_2) } else { features };
         let key = self.channels.allocate_key();
         self.add_channel(Channel::create_acceptor(key, id, open, options, features));
         self.run_channel(io, key, Channel::answer_if_unchanged);
@@ -451,6 +456,11 @@ impl Engine {
     /// Returns about how many entries of a long download are still to come. It is 0 for a short one.
     pub fn get_backlog_count(&self, channel: ChannelId) -> u32 {
         self.find_active_channel(channel).map_or(0, Channel::get_backlog_count)
+    }
+
+    /// Tells whether the peer has sent the newest page ahead of a long backlog, and that page is on disk.
+    pub fn has_newest_page(&self, channel: ChannelId) -> bool {
+        self.find_active_channel(channel).is_some_and(Channel::has_newest_page)
     }
 
     /// Returns a predicate for the log indexes of the entries that the peer had when `channel` was reconciled.

@@ -85,6 +85,8 @@ pub enum ChannelMessage<'a> {
     FinalHeads(Vec<PostId>),
     /// Between devices: asks for another `Synced`, after the entries that the receiver has now.
     SyncedRequest,
+    /// From a home: the posts so far include all that the newest page of a feed of post format 2 needs.
+    NewestPageSent,
     /// A message of a later release. A gateway passes it on, and the receiver skips it.
     #[serde(other)]
     Unknown,

@@ -40,6 +40,9 @@ impl Features {
     pub const DIAL_CHECKS: Self = Self(1 << 34);
     /// A relay exchanges the operator's decisions and the identities' sponsors. It is set in `PeerHello` alone.
     pub const NETWORK_POLICY: Self = Self(1 << 35);
+    /// The peer reads post format 2. Only an end that compares an empty log sets it, in its `Open` or in `Features`, since any
+    /// other has the feed's root. A gateway need not have it.
+    pub const POST_FORMAT_2: Self = Self(1 << 39);
     /// The features of this release.
     pub const SUPPORTED: Self =
         Self::REFERENCES.union(Self::HEADERS_FIRST).union(Self::RESTORED_PARTS).union(Self::FINAL_HEADS);

@@ -55,6 +55,8 @@ pub enum RefusalCode {
     SlowRelay,
     /// The upload would start a grace period. The device syncs, and then opens a channel that names its final heads.
     FinalHeadsRequired,
+    /// The feed has a post format that one end of the channel does not read.
+    UnsupportedFormat,
     /// A code of a later release.
     #[serde(other)]
     Other,

@@ -5,6 +5,7 @@ mod bodies;
 mod broadcast;
 mod compatibility;
 mod faults;
+mod format_2;
 mod frame_size;
 mod inbox;
 mod parts;

@@ -45,7 +45,11 @@ impl Person {
     }
 
     pub fn create_feed(&mut self, end: &mut End) -> TangleId {
-        let composition = self.create_composer().compose_feed_root(false, Bytes::new()).unwrap();
+        self.create_feed_in_format(end, tangle_core::PostFormat::V1)
+    }
+
+    pub fn create_feed_in_format(&mut self, end: &mut End, format: tangle_core::PostFormat) -> TangleId {
+        let composition = self.create_composer().compose_root_in_format(format, false, Bytes::new()).unwrap();
         let feed = composition.tangle;
         insert_posts(end, feed, composition.posts);
         feed

@@ -174,9 +174,7 @@ impl CascadePlan<'_> {
                 let endings = endings.filter(|&ending| authority.sets.contains(feed.history, ending));
                 let indexes = endings.map(|ending| authority.get_control(ending).log_index);
                 match indexes.min_by(|&first, &second| feed.compare_display_order(first, second)) {
-                    Some(first_ending) if !feed.is_in_past(control.log_index, first_ending) => {
-                        LapseCause::RevokerRevoked
-                    }
+                    Some(first_ending) if !feed.has_seen(first_ending, control.log_index) => LapseCause::RevokerRevoked,
                     _ => LapseCause::RemovedEarlier,
                 }
             };

@@ -171,14 +171,14 @@ impl Graph {
     fn is_accepted(&self, index: u32, author: &(IdentityId, PublicKey), record: &CascadeRecord) -> bool {
         let record_index = self.get_index(&record.id);
         self.iterate_key_notices(author).any(|notice| {
-            self.is_in_past(index, notice)
+            self.has_seen(notice, index)
                 && !record_index.is_some_and(|record_index| self.is_in_past(record_index, notice))
         })
     }
 
     /// Tells whether a key notice has retired the signer of entry `index` without that entry in its past.
     fn is_late_post(&self, index: u32) -> bool {
-        self.iterate_key_notices(&self.get_author(index)).any(|notice| !self.is_in_past(index, notice))
+        self.iterate_key_notices(&self.get_author(index)).any(|notice| !self.has_seen(notice, index))
     }
 
     /// Returns the entries of the key notices in whose past `key` is revoked.

@@ -1,8 +1,9 @@
-//! The digests of causally closed parts of the log, from their heads.
+//! The digests of causally closed parts of the log, from their heads and, in format 2, the hash of their content.
 
 use std::cell::{Cell, RefCell};
 
 use super::Log;
+use super::content_index::SetHash;
 use crate::graph::Checkpoint;
 
 /// Fewer heads are sorted faster than their memory is worth.
@@ -34,7 +35,11 @@ impl Log {
         if let Some(cached) = checkpoints.iter().map(Cell::get).find(|cached| cached.count == count) {
             return cached;
         }
-        let digest = self.hash_heads(self.list_former_heads(count).into_iter(), |index| index < count);
+        let digest = self.hash_heads(
+            self.list_former_heads(count).into_iter(),
+            |index| index < count,
+            self.hash_content(count, &[]),
+        );
         let checkpoint = Checkpoint { count, digest };
         checkpoints[usize::from(count == self.len())].set(checkpoint);
         checkpoint
@@ -46,7 +51,12 @@ impl Log {
             return Some(self.get_checkpoint(remaining_count));
         }
         let excluded = removed.iter().copied().chain(count..self.len());
-        let mut edges: Vec<u32> = excluded.flat_map(|index| &self.get_entry(index).edges).copied().collect();
+        let mut edges: Vec<u32> = excluded
+            .map(|index| self.get_entry(index))
+            .filter(|entry| entry.can_be_head())
+            .flat_map(|entry| &entry.edges)
+            .copied()
+            .collect();
         edges.sort_unstable();
         let runs = edges.chunk_by(PartialEq::eq).filter(|run| run.len() == self.get_entry(run[0]).child_count as usize);
         // The entries whose children are all excluded.
@@ -55,13 +65,22 @@ impl Log {
             |index: &u32| self.get_entry(*index).child_count == 0 || former_heads.binary_search(index).is_ok();
         let remains = |index: u32| index < count && removed.binary_search(&index).is_err();
         removed.iter().all(has_no_remaining_child).then(|| {
-            let digest = self.hash_heads(former_heads.iter().copied().filter(|&index| remains(index)), remains);
+            let digest = self.hash_heads(
+                former_heads.iter().copied().filter(|&index| remains(index)),
+                remains,
+                self.hash_content(count, removed),
+            );
             Checkpoint { count: remaining_count, digest }
         })
     }
 
-    /// Hashes the IDs of `indexes`, and of those heads of the whole log that are `is_included`, in ascending order.
-    fn hash_heads(&self, indexes: impl Iterator<Item = u32>, is_included: impl Fn(u32) -> bool) -> [u8; 32] {
+    /// Hashes the IDs of `indexes`, and of those heads of the whole log that are `is_included`, in ascending order, and then `content`.
+    fn hash_heads(
+        &self,
+        indexes: impl Iterator<Item = u32>,
+        is_included: impl Fn(u32) -> bool,
+        content: Option<SetHash>,
+    ) -> [u8; 32] {
         let mut cache = self.checkpoint_cache.sorted_heads.borrow_mut();
         if cache.0 != self.len() {
             *cache = (
@@ -83,7 +102,12 @@ impl Log {
         if cache.1.len() < MIN_CACHED_HEAD_COUNT {
             *cache = Default::default();
         }
-        blake3::hash(ids.as_flattened()).into()
+        match content {
+            Some(content) => {
+                blake3::Hasher::new().update(ids.as_flattened()).update(content.as_bytes()).finalize().into()
+            }
+            None => blake3::hash(ids.as_flattened()).into(),
+        }
     }
 }
 

@@ -45,6 +45,8 @@ pub(in crate::graph) struct Entry {
     pub kind: EntryKind,
     pub timestamp: u64,
     pub order_times: OrderTimes,
+    /// Whether this is a feed post of format 2, whose `order_times` have its order.
+    pub has_signed_order: bool,
     pub depth: u32,
     /// The control posts in the causal past, including this post if it is one.
     pub history: ControlSet,
@@ -52,7 +54,7 @@ pub(in crate::graph) struct Entry {
     pub proof_posts: ProofPosts,
     /// The previous post of the same chain, or [`NONE`].
     pub chain_predecessor: u32,
-    /// The first entry that names this one as a parent or link, or [`NONE`].
+    /// The first entry that names this one as a parent or link and [can be a head](Self::can_be_head), or [`NONE`].
     pub first_child: u32,
     pub(super) child_count: u32,
     /// The number of heads of the log that ends with this entry.
@@ -65,6 +67,11 @@ pub(in crate::graph) struct Entry {
 }
 
 impl Entry {
+    /// The `content` and `merge` posts of format 2 are no heads, and are not counted as their ancestors' children.
+    pub fn can_be_head(&self) -> bool {
+        !self.has_signed_order || self.kind.get_control().is_some()
+    }
+
     pub fn get_parents(&self) -> &[u32] {
         &self.edges[..self.parent_count.into()]
     }
@@ -88,6 +95,7 @@ const NEW_AUTHOR_FLAG: u16 = 1 << 2;
 const FIRST_COUNTER_FLAG: u16 = 1 << 3;
 const COUNTER_COUNT: usize = 9;
 const ORDER_TIMES_FLAG: u16 = FIRST_COUNTER_FLAG << COUNTER_COUNT;
+const SIGNED_ORDER_FLAG: u16 = ORDER_TIMES_FLAG << 1;
 /// By how much each of `list_counters` usually exceeds that of the previous entry.
 const EXPECTED_STEPS: [u32; COUNTER_COUNT] = [1, 1, 0, 0, 1, 0, 0, 0, 0];
 
@@ -144,6 +152,7 @@ impl Entry {
             EntryKind::Linked(_) => 3,
         };
         flags |= new_author.map_or(0, |_| NEW_AUTHOR_FLAG) | order_times.map_or(0, |_| ORDER_TIMES_FLAG);
+        flags |= u16::from(self.has_signed_order) * SIGNED_ORDER_FLAG;
         (0..COUNTER_COUNT)
             .filter(|&index| differences[index] != 0)
             .for_each(|index| flags |= FIRST_COUNTER_FLAG << index);
@@ -208,6 +217,7 @@ impl Entry {
             kind,
             timestamp,
             order_times,
+            has_signed_order: flags & SIGNED_ORDER_FLAG != 0,
             depth,
             history: ControlSet(history),
             proofs,

@@ -1,6 +1,7 @@
 //! The valid posts in arrival order, and the indexes over them.
 
 mod checkpoint;
+mod content_index;
 mod entry;
 mod heads;
 mod order_times;
@@ -12,13 +13,14 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use self::checkpoint::CheckpointCache;
+pub(super) use self::content_index::ContentIndex;
 pub(super) use self::entry::{Entry, EntryKind, ProofPosts};
 use self::heads::Heads;
 pub(super) use self::order_times::OrderTimes;
 pub(super) use self::zones::{OrderPosition, ZONE_LEVEL_COUNT, ZoneIndex, get_zone_length};
 use crate::authorization::{ControlSet, NONE, Proofs};
 use crate::paging::{PagedTable, PrefixIndex, Row, Table};
-use crate::{IdPrefix, PostId};
+use crate::{ContentReferences, IdPrefix, Order, PostId};
 
 pub(super) struct NewEntry<'a> {
     pub id: PostId,
@@ -28,6 +30,10 @@ pub(super) struct NewEntry<'a> {
     pub links: &'a [u32],
     pub history: ControlSet,
     pub proofs: Proofs,
+    /// Present for a feed post of format 2.
+    pub order: Option<Order>,
+    /// Present for such a post unless it is a control post.
+    pub references: Option<&'a ContentReferences>,
 }
 
 /// A control or `merge` post.
@@ -51,6 +57,9 @@ pub(super) struct Log {
     heads: Heads,
     #[serde(skip)]
     checkpoint_cache: CheckpointCache,
+    /// Present from the root of a feed of format 2 on.
+    #[serde(skip)]
+    pub content_index: Option<Box<ContentIndex>>,
 }
 
 impl Log {
@@ -73,11 +82,12 @@ impl Log {
         self.ids.find_index(id.get_prefix(), |index| self.get_entry(index).id == *id)
     }
 
-    /// Like `find_index`, among the entries that are not in pages yet and the latest heads. It reads no page.
+    /// Like `find_index`, among the entries that are not in pages yet and, in format 1, the latest heads. No child of
+    /// such an entry is in a page. It reads no page.
     #[inline]
     pub fn find_recent_index(&self, id: &PostId) -> Option<u32> {
         let find_new = || self.ids.find_new_index(id.get_prefix(), |index| self.get_entry(index).id == *id);
-        self.heads.find_latest(id).or_else(find_new)
+        self.heads.find_latest(id).filter(|_| self.content_index.is_none()).or_else(find_new)
     }
 
     /// Like `find_index`, for an ID that is often a recent head's.
@@ -124,11 +134,16 @@ impl Log {
         chain_predecessor: u32,
         earlier_controls: ControlSet,
     ) -> u32 {
-        let NewEntry { id, kind, timestamp, parents, links, history, proofs } = entry;
+        let NewEntry { id, kind, timestamp, parents, links, history, proofs, order, references } = entry;
         let index = self.len();
         let (mut inherited_times, mut depth) = (OrderTimes::default(), 0);
         let mut edges = SmallVec::with_capacity(parents.len() + links.len());
-        for &ancestor_index in parents.iter().chain(links) {
+        let can_be_head = references.is_none();
+        if !can_be_head {
+            edges.extend(parents.iter().chain(links).copied());
+            depth = parents.iter().map(|&parent| self.get_entry(parent).depth + 1).fold(0, u32::max);
+        }
+        for &ancestor_index in parents.iter().chain(links).take_while(|_| can_be_head) {
             let ancestor = self.entries.get_mut(ancestor_index);
             if edges.len() < parents.len() {
                 inherited_times = inherited_times.max(ancestor.order_times);
@@ -141,12 +156,18 @@ impl Log {
             ancestor.child_count += 1;
             edges.push(ancestor_index);
         }
-        self.heads.push_head(index, id, kind.is_linked());
+        if can_be_head {
+            self.heads.push_head(index, id, kind.is_linked());
+        }
+        if let Some(content_index) = &mut self.content_index {
+            content_index.add_entry(&id, order, references.copied());
+        }
         let entry = Entry {
             id,
             kind,
             timestamp,
-            order_times: inherited_times.derive_child(timestamp),
+            order_times: order.map_or_else(|| inherited_times.derive_child(timestamp), OrderTimes::from_order),
+            has_signed_order: order.is_some(),
             depth,
             history,
             proofs,
@@ -179,10 +200,13 @@ impl Log {
         (0..bound).filter(|&index| is_included[index as usize]).collect()
     }
 
-    /// Iterates over the tables in the order of their numbers.
-    pub fn iterate_tables(&mut self) -> impl Iterator<Item = &mut dyn PagedTable> {
+    /// Iterates over the tables in the order of their numbers, and returns those of format 2.
+    pub fn iterate_tables(&mut self) -> (impl Iterator<Item = &mut dyn PagedTable>, Option<[&mut dyn PagedTable; 2]>) {
         let tables: [&mut dyn PagedTable; 3] = [&mut self.entries, &mut self.ids, &mut self.non_content_entries];
-        tables.into_iter().chain(self.zones.iterate_tables())
+        (
+            tables.into_iter().chain(self.zones.iterate_tables()),
+            self.content_index.as_mut().map(|index| index.list_tables()),
+        )
     }
 
     /// Returns about the memory that writing the tables' changes frees.
@@ -191,10 +215,13 @@ impl Log {
             + self.ids.estimate_changed_bytes()
             + self.non_content_entries.estimate_changed_bytes()
             + self.zones.estimate_changed_bytes()
+            + self.content_index.as_ref().map_or(0, |index| index.estimate_changed_bytes())
     }
 
     pub fn estimate_head_bytes(&self) -> usize {
-        self.heads.estimate_memory_bytes() + self.checkpoint_cache.estimate_memory_bytes()
+        self.heads.estimate_memory_bytes()
+            + self.checkpoint_cache.estimate_memory_bytes()
+            + self.content_index.as_ref().map_or(0, |index| index.estimate_fixed_bytes())
     }
 }
 
@@ -211,7 +238,17 @@ mod tests {
             id.0[..8].fill(if number == 90 { 3 } else { number });
             let (kind, history, proofs) = (EntryKind::Content, ControlSet::EMPTY, Proofs::ABSENT);
             log.append_entry(
-                NewEntry { id, kind, timestamp: 0, parents: &[], links: &[], history, proofs },
+                NewEntry {
+                    id,
+                    kind,
+                    timestamp: 0,
+                    parents: &[],
+                    links: &[],
+                    history,
+                    proofs,
+                    order: None,
+                    references: None,
+                },
                 ProofPosts::default(),
                 NONE,
                 history,

@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::Order;
+
 const MAX_ORDER_TIME_COUNT: usize = 4;
 
 /// A strictly descending list of one to four timestamps, ordered lexicographically.
@@ -27,6 +29,16 @@ impl OrderTimes {
 
     pub fn from_timestamp(timestamp: u64) -> Self {
         Self([timestamp, 0, 0, 0])
+    }
+
+    /// Returns a value that compares like the signed `order` of format 2.
+    pub fn from_order(order: Order) -> Self {
+        Self([order.era, order.time, 0, 0])
+    }
+
+    /// Inverts `from_order`.
+    pub fn to_order(self) -> Order {
+        Order { era: self.0[0], time: self.0[1] }
     }
 
     /// Returns words that compare like the list.

@@ -22,7 +22,10 @@ pub(in crate::graph) type OrderPosition = [u64; 6];
 impl Entry {
     pub fn get_order_position(&self) -> OrderPosition {
         let [first, second, third, fourth] = self.order_times.to_words();
-        [first, second, third, fourth, self.depth.into(), self.timestamp]
+        match self.has_signed_order {
+            true => [first, second, 0, 0, 0, 0],
+            false => [first, second, third, fourth, self.depth.into(), self.timestamp],
+        }
     }
 }
 

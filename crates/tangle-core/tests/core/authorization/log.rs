@@ -81,6 +81,7 @@ fn restoring_refuses_entries_that_do_not_fit() {
     let (peer, _) = Peer::new(1);
     let (mut graph, root) = (peer.feed.clone(), peer.feed.len() - 1);
     let entry = StoredContent {
+        extension: None,
         id: PostId([1; 32]),
         is_merge: false,
         timestamp: 1,

@@ -40,7 +40,7 @@ fn repeat_after_faults<T>(mut operation: impl FnMut() -> Result<T, PageFault>) -
     }
 }
 
-struct PagedGraph {
+pub(super) struct PagedGraph {
     graph: Graph,
     source: Arc<ColdSource>,
 }
@@ -51,7 +51,7 @@ impl PagedGraph {
         Self { graph: Graph::new(tangle).with_source(source.clone()), source }
     }
 
-    fn from_peer(peer: &Peer) -> Self {
+    pub(super) fn from_peer(peer: &Peer) -> Self {
         let mut paged = Self::new(peer.feed.tangle());
         for posts in peer.posts.chunks(700) {
             paged.insert_posts(posts.to_vec());
@@ -64,7 +64,7 @@ impl PagedGraph {
         repeat_after_faults(|| self.graph.insert_within_budget(&mut posts, &mut { u64::MAX }).1.map_or(Ok(()), Err));
     }
 
-    fn run_query<T>(&self, mut query: impl FnMut(&Graph) -> T) -> T {
+    pub(super) fn run_query<T>(&self, mut query: impl FnMut(&Graph) -> T) -> T {
         repeat_after_faults(|| catch_page_fault(|| query(&self.graph)))
     }
 

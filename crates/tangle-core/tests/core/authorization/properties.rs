@@ -87,6 +87,7 @@ fn restore_graph(original: &Graph, posts: &[VerifiedPost]) -> Graph {
         let is_merge = !original.is_content(index);
         graph
             .restore_content(StoredContent {
+                extension: None,
                 id: post.id(),
                 is_merge,
                 timestamp,

@@ -52,11 +52,16 @@ impl Peer {
     }
 
     pub fn with_feed(seed: u64, is_public: bool) -> (Self, Person) {
+        Self::with_format(seed, is_public, PostFormat::V1)
+    }
+
+    pub fn with_format(seed: u64, is_public: bool, format: PostFormat) -> (Self, Person) {
         let (feed, rng) = (Graph::new(PostId([0; 32])), ChaCha8Rng::seed_from_u64(seed));
         let mut peer = Self { feed, logs: BTreeMap::new(), posts: Vec::new(), rng, timestamp: 1000 };
         let owner = peer.create_person();
-        let root =
-            peer.compose(&owner.phone, |composer, _| composer.compose_feed_root(is_public, Bytes::new())).unwrap();
+        let root = peer
+            .compose(&owner.phone, |composer, _| composer.compose_root_in_format(format, is_public, Bytes::new()))
+            .unwrap();
         peer.feed = Graph::new(root.tangle);
         peer.insert_valid(root);
         (peer, owner)
@@ -151,6 +156,7 @@ impl Peer {
             key_proof: Some(device.key_proof),
             role_proof,
             kind,
+            format_2: None,
         };
         sign_post(header, Bytes::new(), &device.secret_key).unwrap()
     }

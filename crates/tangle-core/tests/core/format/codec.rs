@@ -129,7 +129,7 @@ fn mutated_streams_yield_no_new_verified_post() {
 #[test]
 fn errors_name_the_version_or_the_limit() {
     let get_message = |stream: &[u8]| decode_posts(stream.to_vec().into()).unwrap_err().to_string();
-    assert_eq!(get_message(&[2]), "the post has format version 2; this build supports version 1");
+    assert_eq!(get_message(&[3]), "the post has format version 3; this build supports versions 1 and 2");
     assert_eq!(get_message(&[1, 8, 1]), "`author` has the invalid value 1");
     let start = [&[1, 8, 0, 0, 0][..], &[9; 32], &[0]].concat();
     let huge_count = [0xff, 0xff, 0xff, 0xff, 0x0f];
@@ -142,7 +142,11 @@ fn errors_name_the_version_or_the_limit() {
 #[test]
 fn posts_of_an_unknown_version_or_kind_are_skipped() {
     let history = create_history();
-    for (start, expected) in [([2, 8], UnsupportedPost::Version(2)), ([1, 10], UnsupportedPost::Kind(10))] {
+    for (start, expected) in [
+        ([3, 8], UnsupportedPost::Version(3)),
+        ([1, 10], UnsupportedPost::Kind(10)),
+        ([2, 11], UnsupportedPost::Kind(11)),
+    ] {
         let (mut encoder, mut decoder, mut stream) = (PostEncoder::new(), PostDecoder::new(), Vec::new());
         for post in &history {
             stream.extend([&start[..], &[3, 0xff, 0, 1]].concat());

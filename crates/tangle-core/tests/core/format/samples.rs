@@ -30,6 +30,7 @@ pub fn create_content_header(key: PublicKey) -> Header {
         key_proof: Some(create_id("key proof", 0)),
         role_proof: Some(create_id("role proof", 0)),
         kind: Kind::Content,
+        format_2: None,
     }
 }
 

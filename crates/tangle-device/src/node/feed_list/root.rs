@@ -25,6 +25,7 @@ fn build_root(log: &Graph, index: u32) -> Option<(Header, Vec<VerifiedPost>)> {
         key_proof: Some(add_key.id()),
         role_proof: None,
         kind: Kind::FeedRoot { is_public: false, nonce: [0; 16] },
+        format_2: None,
     };
     let past = log.list_causal_past(&[index]).into_iter().filter_map(|index| log.get_control_post(index));
     Some((header, past.cloned().collect()))

@@ -90,8 +90,10 @@ pub(super) fn answer_batch(
         let requests = reply_keys.iter().map(compute_request_tag).collect();
         let (posts, cause) = (posts.concat(), GrantCause { invite: id, announcement: record.post, requests });
         let ids = context.sign_posts(now, record.feed, None, |composer, graph| {
-            let (announcement, body) =
-                (record.post.and_then(|post| graph.get_index(&post)), InviteBody::Use(cause.clone()).encode());
+            let announcement = record.post.and_then(|post| graph.get_index(&post));
+            let body = &|range: std::ops::Range<usize>| {
+                InviteBody::Use(GrantCause { requests: cause.requests[range].to_vec(), ..cause }).encode()
+            };
             composer.compose_grant_after(graph, identities, record.terms.role, &posts, body, announcement.as_slice())
         })?;
         if connectivity.gateway.network.is_some() {

@@ -41,7 +41,7 @@ pub(super) struct Ledger {
 
 /// Iterates over the `merge` posts in `range` whose proofs are those of an admin's device.
 fn iterate_admin_merges(graph: &Graph, range: Range<u32>) -> impl Iterator<Item = u32> {
-    graph.iterate_non_content_indexes(range).filter(|&index| !graph.is_control(index)).filter(|&index| {
+    graph.iterate_non_content_indexes(range).filter(|&index| graph.is_merge(index)).filter(|&index| {
         let (level, role) = graph.get_proven_rights(index);
         level > KeyLevel::App && role >= Role::Admin
     })

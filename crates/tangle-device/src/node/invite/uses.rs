@@ -29,7 +29,7 @@ pub(in crate::node) fn list_announcement_candidates(graph: &Graph, post: &Verifi
     let (Some(cause), Some(index)) = (read_grant_cause(post), graph.get_index(&post.id())) else { return Vec::new() };
     let named = cause.announcement.and_then(|id| graph.get_index(&id)).filter(|&named| graph.is_in_past(named, index));
     let mut candidates = named.map_or_else(|| graph.get_parents(index).to_vec(), |named| vec![named]);
-    candidates.retain(|&candidate| !graph.is_content(candidate) && !graph.is_control(candidate));
+    candidates.retain(|&candidate| graph.is_merge(candidate));
     candidates
 }
 

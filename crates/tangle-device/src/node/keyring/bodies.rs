@@ -81,7 +81,7 @@ impl Context {
     pub fn decrypt_body(&mut self, post: &Post, bytes: Bytes) -> Result<Plaintext> {
         let Some(body) = EncryptedBody::decode(&bytes) else { return Ok(Plaintext::Available(bytes)) };
         let (feed, header) = (post.tangle(), post.header());
-        let epoch = header.parents.get(body.get_epoch_position());
+        let epoch = header.get_epoch(body.get_epoch_position());
         let is_cached = epoch.is_some_and(|epoch| self.keyring.recent_secrets.contains_key(epoch));
         if !is_cached && self.get_store_mut().read_graph(&feed, Graph::is_public)? {
             return Ok(Plaintext::Available(bytes));

@@ -80,8 +80,7 @@ impl Scan<'_> {
             let (indexes, end) = self.context.get_store_mut().read_graph(&feed, |graph| {
                 let mut indexes = graph.iterate_non_content_indexes(scanned_count.min(graph.len())..graph.len());
                 let mut end = scanned_count;
-                let merges =
-                    indexes.by_ref().inspect(|index| end = index + 1).filter(|&index| !graph.is_control(index));
+                let merges = indexes.by_ref().inspect(|index| end = index + 1).filter(|&index| graph.is_merge(index));
                 (Vec::from_iter(merges.take(BATCH_SIZE)), end)
             })?;
             if end == scanned_count {

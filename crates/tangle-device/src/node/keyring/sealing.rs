@@ -119,22 +119,26 @@ impl Context {
         let recipients = keys.into_iter().map(|key| (identity, key)).collect();
         let parts = build_key_parts((&epoch, &secret), Bytes::new(), recipients).map_err(ComposeError::from)?;
         let announcement = KeyPost::Epoch { commitment: epoch.commitment, parts: parts.root };
-        let id = self.append_merge(now, &mut root, announcement.encode())?;
+        let id = self.append_merge(now, &mut root, announcement.encode(), &[])?;
         let row = EpochRow::new(root.posts.len() as u32 - 1, id, epoch);
         let body = BodyKey::derive(&secret, &feed, &id, (identity, self.key)).encrypt_body(body, &mut self.rng);
-        self.append_merge(now, &mut root, body)?;
+        self.append_merge(now, &mut root, body, &[row.index])?;
         self.insert_composition(root.with_parts(parts))?;
         self.hold_own_epoch(row, &secret);
         Ok(feed)
     }
 
     /// Adds a post to `feed`, which has all posts of a new feed.
-    fn append_merge(&mut self, now: Time, feed: &mut Composition, body: Bytes) -> Result<PostId> {
+    fn append_merge(&mut self, now: Time, feed: &mut Composition, body: Bytes, epochs: &[u32]) -> Result<PostId> {
         let mut graph = Graph::new(feed.tangle);
         graph.insert(feed.posts.clone());
         let Self { secret_key, identity, clock, rng, .. } = self;
         let mut composer = Composer { secret_key, identity_log: &identity.log, timestamp: clock.get_time_ms(now), rng };
-        let Composition { posts, ids, .. } = composer.compose_merge(&graph, body, &[])?;
+        let Composition { posts, ids, .. } = composer.compose_sequence(
+            &graph,
+            vec![(Kind::Merge, body)],
+            RequiredAncestors { epochs, ..Default::default() },
+        )?;
         feed.posts.extend(posts);
         Ok(ids[0])
     }

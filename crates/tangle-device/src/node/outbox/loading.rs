@@ -47,7 +47,12 @@ impl Outbox {
             let posts = store.read_uncommitted_graph(&tangle, |graph| {
                 let index = graph.get_index(&restore)?;
                 let (ranges, details) = (Vec::from_iter(Some(index..index + 1)), vec![describe_post(graph, index)]);
-                Some(OwnPosts { ranges, first_timestamp: get_timestamp(graph, index), details })
+                Some(OwnPosts {
+                    ranges,
+                    first_timestamp: get_timestamp(graph, index),
+                    are_independent: !graph.do_heads_cover_log(),
+                    details,
+                })
             })?;
             posts.into_iter().for_each(|posts| self.add_posts(tangle, posts));
         }

@@ -366,6 +366,7 @@ impl Outbox {
         if outbox.posts.len() == 0 || first_range.start < outbox.posts.get_range().start {
             outbox.first_timestamp = posts.first_timestamp;
         }
+        outbox.names_every_post |= posts.are_independent;
         posts.ranges.into_iter().for_each(|range| outbox.posts.insert(range));
         for (index, post) in posts.details {
             self.locations.insert(post.id, (tangle, index));

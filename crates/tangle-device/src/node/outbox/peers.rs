@@ -4,6 +4,7 @@ use tangle_core::{Coverage, PostId, Receipt, TangleId};
 use tangle_store::Store;
 
 use super::Outbox;
+use super::entries::collect_ranges;
 use super::posts::TangleOutbox;
 use crate::Result;
 use crate::node::Context;
@@ -162,7 +163,14 @@ impl TangleOutbox {
     /// Adds the entry `index` and its causal past to `peer_copies`. Returns whether that has grown.
     fn add_peer_copies(&mut self, store: &mut Store, tangle: &TangleId, index: u32) -> Result<bool> {
         let ranges = store.read_uncommitted_graph(tangle, |graph| {
-            self.list_covered_ranges(graph, index, |index, _| !self.peer_copies.contains(&index))
+            let is_new = |index: u32| !self.peer_copies.contains(&index);
+            match graph.do_heads_cover_log() {
+                true => self.list_covered_ranges(graph, index, |index, _| is_new(index)),
+                // Earlier posts are no ancestors, but a channel sends them first.
+                false => collect_ranges(
+                    self.posts.iterate(0..index + 1).rev().map(|(index, _)| index).take_while(|&index| is_new(index)),
+                ),
+            }
         })?;
         self.peer_copies.extend(ranges.iter().cloned());
         Ok(!ranges.is_empty())

@@ -37,6 +37,8 @@ pub(super) struct UnsavedPost {
 pub(super) struct OwnPosts {
     pub ranges: Vec<Range<u32>>,
     pub first_timestamp: u64,
+    /// Whether each needs a receipt of its own, because it is no ancestor of the later ones.
+    pub are_independent: bool,
     /// Ascending.
     pub details: Vec<(u32, UnsavedPost)>,
 }
@@ -276,7 +278,12 @@ pub(super) fn list_own_posts(graph: &Graph, range: Range<u32>, is_local: impl Fn
     let newest_indexes = ranges.iter().cloned().flatten().rev().take(KEPT_POST_COUNT);
     let mut details = Vec::from_iter(newest_indexes.map(|index| describe_post(graph, index)));
     details.reverse();
-    OwnPosts { first_timestamp: ranges.first().map_or(0, |first| get_timestamp(graph, first.start)), ranges, details }
+    OwnPosts {
+        are_independent: !graph.do_heads_cover_log(),
+        first_timestamp: ranges.first().map_or(0, |first| get_timestamp(graph, first.start)),
+        ranges,
+        details,
+    }
 }
 
 #[cfg(test)]

@@ -123,10 +123,13 @@ impl StandbyTangle {
         });
     }
 
-    /// Lists the heads that have not been announced. Every post is in the causal past of an announced head.
+    /// Lists the heads that have not been announced. Every post is in the causal past of an announced head. In
+    /// post format 2 it lists the newest posts.
     fn take_new_heads(&mut self, store: &mut Store, tangle: &TangleId) -> Option<Vec<IdPrefix>> {
         let result = store.read_graph(tangle, |graph| {
-            let mut heads = graph.list_heads();
+            let first_index = self.announced_count.max(graph.len().saturating_sub(MAX_ANNOUNCED_HEADS as u32));
+            let mut heads =
+                if graph.do_heads_cover_log() { graph.list_heads() } else { (first_index..graph.len()).collect() };
             heads.retain(|index| *index >= self.announced_count);
             heads.sort_unstable();
             let heads = heads.into_iter().rev().take(MAX_ANNOUNCED_HEADS);

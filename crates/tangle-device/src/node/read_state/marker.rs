@@ -7,6 +7,7 @@ use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 use tangle_core::{Graph, IdPrefix};
 
+use super::format_2::OrderHeads;
 use crate::limits::MAX_READ_MARKER_HEADS;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,6 +77,9 @@ impl ReadMarker {
 
     /// Marks the posts at `indexes` and their causal pasts.
     pub fn mark_pasts(&mut self, graph: &Graph, mut indexes: Vec<u32>) {
+        if !graph.do_heads_cover_log() {
+            return self.mark_by_order(graph, indexes.into_iter(), 0);
+        }
         indexes.retain(|&index| !self.is_read(index));
         let Some(&last) = indexes.iter().max() else { return };
         let mut ranges = RangeSet::from_iter(std::iter::once(0..last + 1));
@@ -91,6 +95,10 @@ impl ReadMarker {
         if count == 0 {
             return;
         }
+        if !graph.do_heads_cover_log() {
+            let indexes = self.list_unread_ranges(count).into_iter().flatten();
+            return self.mark_by_order(graph, indexes.filter(|&index| graph.is_content(index)), count);
+        }
         let mut heads = graph.list_prefix_heads(count);
         // A head of the prefix that was read before, and was no head then, has a read child beyond the prefix.
         let is_last = self.ranges.last().is_none_or(|last| last.end <= count);
@@ -99,6 +107,19 @@ impl ReadMarker {
             heads.extend(self.iterate_heads(graph).filter(|&index| index >= count));
         }
         self.extend_ranges(graph, RangeSet::from_iter(std::iter::once(0..count)), heads);
+    }
+
+    /// In post format 2, marks the first `count` entries, and what the heads and the further `indexes` stand for. Such a
+    /// post can arrive after its head, so this visits every unread entry.
+    fn mark_by_order(&mut self, graph: &Graph, indexes: impl Iterator<Item = u32>, count: u32) {
+        let mut heads = OrderHeads::default();
+        heads.add_heads(graph, self.iterate_heads(graph).chain(indexes));
+        self.extend_ranges(graph, RangeSet::from_iter((count > 0).then_some(0..count)), Vec::new());
+        self.extend_ranges(
+            graph,
+            heads.select_covered(graph, self.list_unread_ranges(graph.len())),
+            heads.list_indexes(),
+        );
     }
 
     fn iterate_heads(&self, graph: &Graph) -> impl Iterator<Item = u32> {

@@ -4,6 +4,7 @@
 //! encrypted mailbox at the relays, and on their direct connections.
 
 mod exchange;
+mod format_2;
 mod mailbox;
 mod marker;
 mod operations;

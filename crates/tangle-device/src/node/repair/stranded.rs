@@ -57,10 +57,10 @@ impl DeviceNode {
 
     fn read_meaning(&mut self, tangle: TangleId, post: &StoredPost) -> Result<Meaning> {
         let create_action = |kind| Meaning::Action { kind, targets: list_targets(&post.kind) };
-        if post.kind.is_control() {
+        if post.kind.is_control() && post.kind != Kind::ControlMerge {
             return Ok(create_action(post.kind.name()));
         }
-        let is_merge = post.kind == Kind::Merge;
+        let is_merge = post.kind != Kind::Content;
         let body = post.body.as_ref().and_then(PostBody::bytes);
         if is_merge && body.is_some_and(|body| body.is_empty() || KeyPost::decode(body).is_some()) {
             return Ok(Meaning::Internal);

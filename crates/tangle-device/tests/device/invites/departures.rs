@@ -311,7 +311,7 @@ fn leaving_gives_up_a_grant_that_does_not_link_its_announcement() {
         let grant = graph.get_control_post(graph.list_role_changes(&member)[0]).unwrap();
         let body = tangle_core::ClearBody::decode(grant.body().bytes_or_empty()).unwrap();
         let body = tangle_core::ClearBody { data: &body.data[..32], ..body }.encode();
-        composer.compose_grant_after(graph, [identity].into(), Role::Writer, &[], body, &[]).unwrap()
+        composer.compose_grant_after(graph, [identity].into(), Role::Writer, &[], &|_| body.clone(), &[]).unwrap()
     });
     world.network.run_for(TIMEOUT);
     assert_eq!(find_role(&mut world, owner, feed, phone), Some(Role::Writer));

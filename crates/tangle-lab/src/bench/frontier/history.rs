@@ -240,5 +240,6 @@ fn build_header(tangle: Option<TangleId>, identity: IdentityId, key: &SecretKey,
         key_proof: Some(key_proof),
         role_proof: None,
         kind: Kind::Content,
+        format_2: None,
     }
 }

@@ -96,7 +96,11 @@ fn list_envelopes(post: &Post) -> Vec<(PostId, Bytes)> {
 pub fn find_epoch(post: &Post) -> Option<PostId> {
     let body = post.body().bytes()?;
     let &[0x10, position, ..] = ClearBody::decode(body).map_or(&body[..], |clear| clear.data) else { return None };
-    post.header().parents.get(usize::from(position)).copied().filter(|_| KeyPost::decode(body).is_none())
+    let epoch = match &post.header().format_2 {
+        Some(fields) => fields.references?.epoch,
+        None => post.header().parents.get(usize::from(position)).copied(),
+    };
+    epoch.filter(|_| KeyPost::decode(body).is_none())
 }
 
 /// Returns the body of `post`, decrypted if it is encrypted.

@@ -4,6 +4,7 @@
 
 pub mod changes;
 pub mod encryption;
+mod format_2;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -101,16 +102,11 @@ impl ReferenceModel {
         let mut order_times = inherited_times.max(own_times);
         order_times.truncate(4);
         let depth = parent_keys.map(|key| key.1 + 1).max().unwrap_or(0);
-        self.valid.insert(
-            post.id(),
-            ValidPost {
-                post: post.clone(),
-                index,
-                past_bits,
-                control_past,
-                sort_key: (order_times, depth, timestamp, post.id()),
-            },
-        );
+        let sort_key = match post.header().get_order() {
+            Some(order) => (vec![order.era, order.time], 0, 0, post.id()),
+            None => (order_times, depth, timestamp, post.id()),
+        };
+        self.valid.insert(post.id(), ValidPost { post: post.clone(), index, past_bits, control_past, sort_key });
 
         for mut grant in self.create_grants(post) {
             grant.cancelled_by = self
@@ -252,6 +248,7 @@ impl ReferenceModel {
             .get_role_grant(post)
             .iter()
             .flat_map(|proof| proof.appointers.iter().copied().chain([post.identity()]))
+            .chain(post.header().format_2.iter().flat_map(|fields| fields.seniors.iter().copied()))
             .collect();
         let create_grant = |subject| Grant {
             post: post.clone(),
@@ -270,8 +267,9 @@ impl ReferenceModel {
         for id in header.parents.iter().chain(&header.links) {
             let ancestor = self.valid.get(id)?;
             let is_identity_post = ancestor.post.kind().is_in_identity_log();
-            let is_valid_parent =
-                ancestor.post.tangle() == post.tangle() && is_identity_post == post.kind().is_in_identity_log();
+            let is_valid_parent = ancestor.post.tangle() == post.tangle()
+                && is_identity_post == post.kind().is_in_identity_log()
+                && format_2::is_permitted_parent(&ancestor.post, post);
             if (header.parents.contains(id) && !is_valid_parent) || (header.links.contains(id) && !is_identity_post) {
                 return None;
             }
@@ -300,7 +298,8 @@ impl ReferenceModel {
             None => 0,
         };
         let has_level = |level: KeyLevel| key_grant.rank >= level as u8;
-        let is_in_scope = matches!(key_grant.post.kind(), Kind::AddKey { scope, .. } if scope.contains(&post.tangle()));
+        let is_in_scope =
+            matches!(key_grant.post.kind(), Kind::AddKey { scope, .. } if self.is_in_scope(scope, post.tangle()));
         let list_known =
             |subject| self.list_grants(post.tangle(), subject).filter(|grant| past.contains(&grant.post.id()));
         let is_own_key = |key: &PublicKey| {
@@ -315,7 +314,7 @@ impl ReferenceModel {
             _ if has_level(KeyLevel::Recovery) => false,
             Kind::IdentityRoot | Kind::FeedRoot { .. } | Kind::KeyNotice => has_level(KeyLevel::Standard),
             Kind::Content => role >= Role::Writer as u8 && (has_level(KeyLevel::Standard) || is_in_scope),
-            Kind::Merge => has_level(KeyLevel::Standard) || is_in_scope,
+            Kind::Merge | Kind::ControlMerge => has_level(KeyLevel::Standard) || is_in_scope,
             Kind::Revoke { identities, .. } if identities.contains(&post.identity()) => {
                 has_level(KeyLevel::Manage) && identities.len() == 1
             }
@@ -327,7 +326,9 @@ impl ReferenceModel {
                 && match post.kind() {
                     Kind::AddKey { .. } => known.is_empty(),
                     Kind::Grant { .. } => subject != Subject::Identity(post.identity()),
-                    Kind::RevokeKey { .. } => !known.is_empty(),
+                    Kind::RevokeKey { .. } => {
+                        !known.is_empty() && known.iter().all(|grant| self.may_revoke_key(key_grant, grant))
+                    }
                     _ => {
                         !known.is_empty()
                             && known.iter().all(|grant| !grant.is_live(past) || grant.is_revocable_by(post.identity()))
@@ -356,33 +357,41 @@ impl ReferenceModel {
             && is_named
             && grant.is_revocable_by(revocation.identity())
             && !grant_past.contains(&revocation.id())
-            && [self.get_key_grant(revocation), self.get_role_grant(revocation)]
-                .iter()
-                .flatten()
-                .all(|proof| !proof.is_cancelled(grant_past));
+            && self.has_live_proofs(revocation, grant_past)
+            && !self.has_live_copy(revocation, grant_past);
         is_r2 || self.is_concurrent_with_revocation(post, revocation)
     }
 
-    /// Returns whether `revocation` ends a proof of `post` without having seen it: rules R3 and R4 in a feed.
+    fn has_live_proofs(&self, post: &Post, history: &History) -> bool {
+        [self.get_key_grant(post), self.get_role_grant(post)].iter().flatten().all(|proof| !proof.is_cancelled(history))
+    }
+
+    /// Returns whether `revocation` ends a proof of `post` without having seen it.
     fn is_concurrent_with_revocation(&self, post: &Post, revocation: &Post) -> bool {
+        self.ends_proof(revocation, post) && !self.has_seen(revocation, post)
+    }
+
+    /// Returns whether `revocation` ends a proof of `post`: rules R3 and R4 in a feed.
+    fn ends_proof(&self, revocation: &Post, post: &Post) -> bool {
         let revocation_past = &self.valid[&revocation.id()].control_past;
         let is_r3 = self.get_role_grant(post).is_some_and(|proof| proof.cancelled_by.contains(&revocation.id()));
         let is_r4 = *revocation.kind() == Kind::KeyNotice
             && revocation.identity() == post.identity()
             && self.get_key_grant(post).is_some_and(|proof| proof.is_cancelled(revocation_past));
-        !self.is_ancestor(&post.id(), &revocation.id()) && (is_r3 || is_r4)
+        is_r3 || is_r4
     }
 
     /// Returns whether a peer that has the valid posts `history` labels `post`, which needs `role`.
     fn is_labelled(&self, post: &Post, role: Role, history: &History) -> bool {
         let has_right = self.has_role_at_least(post.tangle(), post.identity(), role, history)
-            && self.get_key_grant(post).is_some_and(|grant| grant.is_live(history));
+            && self.get_key_grant(post).is_some_and(|grant| match post.header().format_2 {
+                Some(_) => !self.is_key_revoked_by_ending(post, grant, history),
+                None => grant.is_live(history),
+            });
         let is_known = |revocation: &&Post| revocation.tangle() == post.tangle() && history.contains(&revocation.id());
         !has_right
-            && self
-                .revocations
-                .iter()
-                .filter(is_known)
-                .any(|revocation| self.is_concurrent_with_revocation(post, revocation))
+            && self.revocations.iter().filter(is_known).any(|revocation| {
+                self.ends_proof(revocation, post) && !self.has_seen_with(revocation, post, |id| history.contains(id))
+            })
     }
 }

@@ -2,6 +2,7 @@
 
 mod changes;
 mod delivery;
+mod format_2;
 mod scenario;
 mod signing;
 
@@ -12,7 +13,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, bail};
 use serde::Serialize;
-use tangle_core::{PageFilter, Post, PostId, Verdict};
+use tangle_core::{Graph, PageFilter, Post, PostId, Verdict};
 use tangle_store::Store;
 
 pub use self::scenario::{Scenario, SymbolicPost, Verdicts};
@@ -68,8 +69,15 @@ pub fn run(args: Args, _output: Output) -> anyhow::Result<()> {
 pub fn replay_scenario(scenario: &Scenario, shuffle_seed: Option<u64>) -> anyhow::Result<Verdicts> {
     let signed = signing::sign_symbolic_posts(&scenario.posts);
     let mut store = delivery::deliver_posts(&signed.iter().flatten().cloned().collect::<Vec<_>>(), shuffle_seed)?;
+    let is_format_2 = scenario.posts.iter().any(|post| post.version == Some(2));
+    let invalid = list_invalid(scenario, &signed, &mut store)?;
+    let list_names = |is_selected: &dyn Fn(bool) -> bool| {
+        Vec::from_iter(invalid.iter().filter(|(_, is_held)| is_selected(*is_held)).map(|(name, _)| name.clone()))
+    };
     let mut verdicts = Verdicts {
-        rejected: list_rejected(scenario, &signed, &mut store)?,
+        rejected: list_names(&|is_held| !(is_held && is_format_2)),
+        held: is_format_2.then(|| list_names(&|is_held| is_held)),
+        roles: None,
         order: Vec::new(),
         labelled: Vec::new(),
         changes: None,
@@ -87,17 +95,28 @@ pub fn replay_scenario(scenario: &Scenario, shuffle_seed: Option<u64>) -> anyhow
         verdicts.order.push(name.clone());
         verdicts.labelled.extend(is_labelled.then(|| name.clone()));
     }
+    if is_format_2 {
+        let list_roles = |graph: &Graph| {
+            let members = names.iter().filter(|(id, _)| !graph.list_role_changes(id).is_empty());
+            members.map(|(id, name)| ((*name).clone(), graph.get_role(id).map_or(0, |role| role as u8))).collect()
+        };
+        verdicts.roles = Some(store.read_graph(&feed, list_roles)?);
+    }
     let expects_changes = scenario.expected.as_ref().is_some_and(|expected| expected.changes.is_some());
     if expects_changes || scenario.posts.iter().any(|post| post.change.is_some()) {
-        verdicts.changes = Some(changes::read_change_verdicts(store, scenario, &names, &verdicts.rejected)?);
+        verdicts.changes = Some(changes::read_change_verdicts(store, scenario, &names, &list_names(&|_| true))?);
     }
     Ok(verdicts)
 }
 
 /// A post that the format cannot express never arrives, so the store holds its descendants for ever.
-/// The test vectors count all of those as rejected. Any other post must have a final verdict.
-fn list_rejected(scenario: &Scenario, signed: &[Option<Post>], store: &mut Store) -> anyhow::Result<Vec<String>> {
-    let (mut rejected, mut deliverable) = (Vec::new(), HashSet::new());
+/// Any other post must have a final verdict. Returns the names of the invalid posts, each with whether it is held.
+fn list_invalid(
+    scenario: &Scenario,
+    signed: &[Option<Post>],
+    store: &mut Store,
+) -> anyhow::Result<Vec<(String, bool)>> {
+    let (mut invalid, mut deliverable) = (Vec::new(), HashSet::new());
     for (symbolic, post) in scenario.posts.iter().zip(signed) {
         let verdict = match post {
             Some(post) => store.read_graph(&post.tangle(), |graph| graph.get_verdict(&post.id()))?,
@@ -113,8 +132,8 @@ fn list_rejected(scenario: &Scenario, signed: &[Option<Post>], store: &mut Store
             Some(Verdict::Held) | None if is_deliverable => {
                 bail!("post {} has no final verdict although all of its ancestors were delivered", symbolic.id)
             }
-            _ => rejected.push(symbolic.id.clone()),
+            _ => invalid.push((symbolic.id.clone(), verdict == Some(Verdict::Held))),
         }
     }
-    Ok(rejected)
+    Ok(invalid)
 }

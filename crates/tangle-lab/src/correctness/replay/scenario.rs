@@ -33,19 +33,54 @@ pub struct SymbolicPost {
     pub level: Option<String>,
     pub scope: Vec<String>,
     pub change: Option<SymbolicChange>,
+    /// The post format. The remaining fields are those of format 2, as `models/format2/posts.py` defines them.
+    pub version: Option<u8>,
+    pub order: u128,
+    pub target: Option<String>,
+    pub predecessor: Option<String>,
+    pub operation: Option<String>,
+    pub seniors: Vec<String>,
+    pub kept: Vec<String>,
+    pub spans: Vec<(String, u32)>,
+    pub adopted: Option<String>,
+    pub sequence: u32,
+    pub previous: Option<String>,
+    pub skip: Option<String>,
+    pub epoch: Option<String>,
+}
+
+impl SymbolicPost {
+    /// Returns the kind of the change and its target.
+    pub fn get_change(&self) -> Option<(ChangeKind, &String)> {
+        match self.change.as_ref()? {
+            SymbolicChange::WithTarget { kind, target } => Some((*kind, target)),
+            SymbolicChange::Kind(kind) => Some((*kind, self.target.as_ref()?)),
+        }
+    }
 }
 
 #[derive(Clone, Debug, Deserialize)]
-pub struct SymbolicChange {
-    #[serde(rename = "type")]
-    pub kind: ChangeKind,
-    pub target: String,
+#[serde(untagged)]
+pub enum SymbolicChange {
+    WithTarget {
+        #[serde(rename = "type")]
+        kind: ChangeKind,
+        target: String,
+    },
+    /// In format 2, where the target is a field of the header.
+    Kind(ChangeKind),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Verdicts {
     /// In input order.
     pub rejected: Vec<String>,
+    /// For format 2: the posts that lack an ancestor, in input order. Format 1's vectors count them as rejected.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub held: Option<Vec<String>>,
+    /// For format 2: the rank of the role of each identity that has ever had one, or 0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub roles: Option<BTreeMap<String, u8>>,
     /// The feed's valid posts of every kind, in display order.
     pub order: Vec<String>,
     /// The posts of `order` that are `concurrent_with_revocation`.

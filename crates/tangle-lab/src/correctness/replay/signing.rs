@@ -9,13 +9,14 @@ use tangle_core::{
     ChangeBody, ChangeKind, Header, Kind, Post, PostId, SecretKey, encode_edit, sign_consent, sign_post,
 };
 
+use super::format_2::{TieBreaker, create_fields};
 use super::scenario::SymbolicPost;
 
 /// Returns the signed form of each post, or `None` where the post format cannot express it.
 pub fn sign_symbolic_posts(posts: &[SymbolicPost]) -> Vec<Option<Post>> {
     let mut names = Names { ids: HashMap::new(), keys: HashMap::new(), rng: ChaCha8Rng::seed_from_u64(0) };
     let mut unsigned: HashSet<&str> = posts.iter().map(|post| post.id.as_str()).collect();
-    let mut signed = vec![None; posts.len()];
+    let (mut signed, tie_breaker) = (vec![None; posts.len()], TieBreaker::new(posts));
     let mut pending: Vec<usize> = (0..posts.len()).rev().collect();
     // A scope or a subject may name a later post, whose ID is then needed first. If every pending
     // post needs another, the references are cyclic, and the first post gets placeholders.
@@ -25,19 +26,22 @@ pub fn sign_symbolic_posts(posts: &[SymbolicPost]) -> Vec<Option<Post>> {
             iterate_references(post).all(|name| *name == post.id || !unsigned.contains(name.as_str()))
         };
         let index = pending.remove(pending.iter().rposition(is_ready).unwrap_or(pending.len() - 1));
-        signed[index] = names.sign_symbolic_post(&posts[index]);
+        signed[index] = names.sign_symbolic_post(&posts[index], &tie_breaker);
         unsigned.remove(posts[index].id.as_str());
     }
     signed
 }
 
 fn iterate_references(post: &SymbolicPost) -> impl Iterator<Item = &String> {
-    let lists = [&post.parents, &post.links, &post.subjects, &post.scope].into_iter().flatten();
+    let lists =
+        [&post.parents, &post.links, &post.subjects, &post.scope, &post.seniors, &post.kept].into_iter().flatten();
     lists
         .chain([&post.tangle, &post.identity])
         .chain(&post.key_proof)
         .chain(&post.role_proof)
-        .chain(post.change.iter().map(|change| &change.target))
+        .chain(post.get_change().map(|(_, target)| target))
+        .chain([&post.predecessor, &post.previous, &post.skip, &post.epoch].into_iter().flatten())
+        .chain(post.spans.iter().map(|(head, _)| head))
 }
 
 struct Names {
@@ -60,13 +64,17 @@ impl Names {
         self.keys.entry(name.to_owned()).or_insert_with(|| SecretKey::generate(&mut self.rng))
     }
 
-    fn sign_symbolic_post(&mut self, post: &SymbolicPost) -> Option<Post> {
+    fn sign_symbolic_post(&mut self, post: &SymbolicPost, tie_breaker: &TieBreaker) -> Option<Post> {
         let kind = self.create_kind(post)?;
         let is_identity_root = kind == Kind::IdentityRoot;
         // A root has no field for its tangle, and an `identity_root` none for its identity.
         if kind.is_root() != (post.tangle == post.id) || (is_identity_root && post.identity != post.id) {
             return None;
         }
+        let format_2 = match post.version {
+            Some(2) => Some(Box::new(create_fields(post, &kind, |name| self.get_id(name))?)),
+            _ => None,
+        };
         let header = Header {
             tangle: (!kind.is_root()).then(|| self.get_id(&post.tangle)),
             identity: (!is_identity_root).then(|| self.get_id(&post.identity)),
@@ -77,18 +85,19 @@ impl Names {
             key_proof: post.key_proof.as_deref().map(|name| self.get_id(name)),
             role_proof: post.role_proof.as_deref().map(|name| self.get_id(name)),
             kind,
+            format_2,
         };
         // The body keeps posts distinct whose other fields are equal.
-        let body = match &post.change {
-            Some(change) if change.kind == ChangeKind::Edit => {
-                encode_edit(self.get_id(&change.target), post.id.clone().into()).ok()?.0
-            }
-            Some(change) => {
-                ChangeBody { kind: change.kind, target: self.get_id(&change.target), legacy_text: None }.encode()
-            }
+        let body = match post.get_change() {
+            Some((ChangeKind::Edit, target)) => encode_edit(self.get_id(target), post.id.clone().into()).ok()?.0,
+            Some((kind, target)) => ChangeBody { kind, target: self.get_id(target), legacy_text: None }.encode(),
             None => Bytes::from(post.id.clone()),
         };
-        let signed = sign_post(header, body, self.get_key(&post.key)).ok()?;
+        // Nothing in format 2 depends on the timestamp.
+        let key = self.get_key(&post.key);
+        let mut attempts = (header.timestamp..=u64::MAX)
+            .map_while(|timestamp| sign_post(Header { timestamp, ..header.clone() }, body.clone(), key).ok());
+        let signed = attempts.find(|signed| tie_breaker.is_in_interval(post, &signed.id()))?;
         self.ids.insert(post.id.clone(), signed.id());
         Some(signed.into_post())
     }
@@ -102,6 +111,7 @@ impl Names {
             ("key_notice", [], None, true) => Kind::KeyNotice,
             ("content", [], None, true) => Kind::Content,
             ("merge", [], None, true) => Kind::Merge,
+            ("control_merge", [], None, true) => Kind::ControlMerge,
             ("add_key", [subject], Some(level), _) => {
                 let (level, scope) = (level.parse().ok()?, self.list_ids(&post.scope));
                 let (identity, issuing_key) = (self.get_id(&post.identity), self.get_key(&post.key).public_key());

@@ -148,7 +148,9 @@ impl World {
         let (Some(owner), is_public) = (self.choose_host(Machine::is_awake_device), self.rng.random_ratio(1, 4)) else {
             return Ok(());
         };
-        let Some(feed) = self.call_device("create_feed", owner, |node, now| node.create_feed(now, "feed", is_public))
+        let format = self.post_format;
+        let Some(feed) = self
+            .call_device("create_feed", owner, |node, now| node.create_feed_in_format(now, "feed", is_public, format))
         else {
             return Ok(());
         };

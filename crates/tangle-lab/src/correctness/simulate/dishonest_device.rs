@@ -5,7 +5,10 @@
 use anyhow::Result;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
-use tangle_core::{Header, Kind, Post, PostId, Role, Signature, TangleId, sign_post};
+use tangle_core::{
+    ContentReferences, Format2Fields, Header, Kind, Order, Post, PostFormat, PostId, Role, SeenLists, Signature, Span,
+    TangleId, sign_post,
+};
 use tangle_store::{Source, Store};
 use tangle_virtual::{HostId, START_UNIX_MS};
 
@@ -37,6 +40,33 @@ impl ExpectedVerdict {
     pub fn needs_resubmission(&self, store: &Store) -> bool {
         !self.is_durable && store.get_statistics().ingest_read_error_count > self.read_error_count
     }
+}
+
+/// Gives `header` arbitrary lists and references among `posts`. It usually removes the parents that would reject it.
+fn add_format_2_fields(header: &mut Header, posts: &[&Post], rng: &mut impl Rng) {
+    if rng.random_ratio(5, 6) {
+        header.parents.retain(|id| !posts.iter().any(|post| post.id() == *id && !post.kind().is_control()));
+        header.parents.extend(header.role_proof.filter(|_| header.parents.is_empty()));
+    }
+    let era = *[0, 0, 1, 1 << 32, u64::MAX].choose(rng).expect("there are choices");
+    let mut fields = Format2Fields { order: Order { era, time: header.timestamp }, ..Default::default() };
+    let ids = Vec::from_iter(posts.choose_multiple(rng, 8).map(|post| post.id()));
+    match header.kind {
+        Kind::Content => {
+            let sequence = if ids.len() < 2 { 1 } else { rng.random_range(1..8) };
+            let (previous, skip) =
+                ((sequence > 1).then(|| ids[0]), ContentReferences::has_skip_field(sequence).then(|| ids[1]));
+            fields.references = Some(ContentReferences { sequence, previous, skip, ..ContentReferences::FIRST });
+        }
+        Kind::Revoke { .. } | Kind::KeyNotice => {
+            let spans = ids.iter().map(|&head| Span { head, first_sequence: rng.random_range(0..3) }).collect();
+            fields.seen = SeenLists { has_adopted: rng.random(), kept: ids, spans };
+            let operations = posts.iter().filter_map(|post| post.header().format_2.as_ref()?.operation);
+            fields.operation = header.kind.ne(&Kind::KeyNotice).then(|| operations.choose(rng).unwrap_or_default());
+        }
+        _ => {}
+    }
+    header.format_2 = Some(Box::new(fields));
 }
 
 impl World {
@@ -132,7 +162,7 @@ impl World {
         links.extend(identity_posts.choose(rng).map(|post| post.id()).filter(|_| rng.random()));
 
         let identities = vec![subject.identity];
-        let header = Header {
+        let mut header = Header {
             tangle: Some(feed),
             identity: Some(person.identity),
             key: key.public_key(),
@@ -149,7 +179,11 @@ impl World {
                 2 => Kind::KeyNotice,
                 _ => Kind::Content,
             },
+            format_2: None,
         };
+        if model.get_valid_post(&feed).is_some_and(|root| root.format() == PostFormat::V2) {
+            add_format_2_fields(&mut header, &feed_posts, rng);
+        }
         let post: Post = sign_post(header, rng.random::<[u8; 8]>().to_vec().into(), key)?.into();
         self.explicit_grants.insert(post.id());
         Ok(Some(post))

@@ -24,6 +24,7 @@ use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
 use serde::Serialize;
+use tangle_core::PostFormat;
 
 use self::world::World;
 use crate::output::Output;
@@ -46,6 +47,9 @@ pub struct Args {
     /// Run exactly these workloads in every seed. By default each seed draws its own.
     #[arg(long, value_delimiter = ',', num_args = 0.., value_parser = workloads::create_name_parser())]
     workloads: Option<Vec<String>>,
+    /// The post format of the feeds that the actions create.
+    #[arg(long, default_value = "1", value_parser = |text: &str| anyhow::Ok(PostFormat::try_from(text.parse::<u8>()?)?))]
+    format: PostFormat,
 }
 
 /// What a simulation did. Equal seeds give equal outcomes.
@@ -71,7 +75,15 @@ struct Report {
 
 /// Runs one simulation. The error names the violated promise, or the panic of a node.
 pub fn simulate_seed(seed: u64, workload_names: Option<&[String]>) -> anyhow::Result<Outcome> {
-    catch_unwind(|| World::create(seed, workload_names)?.run_rounds()).unwrap_or_else(|panic| {
+    simulate_in_format(seed, workload_names, PostFormat::V1)
+}
+
+fn simulate_in_format(
+    seed: u64,
+    workload_names: Option<&[String]>,
+    post_format: PostFormat,
+) -> anyhow::Result<Outcome> {
+    catch_unwind(|| World::create(seed, workload_names, post_format)?.run_rounds()).unwrap_or_else(|panic| {
         let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
         Err(anyhow!("panic: {}", message.unwrap_or("no message")))
     })
@@ -87,9 +99,12 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
                 return;
             }
             let seed = args.seed.wrapping_add(number);
-            let result = simulate_seed(seed, args.workloads.as_deref());
+            let result = simulate_in_format(seed, args.workloads.as_deref(), args.format);
             if let Err(error) = &result {
                 print_failure(seed, args.workloads.as_deref(), error);
+                if args.format == PostFormat::V2 {
+                    eprintln!("  and add --format 2");
+                }
             }
             let mut report = report.lock().expect("no thread panics while it holds the report");
             report.add_result(seed, result, args.count == 1);
@@ -161,6 +176,20 @@ mod tests {
             "checked_evictions",
         ];
         for name in actions.into_iter().chain(checks) {
+            assert!(report.counts.contains_key(name), "the sample has no `{name}`");
+        }
+    }
+
+    #[test]
+    fn post_format_2_keeps_the_promises() {
+        let mut report = Report::default();
+        for seed in 0..25 {
+            let result = simulate_in_format(seed, None, PostFormat::V2);
+            report.add_result(seed, result.inspect_err(|error| print_failure(seed, None, error)), false);
+        }
+        assert_eq!(report.failed_seeds, [0; 0]);
+        assert_ne!(simulate_in_format(0, None, PostFormat::V2).unwrap(), simulate_seed(0, None).unwrap());
+        for name in ["saved_posts", "dishonest_valid_posts", "dishonest_rejected_posts", "checked_epochs"] {
             assert!(report.counts.contains_key(name), "the sample has no `{name}`");
         }
     }

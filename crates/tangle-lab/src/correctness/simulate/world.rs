@@ -58,6 +58,8 @@ pub struct World {
     pub feeds: Vec<(TangleId, bool)>,
     /// The first operator key.
     pub network_key: SecretKey,
+    /// The format of the feeds that the actions create.
+    pub post_format: tangle_core::PostFormat,
     pub operator_key: SecretKey,
     pub roster: SignedRoster,
     /// The newest roster version that a majority of its relays has had.
@@ -94,7 +96,7 @@ fn draw_network_options(rng: &mut ChaCha8Rng) -> NetworkOptions {
 }
 
 impl World {
-    pub fn create(seed: u64, workload_names: Option<&[String]>) -> Result<Self> {
+    pub fn create(seed: u64, workload_names: Option<&[String]>, post_format: tangle_core::PostFormat) -> Result<Self> {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let mut network = Network::new(rng.random(), draw_network_options(&mut rng));
         let operator_key = SecretKey::generate(&mut rng);
@@ -111,6 +113,7 @@ impl World {
             roster: SignedRoster::sign(Roster::new(1, relays), &operator_key)?,
             adopted_roster_version: 1,
             network_key: operator_key.clone(),
+            post_format,
             operator_key,
             workloads,
             rng,

@@ -86,7 +86,8 @@ impl Channel {
         let audience = self.get_audience();
         let (store, sender) = (&mut *context.store, &mut self.sender);
         let Some(max_bytes) = sender.credit.get_chunk_bytes() else { return Ok(()) };
-        let is_detaching = sender.queue.get_front().is_some_and(|range| range.start < sender.first_full_index);
+        let is_detaching = !sender.is_sending_page()
+            && sender.queue.get_front().is_some_and(|range| range.start < sender.first_full_index);
         let queued = || sender.queue.iterate_ascending().take(max_entry_count);
         let mut payloads = match is_detaching {
             // Both counts bound the read. Headers then fill the chunk unless the bodies are unusually long.
@@ -156,7 +157,7 @@ impl Channel {
         sender.credit.sent_bytes += data.len() as u64;
         let is_last = sender.encoder.take_if(|_| sender.queue.is_empty()).is_some();
         self.send_message(context, &ChannelMessage::Posts { is_last, data: &data });
-        if is_first && self.delivery == super::Delivery::Proxied {
+        if is_first && self.delivery == super::Delivery::Proxied && !self.sender.is_sending_page() {
             let backlog_count = self.sender.queue.count_indexes();
             if backlog_count >= MIN_ANNOUNCED_BACKLOG_POSTS {
                 self.send_message(context, &ChannelMessage::Backlog(backlog_count as u32));
@@ -172,7 +173,7 @@ pub(in crate::engine) fn count_fitting_entries(graph: &Graph, indexes: impl Iter
     let mut id_count = 0;
     let has_room = |&index: &u32| {
         let previous_count = id_count;
-        let subject_count = graph.get_control_post(index).map_or(0, |post| post.kind().get_subject_count());
+        let subject_count = graph.get_control_post(index).map_or(0, |post| post.header().count_list_entries());
         id_count += graph.get_parents(index).len() + graph.get_links(index).len() + subject_count;
         previous_count < MAX_CHUNK_ID_COUNT
     };

@@ -156,7 +156,9 @@ impl Channel {
             ChannelMessage::KnownLinks { prefixes, is_answer } => self.handle_known_links(prefixes, is_answer),
             ChannelMessage::Refuse(refusal) => self.handle_refusal(context, refusal),
             ChannelMessage::Close(reason) => return Err(ChannelError::ClosedByPeer(reason)),
-            ChannelMessage::Features(features) => self.features = self.features.intersection(features),
+            ChannelMessage::Features(features) => {
+                self.features = self.features.union(Features::POST_FORMAT_2).intersection(features)
+            }
             ChannelMessage::FetchBodies(posts) => {
                 self.handle_peer_request(PeerRequest::Bodies { posts, includes_retained: false })?
             }
@@ -182,6 +184,10 @@ impl Channel {
                 self.bodies.is_fetch_announced = is_fetching
             }
             ChannelMessage::Backlog(entry_count) => self.receiver.backlog_count = entry_count,
+            ChannelMessage::NewestPageSent if self.is_peer_stream_obsolete() => {}
+            ChannelMessage::NewestPageSent => {
+                self.receiver.page_end_bytes = self.receiver.credit.received_bytes.try_into().ok()
+            }
             ChannelMessage::RequiredErasures(erasures) => self.handle_required_erasures(erasures)?,
             ChannelMessage::FinalHeads(ids) if ids.len() > MAX_FINAL_HEADS => {
                 return Err(Violation::MalformedMessage.into());

@@ -9,7 +9,6 @@ use std::ops::Range;
 use tangle_core::{Graph, IdPrefix, IdentityId, Post, PostId, ReadAccess, VerifiedPost};
 use tangle_store::{Priority, Store};
 
-use super::ranges::RangeQueue;
 use super::receiver::ReceiveState;
 use super::sender::AccessCheck;
 use super::{Channel, Context, Result, get_read_access};
@@ -97,13 +96,7 @@ impl Channel {
             }
             known
         })?;
-        (*queue, links.state) = (RangeQueue::default(), State::Idle);
-        for Range { mut start, end } in ranges {
-            for &index in known_indexes.range(start..end) {
-                queue.push(std::mem::replace(&mut start, index + 1)..index);
-            }
-            queue.push(start..end);
-        }
+        (*queue, links.state) = (queue.partition(&Vec::from_iter(known_indexes)).1, State::Idle);
         Ok(())
     }
 
@@ -232,5 +225,5 @@ fn contains_index(sorted_ranges: &[Range<u32>], index: u32) -> bool {
 }
 
 fn estimate_size(post: &Post) -> u64 {
-    (POST_OVERHEAD_BYTES + post.body().len() + size_of::<PostId>() * post.kind().get_subject_count()) as u64
+    (POST_OVERHEAD_BYTES + post.body().len() + size_of::<PostId>() * post.header().count_list_entries()) as u64
 }

@@ -12,6 +12,7 @@ mod fetch;
 mod idle;
 mod input;
 mod links;
+mod newest_page;
 mod opening;
 mod output;
 mod ranges;

@@ -2,17 +2,18 @@
 
 use std::ops::Range;
 
-use tangle_core::{Graph, PostId, TangleId};
+use tangle_core::{Graph, PostFormat, PostId, TangleId};
 use tangle_store::Store;
 
+use super::newest_page::PageTransfer;
 use super::receiver::ReceiveState;
 use super::sender::Announcement;
 use super::{Channel, ChannelKey, Context, Delivery, Result, Scope};
 use crate::engine::types::{AcceptOptions, OpenOptions, Readiness};
 use crate::limits::{
     INITIAL_UPLOAD_WINDOW_BYTES, MAX_EARLY_AUTHORS, MAX_EARLY_POSTS, MAX_FIRST_WINDOW_BYTES,
-    MIN_FIRST_SYNC_HEADERS_FIRST_POSTS, MIN_HEADERS_FIRST_POSTS, MIN_WINDOW_BYTES, NEWEST_FULL_POSTS,
-    OPEN_WINDOW_BUDGET_BYTES, TRANSFER_WINDOW_BUDGET_BYTES,
+    MIN_FIRST_SYNC_HEADERS_FIRST_POSTS, MIN_HEADERS_FIRST_POSTS, MIN_PAGE_FIRST_POSTS, MIN_WINDOW_BYTES,
+    NEWEST_FULL_POSTS, OPEN_WINDOW_BUDGET_BYTES, TRANSFER_WINDOW_BUDGET_BYTES,
 };
 use crate::message::{
     ChannelId, ChannelMessage, Features, Open, ShortDigest, blind_tangle_id, send_channel_message, shorten_digest,
@@ -158,13 +159,19 @@ impl Channel {
             true => read_prefix(store, tangle, count, |set| reconcile::create_hint(set, salt))?,
             false => Vec::new(),
         };
-        let has_many_authors = (1..log_length).contains(&count)
-            && store.read_graph(tangle, |graph| has_many_authors(graph, count..log_length))?;
+        let awaits_answer = count < log_length
+            && store.read_graph(tangle, |graph| match count {
+                0 => graph.format() != PostFormat::V1,
+                _ => has_many_authors(graph, count..log_length),
+            })?;
         let held_links = self.list_held_links(store)?;
         let window_bytes = OPEN_WINDOW_BUDGET_BYTES / options.batch_size.max(1) as u64;
         let window_log2 = window_bytes.clamp(MIN_WINDOW_BYTES, MAX_FIRST_WINDOW_BYTES).ilog2() as u8;
         let will_send_synced = options.always_sends_synced || count < log_length;
         let tangle = if options.is_blinded { blind_tangle_id(tangle, salt) } else { *tangle };
+        if count == 0 {
+            self.features = self.features.union(Features::POST_FORMAT_2);
+        }
         let features = match self.scope {
             Scope::Revocation(_) => self.features.union(Features::REVOCATION_UPLOAD),
             Scope::Readable | Scope::Nothing => self.features,
@@ -179,7 +186,7 @@ impl Channel {
             self.send_message(context, &ChannelMessage::KnownLinks { prefixes: held_links, is_answer: false });
         }
 
-        self.phase = Phase::Opening { snapshot: Box::new(snapshot), sends_early: !has_many_authors };
+        self.phase = Phase::Opening { snapshot: Box::new(snapshot), sends_early: !awaits_answer };
         self.receiver.credit.limit_bytes = 1 << window_log2;
         self.sender.credit.limit_bytes = INITIAL_UPLOAD_WINDOW_BYTES;
         self.sender.announcement = if will_send_synced { Announcement::Due } else { Announcement::Implied };
@@ -237,6 +244,9 @@ impl Channel {
         if matches!(self.phase, Phase::Tentative(_)) {
             // The opener has discarded what was sent on the rejected result.
             self.sender.encoder = None;
+            if let Some(PageTransfer::Sending { postponed, .. }) = self.sender.page.take().map(|page| *page) {
+                self.sender.queue_ranges(postponed.into_ranges());
+            }
         }
         self.sender.require_announcement();
         self.apply_step(context, Reconciliation { reconciler, count, round_trips }, step?);
@@ -271,9 +281,15 @@ impl Channel {
 
     fn start_streaming(&mut self, context: &mut Context, count: u32, difference: &[Range<u32>]) {
         (self.phase, self.shared) = (Phase::Streaming, SharedEntries { count, excluded: difference.into() });
+        if !self.is_format_2_readable() {
+            self.sender.invalidate_access();
+        }
         self.sender.postpone_announcement();
         self.sender.links.iter_mut().for_each(|links| links.handle_new_difference());
         let backlog_count = self.sender.queue.count_indexes() + difference.iter().map(Range::len).sum::<usize>();
+        if self.delivery == Delivery::Proxied && backlog_count >= MIN_PAGE_FIRST_POSTS {
+            self.sender.page.get_or_insert(Box::new(PageTransfer::Due));
+        }
         let min_count = if count == 0 { MIN_FIRST_SYNC_HEADERS_FIRST_POSTS } else { MIN_HEADERS_FIRST_POSTS };
         if self.delivery == Delivery::Proxied
             && self.features.contains(Features::HEADERS_FIRST)
@@ -283,6 +299,11 @@ impl Channel {
         }
         self.receiver.credit.is_update_due |= self.receiver.credit.received_bytes > 0;
         self.record_round_trips(context, 1);
+    }
+
+    /// Tells whether the peer has announced post format 2, or has this tangle's first entry and so reads whichever it has.
+    pub(super) fn is_format_2_readable(&self) -> bool {
+        self.features.contains(Features::POST_FORMAT_2) || self.shared.contains(0)
     }
 
     fn record_round_trips(&self, context: &mut Context, count: u32) {

@@ -2,14 +2,14 @@
 
 use std::ops::Range;
 
-use tangle_core::{Graph, PostId, ReadAccess};
+use tangle_core::{Graph, PostFormat, PostId, ReadAccess};
 use tangle_store::Priority;
 
 use super::sender::{AccessCheck, Announcement};
 use super::{Channel, Context, Delivery, Result, Scope};
 use crate::engine::{ChannelError, EngineEvent, Readiness};
-use crate::limits::{MAX_FETCH_IDS, MAX_FETCH_QUEUE_RANGES};
-use crate::message::{Access, ChannelMessage, Reader, Refusal, SyncStatus};
+use crate::limits::{FORMAT_RETRY_DELAY, MAX_FETCH_IDS, MAX_FETCH_QUEUE_RANGES};
+use crate::message::{Access, ChannelMessage, Reader, Refusal, RefusalCode, SyncStatus};
 
 /// The entries that one turn tests for being in the past of a revocation.
 const MAX_FILTERED_ENTRIES: usize = 256;
@@ -77,6 +77,7 @@ impl Channel {
             return Ok(());
         }
         self.check_access(context)?;
+        self.start_newest_page(context)?;
         self.skip_known_links(context)?;
         if self.can_send_posts() {
             match self.count_readable_entries(context)? {
@@ -85,6 +86,7 @@ impl Channel {
                 entry_count => self.send_chunk(context, entry_count)?,
             }
         }
+        self.finish_newest_page(context);
         self.send_body_output(context)?;
         if let Some(status) = self.get_due_status() {
             if std::mem::replace(&mut self.sender.announcement, Announcement::Sent(status)) != Announcement::Implied {
@@ -154,9 +156,11 @@ impl Channel {
     }
 
     pub(super) fn check_access(&mut self, context: &mut Context) -> Result {
-        let access = match self.scope {
+        let scope = self.scope;
+        let access = match scope {
             _ if matches!(self.sender.access, AccessCheck::Fresh(_)) => return Ok(()),
             Scope::Nothing => ReadAccess::None,
+            _ if self.refuse_unreadable_format(context)? => ReadAccess::None,
             Scope::Revocation(index) => ReadAccess::Past(vec![index]),
             Scope::Readable if self.reader == Reader::Relay => ReadAccess::Full,
             Scope::Readable => self.read_access(context)?,
@@ -167,6 +171,24 @@ impl Channel {
         let first_withheld_index = self.find_first_withheld_index(context)?.filter(|_| access != ReadAccess::None);
         self.sender.set_access(access, first_withheld_index);
         Ok(())
+    }
+
+    /// Returns whether the feed has a format that the peer does not read. A channel to a relay then fails at its opener, which
+    /// is thus never current there. Any other goes on without posts, so that the other feeds still complete a sync.
+    fn refuse_unreadable_format(&mut self, context: &mut Context) -> Result<bool> {
+        let is_unreadable = self.phase.is_streaming()
+            && !self.is_format_2_readable()
+            && context.store.read_graph(&self.tangle, Graph::format)? != PostFormat::V1;
+        if is_unreadable && self.id.is_opener && self.reader == Reader::Relay {
+            return Err(ChannelError::UnsupportedFormat);
+        } else if is_unreadable && self.delivery == Delivery::Direct {
+            // A refusal would end an earlier release's direct sync.
+            tracing::warn!(tangle = %self.tangle, "a peer needs an upgrade to read this feed of post format 2");
+        } else if is_unreadable && !self.is_refusing_uploads() {
+            let reason = "this feed has post format 2, which this program does not read; upgrade it";
+            self.refuse_uploads(context, Refusal::new(RefusalCode::UnsupportedFormat, reason, FORMAT_RETRY_DELAY));
+        }
+        Ok(is_unreadable)
     }
 
     fn find_first_withheld_index(&self, context: &mut Context) -> Result<Option<u32>> {

@@ -82,6 +82,20 @@ impl RangeQueue {
         }
     }
 
+    /// Returns those of the ascending `indexes` that are queued, and the other queued indexes, both ascending.
+    pub fn partition(&self, indexes: &[u32]) -> (Self, Self) {
+        let (mut selected, mut others) = (Self::default(), Self::default());
+        for Range { mut start, end } in self.to_sorted_ranges() {
+            let later_indexes = &indexes[indexes.partition_point(|&index| index < start)..];
+            for &index in later_indexes.iter().take_while(|&&index| index < end) {
+                others.push(std::mem::replace(&mut start, index + 1)..index);
+                selected.push(index..index + 1);
+            }
+            others.push(start..end);
+        }
+        (selected, others)
+    }
+
     /// Replaces more than `max_count` ascending ranges by the one that covers them.
     pub fn limit_range_count(self, max_count: usize) -> Self {
         match self.0.front().zip(self.0.back()).filter(|_| self.0.len() > max_count) {

@@ -32,6 +32,8 @@ pub(super) struct Receiver {
     pub is_revocation_upload: bool,
     /// About how many entries of the present stream are still to come, if the peer has announced them.
     pub backlog_count: u32,
+    /// The received bytes at the peer's `NewestPageSent`.
+    pub page_end_bytes: Option<u32>,
     /// Whether the last submitted chunk did not end its stream.
     pub is_in_stream: bool,
     pub credit: ReceiveCredit,

@@ -7,6 +7,7 @@ use tangle_store::{Priority, StoreError};
 
 use super::Result;
 use super::links::Links;
+use super::newest_page::PageTransfer;
 use super::ranges::RangeQueue;
 use crate::limits::get_chunk_bytes;
 use crate::message::SyncStatus;
@@ -88,6 +89,7 @@ pub(super) struct Sender {
     pub encoder: Option<Box<PostEncoder>>,
     pub credit: SendCredit,
     pub links: Option<Box<Links>>,
+    pub page: Option<Box<PageTransfer>>,
     /// Why the chunk at the front of `queue` could not be read. No further chunk is sent.
     pub read_error: Option<std::io::Error>,
 }
@@ -103,6 +105,11 @@ impl Sender {
     /// Queues `range`, which ends the log.
     pub fn queue_suffix(&mut self, range: Range<u32>) {
         self.queue_commit(range, Priority::Bulk);
+    }
+
+    /// Tells whether `queue` has only the newest page and live posts.
+    pub fn is_sending_page(&self) -> bool {
+        matches!(self.page.as_deref(), Some(PageTransfer::Sending { .. }))
     }
 
     pub fn has_bulk_entries(&self) -> bool {
@@ -178,7 +185,10 @@ impl Sender {
 
     fn has_sent_queue(&self) -> bool {
         let may_release_withheld = matches!(self.access, AccessCheck::Stale(_)) && !self.withheld.is_empty();
-        self.announcement != Announcement::Refused && self.queue.is_empty() && !may_release_withheld
+        self.announcement != Announcement::Refused
+            && self.queue.is_empty()
+            && !may_release_withheld
+            && !self.is_sending_page()
     }
 }
 

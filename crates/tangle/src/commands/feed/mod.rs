@@ -49,6 +49,9 @@ enum Command {
         /// Let anyone who knows the feed's ID read it; this cannot be changed later
         #[arg(long)]
         public: bool,
+        /// The post format; 2 is experimental, and needs this release on every relay and every member's device
+        #[arg(long, value_parser = clap::value_parser!(u8).range(1..=2))]
+        format: Option<u8>,
     },
     /// List the feeds that you follow
     List,
@@ -109,7 +112,7 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     let is_reviewing_invites = matches!(args.command, Command::Invites { .. } | Command::Withdraw { .. });
     let start_context = Context { is_offline: context.is_offline || is_reviewing_invites, ..context.clone() };
     let run_command = async |session: &Session| match args.command {
-        Command::Create { name, public } => create_feed(session, name, public).await,
+        Command::Create { name, public, format } => create_feed(session, name, public, format).await,
         Command::List => list_feeds(session).await,
         Command::Show { feed } => show_feed(session, &feed).await,
         Command::Read { feed } => reading::mark_read(session, &feed).await,
@@ -167,12 +170,12 @@ fn format_own_role(feed: &Feed) -> String {
     feed.role.map_or_else(|| if feed.is_removed { "removed" } else { "none" }.to_owned(), format_variant)
 }
 
-async fn create_feed(session: &Session, name: String, is_public: bool) -> anyhow::Result<()> {
+async fn create_feed(session: &Session, name: String, is_public: bool, format: Option<u8>) -> anyhow::Result<()> {
     let namesake = session.client.get::<Feed>(&get_feed_path(&name)).await.ok().filter(|feed| feed.name == name);
     if namesake.is_some() {
         session.output.print_note("Another feed has this name, so commands will need an ID prefix for each of them.");
     }
-    let request = CreateFeedRequest { name, is_public: Some(is_public) };
+    let request = CreateFeedRequest { name, is_public: Some(is_public), format };
     let feed: IdResponse = session.client.post("/v1/feeds", &request).await?;
     session.output.print_result(&feed, || {
         let access = if is_public { "public" } else { "members-only" };

@@ -60,6 +60,7 @@ fn flood_identity_log(world: &mut World) -> Result<()> {
             key_proof: Some(key_proof),
             role_proof: None,
             kind: Kind::AddKey { key: app_key.public_key(), level, scope, consent },
+            format_2: None,
         };
         posts.push(sign_post(header, Bytes::new(), &stolen_key)?.into());
     }

@@ -56,7 +56,9 @@ const OUTAGE_ACTIONS: [Weighted; 7] = [
 fn add_residents(world: &mut World, person_count: usize) -> Result<()> {
     let hosts = (0..person_count).map(|_| world.add_person()).collect::<Result<Vec<_>>>()?;
     let Some(&owner) = hosts.first() else { return enable_discovery(world) };
-    let feed = world.call_device("create_feed", owner, |node, now| node.create_feed(now, "building", false));
+    let format = world.post_format;
+    let feed =
+        world.call_device("create_feed", owner, |node, now| node.create_feed_in_format(now, "building", false, format));
     let feed = feed.context("the feed was not created")?;
     world.feeds.push((feed, false));
     for host in world.list_hosts(Machine::is_awake_device) {

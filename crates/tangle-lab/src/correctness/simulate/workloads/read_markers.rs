@@ -63,7 +63,18 @@ fn check_read_states(world: &mut World) -> Result<()> {
             let marked = world.state.read_markers.0.entry(identity).or_default();
             let is_history =
                 |id: &PostId| is_public || grants.iter().any(|grant| world.ledger.model.is_ancestor(id, grant));
-            let unexpected = state.1.iter().find(|id| !marked.contains(id) && !is_history(id));
+            // In post format 2, a marked post stands for its key's earlier ones, and a grant for all earlier ones.
+            let find_position = |id: &PostId| {
+                let header = world.ledger.model.get_valid_post(id).filter(|post| post.tangle() == feed)?.header();
+                Some((header.key, header.get_order()?))
+            };
+            let is_implied = |id: &PostId| {
+                find_position(id).is_some_and(|(key, order)| {
+                    grants.iter().filter_map(find_position).any(|grant| order <= grant.1)
+                        || marked.iter().filter_map(find_position).any(|other| key == other.0 && order <= other.1)
+                })
+            };
+            let unexpected = state.1.iter().find(|id| !marked.contains(id) && !is_history(id) && !is_implied(id));
             ensure!(unexpected.is_none(), "{address} has {unexpected:?} as read, which no device has marked");
             let expected = states.entry(identity).or_insert_with(|| state.clone());
             ensure!(

@@ -39,7 +39,9 @@ fn steal_and_revoke_device(world: &mut World) -> Result<()> {
     // The posts of an earlier workload's setup can keep a store busy, which refuses the calls below.
     world.check_convergence()?;
     let [owner, author, ..] = world.list_hosts(Machine::is_awake_device)[..] else { return Ok(()) };
-    let feed = world.call_device("create_feed", author, |node, now| node.create_feed(now, "feed", true));
+    let format = world.post_format;
+    let feed =
+        world.call_device("create_feed", author, |node, now| node.create_feed_in_format(now, "feed", true, format));
     let feed = feed.context("the feed was not created")?;
     world.feeds.push((feed, true));
     world.call_device("follow_feed", owner, |node, now| node.follow_feed(now, feed));
