@@ -144,6 +144,40 @@ peaked at 122 MB with its default delay, 99 MB with 20 ms and 81 MB with none, f
 uses none, and closes its graphs once a large sync has ended. `bench pairing` then left it at 30 MB after 100,000 posts,
 where it had stayed at 44 MB after 200,000. About 17 MB are mapped code.
 
+## With encryption and second copies
+
+A `--release` daemon of 2d3c0c7f had 30 encrypted feeds, three local relays and one event stream, and got a post every 30 ms. The machine ran twice
+as many threads as it had cores, so only the counts and the ratios carry over. CPU is the range of three passes.
+
+| For each | CPU, µs | Times the floor | System calls | `fdatasync` | Context switches |
+| --- | --- | --- | --- | --- | --- |
+| Delivery | 1,254 to 1,553 | 6.5 | 21 to 27 | 1 | 10 |
+| Own post, until saved | 3,007 to 3,168 | 16 | 59 | 2 | 20 |
+| Empty reconnect, with two API calls | 3,917 to 4,460 | 20 | 95 | 0 | 15 |
+
+The floor is about 200 µs here: 163 were measured for a wake-up, a write and its sync, and 36 are added for a signature. The targets are 2, 6.7 and 6.7
+times the floor. 90e0eba8 made 21, 62 and 97 system calls, so the second copies added none.
+
+| Share of the samples, with call graphs | Delivery | Own post | Reconnect |
+| --- | --- | --- | --- |
+| The disk thread; of that, `fdatasync` | 24%; 11% | 17%; 7% | |
+| The HTTP server and its runtime | 19% | 24% | 27% |
+| The node's flush, without signature checks | 19% | 22% | 23% |
+| Reading and rendering the post | 12% | 8% | |
+| Signatures and key agreement | 6% | 6% | 6% |
+
+No single gap is worth more than a tenth, so local changes cannot reach the targets. `strace` and the profiles show this waste:
+
+- The write of the event cursor is a disk job of its own, which starts while the next post is verified, and so delays that commit.
+- An own post takes four disk jobs: the commit, the event cursor, the receipts, and the zeroing of its copy. The last two could be one.
+- The audit verifies each receipt a second time, which is 1.8% of an own post.
+
+Downloading 300,000 encrypted posts of 200 bytes wrote 232 MB for a store of 143 MB. The log was written once (120 MB), the rows 3.9 times (65 MB)
+and the index 6.7 times (42 MB). The excess is thus the merges of the two trees, at a size ratio of 2.
+
+Callgrind gave no instruction counts, because the daemon did not stay up under it. A run without the pauses was meant to show the cost of cold caches,
+and was lost in the machine's load.
+
 ## Publishing during a download
 
 On the busy link, a post is saved in 400 to 500 ms while a large feed downloads. The gateway's socket held 120 to 240 kB,

@@ -13,7 +13,6 @@ damage puts the absent values again. A start also copies the unflushed ones that
 **Rejected.** Making the record an item of the post's copy. That ends when the post is saved, and a saved post returns from the relays, so the
 retry would still have published it twice.
 
-**Cost.** About 200 bytes in `copies` for each request with a key, for up to 4 MiB of log. Store format 4 is unchanged: its first program takes
-the records for those of a saved post, and zeroes them.
+**Cost.** About 200 bytes in `copies` for each request with a key, for up to 4 MiB of log.
 
 **Tests.** `tests/cases/damage/restored_copy_loses_idempotency_key.py`, and `a_copied_value_survives_the_loss_of_the_log_and_its_copy_ends_with_a_flush`.

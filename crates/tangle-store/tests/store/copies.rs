@@ -292,3 +292,32 @@ fn a_copied_value_survives_the_loss_of_the_log_and_its_copy_ends_with_a_flush() 
         }
     }
 }
+
+/// Each process skips a random count of sequence numbers, so the lost ones may be far above the last intact one.
+#[test]
+fn lost_sequence_numbers_stay_known_and_are_not_issued_again() {
+    for is_first_commit_lost in [true, false] {
+        let (disk, feed) = (create_disk(), Feed::new(1, 40, 4000));
+        let mut store = open_store(&disk);
+        ingest_posts(&mut store, feed.id, feed.get_posts(..30));
+        store.close().unwrap();
+        let (mut store, mut sequences) = (open_store(&disk), Vec::new());
+        for index in 30..32 {
+            ingest_posts(&mut store, feed.id, feed.get_posts(index..index + 1));
+            sequences.push(store.get_last_sequence());
+        }
+        drop(store);
+        let lost_index = if is_first_commit_lost { 30 } else { 31 };
+        let (name, offset) = find_bytes(&disk, &feed.posts[lost_index].signature().0).unwrap();
+        disk.set_length(name, offset).unwrap();
+
+        for end_index in 33..36 {
+            let mut store = open_store(&disk);
+            assert_eq!(store.get_last_sequence() < sequences[1], end_index == 33);
+            assert!(sequences.iter().all(|sequence| store.is_known_sequence(*sequence).unwrap()));
+            ingest_posts(&mut store, feed.id, feed.get_posts(..end_index));
+            assert_eq!(store.find_next_arrival(sequences[1]).unwrap().unwrap().range.start, lost_index as u32);
+            assert!(!store.is_known_sequence(store.get_last_sequence() + 1).unwrap());
+        }
+    }
+}
