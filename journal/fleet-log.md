@@ -77,11 +77,46 @@ Wrong guesses: an exclusion delay of 500 ms after a closed connection only widen
 cost 580 offers for the loss of one of 20 relays, and tracking the unoffered homes made it 0. Repeating receipt requests each tick took a save to 390 ms during a roster change, so
 homes sign again when their stamp improves.
 
+## Saves that do not count
+
+A model that had not written the code found three faults by reading, and each had a failing test within minutes.
+
+**`remove-relay` lost a saved post.** It protected only saves that count, but two excluded relays save posts too.
+
+| Option | Result |
+| --- | --- |
+| Wait while any second relay is absent, or has lost a disk since | Exact, but with a tenth of the relays down every removal needs `--force`, also after two orderly stops. |
+| Each relay keeps its own observations | The witnesses of 90e0eba8 again: a restart loses them. |
+| The leader logs the absent stores that nobody saw stop | Chosen. Two sets of keys, and one more view only if two relays are absent. A stop counts while the machine refuses connections, so a restart behind a partition shows, which 90e0eba8 missed. |
+
+A cut that is shorter than a dial's timeout shows nothing, so the run file records whether its store reached only included ones. A new disk without that record makes all absent relays suspect.
+
+**A gateway on the smaller side saved posts for an author who reached the larger one.** Only the device knows what it reaches. Holding the receipts until
+the device gives up on its gateway would take 4 to 6 s, and never end if the device is on the smaller side too. The gateway now names the acting relays that it
+lacks, and the device dials them. That costs a save behind a partition up to 1 s, once in 10 s. Devices of 90e0eba8 get the receipts without that step.
+
+A wrong guess was that completeness does not matter for a save, since both acting stores have the post. The model refutes that in five steps: the pair of
+the previous interval is not fenced yet, and answers reads without it.
+
+**The earlier founding time chose between two logs**, so a reinstalled relay with a wrong clock replaced the real one. The log that has heard from more relays now wins. The real one
+knows the reinstalled relays and the others, and the new one never hears from a relay that keeps the real one.
+
+## The first start
+
+| Option | Result |
+| --- | --- |
+| `network init` writes the run files | Operators copy only the configuration, so this is a further step. |
+| A setting in the configuration | 90e0eba8 refuses unknown settings, and a rewrite changes the file's owner. |
+| A comment line, overwritten in place | Chosen. A tool that drops comments errs on the safe side. |
+| The token makes a store complete | One stale copy would give an empty store the ID of its predecessor. |
+| Most relays with tokens act as after `bootstrap` | Two stale copies of three would hide posts, where 90e0eba8 did not. |
+| Most relays with tokens start a log in which their stores replace unknown ones | Chosen. The rule for destroyed stores then makes a feed current once its three homes run, as in 90e0eba8. |
+
 ## What it costs
 
 - Two homes that are killed in the same moment block their feeds. The earlier release could often tell from their orderly closes that it had all of their posts.
 - A save with an excluded relay stops counting after 2 s, not 15 minutes, and the smaller side of a partition can be current.
-- `remove-relay` protects only saves that count. It no longer waits for a dead excluded relay whose partner behind a partition has a new disk.
+- `remove-relay` needs `--force` for a dead relay whose machine is silent, while another silent one is absent or after that has lost its disk.
 
 ## Measurements
 
@@ -105,8 +140,6 @@ The last run misses the target of 1.5 times the healthy p99; the cause is not tr
 3. A checkpoint waits for every substitute's copy. With large feeds that takes minutes, in which a third absent home blocks a feed. Listings could carry the source's completeness.
 4. `bench churn` needs cuts, longer absences and a run with 200 relays on a quiet machine.
 5. The state is written whole for each view: about 25 kB at 200 relays.
-5. A new network needs all of its relays, or `bootstrap`, before a feed is current. With 90e0eba8 a feed's homes sufficed. A one-time token from `network init` would
-   identify a first start, and also end `new_machine_trusts_old_roster`, which is not forced.
 
 ## Checks that became weaker
 

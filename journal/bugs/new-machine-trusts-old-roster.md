@@ -1,17 +1,10 @@
-# A new machine trusts the roster of its configuration (a limit)
-
-**With the [fleet log](../fleet-log.md).** A new machine now needs all relays of its configuration's roster to be new too, where half sufficed. For a first roster of one relay that is the same state as its first start. [relays.md](../../docs/relays.md#currentness) states the limit. The rest of this file describes the inference before the log.
+# A new machine trusts the roster of its configuration
 
 - **Found by:** A model that fixed `wiped_first_relay_claims_current`.
-- **Symptom:** The first relay of a network that began with one relay lost its disk and run file while the others were down. Devices were current without saved posts.
-- **Cause:** Only the devices knew the newer roster, and they did not know their gateway's version.
-- **Fix:** A gateway sends its roster also to a device with a newer one. That device ignores `is_current`, and reconnects once the gateway has caught up.
-- **Test:** `a_device_is_not_current_by_a_gateway_with_an_older_roster`.
-- **Cost:** A device that gets ahead of its gateway during a roster change reconnects once.
-
-## Open
-
-A device that has never seen the newer roster, or runs an earlier release, is still misled. For the former, the files and messages of
-relay and device equal those of the relay's first start, which must become current.
-
-`a_first_relay_on_a_new_machine_hides_no_post` is the expected failure.
+- **Symptom:** The first relay of a network that began with one relay lost its disk and run file while the others were down. It started a new network, and devices were current without saved posts.
+- **Cause:** Its files equalled those of its first start, which must become current.
+- **Fix:** A new configuration has a token, which the first start overwrites. Empty relays without a token or a run file start no log while they are most of their roster, until the operator's `network status` has shown that no later roster exists.
+  A gateway also sends its roster to a device with a newer one, which then ignores `is_current`.
+- **Tests:** `a_first_relay_on_a_new_machine_hides_no_post`, and `tangle-relay/tests/fleet/first_start.rs`.
+- **Limit:** A copy of the configuration from before the first start has the token again. Every input of the relay then equals that of its first start, so no rule can
+  tell them apart. The commands therefore overwrite the token in the network directory too. [fleet-log.md](../fleet-log.md#the-first-start) has the options.

@@ -12,4 +12,6 @@ empty disk. `remove-relay` needed no `--force` for the home, and the post was lo
 **Cost.** If two relays of one zone vanish together and nobody can vouch for them, `remove-relay` needs `--force`, also if they have saved
 nothing. `network status` then warns too. Feeds stay current in that case, so its verdict now says that they "may not be".
 
+**With the fleet log** it returned for two relays that were excluded one after the other. [fleet-log.md](../fleet-log.md#saves-that-do-not-count) has that fix.
+
 **Test.** `tests/cases/fleet/removal_drops_post_saved_with_substitute.py`.

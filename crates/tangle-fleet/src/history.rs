@@ -24,6 +24,8 @@ pub enum Change {
     Checkpoint(Vec<StoreId>),
     /// Like `Roster`, for one that the relays have yet to adopt.
     SignedRoster(SignedRoster),
+    /// The stores of these relays may have run without a connection to the included ones. The membership stays.
+    Unobserved(Vec<PublicKey>),
 }
 
 /// The memberships between two checkpoints, in which two stores that no checkpoint has copied since may have saved posts.
@@ -124,6 +126,11 @@ impl History {
         keys.filter_map(|key| Some(self.get_membership().find_member(key)?.store)).collect()
     }
 
+    /// Returns the number of relays that the log has heard from.
+    pub(crate) fn count_known_stores(&self) -> usize {
+        self.get_membership().members.iter().filter(|member| member.store != StoreId::UNKNOWN).count()
+    }
+
     pub fn count_gaps(&self) -> usize {
         self.gaps.len()
     }
@@ -141,7 +148,7 @@ impl History {
             Change::Checkpoint(sources) if self.is_checkpoint_possible() => {
                 return self.apply_checkpoint(next, sources);
             }
-            Change::Checkpoint(_) => return,
+            Change::Checkpoint(_) | Change::Unobserved(_) => return,
             Change::Roster(roster) | Change::SignedRoster(SignedRoster { roster, .. }) => {
                 let added =
                     Member { store: StoreId::UNKNOWN, is_included: false, has_checkpoint: false, change_view: view };

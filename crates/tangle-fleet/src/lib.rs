@@ -12,9 +12,10 @@ mod log;
 mod membership;
 mod message;
 mod rule;
+mod unobserved;
 
 pub use history::{Change, History};
 pub use log::{FleetLog, FleetStatus, LocalState};
 pub use membership::{Member, Membership, StoreId};
-pub use message::{Adoption, FleetMessage, LogId, Position};
+pub use message::{Adoption, FleetMessage, LogId, Origin, Position};
 pub use rule::{Intervals, SourceCopy, Stamp, is_save_counted};

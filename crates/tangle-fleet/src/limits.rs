@@ -29,11 +29,13 @@ pub(crate) const MAX_INCLUSION_DELAY: Duration = Duration::from_secs(600);
 pub(crate) const MAX_PENDING_MEMBERSHIPS: usize = 1024;
 /// How long the conditions for a new log must hold, unless every relay takes part.
 pub(crate) const FOUNDING_DELAY: Duration = Duration::from_millis(750);
+/// How long most relays of a new network wait for the others before they start the log without them.
+pub(crate) const PARTIAL_FOUNDING_DELAY: Duration = Duration::from_secs(2);
 /// How long all relays may be connected without a leader before the log is replaced. A voter that has missed its own
 /// removal believes in a quorum that does not exist.
 pub(crate) const LEADERLESS_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long an operator's request for a recovery stays valid.
-pub(crate) const RECOVERY_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long an operator's request for a recovery or a bootstrap stays valid.
+pub(crate) const OPERATOR_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// A relay that lacks more views gets the whole history.
 pub(crate) const MAX_RECENT_CHANGES: usize = 16;
 /// The replaced logs whose stores keep their IDs when they return.

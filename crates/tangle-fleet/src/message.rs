@@ -1,11 +1,10 @@
 //! What relays tell each other about the fleet log.
 
-use std::cmp::Reverse;
-
 use serde::{Deserialize, Serialize};
 use tangle_core::PublicKey;
 
 use crate::group::{MemberId, RaftMessage};
+use crate::unobserved::UnobservedStores;
 use crate::{Change, History, StoreId};
 
 /// Names one Raft group with its views. A recovery starts another.
@@ -13,16 +12,8 @@ use crate::{Change, History, StoreId};
 pub struct LogId {
     /// The number of recoveries before it.
     pub generation: u32,
-    pub(crate) founding_time_ms: u64,
+    pub(crate) nonce: u64,
     pub(crate) founder: MemberId,
-}
-
-impl LogId {
-    /// Of two logs of one generation, the later one is from relays that could not know of the first.
-    pub(crate) fn replaces(&self, other: Option<&Self>) -> bool {
-        let get_rank = |id: &Self| (id.generation, Reverse(id.founding_time_ms), id.founder);
-        Some(get_rank(self)) > other.map(get_rank)
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,6 +34,43 @@ pub struct Position {
     pub(crate) member: MemberId,
     /// Of the history in `view`. It differs only after a dishonest relay's message or an undetected rollback of a voter.
     pub(crate) digest: u64,
+    /// The number of relays that the history in `view` has heard from.
+    pub(crate) known_store_count: usize,
+}
+
+impl Position {
+    pub(crate) fn get_log_rank(&self) -> Option<LogRank> {
+        Some(LogRank::new(self.log?, self.known_store_count))
+    }
+}
+
+/// Of two logs that meet, the one with the higher rank replaces the other.
+///
+/// Two logs have one generation if relays that had lost their disks have started the second, or after a recovery on both
+/// sides of a partition. The first has heard from those relays too, and the second has not heard from the others.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct LogRank {
+    generation: u32,
+    known_store_count: usize,
+    tie_breaker: (u64, MemberId),
+}
+
+impl LogRank {
+    pub fn new(id: LogId, known_store_count: usize) -> Self {
+        Self { generation: id.generation, known_store_count, tie_breaker: (id.nonce, id.founder) }
+    }
+}
+
+/// What a relay without a log knows of its own past.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Origin {
+    /// It has its run file or a store from an earlier run, and with that the newest roster that it has had.
+    #[default]
+    EarlierRun,
+    /// Its store has started with the first-start token of a new network.
+    FirstStart,
+    /// It has started with neither. The roster of its configuration may be outdated.
+    NewMachine,
 }
 
 /// The last view that a store may act in. The relay records it outside the store, before the store adopts the view.
@@ -51,8 +79,22 @@ pub struct Adoption {
     pub(crate) store: StoreId,
     pub(crate) log: Option<LogId>,
     pub(crate) view: u64,
-    /// Whether the store has adopted the view in memory alone, because it cannot write.
-    pub(crate) is_volatile: bool,
+    pub(crate) state: AdoptionState,
+}
+
+impl Adoption {
+    pub fn has_log(&self) -> bool {
+        self.log.is_some()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum AdoptionState {
+    Durable,
+    /// The store has adopted the view in memory alone, because it cannot write.
+    Volatile,
+    /// It is durable, and the store is included, and reaches the leader and no store that is not included.
+    Observed,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,6 +122,7 @@ pub(crate) struct Announcement {
     pub lost_adoption: Option<Adoption>,
     /// The relay that it would let start the first log.
     pub nominee: Option<PublicKey>,
+    pub origin: Origin,
 }
 
 /// What a relay tells the leader.
@@ -91,6 +134,8 @@ pub(crate) struct Report {
     pub excluded_sources: Vec<StoreId>,
     /// Ascending.
     pub unavailable_relays: Vec<PublicKey>,
+    /// The stores that have closed their connections, and whose machines have refused every connection since.
+    pub stopped_stores: Vec<StoreId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -108,7 +153,7 @@ pub(crate) enum Message {
         first_view: u64,
         changes: Vec<Change>,
     },
-    History(LogHeader, History),
+    History(LogHeader, History, UnobservedStores),
     /// A message of a later release, which the receiver skips.
     #[serde(other)]
     Unknown,

@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tangle_core::{IdentityId, ProvisionalCertificate, PublicKey, SecretKey, SignedRoster};
 
+use crate::first_start::{FIRST_START_TOKEN, has_first_start_token};
 use crate::limits::RelayLimits;
 use crate::options::RelayOptions;
 
@@ -42,6 +43,9 @@ pub struct RelayConfig {
     pub secret_key: SecretKey,
     /// The ticket whose relays supply `signed_roster` at the first start of a file from `tangle relay init`.
     pub network: Option<String>,
+    /// Whether the file has the first-start token, which says that this relay has never run.
+    #[serde(skip)]
+    pub is_first_start: bool,
     /// By default, the port of the relay's roster address, on all interfaces unless that address is a loopback one.
     pub listen_address: Option<String>,
     /// Where `/metrics`, `/healthz` and `/readyz` are served; nowhere by default.
@@ -68,6 +72,7 @@ impl RelayConfig {
             format_version: FILE_FORMAT_VERSION,
             secret_key,
             network: None,
+            is_first_start: true,
             listen_address: None,
             metrics_address: None,
             allowed_identities: None,
@@ -84,14 +89,14 @@ impl RelayConfig {
 
     /// Reads and validates the file.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
-        let config: Self = read_toml(path)?;
+        let config = Self { is_first_start: has_first_start_token(path), ..read_toml(path)? };
         config.validate().map_err(|message| ConfigError::Invalid { path: path.to_owned(), message })?;
         Ok(config)
     }
 
     /// Writes a new relay's file, with mode 0600. The limits are left to their defaults.
     pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
-        write_toml(path, TEMPLATE_HEAD, self)
+        write_toml(path, &[TEMPLATE_HEAD, if self.is_first_start { FIRST_START_TOKEN } else { "" }].concat(), self)
     }
 
     fn validate(&self) -> Result<(), String> {
@@ -221,7 +226,7 @@ mod tests {
     fn errors_do_not_quote_the_secret_key() {
         let message = load_edited(|text| text.replace("secret_key = \"", "secret_key = ")).unwrap_err();
         assert!(
-            message.contains("line 8") && !message.contains(&SecretKey::from_bytes([1; 32]).to_secret_string()),
+            message.contains("line 9") && !message.contains(&SecretKey::from_bytes([1; 32]).to_secret_string()),
             "{message}"
         );
     }

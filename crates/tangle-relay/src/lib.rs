@@ -9,6 +9,7 @@ mod clock;
 mod config;
 mod context;
 mod enrolment;
+mod first_start;
 mod gateway;
 mod home;
 mod io;
@@ -31,6 +32,7 @@ mod values;
 
 pub use config::{ConfigError, RelayConfig};
 pub use enrolment::{Enrolment, EnrolmentState};
+pub use first_start::consume_first_start_token;
 pub use limits::RelayLimits;
 pub use node::RelayNode;
 pub use options::RelayOptions;

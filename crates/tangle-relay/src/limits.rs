@@ -249,6 +249,10 @@ pub const STARTUP_COPY_DELAY: Duration = Duration::from_secs(9);
 /// How long the receipts of two acting stores wait for one of those to become complete, which takes a round trip after
 /// a new view unless a source is unreachable.
 pub const INCOMPLETE_SAVE_DELAY: Duration = Duration::from_secs(1);
+/// How long a gateway relies on a device's answer that it cannot reach a relay either.
+pub const RELAY_PROBE_LIFETIME: Duration = Duration::from_secs(10);
+/// How long a relay delays its answer to the operator's bootstrap, until the fleet log has recorded that.
+pub const BOOTSTRAP_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a relay that starts waits for a connection to an excluded one, which is probably down.
 pub const EXCLUDED_RELAY_WAIT: Duration = Duration::from_millis(750);
 /// The most posts, and the most receipts, that a gateway tracks until their saves count.

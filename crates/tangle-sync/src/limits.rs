@@ -207,3 +207,5 @@ pub const MIN_LINK_OFFER_BYTES: u64 = 16 << 10;
 pub const MAX_LINK_OFFERS: usize = 8;
 /// The most prefixes from `KnownLinks` that a channel keeps.
 pub const MAX_KNOWN_LINKS: usize = 2048;
+/// The relays in one `ProbeRelays`.
+pub const MAX_PROBED_RELAYS: usize = 32;

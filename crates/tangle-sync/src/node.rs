@@ -82,6 +82,13 @@ pub enum DisconnectReason {
     Failed(String),
 }
 
+impl DisconnectReason {
+    /// Tells whether the machine at the address has answered that nothing listens there.
+    pub fn is_refusal(&self) -> bool {
+        matches!(self, Self::Failed(text) if text.to_ascii_lowercase().contains("connection refused"))
+    }
+}
+
 /// An input of a [`Node`].
 pub enum Event {
     /// An inbound connection or an [`Io::connect`] call completed its handshake.

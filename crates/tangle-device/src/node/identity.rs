@@ -68,7 +68,8 @@ impl IdentityState {
     }
 
     pub fn create_hello(&self, roster_version: u64, salt: Salt) -> ControlMessage {
-        ControlMessage::Hello(Hello::new(Some(self.id), self.key_proof.as_ref(), roster_version, salt))
+        let hello = Hello::new(Some(self.id), self.key_proof.as_ref(), roster_version, salt);
+        ControlMessage::Hello(Hello { features: hello.features.union(tangle_sync::Features::RELAY_PROBES), ..hello })
     }
 
     pub fn is_revoked(&self) -> bool {

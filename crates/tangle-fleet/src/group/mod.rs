@@ -140,6 +140,13 @@ impl Group {
         if is_heartbeat && message.commit > raft.raft_log.last_index() {
             return Err(StateLost);
         }
+        // A leader that took this for its follower's progress would send appends that make the follower's library panic.
+        if message.msg_type == MessageType::MsgAppendResponse
+            && !message.reject
+            && message.index > raft.raft_log.last_index()
+        {
+            return Ok(());
+        }
         // The library panics on other contradictions, which only an undetected rollback or a dishonest relay causes.
         catch_unwind(AssertUnwindSafe(|| drop(self.node.step(message)))).map_err(|_| StateLost)
     }

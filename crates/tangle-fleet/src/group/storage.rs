@@ -182,8 +182,18 @@ impl RaftMessage {
         if term == 0 || self.numbers.iter().any(|number| *number > u64::MAX / 2) {
             return None;
         }
+        let msg_type = *MESSAGE_TYPES.get(self.type_index)?;
+        // The library takes the term 0 for a match with any entry that it lacks, and then commits that entry.
+        let snapshot_term = self.snapshot.as_ref().map(|snapshot| snapshot.term);
+        let mut entry_terms = self.entries.iter().map(|entry| entry.term).chain(snapshot_term);
+        if entry_terms.any(|term| term == 0)
+            || (msg_type == MessageType::MsgAppend && log_term == 0)
+            || (msg_type == MessageType::MsgSnapshot && snapshot_term.is_none())
+        {
+            return None;
+        }
         Some(Message {
-            msg_type: *MESSAGE_TYPES.get(self.type_index)?,
+            msg_type,
             to: self.recipient.0,
             from: sender.0,
             term,
@@ -198,5 +208,22 @@ impl RaftMessage {
             snapshot: self.snapshot.as_ref().map(AppliedState::to_snapshot).into(),
             ..Message::default()
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::Group;
+    use super::*;
+
+    /// A dishonest relay's altered acknowledgement made its honest leader send such an append.
+    #[test]
+    fn an_append_after_an_entry_of_term_0_is_dropped() {
+        let (leader, follower) = (MemberId(1), MemberId(2));
+        let mut group = Group::new(follower, RaftStorage::with_voters(vec![leader, follower], 0));
+        let message =
+            Message { msg_type: MessageType::MsgAppend, to: 2, term: 2, index: 12, commit: 5, ..Message::default() };
+        assert!(group.handle_message(leader, &RaftMessage::from_message(&message).unwrap(), 0).is_ok());
+        assert!(group.take_output().unwrap().messages.is_empty());
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::{FleetLog, StoredState};
 use crate::group::RaftMessage;
 use crate::limits::MAX_HELD_MESSAGES;
-use crate::message::{Adoption, Message, Role};
+use crate::message::{Adoption, AdoptionState, Message, Role};
 
 impl FleetLog {
     /// Tells whether the relay has started with the IDs of an earlier run, or has durably stored its new ones since.
@@ -31,13 +31,17 @@ impl FleetLog {
             store: self.store,
             log: self.get_log_id(),
             view: self.history.get_view(),
-            is_volatile: self.is_adoption_volatile(),
+            state: match (self.is_adoption_volatile(), self.is_observed) {
+                (true, _) => AdoptionState::Volatile,
+                (false, true) => AdoptionState::Observed,
+                (false, false) => AdoptionState::Durable,
+            },
         }
     }
 
     /// Takes the last result of [`Self::get_adoption`] before this start.
     pub fn compare_adoption(&mut self, recorded: Adoption) {
-        if recorded.is_volatile
+        if recorded.state == AdoptionState::Volatile
             && recorded.store == self.store
             && (recorded.log, recorded.view) != (self.get_log_id(), self.history.get_view())
         {
@@ -69,7 +73,8 @@ impl FleetLog {
             lost_adoption: self.lost_adoption.filter(|_| self.log.is_none()),
             log,
         };
-        postcard::to_stdvec(&state).expect("writing to a Vec cannot fail")
+        let unobserved = self.log.as_ref().map(|log| log.unobserved.clone()).unwrap_or_default();
+        postcard::to_stdvec(&(state, unobserved)).expect("writing to a Vec cannot fail")
     }
 
     pub fn finish_write(&mut self) {

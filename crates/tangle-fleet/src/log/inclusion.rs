@@ -96,7 +96,10 @@ impl FleetLog {
         let successor = (can_propose && should_resign && now >= self.inclusion.transfer_time)
             .then(|| self.choose_successor(&reports))
             .flatten();
-        let change = (can_propose && successor.is_none()).then(|| self.choose_change(now, &reports, cut_relay));
+        let change = (can_propose && successor.is_none()).then(|| {
+            let change = self.choose_change(now, &reports, cut_relay);
+            self.choose_unobserved(&reports, change.as_ref()).or(change)
+        });
         let command = change.and_then(|change| match change {
             Some(change) => Some(Command::View(self.history.get_view() + 1, change)),
             None => self.choose_voter_change(now),
@@ -129,7 +132,7 @@ impl FleetLog {
         cut_relay: Option<PublicKey>,
     ) -> Option<Change> {
         let membership = self.history.get_membership();
-        if let Some(checkpoint) = self.choose_checkpoint(reports) {
+        if let Some(checkpoint) = self.choose_checkpoint(now, reports) {
             return Some(checkpoint);
         }
         if let Some(change) = self.choose_roster_change() {
@@ -153,13 +156,16 @@ impl FleetLog {
         (!stores.is_empty()).then_some(Change::Stores(stores))
     }
 
-    fn choose_checkpoint(&self, reports: &BTreeMap<PublicKey, &Report>) -> Option<Change> {
+    fn choose_checkpoint(&self, now: Duration, reports: &BTreeMap<PublicKey, &Report>) -> Option<Change> {
         let membership = self.history.get_membership();
         let mut sources = self.history.list_awaited_stores();
         for (relay, member) in membership.iterate_members().filter(|(_, member)| member.is_included) {
             let report =
                 reports.get(&relay.key).filter(|found| found.synced == Some((member.store, membership.first_view)))?;
-            sources.retain(|store| report.excluded_sources.contains(store));
+            sources.retain(|store| {
+                report.excluded_sources.contains(store)
+                    || (*store == StoreId::UNKNOWN && self.founding.is_bootstrap_valid(now))
+            });
         }
         let is_useful = self.history.count_pending_memberships() > 0 || !sources.is_empty();
         (is_useful && self.history.is_checkpoint_possible()).then(|| Change::Checkpoint(Vec::from_iter(sources)))

@@ -7,7 +7,8 @@ use tangle_core::PublicKey;
 use super::FleetLog;
 use crate::group::RaftStorage;
 use crate::limits::MAX_RECENT_CHANGES;
-use crate::message::{LogHeader, LogId, Message, Position};
+use crate::message::{LogHeader, LogId, LogRank, Message, Position};
+use crate::unobserved::UnobservedStores;
 use crate::{Change, History};
 
 impl FleetLog {
@@ -21,13 +22,20 @@ impl FleetLog {
             return self.send_message(leader, Message::ViewRequest(None, 0));
         }
         let (log, view) = (self.get_log_id(), self.history.get_view());
-        let is_ahead = |position: &Position| {
-            position.log.is_some_and(|id| id.replaces(log.as_ref()) || (Some(id) == log && position.view > view))
+        let rank = self.get_position().get_log_rank();
+        let is_ahead = |position: &Position| match position.log == log {
+            true => log.is_some() && position.view > view,
+            false => position.get_log_rank() > rank,
         };
         let sources = self.iterate_announcements().filter(|(key, found)| *key != self.key && is_ahead(&found.position));
         let sources = Vec::from_iter(sources.map(|(key, _)| key));
         self.view_source = rand::seq::IndexedRandom::choose(&sources[..], &mut self.rng).copied();
         self.view_source.into_iter().for_each(|source| self.send_message(source, Message::ViewRequest(log, view)));
+    }
+
+    /// Tells whether a connected relay has adopted a view that this one has yet to learn.
+    pub fn is_learning(&self) -> bool {
+        self.view_source.is_some()
     }
 
     /// Returns the leader, if its history differs from the local one in the same view.
@@ -48,7 +56,7 @@ impl FleetLog {
             }
             // A sole voter's views are committed only once they are durable.
             _ if adopted_view < self.history.get_view() => return,
-            _ => Message::History(log.header.clone(), self.history.clone()),
+            _ => Message::History(log.header.clone(), self.history.clone(), log.unobserved.clone()),
         };
         self.send_message(key, message);
     }
@@ -64,6 +72,7 @@ impl FleetLog {
     pub(super) fn apply_change(&mut self, now: Duration, view: u64, change: Change) {
         let Some(log) = self.log.as_mut().filter(|_| view == self.history.get_view() + 1) else { return };
         self.inclusion.record_exclusions(now, self.history.get_membership(), &change);
+        log.unobserved.apply_change(self.history.get_membership(), &change);
         self.history.apply_change(&change);
         log.history_digest = self.history.compute_digest();
         if let Change::SignedRoster(roster) = &change {
@@ -74,16 +83,23 @@ impl FleetLog {
         (self.is_write_due, self.has_input) = (true, true);
     }
 
-    pub(super) fn handle_history(&mut self, sender: PublicKey, header: LogHeader, history: History) {
+    pub(super) fn handle_history(
+        &mut self,
+        sender: PublicKey,
+        header: LogHeader,
+        (history, unobserved): (History, UnobservedStores),
+    ) {
         let (local_log, local_view) = (self.get_log_id(), self.history.get_view());
         let is_diverged = self.find_diverged_leader() == Some(sender);
-        if header.id.replaces(local_log.as_ref()) {
+        let rank = LogRank::new(header.id, history.count_known_stores());
+        if Some(header.id) != local_log && Some(rank) > self.get_position().get_log_rank() {
             // Under views that the new log lacks, the store may have deleted copies on which that log counts.
             let is_prefix = header.ancestors.iter().any(|&(id, view)| Some(id) == local_log && local_view <= view);
             if local_log.is_some() && !is_prefix {
-                self.replace_store();
+                // The member may have voted in the new log before.
+                self.replace_member();
             }
-            self.join_log(header, history);
+            self.join_log(header, (history, unobserved));
         } else if Some(header.id) == local_log
             && (history.get_view() > local_view || (is_diverged && history.get_view() == local_view))
         {
@@ -92,6 +108,7 @@ impl FleetLog {
             }
             if let Some(log) = &mut self.log {
                 (log.history_digest, log.recent_changes) = (history.compute_digest(), Default::default());
+                log.unobserved = unobserved;
             }
             self.history = history;
         } else {
@@ -100,13 +117,13 @@ impl FleetLog {
         (self.is_write_due, self.view_source) = (true, None);
     }
 
-    pub(super) fn join_log(&mut self, header: LogHeader, history: History) {
+    pub(super) fn join_log(&mut self, header: LogHeader, views: (History, UnobservedStores)) {
         let first_view = header.ancestors.last().map_or(0, |(_, view)| *view);
         let storage = match header.initial_voters.contains(&self.member) {
             true => RaftStorage::with_voters(header.initial_voters.clone(), first_view),
             false => RaftStorage::default(),
         };
-        self.start_log(header, history, storage);
+        self.start_log(header, views, storage);
         (self.is_write_due, self.has_input) = (true, true);
     }
 }

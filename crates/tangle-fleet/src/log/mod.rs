@@ -2,12 +2,14 @@
 //!
 //! Up to seven voters order the views in a Raft `group`, whose leader decides on `inclusion` and on the `voters`. All
 //! relays learn the views from any relay that has adopted them (`learning`). `founding` starts a log, or replaces one.
-//! Nothing is announced before its `durability`.
+//! Nothing is announced before its `durability`. The `observation` of absent stores decides which of them may be removed.
 
+mod announcements;
 mod durability;
 mod founding;
 mod inclusion;
 mod learning;
+mod observation;
 mod rosters;
 mod status;
 mod voters;
@@ -19,7 +21,6 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 use tangle_core::{PublicKey, Roster};
-use tangle_sync::Time;
 
 use self::founding::Founding;
 use self::inclusion::InclusionState;
@@ -28,6 +29,7 @@ pub use self::status::FleetStatus;
 use crate::group::{Group, MemberId, RaftMessage, RaftStorage};
 use crate::limits::{LEADER_LOSS_DELAY, TICKS_PER_PEER_TIMEOUT};
 use crate::message::{Adoption, Announcement, FleetMessage, LogHeader, LogId, Message, Position, Report, Role};
+use crate::unobserved::UnobservedStores;
 use crate::{Change, History, StoreId};
 
 /// What the relay knows of itself.
@@ -44,6 +46,7 @@ pub struct LocalState {
     pub excluded_sources: Vec<StoreId>,
 }
 
+/// [`UnobservedStores`] follow it, except in store format 4.
 #[derive(Serialize, Deserialize)]
 struct StoredState {
     key: PublicKey,
@@ -58,6 +61,7 @@ struct Log {
     header: LogHeader,
     group: Group,
     history_digest: u64,
+    unobserved: UnobservedStores,
     /// Those of the last views.
     recent_changes: VecDeque<Change>,
     /// Whether the last leader did not list this member. The group tells a removed voter nothing.
@@ -75,6 +79,10 @@ struct Peer {
     sent_report: Option<Report>,
     /// Since when the relay is unavailable, and whether that began with the end of a connection.
     absence: Option<(Duration, bool)>,
+    /// The relay's store that has closed its connection, unless it may have run since.
+    stopped_store: Option<StoreId>,
+    /// Whether that store reached an excluded relay that this one does not.
+    has_hidden_peer: bool,
 }
 
 pub struct FleetLog {
@@ -92,6 +100,8 @@ pub struct FleetLog {
     /// `None` until the first state is durable.
     durable_position: Option<Position>,
     lost_adoption: Option<Adoption>,
+    /// The last result of [`Self::is_store_observed`].
+    is_observed: bool,
     announcement: Option<Announcement>,
     is_write_due: bool,
     /// The position in the running write, and the messages that wait for it.
@@ -114,8 +124,8 @@ impl FleetLog {
     /// Starts from the bytes of the last write. Without valid ones, the store and the Raft member take new IDs.
     pub fn new(key: PublicKey, roster: &Roster, stored: Option<&[u8]>, seed: u64) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let stored =
-            stored.and_then(|bytes| postcard::from_bytes::<StoredState>(bytes).ok()).filter(|found| found.key == key);
+        let stored = stored.and_then(|bytes| postcard::take_from_bytes::<StoredState>(bytes).ok());
+        let (stored, suffix) = stored.filter(|(found, _)| found.key == key).unzip();
         let mut fleet = Self {
             key,
             store: stored.as_ref().map_or_else(|| StoreId(rng.random()), |stored| stored.store),
@@ -127,6 +137,7 @@ impl FleetLog {
             peers: BTreeMap::new(),
             durable_position: None,
             lost_adoption: stored.as_ref().and_then(|stored| stored.lost_adoption),
+            is_observed: false,
             announcement: None,
             is_write_due: stored.is_none(),
             running_write: None,
@@ -141,24 +152,32 @@ impl FleetLog {
             rng,
         };
         if let Some((header, history, storage)) = stored.and_then(|stored| stored.log) {
-            fleet.start_log(header, history, storage);
+            let unobserved = suffix.and_then(|bytes| postcard::from_bytes(bytes).ok()).unwrap_or_default();
+            fleet.start_log(header, (history, unobserved), storage);
         }
         fleet.durable_position = (!fleet.is_write_due).then(|| fleet.get_position());
         fleet.set_roster(roster);
         fleet
     }
 
-    fn start_log(&mut self, header: LogHeader, history: History, storage: RaftStorage) {
+    fn start_log(
+        &mut self,
+        header: LogHeader,
+        (history, unobserved): (History, UnobservedStores),
+        storage: RaftStorage,
+    ) {
         let group = Group::new(self.member, storage);
         self.log = Some(Log {
             header,
             group,
             history_digest: history.compute_digest(),
+            unobserved,
             recent_changes: VecDeque::new(),
             is_demoted: false,
             had_active_quorum: false,
         });
-        (self.history, self.founding, self.local.synced_view) = (history, Founding::default(), None);
+        (self.history, self.local.synced_view) = (history, None);
+        self.founding.finish();
         self.held_messages.clear();
         self.peers.values_mut().for_each(|peer| peer.sent_report = None);
     }
@@ -180,6 +199,10 @@ impl FleetLog {
         self.find_announcement(key).is_some_and(|found| found.is_voting)
     }
 
+    pub fn has_announcement(&self, key: &PublicKey) -> bool {
+        self.find_announcement(key).is_some()
+    }
+
     /// Returns the position of the connected relay `key`, if its views are those of the local log.
     pub fn find_position(&self, key: &PublicKey) -> Option<Position> {
         self.find_announcement(key).map(|found| found.position).filter(|position| position.log == self.get_log_id())
@@ -198,6 +221,7 @@ impl FleetLog {
             store: self.store,
             member: self.member,
             digest,
+            known_store_count: self.history.count_known_stores(),
         }
     }
 
@@ -258,14 +282,14 @@ impl FleetLog {
         self.replace_store();
         self.member = MemberId::generate(&self.key, &mut self.rng);
         if let Some(log) = self.log.take() {
-            self.start_log(log.header, self.history.clone(), RaftStorage::default());
+            self.start_log(log.header, (self.history.clone(), log.unobserved), RaftStorage::default());
         }
     }
 
     /// A relay of a release without the fleet log skips the announcement, and never sends one.
     pub fn handle_connected(&mut self, key: PublicKey) {
         if let Some(peer) = self.peers.get_mut(&key) {
-            (peer.is_connected, self.has_input) = (true, true);
+            (peer.is_connected, self.has_input, self.is_observed) = (true, true, false);
             self.announcement
                 .clone()
                 .into_iter()
@@ -279,7 +303,8 @@ impl FleetLog {
             self.tick_time = now + LEADER_LOSS_DELAY;
         }
         if let Some(peer) = self.peers.get_mut(&key) {
-            *peer = Peer { absence: peer.absence.or(Some((now, true))), ..Peer::default() };
+            (peer.is_connected, peer.absence) = (false, peer.absence.or(Some((now, true))));
+            (peer.announcement, peer.report, peer.sent_report) = (None, None, None);
             self.outbox.retain(|(recipient, _)| *recipient != key);
             self.view_source.take_if(|source| *source == key);
             self.has_input = true;
@@ -295,6 +320,7 @@ impl FleetLog {
                 if peer.announcement.as_ref().is_some_and(|last| last.position.log != announcement.position.log) {
                     (peer.report, peer.sent_report) = (None, None);
                 }
+                peer.stopped_store.take_if(|store| *store == announcement.position.store);
                 peer.announcement = Some(announcement);
             }
             Message::Report(report) => peer.report = Some(report),
@@ -310,7 +336,7 @@ impl FleetLog {
             }
             Message::ViewRequest(log, view) => self.send_views(key, log, view),
             Message::Changes { log, first_view, changes } => self.handle_changes(now, (log, first_view), changes),
-            Message::History(header, history) => self.handle_history(key, header, history),
+            Message::History(header, history, unobserved) => self.handle_history(key, header, (history, unobserved)),
             Message::Unknown => {}
         }
     }
@@ -329,8 +355,7 @@ impl FleetLog {
     }
 
     /// Does what the inputs and the time call for. `peer_timeout` is that of a silent connection.
-    pub fn advance(&mut self, time: Time, peer_timeout: Duration) {
-        let now = time.monotonic;
+    pub fn advance(&mut self, now: Duration, peer_timeout: Duration) {
         if now >= self.tick_time {
             (self.tick_time, self.view_source) = (now + peer_timeout / TICKS_PER_PEER_TIMEOUT, None);
             let (is_active, rank) = (self.local.is_store_checked && self.local.is_writable, self.get_election_rank());
@@ -345,57 +370,10 @@ impl FleetLog {
             self.update_absences(now);
             self.request_views();
             self.advance_election();
-            self.update_founding(time);
+            self.update_founding(now);
             self.lead_group(now);
             self.send_report();
-        }
-    }
-
-    fn update_announcement(&mut self) {
-        let Some(position) = self.durable_position else { return };
-        let (adopted_view, role) = (self.get_adopted_view(), self.update_role());
-        let announcement = Announcement {
-            position: if adopted_view == Some(self.history.get_view()) {
-                Position { member: position.member, ..self.get_position() }
-            } else {
-                position
-            },
-            role,
-            is_writable: self.local.is_writable,
-            is_caught_up: self.local.is_caught_up,
-            is_voting: self.local.is_store_checked && adopted_view.is_some(),
-            lost_adoption: self.lost_adoption,
-            nominee: self.log.is_none().then(|| self.choose_founder()).flatten(),
-        };
-        if self.announcement.as_ref() != Some(&announcement) {
-            if self.announcement.as_ref().is_none_or(|last| last.role != announcement.role) {
-                tracing::debug!(role = ?announcement.role, member = ?self.member, "the role in the fleet log has changed");
-            }
-            let recipients = self.peers.iter().filter(|(_, peer)| peer.is_connected);
-            self.outbox
-                .extend(recipients.map(|(key, _)| (*key, FleetMessage(Message::Announcement(announcement.clone())))));
-            (self.announcement, self.has_input) = (Some(announcement), true);
-        }
-    }
-
-    fn create_report(&self) -> Report {
-        let unavailable_relays =
-            self.peers.iter().filter(|(_, peer)| peer.absence.is_some()).map(|(key, _)| *key).collect();
-        let synced = self.local.synced_view.map(|view| (self.store, view));
-        Report { synced, excluded_sources: self.local.excluded_sources.clone(), unavailable_relays }
-    }
-
-    /// Reports to each relay that claims to lead, since a deposed leader may not know that yet.
-    fn send_report(&mut self) {
-        let (report, log) = (self.create_report(), self.get_log_id());
-        let is_leader = |found: &Announcement| found.position.log == log && matches!(found.role, Role::Leader { .. });
-        let is_announced = self.get_adopted_view().is_some();
-        for (key, peer) in self.peers.iter_mut().filter(|_| is_announced) {
-            if !peer.announcement.as_ref().is_some_and(is_leader) {
-                peer.sent_report = None;
-            } else if peer.sent_report.replace(report.clone()).as_ref() != Some(&report) {
-                self.outbox.push((*key, FleetMessage(Message::Report(report.clone()))));
-            }
+            self.is_observed = self.is_store_observed();
         }
     }
 }

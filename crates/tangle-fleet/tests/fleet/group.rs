@@ -7,7 +7,6 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tangle_core::{PublicKey, RelayInfo, Roster};
 use tangle_fleet::{FleetLog, FleetMessage, FleetStatus, LocalState};
-use tangle_sync::Time;
 
 const STEP: Duration = Duration::from_millis(10);
 const PEER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -128,7 +127,7 @@ impl Network {
                 synced_view,
                 excluded_sources: Vec::new(),
             });
-            log.advance(Time { monotonic: self.now, unix_ms: self.now.as_millis() as u64 }, PEER_TIMEOUT);
+            log.advance(self.now, PEER_TIMEOUT);
             host.running_write = host.running_write.take().or_else(|| log.start_write());
             for (key, message) in log.take_messages() {
                 let recipient = keys.iter().position(|found| *found == key).unwrap();

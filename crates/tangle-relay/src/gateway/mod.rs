@@ -7,6 +7,7 @@
 mod channels;
 mod delivery;
 mod rate_limit;
+mod relay_probes;
 mod requests;
 mod rerouting;
 mod roster;

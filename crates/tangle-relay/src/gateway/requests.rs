@@ -60,6 +60,11 @@ impl Gateway {
                 request_grants(context, connection, session, feed);
                 Ok(())
             }
+            ControlMessage::RelaysUnreachable => {
+                session.relay_probes.iter_mut().for_each(|probes| probes.handle_answer(context.now.monotonic));
+                self.held_receipts.changed_sessions.insert(connection);
+                Ok(())
+            }
             ControlMessage::Receipt(receipt) => {
                 session.add_receipt(context, receipt);
                 Ok(())

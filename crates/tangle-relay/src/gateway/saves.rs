@@ -1,7 +1,8 @@
 //! Holding receipts until their save counts.
 //!
-//! A device calls a post saved by any two receipts. So while this relay reaches two acting stores, it passes receipts on
-//! only once two of those have signed in one interval, one of them complete, and repeats the request until then.
+//! A device calls a post saved by any two receipts. So this relay passes receipts on once two acting stores have signed in
+//! one interval, one of them complete, and repeats the request until then. If the stores that it reaches cannot do so, it
+//! passes them on once the device has failed to reach the other acting relays too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -25,9 +26,10 @@ struct Save {
     /// The last stamp of each signer.
     stamps: SmallVec<[(RelayId, Stamp); 3]>,
     start_time: Duration,
-    /// Since when two acting stores have signed in one interval.
-    pair_time: Option<Duration>,
-    /// Whether its receipts pass.
+    /// Since when all reachable acting stores, and at least two, have signed as incomplete.
+    incomplete_time: Option<Duration>,
+    is_counted: bool,
+    /// Whether its receipts passed at the last evaluation.
     is_released: bool,
 }
 
@@ -36,24 +38,38 @@ impl Save {
         mesh.list_acting(&self.tangle.0).into_iter().filter(|&relay| mesh.has_included_store(relay)).collect()
     }
 
-    /// A save that cannot count is durable all the same, so it is released too.
-    fn update_release(&mut self, mesh: &Mesh, now: Duration) -> bool {
-        if !self.is_released {
-            let stamps = SmallVec::<[_; 3]>::from_iter(self.stamps.iter().map(|(_, stamp)| *stamp));
-            let as_complete =
-                SmallVec::<[_; 3]>::from_iter(stamps.iter().map(|stamp| Stamp { is_complete: true, ..*stamp }));
-            self.pair_time = self.pair_time.or(Some(now)).filter(|_| is_save_counted(&as_complete));
-            let has_gap = || Intervals::new(mesh.fleet.get_history(), &self.tangle.0).has_gap();
-            // The log is about to replace an acting store that was just lost.
-            let is_awaited = |&relay: &RelayId| {
-                mesh.has_included_store(relay) || mesh.fleet.is_exclusion_expected(&mesh.get_key(relay), now)
-            };
-            self.is_released = is_save_counted(&stamps)
-                || self.pair_time.is_some_and(|time| now >= time + INCOMPLETE_SAVE_DELAY || has_gap())
-                || mesh.list_acting(&self.tangle.0).into_iter().filter(is_awaited).count() < QUORUM_COUNT;
+    fn evaluate_stamps(&mut self, mesh: &Mesh, now: Duration) -> Verdict {
+        let stamps = SmallVec::<[_; 3]>::from_iter(self.stamps.iter().map(|(_, stamp)| *stamp));
+        self.is_counted = self.is_counted || is_save_counted(&stamps);
+        if self.is_counted {
+            return Verdict::Counted;
         }
-        self.is_released
+        let acting = mesh.list_acting(&self.tangle.0);
+        // The log is about to replace an acting store that was just lost.
+        let is_awaited = |&relay: &RelayId| {
+            mesh.has_included_store(relay) || mesh.fleet.is_exclusion_expected(&mesh.get_key(relay), now)
+        };
+        let as_complete =
+            SmallVec::<[_; 3]>::from_iter(stamps.iter().map(|stamp| Stamp { is_complete: true, ..*stamp }));
+        let has_signed = |relay| self.stamps.iter().any(|(signer, stamp)| *signer == relay && stamp.is_acting);
+        let have_all_signed =
+            is_save_counted(&as_complete) && self.list_reachable_acting(mesh).into_iter().all(has_signed);
+        self.incomplete_time = self.incomplete_time.or(Some(now)).filter(|_| have_all_signed);
+        let has_gap = || Intervals::new(mesh.fleet.get_history(), &self.tangle.0).has_gap();
+        let is_uncountable = self.incomplete_time.is_some_and(|time| now >= time + INCOMPLETE_SAVE_DELAY || has_gap())
+            || acting.iter().filter(|relay| is_awaited(relay)).count() < QUORUM_COUNT;
+        if !is_uncountable || (mesh.fleet.is_learning() && now < self.start_time + INCOMPLETE_SAVE_DELAY) {
+            return Verdict::Pending;
+        }
+        Verdict::Uncountable(acting.into_iter().filter(|&relay| mesh.get_connection(relay).is_none()).collect())
     }
+}
+
+enum Verdict {
+    Counted,
+    Pending,
+    /// The save is durable, but cannot count without these acting relays, to which the gateway has no connection.
+    Uncountable(RelaySet),
 }
 
 #[derive(Default)]
@@ -61,8 +77,8 @@ pub(super) struct HeldReceipts {
     saves: BTreeMap<PostId, Save>,
     /// The receipts that name a save that is not released, by their session, their signer and their first post.
     receipts: BTreeMap<(ConnectionId, RelayId, PostId), Receipt>,
-    /// The sessions that have got a receipt since the last flush.
-    changed_sessions: BTreeSet<ConnectionId>,
+    /// The sessions that have got a receipt or a probe's answer since the last flush.
+    pub changed_sessions: BTreeSet<ConnectionId>,
 }
 
 impl Gateway {
@@ -74,7 +90,7 @@ impl Gateway {
         (receipt, tangles, mut stamp): (Receipt, Vec<TangleId>, Stamp),
     ) {
         let (mesh, held, now) = (&*context.mesh, &mut self.held_receipts, context.now.monotonic);
-        if mesh.fleet.get_log_id().is_none() {
+        if !mesh.fleet.is_log_known() {
             return self.handle_response(context, relay, connection, SessionResponse::Receipt(receipt));
         }
         if held.saves.len() >= MAX_TRACKED_SAVES {
@@ -85,8 +101,14 @@ impl Gateway {
         let Some(&first_post) = receipt.post_ids.first().filter(|_| has_room) else { return };
         stamp.is_acting &= mesh.fleet.find_position(&mesh.get_key(relay)).is_some();
         for (post, tangle) in receipt.post_ids.iter().zip(tangles).take(MAX_RECEIPT_REQUEST_IDS) {
-            let create_save =
-                || Save { tangle, stamps: SmallVec::new(), start_time: now, pair_time: None, is_released: false };
+            let create_save = || Save {
+                tangle,
+                stamps: SmallVec::new(),
+                start_time: now,
+                incomplete_time: None,
+                is_counted: false,
+                is_released: false,
+            };
             let save = held.saves.entry(*post).or_insert_with(create_save);
             save.stamps.retain(|(signer, _)| *signer != relay);
             save.stamps.push((relay, stamp));
@@ -99,13 +121,27 @@ impl Gateway {
     pub(super) fn release_receipts(&mut self, context: &mut Context) {
         for connection in std::mem::take(&mut self.held_receipts.changed_sessions) {
             let HeldReceipts { saves, receipts, .. } = &mut self.held_receipts;
+            let Some(probes) = self.sessions.get_mut(&connection).map(|session| &mut session.relay_probes) else {
+                continue;
+            };
+            let now = context.now.monotonic;
             let mut is_released = |post: &PostId| {
-                saves.get_mut(post).is_some_and(|save| save.update_release(context.mesh, context.now.monotonic))
+                let Some(save) = saves.get_mut(post) else { return false };
+                save.is_released = match save.evaluate_stamps(context.mesh, now) {
+                    Verdict::Counted => true,
+                    Verdict::Pending => false,
+                    Verdict::Uncountable(relays) => probes.as_mut().is_none_or(|probes| {
+                        relays.iter().filter(|&&relay| probes.check_unreachable(now, relay)).count() == relays.len()
+                    }),
+                };
+                save.is_released
             };
             let range =
                 (connection, RelayId::LOCAL, PostId([0; 32]))..=(connection, RelayId(u16::MAX), PostId([255; 32]));
             let released = receipts.extract_if(range, |_, receipt| receipt.post_ids.iter().all(&mut is_released));
-            for ((_, relay, _), receipt) in Vec::from_iter(released) {
+            let released = Vec::from_iter(released);
+            probes.iter_mut().for_each(|probes| probes.send_due_request(context, connection));
+            for ((_, relay, _), receipt) in released {
                 self.handle_response(context, relay, connection, SessionResponse::Receipt(receipt));
             }
         }

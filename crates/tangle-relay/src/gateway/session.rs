@@ -13,6 +13,7 @@ use tangle_sync::{
 
 use super::Gateway;
 use super::rate_limit::{SessionReserve, Traffic};
+use super::relay_probes::RelayProbes;
 use super::speculation::Speculation;
 use crate::context::Context;
 use crate::limits::{
@@ -47,6 +48,8 @@ pub(super) struct Session {
     pub deferred_bytes: usize,
     /// The relays that were asked for receipts since the last `ReceiptsOutdated`.
     pub receipt_relays: BTreeSet<RelayId>,
+    /// `None` if the device answers no `ProbeRelays`.
+    pub relay_probes: Option<RelayProbes>,
     /// The watched mailboxes, with the relays that know of the watch.
     pub mailboxes: BTreeMap<MailboxId, RelaySet>,
     /// The posts of the verified receipts that the device presented, and how many of them each peer connection was
@@ -93,6 +96,7 @@ impl Gateway {
             speculation: None,
             deferred_bytes: proof_bytes,
             receipt_relays: BTreeSet::new(),
+            relay_probes: features.contains(Features::RELAY_PROBES).then(RelayProbes::default),
             mailboxes: BTreeMap::new(),
             receipted_posts: Vec::new(),
             forwarded_receipt_counts: BTreeMap::new(),

@@ -42,6 +42,7 @@ impl Mesh {
             let peer = &mut self.peers[relay.to_index()];
             (peer.dial_time, peer.failure_count, peer.is_resolved) = (now, 0, false);
             peer.absence.restart(now);
+            self.fleet.handle_silence(&peer.key);
         }
         self.next_timeout = Some(now);
     }
@@ -251,6 +252,15 @@ impl Mesh {
         let is_local_key_lower = self.get_key(RelayId::LOCAL) < self.get_key(relay);
         let peer = &mut self.peers[relay.to_index()];
         let is_timeout = *reason == DisconnectReason::TimedOut;
+        match reason {
+            DisconnectReason::ClosedByPeer | DisconnectReason::Reset => {
+                if peer.peer_connection.is_some_and(|found| found.id == connection) {
+                    self.fleet.handle_stop(&peer.key);
+                }
+            }
+            _ if reason.is_refusal() => {}
+            _ => self.fleet.handle_silence(&peer.key),
+        }
         if let Some(attempt) = peer.attempt.take_if(|attempt| attempt.get_connection() == connection) {
             if peer.peer_connection.is_some() {
                 return;

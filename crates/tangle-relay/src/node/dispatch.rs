@@ -116,7 +116,12 @@ impl Roles {
                 compare_roster_versions(context, connection, roster_version);
             }
             RelayMessage::Unknown | RelayMessage::RetiredReservation => {}
-            RelayMessage::RosterVersion(version) => compare_roster_versions(context, connection, version),
+            RelayMessage::RosterVersion(version) => {
+                if is_operator && version <= context.mesh.get_roster_version() {
+                    self.replication.confirm_roster(context);
+                }
+                compare_roster_versions(context, connection, version)
+            }
             RelayMessage::Roster(roster) => {
                 // The new relay's `PeerHello` came too early, so it must dial again.
                 if self.offer_roster(context, roster)?
@@ -135,7 +140,7 @@ impl Roles {
                 context.io.close(connection);
                 self.connections.remove_connection(connection);
             }
-            RelayMessage::StatusRequest if self.bootstrap_connections.contains(&connection) => {}
+            RelayMessage::StatusRequest if self.bootstrap_connections.contains_key(&connection) => {}
             RelayMessage::StatusRequest if context.mesh.get_roster().can_read_status(&info.peer_key) => {
                 self.send_status(context, connection)
             }
@@ -150,7 +155,7 @@ impl Roles {
             }
             RelayMessage::Bootstrap if is_operator => {
                 self.replication.bootstrap_disk(context);
-                self.bootstrap_connections.insert(connection);
+                self.bootstrap_connections.insert(connection, context.now.monotonic);
             }
             _ => return Err(Violation::Unexpected),
         }
@@ -239,6 +244,9 @@ impl Roles {
                 self.apply_fleet_changes(context);
                 if get_state(&context.mesh.fleet) != state {
                     self.replication.handle_position_change();
+                }
+                if context.mesh.fleet.get_log_id().is_none() {
+                    self.replication.handle_announcement();
                 }
             }
             RelayMessage::Roster(roster) => drop(self.offer_roster(context, roster)?),

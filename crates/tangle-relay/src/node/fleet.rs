@@ -1,12 +1,12 @@
 //! Running the fleet log: its writes and messages, and telling the roles of what it has changed.
 
-use tangle_fleet::{Adoption, FleetLog, History, LogId, StoreId};
+use tangle_fleet::{Adoption, FleetLog, History, LogId, Origin, StoreId};
 use tangle_store::{BarrierId, StoreEvent};
 
 use super::Roles;
 use crate::context::Context;
 use crate::message::RelayMessage;
-use crate::replication::FLEET_LOG_KEY;
+use crate::replication::{FLEET_LOG_KEY, set_origin};
 
 /// What the roles depend on.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -70,7 +70,7 @@ impl Roles {
     /// Returns whether the log has changed.
     pub(super) fn run_fleet_log(&mut self, context: &mut Context) -> bool {
         if context.mesh.fleet.get_next_timeout() <= context.now.monotonic {
-            context.mesh.fleet.advance(context.now, context.options.peer_timeout);
+            context.mesh.fleet.advance(context.now.monotonic, context.options.peer_timeout);
         }
         if let Some(bytes) = context.mesh.fleet.start_write() {
             context.engine.get_store_mut().put_value(FLEET_LOG_KEY, bytes);
@@ -96,6 +96,7 @@ impl Roles {
         let is_new_log = previous.is_none_or(|previous| previous.log != summary.log);
         if is_new_log {
             summary.log.inspect(|log| tracing::info!(log.generation, summary.view, "joined a fleet log"));
+            summary.log.inspect(|_| set_origin(context.engine.get_store_mut(), Origin::EarlierRun));
             self.gateway.discard_stamps();
         }
         if previous.is_some_and(|previous| previous.view != summary.view) {

@@ -11,7 +11,7 @@ mod revocation_wait;
 mod roster;
 mod status;
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::SeedableRng;
@@ -36,7 +36,8 @@ use crate::gateway::Gateway;
 use crate::home::{Home, needs_signer_log};
 use crate::io::RoutingIo;
 use crate::limits::{
-    EXPIRY_INTERVAL, MEMORY_BYTES_PER_TANGLE, MIN_COLD_GRAPH_BYTES, SCRUB_INTERVAL, SPARE_MEMORY_BYTES, TICK_INTERVAL,
+    BOOTSTRAP_TIMEOUT, EXPIRY_INTERVAL, MEMORY_BYTES_PER_TANGLE, MIN_COLD_GRAPH_BYTES, SCRUB_INTERVAL,
+    SPARE_MEMORY_BYTES, TICK_INTERVAL,
 };
 use crate::loopback::LoopbackQueue;
 use crate::mesh::Mesh;
@@ -85,8 +86,8 @@ struct Roles {
     free_bytes: Option<u64>,
     /// Gets each roster version before the relay uses that roster.
     roster_recorder: Option<Box<dyn Fn(u64) + Send>>,
-    /// The operator's connections that get the status once their bootstrap is durable.
-    bootstrap_connections: BTreeSet<ConnectionId>,
+    /// The operator's connections that get the status once their bootstrap is durable, each with its start.
+    bootstrap_connections: BTreeMap<ConnectionId, Duration>,
     /// The time of the last call; `None` before the first.
     call_time: Option<Duration>,
     tick_time: Duration,
@@ -149,7 +150,7 @@ impl RelayNode {
             absences,
             free_bytes: None,
             roster_recorder: None,
-            bootstrap_connections: BTreeSet::new(),
+            bootstrap_connections: BTreeMap::new(),
             call_time: None,
             tick_time: Duration::ZERO,
             expiry_time: Duration::ZERO,
@@ -404,7 +405,9 @@ impl Roles {
         self.read_monitor.handle_tick(now, context.engine.get_store_mut(), context.mesh);
         self.update_disk_state(context);
         if context.mesh.fleet.get_adopted_view().is_some() {
-            for connection in std::mem::take(&mut self.bootstrap_connections) {
+            // A log that has started takes the bootstrap with its next checkpoint.
+            let is_done = |_: &_, time: &mut _| context.mesh.is_store_complete() || now >= *time + BOOTSTRAP_TIMEOUT;
+            for (connection, _) in Vec::from_iter(self.bootstrap_connections.extract_if(.., is_done)) {
                 self.send_status(context, connection);
             }
         }

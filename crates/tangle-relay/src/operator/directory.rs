@@ -122,6 +122,9 @@ impl NetworkDirectory {
     /// read-only, forks that need no decision are then merged, and provisional relays enter the roster.
     pub fn sync_with_relays(&mut self) -> Result<NetworkStatus, OperatorError> {
         let mut status = self.update_roster()?;
+        if status.has_leader() {
+            self.consume_first_start_tokens();
+        }
         if status.forked_roster_version.is_some() && self.check_write_access().is_ok() {
             status = self.merge_forks()?;
         }
@@ -275,6 +278,16 @@ impl NetworkDirectory {
         self.change_roster(is_forced.then_some(key), remove)
     }
 
+    /// Once the network runs, a relay that is installed again from this directory must not take itself for a new network.
+    fn consume_first_start_tokens(&self) {
+        let is_config = |path: &PathBuf| path.extension().is_some_and(|extension| extension == "toml");
+        for path in self.path.read_dir().into_iter().flatten().flatten().map(|entry| entry.path()).filter(is_config) {
+            if let Err(error) = crate::consume_first_start_token(&path) {
+                tracing::warn!(path = %path.display(), %error, "cannot overwrite the first-start line of the configuration");
+            }
+        }
+    }
+
     pub(super) fn save_roster(&mut self, signed_roster: SignedRoster) -> Result<(), OperatorError> {
         let keys = self.removed_keys.iter().copied().chain(self.roster.roster.relays.iter().map(|relay| relay.key));
         let removed_keys = keys
@@ -283,6 +296,9 @@ impl NetworkDirectory {
         let file = RosterFile { format_version: FILE_FORMAT_VERSION, removed_keys, signed_roster };
         write_toml(&self.path.join(ROSTER_FILE), ROSTER_COMMENT, &file)?;
         (self.roster, self.removed_keys) = (file.signed_roster, file.removed_keys);
+        if self.roster.roster.version > 1 {
+            self.consume_first_start_tokens();
+        }
         Ok(())
     }
 }

@@ -1,7 +1,7 @@
 //! What a relay stores about its own disk, apart from its part in the fleet log.
 
 use tangle_core::{PublicKey, Roster};
-use tangle_fleet::{Adoption, FleetLog};
+use tangle_fleet::{Adoption, FleetLog, Origin};
 use tangle_store::Store;
 
 use super::legacy::take_legacy_completeness;
@@ -13,6 +13,8 @@ use crate::values::{read_value, write_value};
 pub(crate) const FLEET_LOG_KEY: &[u8] = b"relay/fleet_log";
 /// The value is the [`Adoption`] in the run file, from its reading to the start of the node.
 const RECORDED_ADOPTION_KEY: &[u8] = b"relay/recorded_adoption";
+/// The value is an [`Origin`] other than the default, until the store has joined a log.
+const ORIGIN_KEY: &[u8] = b"relay/origin";
 const MIN_ROSTER_VERSION_KEY: &[u8] = b"relay/min_roster_version";
 
 /// Makes a relay that opens `store` take new IDs for it, as is right for a restored backup.
@@ -30,6 +32,18 @@ pub(crate) fn set_recorded_adoption(store: &mut Store, adoption: Option<Adoption
     }
 }
 
+pub(crate) fn get_origin(store: &Store) -> Origin {
+    read_value(store, ORIGIN_KEY).unwrap_or_default()
+}
+
+pub(crate) fn set_origin(store: &mut Store, origin: Origin) {
+    match origin {
+        _ if origin == get_origin(store) => {}
+        Origin::EarlierRun => store.delete_value(ORIGIN_KEY),
+        _ => write_value(store, ORIGIN_KEY, &origin),
+    }
+}
+
 /// `stored_version` is that of the roster under which the relay last ran.
 pub(crate) fn load_fleet_log(
     store: &mut Store,
@@ -41,6 +55,9 @@ pub(crate) fn load_fleet_log(
         mark_disk_as_replaced(store);
     }
     let mut fleet = FleetLog::new(key, roster, store.get_value(FLEET_LOG_KEY), seed);
+    // An added relay has lost no roster at its first start, but its network is not new.
+    let origin = Some(get_origin(store)).filter(|origin| *origin != Origin::FirstStart || roster.version == 1);
+    fleet.set_origin(origin.unwrap_or_default());
     let loaded_store = fleet.get_store();
     read_value(store, RECORDED_ADOPTION_KEY).into_iter().for_each(|adoption| fleet.compare_adoption(adoption));
     let is_complete = take_legacy_completeness(store) == Some(key);

@@ -89,6 +89,16 @@ impl Replication {
         }
     }
 
+    /// Follows an announcement that may let the store take its initial ID, before a log exists.
+    pub fn handle_announcement(&mut self) {
+        self.epoch.is_progress_stale = true;
+    }
+
+    /// Follows the operator's word that no later roster exists.
+    pub fn confirm_roster(&mut self, context: &mut Context) {
+        self.epoch.is_progress_stale |= context.mesh.fleet.confirm_roster();
+    }
+
     /// Follows a change of the options.
     pub fn apply_options(&mut self, context: &Context) {
         let latest_time = context.now.monotonic + context.options.anti_entropy_interval;
@@ -162,9 +172,12 @@ impl Replication {
     fn has_copied_all_relays(&self, mesh: &Mesh, store: &Store) -> bool {
         let version = mesh.get_roster_version();
         let is_copied = |peer: &PeerState| peer.has_inventory && peer.known_roster_version == Some(version);
+        let is_announced =
+            |relay| !mesh.has_fleet_log_feature(relay) || mesh.fleet.has_announcement(&mesh.get_key(relay));
         get_known_roster_version(mesh, store) == version
             && self.damaged_tangles.is_empty()
-            && mesh.list_peers().all(|relay| is_copied(&self.peers[relay.to_index()]))
+            && !mesh.fleet.is_roster_unconfirmed()
+            && mesh.list_peers().all(|relay| is_copied(&self.peers[relay.to_index()]) && is_announced(relay))
     }
 
     pub(super) fn publish_health(&self, context: &mut Context) {
@@ -203,7 +216,7 @@ impl Replication {
         let has_posts = |relay| self.history.get_report(store, &mesh.get_key(relay)).is_some();
         if !mesh.is_store_complete() && !mesh.list_peers().any(|relay| !mesh.is_available(relay) && has_posts(relay)) {
             tracing::info!("the operator has declared the network new");
-            context.mesh.fleet.bootstrap_store();
+            context.mesh.fleet.bootstrap_store(context.now.monotonic);
         }
     }
 
@@ -218,6 +231,8 @@ impl Replication {
             Some("at least half of the relays are silent")
         } else if mesh.get_connected_count() == 1 && mesh.get_relay_count() > 1 && !mesh.is_provisional() {
             Some("no other relay is reachable")
+        } else if self.epoch.has_fetched_content && mesh.fleet.is_roster_unconfirmed() {
+            Some("most relays are on new machines, and may lack a later roster; run `tangle network status`")
         } else if is_alone && !mesh.fleet.has_initial_store() && mesh.fleet.get_log_id().is_none() {
             Some("the disk has lost the newest roster; run `tangle network status`")
         } else {

@@ -44,8 +44,8 @@ use tangle_store::{Source, Store, StoreEvent, SubmissionId};
 use tangle_sync::{ConnectionId, Readiness};
 
 pub(crate) use self::disk::{
-    FLEET_LOG_KEY, describe_lost_roster, load_fleet_log, mark_disk_as_replaced, require_roster_version,
-    set_recorded_adoption,
+    FLEET_LOG_KEY, describe_lost_roster, get_origin, load_fleet_log, mark_disk_as_replaced, require_roster_version,
+    set_origin, set_recorded_adoption,
 };
 use self::epoch::Epoch;
 use self::history::DiskHistory;

@@ -34,7 +34,7 @@ impl Replication {
         self.tangles.find_state(tangle).is_some_and(|state| state.peers.iter().any(Replica::has_inventory_offer))
     }
 
-    /// Lists the unreachable relays that may have the only copy of a save that counts.
+    /// Lists the unreachable relays that may have the only copy of a saved post.
     pub fn list_irreplaceable_relays(&self, mesh: &Mesh) -> Vec<PublicKey> {
         if mesh.fleet.has_lost_quorum() {
             return mesh
@@ -53,8 +53,10 @@ impl Replication {
                 .then(|| create_legacy_stamp(mesh, relay, true).store),
         };
         let stores: BTreeSet<_> = mesh.list_roster_relays().filter_map(find_store).collect();
-        let keys = mesh.fleet.get_history().list_irreplaceable_relays(|store| stores.contains(&store)).into_iter();
-        keys.filter(|key| mesh.find_listed_relay(key).is_some_and(|relay| mesh.get_connection(relay).is_none()))
+        let mut keys = mesh.fleet.get_history().list_irreplaceable_relays(|store| stores.contains(&store));
+        keys.extend(mesh.fleet.list_unobserved_holders());
+        keys.into_iter()
+            .filter(|key| mesh.find_listed_relay(key).is_some_and(|relay| mesh.get_connection(relay).is_none()))
             .collect()
     }
 

@@ -60,7 +60,7 @@ impl RelayServer {
         let mut store = Store::open(Arc::new(FileDisk::open(data_directory)?), store_options)?;
         directory::detect_copy(data_directory, &mut store)
             .map_err(|cause| StoreError::Directory { directory: data_directory.to_owned(), cause })?;
-        let run_file = RunFile::start_run(run_path, &mut store, config.secret_key.public_key());
+        let run_file = RunFile::start_run(run_path, &mut store, config);
         let report = store.get_open_report();
         tracing::info!(key = %config.secret_key.public_key(), report.was_empty, report.is_damaged, "opened the store");
         let (key, roster) = (config.secret_key.clone(), config.signed_roster.clone());

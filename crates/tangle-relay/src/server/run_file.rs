@@ -10,18 +10,21 @@ use std::sync::{Arc, Mutex};
 
 use data_encoding::HEXLOWER;
 use tangle_core::PublicKey;
-use tangle_fleet::Adoption;
+use tangle_fleet::{Adoption, Origin};
 use tangle_net::NodeHandle;
 use tangle_store::Store;
 
-use crate::RelayNode;
 use crate::limits::{ROSTER_SYNC_TIMEOUT, TICK_INTERVAL};
-use crate::replication::{mark_disk_as_replaced, require_roster_version, set_recorded_adoption};
+use crate::replication::{
+    get_origin, mark_disk_as_replaced, require_roster_version, set_origin, set_recorded_adoption,
+};
 use crate::revoked_keys::set_filter_complete;
 use crate::values::{read_value, write_value};
+use crate::{RelayConfig, RelayNode};
 
 /// The value is the run file's first line before and after the last start.
 const RUN_FILE_KEY: &[u8] = b"relay/run_file";
+const NEW_MACHINE_LINE: &str = "new machine";
 
 /// The contents of a run file. The default stands for a missing one.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -36,6 +39,8 @@ pub struct RunRecord {
     relay_key: Option<PublicKey>,
     /// The last view of the fleet log that the relay may have acted in.
     adoption: Option<Adoption>,
+    /// Whether the file began on a new machine, and the relay had joined no log before its last start.
+    is_new_machine: bool,
 }
 
 impl RunRecord {
@@ -47,14 +52,16 @@ impl RunRecord {
         let (sequence, roster_version) = (parse_number(), parse_number());
         let relay_key = lines.next().and_then(|line| line.parse().ok());
         let adoption = lines.next().and_then(|line| postcard::from_bytes(&HEXLOWER.decode(line.as_bytes()).ok()?).ok());
-        Self { id, sequence, roster_version, relay_key, adoption }
+        let is_new_machine = lines.next() == Some(NEW_MACHINE_LINE);
+        Self { id, sequence, roster_version, relay_key, adoption, is_new_machine }
     }
 
     fn encode_text(&self) -> String {
         let key = self.relay_key.map(|key| key.to_string()).unwrap_or_default();
         let adoption =
             HEXLOWER.encode(&self.adoption.and_then(|found| postcard::to_stdvec(&found).ok()).unwrap_or_default());
-        format!("{}\n{}\n{}\n{key}\n{adoption}\n", self.id, self.sequence, self.roster_version)
+        let machine = if self.is_new_machine { NEW_MACHINE_LINE } else { "" };
+        format!("{}\n{}\n{}\n{key}\n{adoption}\n{machine}\n", self.id, self.sequence, self.roster_version)
     }
 
     fn encode_id(&self) -> Vec<u8> {
@@ -70,8 +77,18 @@ impl RunRecord {
 
 /// Marks the disk as replaced if `store` is not the one that `last_run` describes, or lacks posts that it had then.
 /// Returns the record of the run with the unique `id`, which the caller must store after the next commit.
-pub fn record_run(store: &mut Store, last_run: &RunRecord, id: String) -> RunRecord {
-    let run = RunRecord { id, sequence: store.get_last_sequence(), ..last_run.clone() };
+/// `is_first_start` tells whether the configuration has its first-start token.
+pub fn record_run(store: &mut Store, last_run: &RunRecord, id: String, is_first_start: bool) -> RunRecord {
+    let origin = match (store.get_open_report().was_empty, last_run.id.is_empty()) {
+        (false, _) => get_origin(store),
+        (true, true) if is_first_start => Origin::FirstStart,
+        (true, true) => Origin::NewMachine,
+        _ if last_run.is_new_machine && !last_run.adoption.is_some_and(|found| found.has_log()) => Origin::NewMachine,
+        _ => Origin::EarlierRun,
+    };
+    set_origin(store, origin);
+    let (sequence, is_new_machine) = (store.get_last_sequence(), origin == Origin::NewMachine);
+    let run = RunRecord { id, sequence, is_new_machine, ..last_run.clone() };
     let (known_ids, last_id) = (read_value::<[Vec<u8>; 2]>(store, RUN_FILE_KEY), last_run.encode_id());
     if known_ids.is_none() && last_id.is_empty() && store.get_open_report().was_empty {
         // No key of a new network is revoked. An added relay takes this back.
@@ -101,13 +118,14 @@ pub(super) struct RunFile {
 
 impl RunFile {
     /// Calls [`record_run`] with the contents of the file `path`, and rewrites it.
-    pub fn start_run(path: &Path, store: &mut Store, relay_key: PublicKey) -> Arc<Self> {
+    pub fn start_run(path: &Path, store: &mut Store, config: &RelayConfig) -> Arc<Self> {
+        let relay_key = config.secret_key.public_key();
         let mut last_run = RunRecord::parse_text(&std::fs::read_to_string(path).unwrap_or_default());
         if last_run.relay_key.replace(relay_key).is_some_and(|key| key != relay_key) {
             // The file describes another relay, whose roster may be another network's.
             last_run.roster_version = 0;
         }
-        let record = record_run(store, &last_run, format!("{:032x}", rand::random::<u128>()));
+        let record = record_run(store, &last_run, format!("{:032x}", rand::random::<u128>()), config.is_first_start);
         // The node repeats a failed commit. If none succeeds, the next start errs on the safe side.
         let _ = store.run_until_idle();
         // A file that is mounted by itself, or whose directory is read-only or full, can only be overwritten.

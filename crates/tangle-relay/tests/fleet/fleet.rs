@@ -1,6 +1,6 @@
 //! The fixture: relays on virtual hosts, and identity logs that are written straight into their stores.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,6 +27,8 @@ pub struct Fleet {
     pub roster: SignedRoster,
     /// The contents of each relay's run file. A relay without one starts as on a new machine.
     pub run_records: BTreeMap<usize, RunRecord>,
+    /// The relays whose configurations have lost their first-start tokens.
+    pub consumed_tokens: BTreeSet<usize>,
     configured_rosters: Vec<SignedRoster>,
     start_count: u64,
     pub device_count: u64,
@@ -81,6 +83,7 @@ impl Fleet {
             configured_rosters: vec![roster.clone(); relay_count],
             roster,
             run_records: BTreeMap::new(),
+            consumed_tokens: BTreeSet::new(),
             keys,
             start_count: 0,
             device_count: 0,
@@ -163,7 +166,8 @@ impl Fleet {
         let mut store = Store::open(self.disks[index].clone(), self.store_options.clone()).unwrap();
         self.start_count += 1;
         if let Some(record) = self.run_records.get_mut(&index) {
-            *record = record_run(&mut store, record, self.start_count.to_string());
+            let is_first_start = self.consumed_tokens.insert(index);
+            *record = record_run(&mut store, record, self.start_count.to_string(), is_first_start);
             store.run_until_idle().unwrap();
         }
         let node = RelayNode::new(
@@ -306,7 +310,7 @@ impl Fleet {
         }
     }
 
-    fn print_fleet_logs(&mut self) {
+    pub fn print_fleet_logs(&mut self) {
         for index in
             (0..self.hosts.len()).filter(|&index| self.network.is_running(self.hosts[index])).collect::<Vec<_>>()
         {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tangle_virtual::NetworkOptions;
 
-use crate::fleet::{Fleet, create_posts, create_relay_info, get_tangle};
+use crate::fleet::{EXCLUSION_TIME, Fleet, create_posts, create_relay_info, get_tangle};
 
 fn is_irreplaceable(fleet: &mut Fleet, index: usize) -> bool {
     let key = create_relay_info(index).key;
@@ -140,5 +140,75 @@ fn a_dead_relay_is_irreplaceable_if_its_added_partner_has_a_new_disk() {
         fleet.add_relay();
         fleet.network.run_for(Duration::from_secs(20));
         assert_eq!(is_irreplaceable(&mut fleet, 0), is_wiped);
+    }
+}
+
+/// How a relay leaves the others before it saves a post behind a partition.
+#[derive(Clone, Copy, Debug)]
+enum Departure {
+    Cut,
+    /// It stops, and starts again behind the cut.
+    Restart,
+}
+
+/// Two relays are excluded one after the other, each with its checkpoint, and then save a post. One of them dies.
+#[test]
+fn a_dead_relay_is_irreplaceable_after_a_save_of_two_excluded_relays() {
+    use Departure::{Cut, Restart};
+    for departures in [[Cut, Cut], [Cut, Restart], [Restart, Cut], [Restart, Restart]] {
+        for partner_fate in ["absent", "wiped", "removed", "returned"] {
+            let mut fleet = Fleet::start_with_run_files(7);
+            for (index, departure) in departures.into_iter().enumerate() {
+                if let Restart = departure {
+                    fleet.kill_and_exclude_relay(index);
+                }
+                fleet.network.heal_links();
+                fleet.partition_relays(&Vec::from_iter(0..=index));
+                if let Restart = departure {
+                    fleet.start_relay(index);
+                }
+                fleet.network.run_for(2 * EXCLUSION_TIME);
+            }
+            fleet.save_posts(&[0, 1], create_posts(0, &[1]));
+            (0..2).for_each(|index| fleet.kill_relay(index));
+            fleet.network.heal_links();
+            match partner_fate {
+                "wiped" => fleet.wipe_relay(1),
+                "removed" => fleet.remove_relay(1),
+                _ => {}
+            }
+            if ["wiped", "returned"].contains(&partner_fate) {
+                fleet.start_relay(1);
+            }
+            fleet.drain_relay(0);
+            // The record outlasts the relays that saw the partition.
+            for index in 2..7 {
+                fleet.network.run_for(EXCLUSION_TIME);
+                fleet.kill_relay(index);
+                fleet.start_relay(index);
+            }
+            fleet.network.run_for(2 * EXCLUSION_TIME);
+            let expected = partner_fate != "returned";
+            assert_eq!(is_irreplaceable(&mut fleet, 0), expected, "{departures:?}, {partner_fate}");
+        }
+    }
+}
+
+/// The others saw the second relay stop, and its run file shows that it reached no excluded relay.
+#[test]
+fn a_silent_relay_stays_replaceable_after_another_gets_a_new_disk() {
+    for keeps_run_file in [true, false] {
+        let mut fleet = Fleet::start_with_run_files(5);
+        fleet.partition_relays(&[0]);
+        fleet.network.run_for(2 * EXCLUSION_TIME);
+        fleet.wipe_relay(1);
+        if !keeps_run_file {
+            fleet.run_records.insert(1, Default::default());
+        }
+        fleet.network.run_for(2 * EXCLUSION_TIME);
+        assert!(!is_irreplaceable(&mut fleet, 0));
+        fleet.start_relay(1);
+        fleet.network.run_for(2 * EXCLUSION_TIME);
+        assert_eq!(is_irreplaceable(&mut fleet, 0), !keeps_run_file);
     }
 }

@@ -78,6 +78,10 @@ pub enum ControlMessage {
     /// From a gateway whose roster has the version of the `Hello`: the start of its signature, by which the device
     /// notices another roster of that version.
     RosterSignature([u8; 8]),
+    /// From a gateway that holds receipts, because their save would count only with these relays, which it cannot reach.
+    /// The device moves to one of them, or answers `RelaysUnreachable`.
+    ProbeRelays(Vec<PublicKey>),
+    RelaysUnreachable,
     /// Reported as [`Frame::Unknown`](super::Frame::Unknown).
     #[serde(other)]
     Unknown,

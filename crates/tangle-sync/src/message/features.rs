@@ -34,6 +34,8 @@ impl Features {
     pub const AUTHOR_FEEDS: Self = Self(1 << 26);
     /// A relay takes part in the fleet log. It is set in `PeerHello` alone. Bits 12 and 17 are those of what it replaced.
     pub const FLEET_LOG: Self = Self(1 << 28);
+    /// A device answers `ProbeRelays`. It is set in `Hello` alone.
+    pub const RELAY_PROBES: Self = Self(1 << 29);
     /// The sender reads rosters of format 2. It is set in `Hello` and `PeerHello` alone.
     pub const ROSTER_FORMAT_2: Self = Self(1 << 31);
     /// A relay dials another one that asks whether it can be dialled. It is set in `PeerHello` alone.

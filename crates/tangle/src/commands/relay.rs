@@ -142,6 +142,10 @@ async fn run_relay(args: &Args, data_directory: &Path, context: &Context) -> any
     }
     let config = load_config().with_hint(CONFIG_HINT)?;
     let mut server = RelayServer::start(&config, data_directory, &config_path.with_added_extension("run")).await?;
+    if let Err(error) = tangle_relay::consume_first_start_token(config_path) {
+        let path = config_path.display();
+        tracing::warn!(%path, %error, "cannot overwrite the first-start line of the configuration; delete that line");
+    }
     let (listen_address, key) = (server.get_listen_address(), config.secret_key.public_key());
     let ready =
         json!({ "listen_address": listen_address, "metrics_address": server.get_metrics_address(), "key": key });

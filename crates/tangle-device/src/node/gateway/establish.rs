@@ -57,6 +57,9 @@ impl Gateway {
         connection: ConnectionId,
         info: &ConnectionInfo,
     ) -> bool {
+        if self.handle_probe_connected(context, now, connection) {
+            return true;
+        }
         let Some(address) = self.dialer.handle_connected(io, connection) else { return false };
         self.dialer.round_trip = Some(info.handshake_time);
         let timeouts = Timeouts::from_round_trip(info.handshake_time);

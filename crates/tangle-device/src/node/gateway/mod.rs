@@ -7,6 +7,7 @@ mod network;
 mod probe;
 mod progress;
 mod provisional;
+mod relay_probes;
 mod roster_check;
 mod timeouts;
 
@@ -24,6 +25,7 @@ pub use self::dialer::Dialer;
 use self::disk_stall::DiskStallTimer;
 use self::probe::Probe;
 use self::progress::ProgressTracker;
+use self::relay_probes::RelayProbes;
 use self::roster_check::RosterCheck;
 pub use self::timeouts::Timeouts;
 use super::{Context, take_due_timer};
@@ -63,6 +65,7 @@ pub(super) struct Gateway {
     dialer: Dialer,
     session: Option<Session>,
     roster_check: RosterCheck,
+    relay_probes: RelayProbes,
     /// The connections of ended sessions, which the next flush closes.
     obsolete_connections: Vec<ConnectionId>,
     /// The latest refusal in place of a `Welcome`, until a relay sends one.
@@ -199,7 +202,10 @@ impl Gateway {
             Wait::None | Wait::Stalled(..) => [session.expiry_time, None],
         });
         let probe_time = self.session.as_ref().and_then(Session::get_probe_time);
-        session_times.chain([self.dialer.next_attempt_time, self.connect_deadline, probe_time]).flatten().min()
+        session_times
+            .chain([self.dialer.next_attempt_time, self.connect_deadline, probe_time, self.relay_probes.deadline])
+            .flatten()
+            .min()
     }
 
     pub fn poll_event(&mut self) -> Option<GatewayEvent> {
@@ -224,6 +230,7 @@ impl Gateway {
     pub fn flush(&mut self, context: &mut Context, now: Time, io: &mut dyn Io, is_waiting: bool) {
         self.obsolete_connections.drain(..).for_each(|connection| io.close(connection));
         self.start_due_roster_check(context, now, io);
+        self.finish_relay_probes(now, io);
         self.dialer.skips_fallbacks = self.is_provisional() && self.roster.is_some();
         let is_waiting = is_waiting || !self.is_connected();
         let disk_stall = self.disk_stall_timer.measure_stall(context.get_store(), now.monotonic);
@@ -281,7 +288,9 @@ impl Gateway {
         connection: ConnectionId,
         reason: &DisconnectReason,
     ) -> bool {
-        if self.roster_check.connection.take_if(|check| *check == connection).is_some() {
+        if self.roster_check.connection.take_if(|check| *check == connection).is_some()
+            || self.relay_probes.handle_closed(connection)
+        {
             return true;
         }
         if self.is_session(connection) && !self.is_established() {
@@ -329,6 +338,7 @@ impl Gateway {
                 }
             }
             ControlMessage::Clock(_) => {}
+            ControlMessage::ProbeRelays(keys) => self.start_relay_probes(now, io, &keys),
             ControlMessage::AwaitingRevocations(is_awaiting) => {
                 session.is_awaiting_revocations = is_awaiting;
                 context.record_change();
@@ -416,6 +426,7 @@ impl Gateway {
     fn take_session(&mut self, context: &mut Context, last_input_time: Duration) -> Option<Session> {
         let session = self.session.take()?;
         self.obsolete_connections.push(session.connection);
+        self.obsolete_connections.extend(self.relay_probes.cancel_attempts());
         context.engine.remove_connection(session.connection);
         if session.is_established {
             self.last_input_time = last_input_time;

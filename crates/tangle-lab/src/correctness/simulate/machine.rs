@@ -35,6 +35,8 @@ pub struct Machine {
     pub backup: Option<(MemoryDisk, RunRecord)>,
     /// The file beside a relay's configuration, which is on another volume than its store.
     pub run_id: RunRecord,
+    /// Whether a relay has consumed its first-start token.
+    has_started: bool,
     pub store_options: StoreOptions,
     /// Whether a damaged record may still remove posts.
     pub is_damaged: bool,
@@ -104,6 +106,7 @@ impl Machine {
             failing_reads: 0..0,
             backup: None,
             run_id: RunRecord::default(),
+            has_started: false,
             store_options,
             is_damaged: false,
             posts_near_damage: Vec::new(),
@@ -202,7 +205,8 @@ impl World {
                 self.state.sudden_absence.intact_hosts.remove(&host);
             }
             let id = u64::from_le_bytes(self.rng.random()).to_string();
-            machine.run_id = record_run(&mut store, &machine.run_id, id);
+            let is_first_start = !std::mem::replace(&mut machine.has_started, true);
+            machine.run_id = record_run(&mut store, &machine.run_id, id, is_first_start);
             // As in the relay's process, the node repeats a failed commit.
             let _ = store.run_until_idle();
             let seed = self.rng.random();

@@ -144,16 +144,15 @@ fn a_snapshot_of_a_whole_machine_hides_no_post() {
     fleet.assert_never_current(&[0, 2], &get_tangle(0));
 }
 
-/// An expected failure: docs/known-issues.md.
 #[test]
-#[should_panic(expected = "is current without a post")]
 fn a_first_relay_on_a_new_machine_hides_no_post() {
     use Action::{Add, Save, Start, Stop, WaitMs, Wipe};
     let mut world = World::start(1);
     let setup = [Add, Start(1), Add, Start(2), WaitMs(4000), Save, Stop(1), Stop(2), Stop(0)];
     assert!(perform_actions(&mut world, &setup).is_ok());
     world.fleet.run_records.insert(0, Default::default());
-    perform_actions(&mut world, &[Wipe(0), WaitMs(4000)]).unwrap();
+    perform_actions(&mut world, &[Wipe(0), WaitMs(4000), Wipe(0), WaitMs(4000)]).unwrap();
+    check_recovery(world).unwrap();
 }
 
 #[test]

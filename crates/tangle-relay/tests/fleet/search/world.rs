@@ -252,6 +252,7 @@ impl World {
                 return Ok(());
             }
         }
+        self.fleet.print_fleet_logs();
         Err(format!("the relay and the homes {:?} are not current after 10 s", self.find_stale_home().unwrap()))
     }
 

@@ -1,0 +1,55 @@
+//! A device calls a post saved only once the save counts, if it can reach acting stores that make it count.
+
+use std::time::Duration;
+
+use tangle_core::TangleId;
+use tangle_virtual::HostId;
+
+use crate::fleet::{CONVERGENCE_TIMEOUT, EXCLUSION_TIME, Fleet};
+
+/// Cuts the author's gateway and one more relay from the five others, which include two homes of the returned feed.
+/// Returns the author, that feed, and the relays on the smaller side.
+fn cut_gateway(fleet: &mut Fleet) -> (HostId, TangleId, [usize; 2]) {
+    let (author, feeds) = fleet.start_author(30);
+    fleet.network.run_for(EXCLUSION_TIME);
+    let gateway = (0..7).find(|&index| fleet.get_status(index).connection_count > 0).unwrap();
+    let side = [gateway, (gateway + 1) % 7];
+    let has_distant_homes = |feed: &TangleId| fleet.rank_relays(feed)[..3].iter().all(|home| !side.contains(home));
+    let feed = feeds.into_iter().find(has_distant_homes).unwrap();
+    for (near, far) in side.into_iter().flat_map(|near| (0..7).map(move |far| (near, far))) {
+        if !side.contains(&far) {
+            fleet.network.cut_links([(fleet.hosts[near], fleet.hosts[far]), (fleet.hosts[far], fleet.hosts[near])]);
+        }
+    }
+    (author, feed, side)
+}
+
+#[test]
+fn an_author_who_reaches_the_acting_stores_gets_no_save_from_a_gateway_that_does_not() {
+    for delay_ms in [0, 1500, 2500, 3500, 8000] {
+        let mut fleet = Fleet::start(7);
+        let (author, feed, _) = cut_gateway(&mut fleet);
+        let homes = fleet.rank_relays(&feed)[..3].to_vec();
+        let post_count = fleet.get_post_count(homes[0], &feed);
+        fleet.network.run_for(Duration::from_millis(delay_ms));
+        fleet.publish_post(author, feed, 100);
+        fleet.wait_until_saved(author);
+        let holder_count = homes.iter().filter(|&&home| fleet.get_post_count(home, &feed) > post_count).count();
+        assert!(holder_count >= 2, "{holder_count} homes have the post that was saved {delay_ms} ms after the cut");
+    }
+}
+
+#[test]
+fn an_author_who_reaches_no_acting_store_gets_a_save_from_any_two_relays() {
+    let mut fleet = Fleet::start(7);
+    let (author, feed, side) = cut_gateway(&mut fleet);
+    fleet.network.partition_hosts(&[author, fleet.hosts[side[0]], fleet.hosts[side[1]]]);
+    fleet.network.run_for(CONVERGENCE_TIMEOUT);
+    for _ in 0..30 {
+        let start = fleet.network.get_elapsed();
+        fleet.publish_post(author, feed, 100);
+        fleet.wait_until_saved(author);
+        assert!(fleet.network.get_elapsed() - start < Duration::from_secs(2));
+        fleet.network.run_for(Duration::from_secs(1));
+    }
+}
