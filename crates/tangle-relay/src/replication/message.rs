@@ -67,6 +67,8 @@ pub(crate) enum RepairMessage {
     },
     /// Starts a connection, so that a relay with a new disk agrees on the substitutes.
     LongAbsences(Vec<PublicKey>),
+    /// The sender has dropped these offers of a listing, since it no longer acts for their tangles.
+    Discarded(Vec<TangleId>),
     #[serde(other)]
     Unknown,
 }

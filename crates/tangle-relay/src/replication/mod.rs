@@ -237,6 +237,7 @@ impl Replication {
             RepairMessage::RolledBack => self.peers[relay.to_index()].has_fetched_local_store = false,
             RepairMessage::Handoff(tangle) => self.handle_handoff(context, relay, &tangle),
             RepairMessage::Retain(tangle) => self.handle_retain(relay, &tangle),
+            RepairMessage::Discarded(tangles) => self.handle_discards(context, relay, &tangles),
             RepairMessage::Release(tangles) => tangles.iter().for_each(|tangle| self.handle_release(relay, tangle)),
             RepairMessage::ForwardVotes(requests) => {
                 requests.iter().for_each(|(key, tangle, ballot)| self.forward_vote(context, key, tangle, *ballot));

@@ -44,6 +44,7 @@ impl OfferQueue {
 pub(super) struct Batch {
     pub confirmations: Vec<TangleId>,
     pub releases: Vec<TangleId>,
+    pub discards: Vec<TangleId>,
     pub vote_requests: Vec<(TangleId, Ballot)>,
     pub votes: Vec<(Vote, Stamp)>,
 }
@@ -102,7 +103,8 @@ impl Outbox {
             let messages = votes
                 .chain(split_items(&batch.vote_requests).map(RepairMessage::RequestVotes))
                 .chain(split_items(&batch.confirmations).map(RepairMessage::Confirm))
-                .chain(split_items(&batch.releases).map(RepairMessage::Release));
+                .chain(split_items(&batch.releases).map(RepairMessage::Release))
+                .chain(split_items(&batch.discards).map(RepairMessage::Discarded));
             messages.for_each(|message| context.send_repair_message(relay, message));
         }
     }

@@ -152,6 +152,18 @@ impl Replication {
                 .extend((!mesh.list_acting_substitutes(&tangle.0, homes).contains(&RelayId::LOCAL)).then_some(*tangle));
         }
         obsolete.iter().for_each(|tangle| self.discard_offer(relay, tangle, |kind| kind == OfferKind::Inventory));
+        if !obsolete.is_empty() {
+            self.outbox.get_batch(relay).discards.extend(obsolete);
+        }
+    }
+
+    /// A listing's offer to a target stands for that of its copy too, which must then be repeated.
+    pub(super) fn handle_discards(&mut self, context: &Context, relay: RelayId, tangles: &[TangleId]) {
+        for tangle in tangles {
+            if self.tangles.find_state(tangle).is_some_and(|state| state.unconfirmed.contains(&relay)) {
+                self.offer_update(context, relay, tangle);
+            }
+        }
     }
 
     /// Lists the stores of which this one has the posts of `tangle`.

@@ -112,6 +112,7 @@ impl Replication {
             });
             let lacks_holders = holders.clone().count() < expected_count;
             if lacks_holders || needs_upgrade {
+                tracing::trace!(%tangle, ?state, ?compared, "a tangle is short of copies");
                 status.details.awaiting_upgrade_count += u64::from(!lacks_holders);
                 status.under_replicated_count += 1;
                 status.primary_under_replicated_count +=
