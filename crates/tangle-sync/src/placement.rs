@@ -50,6 +50,7 @@ pub struct Placement {
     candidates: Vec<Candidate>,
     /// Whether two weights differ.
     is_weighted: bool,
+    zone_count: usize,
 }
 
 impl Placement {
@@ -74,7 +75,7 @@ impl Placement {
         let mut candidates: Vec<_> = relays.into_iter().map(create_candidate).collect();
         candidates.sort_unstable_by_key(|candidate| candidate.id);
         let is_weighted = candidates.windows(2).any(|pair| pair[0].inverse_weight != pair[1].inverse_weight);
-        Self { candidates, is_weighted }
+        Self { candidates, is_weighted, zone_count: zones.len() }
     }
 
     /// Returns the first three eligible relays in the rank of `name`, in different zones where possible.
@@ -98,38 +99,49 @@ impl Placement {
         name: &[u8; 32],
         is_eligible: impl FnMut(RelayId) -> bool,
     ) -> RelaySet {
-        let name_hash = hash_to_u64(name);
-        let hashes = candidates.map(move |candidate| (mix_bits(name_hash ^ candidate.seed), candidate));
-        if !self.is_weighted {
+        match self.is_weighted {
+            true => select_by_rank::<true>(candidates, (hash_to_u64(name), self.zone_count), is_eligible),
             // The cost never grows with the hash, so with equal weights the hash alone gives the same order.
-            return select_by_score(hashes, is_eligible);
+            false => select_by_rank::<false>(candidates, (hash_to_u64(name), self.zone_count), is_eligible),
         }
-        let add_cost = |(hash, candidate): (u64, &'a Candidate)| {
-            ((Reverse(compute_negative_log2(hash) * candidate.inverse_weight), hash), candidate)
-        };
-        select_by_score(SmallVec::<[_; 32]>::from_iter(hashes.map(add_cost)).iter().copied(), is_eligible)
     }
 }
 
-fn select_by_score<'a, Score: Ord + Copy>(
-    candidates: impl Iterator<Item = (Score, &'a Candidate)> + Clone,
+fn select_by_rank<'a, const IS_WEIGHTED: bool>(
+    candidates: impl Iterator<Item = &'a Candidate> + Clone,
+    (name_hash, zone_count): (u64, usize),
     mut is_eligible: impl FnMut(RelayId) -> bool,
 ) -> RelaySet {
     let mut selected: SmallVec<[&Candidate; HOME_COUNT]> = SmallVec::new();
     for _ in 0..HOME_COUNT {
-        let mut best = None;
-        for (score, candidate) in candidates.clone() {
-            let rank = (selected.iter().all(|other| other.zone != candidate.zone), score);
+        let are_zones_used = (0..zone_count).all(|zone| selected.iter().any(|other| other.zone == zone));
+        // A candidate whose cost exceeds `max_cost` ranks below `best`.
+        let (mut best, mut max_cost) = (None, u64::MAX);
+        for candidate in candidates.clone() {
+            let hash = mix_bits(name_hash ^ candidate.seed);
+            let min_cost = if IS_WEIGHTED { bound_negative_log2(hash) * candidate.inverse_weight } else { !hash };
+            if min_cost > max_cost {
+                continue;
+            }
+            let cost = if IS_WEIGHTED { compute_negative_log2(hash) * candidate.inverse_weight } else { !hash };
+            let is_new_zone = selected.iter().all(|other| other.zone != candidate.zone);
+            let rank = (is_new_zone, Reverse(cost), hash);
             if best.is_none_or(|(best_rank, _)| rank > best_rank)
                 && selected.iter().all(|other| other.id != candidate.id)
                 && is_eligible(candidate.id)
             {
                 best = Some((rank, candidate));
+                max_cost = if is_new_zone || are_zones_used { cost } else { max_cost };
             }
         }
         selected.extend(best.map(|(_, candidate)| candidate));
     }
     selected.iter().map(|candidate| candidate.id).collect()
+}
+
+/// Returns `1 - hash / 2^64` with [`FRACTION_BITS`], which is at most [`compute_negative_log2`].
+fn bound_negative_log2(hash: u64) -> u64 {
+    !(hash | 1) >> (64 - FRACTION_BITS)
 }
 
 /// Returns `-log2(hash / 2^64)` with [`FRACTION_BITS`], by linear interpolation. It is exponentially distributed, so
@@ -185,7 +197,39 @@ mod tests {
             let expected = 64.0 - ((hash | 1) as f64).log2();
             let actual = compute_negative_log2(hash) as f64 / f64::from(1 << FRACTION_BITS);
             assert!((actual - expected).abs() < 3e-6, "hash {hash}: {actual}, expected {expected}");
+            assert!(bound_negative_log2(hash) <= compute_negative_log2(hash), "hash {hash}");
         }
         assert!(compute_negative_log2(0).checked_mul(WEIGHT_SCALE).is_some());
+    }
+
+    #[test]
+    fn the_selection_is_that_of_ranking_every_relay() {
+        for seed in 0..2000_u64 {
+            let draw = |label: u64, count: u64| mix_bits(seed << 32 | label) % count;
+            let create_relay = |index: u64| RelayInfo {
+                weight: [1, 200, 1000, 4000, 1_000_000][draw(100 + index, 1 + seed % 5) as usize],
+                ..RelayInfo::new(
+                    PublicKey([index as u8; 32]),
+                    String::new(),
+                    draw(200 + index, 1 + seed % 4).to_string(),
+                )
+            };
+            let relays = Vec::from_iter((0..1 + draw(0, 30)).map(create_relay));
+            let (placement, name) =
+                (Placement::new((0..).map(RelayId).zip(&relays)), blake3::hash(&seed.to_le_bytes()).into());
+            let is_eligible = |relay: RelayId| draw(300 + u64::from(relay.0), 4) != 0;
+            let mut expected = Vec::<&Candidate>::new();
+            for _ in 0..HOME_COUNT {
+                let is_free = |found: &&Candidate| is_eligible(found.id) && !expected.contains(found);
+                let get_rank = |found: &&Candidate| {
+                    let hash = mix_bits(hash_to_u64(&name) ^ found.seed);
+                    let is_new_zone = expected.iter().all(|other| other.zone != found.zone);
+                    (is_new_zone, Reverse(compute_negative_log2(hash) * found.inverse_weight), hash)
+                };
+                expected.extend(placement.candidates.iter().filter(is_free).max_by_key(get_rank));
+            }
+            let expected = RelaySet::from_iter(expected.iter().map(|found| found.id));
+            assert_eq!(placement.select_relays(&name, is_eligible), expected, "seed {seed}");
+        }
     }
 }
