@@ -19,6 +19,8 @@ The log's entry carries the signature, so a relay verifies it before adopting it
 gets the signed roster from the same peer. A roster that lost is still validly signed, so the command gives it only to the leader, and `add-relay` writes it into
 no configuration before the commit. Each change is idempotent, which makes "another command was first" and "a later command has built on mine" one case: apply it again.
 
+A sole voter with a full disk keeps leading and commits nothing, so the first version waited 30 s and failed, just where adding a relay is the remedy. Such a leader now counts as none.
+
 ## Telling forks from descendants
 
 A predecessor's hash proves only one step, and a relay may miss hundreds. A list of ancestors grows, or ends. The removed keys do without either: a descendant lists or has
@@ -51,6 +53,15 @@ the relay's provisional roster, which the present key signs.
 Each relay draws `-log2(hash)`, which is exponentially distributed, and the least quotient by the weight wins. Floating point could differ between machines, so the logarithm is a table
 of 257 integers with linear interpolation, within 3e-6. It never grows with the hash and ties go to the hash, so equal weights give the old order, and skip the logarithm.
 Virtual nodes, the usual alternative, would cost 20 hashes for a relay of 4 TB beside one of 200 GB.
+
+| Selecting three homes among 200 relays in 5 zones | Equal weights | Three weights |
+| --- | --- | --- |
+| The earlier loop, with each logarithm computed once beforehand | 2.7 to 4.0 µs | 10.8 to 16.2 µs |
+| Skip a relay whose `1 - hash`, a lower bound of the logarithm, already loses | 7.5 to 8.4 µs, by a wider rank | 3.6 to 4.2 µs |
+| The same skip by the hash alone for equal weights | 2.0 to 2.5 µs | 3.7 to 4.5 µs |
+
+Those are dev builds on a machine with a load average of 90, so only indications. A relay with 2%, 5%, 10% or 20% of the weight among 100 gets 0.98, 0.95, 0.91 or 0.82 of its
+proportion, since it can hold only one of three copies. Correcting that would make each relay's score depend on all weights, and move feeds between unchanged relays.
 
 With 198 relays of weights 200, 1,000 and 4,000, each class is within 5% of its share of 52,000 tangles. The log needed no change: a membership has a placement of its roster,
 so a new weight starts new intervals as an added relay does. The incremental update of cached homes did, since it took only added relays and zones as changed.

@@ -6,7 +6,9 @@ use std::rc::Rc;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use tangle_core::{KeyLevel, NetworkTicket, Post, RelayInfo, Roster, SecretKey, SignedRoster, TangleId};
+use tangle_core::{
+    KeyChange, KeyLevel, NetworkTicket, OperatorKeys, Post, RelayInfo, Roster, SecretKey, SignedRoster, TangleId,
+};
 use tangle_device::body::Body;
 use tangle_device::view::{PageCursor, PostChange};
 use tangle_device::{DeviceNode, EnrollmentNode, InviteOptions, NodeOptions, PublishRequest, RecoveryPhrase};
@@ -29,6 +31,18 @@ pub static ROSTER: LazyLock<SignedRoster> = LazyLock::new(|| {
     let create_info = |seed| RelayInfo::new(create_key(seed).public_key(), format_address(seed), format!("zone{seed}"));
     let roster = Roster::new(1, (0..RELAY_COUNT).map(create_info).collect());
     SignedRoster::sign(roster, &create_key(99)).unwrap()
+});
+
+/// [`ROSTER`], its successor in format 2 with a weight, a removal and a key change, and its summary.
+pub static SIGNED_ROSTERS: LazyLock<[SignedRoster; 3]> = LazyLock::new(|| {
+    let mut relays = ROSTER.roster.relays[1..].to_vec();
+    relays[0].weight = 4000;
+    let mut roster = ROSTER.roster.create_successor(relays);
+    let keys =
+        OperatorKeys { operator_key: create_key(98).public_key(), backup_key: Some(create_key(97).public_key()) };
+    roster.extension.get_or_insert_default().key_changes.push(KeyChange::sign(&[], keys, &create_key(99)));
+    let successor = SignedRoster::sign_with_keys(roster, &create_key(98), &create_key(99)).unwrap();
+    [ROSTER.clone(), successor.create_summary(), successor]
 });
 
 /// What the owner hands to others.

@@ -9,7 +9,7 @@ use tangle_core::{
 use tangle_device::body::{Body, ChangeKind};
 use tangle_sync::{ChannelMessage, ConnectionId, Frame};
 
-use crate::session::{ROSTER, SESSION, create_format_2_log};
+use crate::session::{ROSTER, SESSION, SIGNED_ROSTERS, create_format_2_log};
 use crate::{join_parts, split_parts};
 
 // The module is private in tangle-net, and this target is no reason to publish it.
@@ -103,14 +103,17 @@ pub fn check_roster(input: &[u8]) -> bool {
     let Ok(signed) = postcard::from_bytes::<SignedRoster>(input) else { return false };
     check_round_trip(&signed, &mut Vec::new());
     let is_verified = signed.verify(&ROSTER.operator_key).is_ok();
-    assert!(!is_verified || signed.roster == ROSTER.roster, "a changed roster verifies");
+    assert!(
+        !is_verified || SIGNED_ROSTERS.iter().any(|found| found.roster == signed.roster),
+        "a changed roster verifies"
+    );
     let homes = tangle_relay::list_homes(&signed.roster, &[1; 32]);
     assert!(homes.iter().all(|key| signed.roster.find_relay(key).is_some()));
     is_verified
 }
 
 pub fn list_roster_seeds() -> Vec<Vec<u8>> {
-    vec![postcard::to_stdvec(&*ROSTER).unwrap()]
+    SIGNED_ROSTERS.iter().map(|signed| postcard::to_stdvec(signed).unwrap()).collect()
 }
 
 /// A body has exactly one encoding.

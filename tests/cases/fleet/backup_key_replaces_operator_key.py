@@ -47,6 +47,8 @@ with Network(3) as network:
     )
     for arguments in (("set-weight", address, "5"), ("add-relay", allocate_address()), ("remove-relay", address)):
         require_refusal(monitor, "read-only", *arguments)
+    for command in ("bootstrap", "recover", "reissue-roster"):
+        require_refusal(monitor, "read-only", command)
 
     require_success(backup, "create-key", "operator", "--output-dir", second)
     require_refusal(first, "replaced or removed", "set-weight", address, "5")

@@ -7,6 +7,7 @@ Expected: a weight is refused before the upgrade, and `network status` names a r
 """
 
 import contextlib
+import time
 
 from harness import Network, Node, allocate_address, require, wait_until
 from restores import use_previous_release
@@ -49,6 +50,13 @@ with contextlib.ExitStack() as stack:
         network.relays[0].start()
     error = require_success(directory, "status")["relays"][0]["error"]
     require("upgrade or stop it" in str(error), f"the status does not name the earlier release: {error}")
+    for relay in network.relays[1:]:
+        relay.kill()
+    time.sleep(1)
+    wait_until(lambda: author.get_status()["is_connected"], "the author is connected to that relay")
+    for relay in network.relays[1:]:
+        relay.start()
+    exchange_posts(author, reader)
     restart_node(network.relays[0])
 
     for weight in (200, 1000, 4000):

@@ -152,7 +152,7 @@ pub(super) fn send_proposal(
 ) -> Result<(bool, Option<SignedRoster>), NetError> {
     let command = Some(RelayMessage::ProposeRoster(successor.clone()));
     let (status, newer_roster) = run_round(key, roster, std::slice::from_ref(leader), command)?;
-    Ok((status.has_leader(), newer_roster))
+    Ok((status.find_leader().is_some(), newer_roster))
 }
 
 fn run_round(

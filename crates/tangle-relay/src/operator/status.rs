@@ -136,8 +136,10 @@ impl NetworkStatus {
         self.fleet_log.as_ref().is_some_and(|log| log.leader.is_some())
     }
 
+    /// Omits a leader that cannot write, and so commits nothing. A sole voter keeps leading then.
     pub(super) fn find_leader(&self) -> Option<&RelayInfo> {
-        Some(&self.find_report(&self.fleet_log.as_ref()?.leader?)?.relay)
+        let report = self.find_report(&self.fleet_log.as_ref()?.leader?)?;
+        report.status.as_ref()?.is_writable.then_some(&report.relay)
     }
 
     /// Returns an answering relay that reads no roster of format 2.

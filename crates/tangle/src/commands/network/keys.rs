@@ -25,7 +25,9 @@ pub fn create_key(directory: &mut NetworkDirectory, role: Role, path: &Path, con
             KeyRole::Backup,
             "Keep it offline, in two places: from now on, only it can replace the operator key or itself.",
         ),
-        Role::Status => (KeyRole::Status, "It can run `tangle network status` and `homes`, and change nothing."),
+        Role::Status => {
+            (KeyRole::Status, "It can run `tangle network status`, `homes` and `keys`, and change nothing.")
+        }
     };
     let (key, roster_version) = (directory.create_key(role, path)?, directory.get_roster().roster.version);
     let result = json!({ "key": key, "role": role, "directory": path, "roster_version": roster_version });

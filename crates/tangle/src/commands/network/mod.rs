@@ -25,7 +25,9 @@ Examples:
   tangle network init --output-dir network a.example:7400=east b.example:7400=west c.example:7400=north
   tangle network status --network-dir network --wait 10m
   tangle network add-relay --network-dir network d.example:7400=south
-  tangle network remove-relay --network-dir network a.example:7400";
+  tangle network set-weight --network-dir network d.example:7400 4000
+  tangle network remove-relay --network-dir network a.example:7400
+  tangle network create-key backup --network-dir network --output-dir network-backup";
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -78,7 +80,7 @@ enum Command {
         /// The full ID of the feed or identity
         id: TangleId,
     },
-    /// Add a relay to the roster, and write its configuration
+    /// Add a relay to the roster: write its configuration, or enrol a volunteer's key
     AddRelay {
         #[command(flatten)]
         directory: ChangeArguments,
@@ -240,6 +242,7 @@ fn check_majority(status: &NetworkStatus) -> anyhow::Result<()> {
 }
 
 fn bootstrap_network(directory: &mut NetworkDirectory, context: &Context) -> anyhow::Result<()> {
+    directory.check_write_access()?;
     let status = fetch_newest_roster(directory)?;
     status.check_roster()?;
     check_majority(&status)?;

@@ -14,6 +14,7 @@ const ELECTION_TIMEOUT: Duration = Duration::from_secs(5);
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub fn recover_log(directory: &mut NetworkDirectory, context: &Context) -> anyhow::Result<()> {
+    directory.check_write_access()?;
     let mut status = wait_for_leader(directory, ELECTION_TIMEOUT)?;
     let is_outdated = |report: &RelayReport| report.status.as_ref().is_some_and(|found| found.fleet.is_none());
     let is_needed = !status.has_leader();
