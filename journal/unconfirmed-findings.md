@@ -11,4 +11,3 @@ Models that tested the fixes saw these. None has a short script or a traced caus
 | `sync` is prolonged while a device forwards other people's posts nonstop | By reading |
 | Above 256 unsaved feeds, a new post's receipt request can wait behind retries | By reading |
 | A modified `standard` device can end a role whose request was made and dismissed under 90e0eba8 | By reading |
-| A removal behind a flood reached the relays after more than 10 s | At f94bc104, in `a_removal_passes_a_flood_in_the_past_of_its_subjects_post`. It takes 8 to 8.5 s at 99ebd7de, and the difference is untraced. `skip_short_post` waits for the retry timer |

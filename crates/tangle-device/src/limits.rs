@@ -112,3 +112,9 @@ pub(crate) const MAX_READ_STATE_MESSAGE_BYTES: usize = 32 << 10;
 pub(crate) const MAX_TRACKED_READ_STATE_MESSAGES: usize = 256;
 /// The earlier identity epochs whose mailboxes a recovered device reads.
 pub(crate) const MAX_INHERITED_MAILBOXES: usize = 256;
+/// One member's quota covers a round's batch request together with its single ones.
+pub(crate) const MAX_BATCH_REQUEST_EPOCHS: usize = MAX_KEY_ANSWERS_PER_HOUR as usize - MAX_KEY_REQUESTS_PER_ROUND;
+/// The most mailboxes that a device writes to or watches for the identity epochs of revoked devices.
+pub(crate) const MAX_ORPHANED_EPOCH_MAILBOXES: usize = 16;
+/// The most of another member's identity log that a key post newly links, apart from the past of its revocations.
+pub(crate) const MAX_OPTIONAL_LINK_BYTES: usize = 16 << 10;

@@ -50,6 +50,7 @@ pub fn list_seeds() -> Vec<Vec<u8>> {
     let has_keys = |body: &Vec<u8>| KeyPost::decode(body).is_some() || KeyRecord::split_body(body).1.len() < body.len();
     let samples =
         [epoch.seal_envelopes(secret, &[recipient.public_key()]), epoch.seal_link(secret, secret), body.clone()];
-    let request = KeyPost::Request { answer_count: 1 }.encode().into();
-    posts.map(|post| post.body().bytes_or_empty().to_vec()).filter(has_keys).chain(samples).chain([request]).collect()
+    let requests = [KeyPost::Request { answer_count: 1 }, KeyPost::BatchRequest { epoch_count: 2 }]
+        .map(|post| post.encode().into());
+    posts.map(|post| post.body().bytes_or_empty().to_vec()).filter(has_keys).chain(samples).chain(requests).collect()
 }

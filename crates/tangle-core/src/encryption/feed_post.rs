@@ -8,6 +8,7 @@ use crate::{ClearBody, ExtraParts, FormatError, IdentityId, PartsRoot, PostId, P
 const EPOCH_TYPE: u8 = 32;
 const SHARE_TYPE: u8 = 33;
 const REQUEST_TYPE: u8 = 34;
+const BATCH_REQUEST_TYPE: u8 = 35;
 
 /// The clear body of such a post.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,6 +19,8 @@ pub enum KeyPost {
     Share { target: Option<PostId>, parts: PartsRoot },
     /// Asks `answer_count` different members for a share of the epoch of its first parent.
     Request { answer_count: u8 },
+    /// Asks one member for shares of the epochs of its first `epoch_count` parents, except those that another epoch opens.
+    BatchRequest { epoch_count: u8 },
 }
 
 impl KeyPost {
@@ -28,6 +31,7 @@ impl KeyPost {
             (EPOCH_TYPE, None, Some(parts), _) => Some(Self::Epoch { commitment: data.try_into().ok()?, parts }),
             (SHARE_TYPE, _, Some(parts), []) => Some(Self::Share { target, parts }),
             (REQUEST_TYPE, None, None, &[answer_count]) => Some(Self::Request { answer_count }),
+            (BATCH_REQUEST_TYPE, None, None, &[epoch_count]) => Some(Self::BatchRequest { epoch_count }),
             _ => None,
         }
     }
@@ -37,6 +41,7 @@ impl KeyPost {
             Self::Epoch { commitment, parts } => (EPOCH_TYPE, None, Some(*parts), &commitment[..]),
             Self::Share { target, parts } => (SHARE_TYPE, *target, Some(*parts), &[][..]),
             Self::Request { answer_count } => (REQUEST_TYPE, None, None, std::slice::from_ref(answer_count)),
+            Self::BatchRequest { epoch_count } => (BATCH_REQUEST_TYPE, None, None, std::slice::from_ref(epoch_count)),
         };
         ClearBody { body_type, target, parts, data }.encode()
     }

@@ -180,10 +180,39 @@ fn is_post_saved_after_rotation(has_flooded_member: bool) -> bool {
     world.get_node(owner).get_own_post_state(&feed, &id).unwrap().is_saved
 }
 
-/// An expected failure: journal/bugs/flooded-identity-log-delays-post.md.
 #[test]
-#[should_panic(expected = "the post waits behind the member's identity log")]
 fn flooded_identity_log_delays_post() {
     assert!(is_post_saved_after_rotation(false));
     assert!(is_post_saved_after_rotation(true), "the post waits behind the member's identity log");
+}
+
+#[test]
+fn a_rotation_links_a_members_revocation_beside_or_after_a_flood() {
+    for is_after_flood in [false, true] {
+        let mut world = World::start();
+        let (owner, member, feed) = world.create_shared_feed(Role::Reader);
+        let visitor = world.add_person();
+        world.add_member(owner, feed, visitor, Role::Reader);
+        let [stolen, spare] = [(); 2].map(|()| world.link_device_with(member, tangle_core::KeyLevel::Manage));
+        world.network.run_for(TIMEOUT);
+        [owner, member, stolen, spare].into_iter().for_each(|host| world.set_online(host, false));
+        let (identity, key) = (world.get_node(member).get_identity(), world.get_node(spare).get_key());
+        let revoker = if is_after_flood { stolen } else { member };
+        // The member's devices would link their posts in the feed themselves.
+        add_large_app_keys(&mut world, stolen);
+        world.call(revoker, |node, now| node.revoke_keys(now, &[key])).unwrap();
+        world.network.run_for(TIMEOUT);
+        for host in [stolen, member] {
+            let posts = world.get_node(host).get_store_mut().read_posts_with_slices(&identity, 0..u32::MAX, usize::MAX);
+            world.call(owner, |node, _| node.start_import(identity, posts.unwrap())).unwrap();
+            world.network.run_for(TIMEOUT);
+        }
+        let visitor = world.get_node(visitor).get_identity();
+        world.call(owner, |node, now| node.revoke_members(now, feed, vec![visitor])).unwrap();
+        world.publish(owner, feed, 1).unwrap();
+        world.network.run_for(TIMEOUT);
+        let store = world.get_node(owner).get_store_mut();
+        let is_revoked = store.read_graph(&feed, |graph| graph.find_key(&identity, &key).unwrap().revoked_by.is_some());
+        assert_eq!((is_revoked.unwrap(), store.get_stored_bytes(&feed) > 500_000), (true, is_after_flood));
+    }
 }

@@ -12,6 +12,8 @@
 //!
 //! `plan` is the rule for the person's own joins and leaves. `facts` reads its input, and `join`, `attempt` and `leaves` act on its output.
 //! `grant_lookups` finds the late grants whose reports the device has not received.
+//!
+//! `orphaned_epochs` shares the mailboxes, for the envelopes of a revoked device.
 
 mod answer;
 mod attempt;
@@ -29,6 +31,7 @@ mod mailbox;
 mod message;
 mod migration;
 mod operations;
+mod orphaned_epochs;
 mod pairing;
 mod pairing_request;
 mod plan;
@@ -63,6 +66,7 @@ use self::lookups::Lookups;
 use self::mailbox::Mailboxes;
 pub(super) use self::mailbox::Route;
 use self::message::Answer;
+use self::orphaned_epochs::OrphanedEpochs;
 use self::pairing::DeviceInvites;
 pub use self::pairing_request::PairingGrant;
 pub(super) use self::pairing_request::PairingRequest;
@@ -122,6 +126,7 @@ pub(super) struct Invites {
     answerer: Answerer,
     pub joins: Joins,
     mailboxes: Mailboxes,
+    orphaned_epochs: OrphanedEpochs,
     pub lookups: Lookups,
 }
 
@@ -138,6 +143,7 @@ impl Invites {
             sharing,
             joins: Joins::load(context.get_store()),
             mailboxes: Mailboxes::default(),
+            orphaned_epochs: OrphanedEpochs::default(),
             lookups: Lookups::default(),
         }
     }
@@ -151,6 +157,7 @@ impl Invites {
             self.answerer.confirmations.get_next_timeout(),
             self.joins.get_next_timeout(),
             self.mailboxes.get_next_timeout(),
+            self.orphaned_epochs.get_next_timeout(),
             self.lookups.get_next_timeout(),
         ];
         timeouts.into_iter().flatten().min()
@@ -240,6 +247,7 @@ impl Invites {
             return;
         }
         self.joins.handle_message(context, mailbox, message);
+        self.orphaned_epochs.handle_message(context, now, mailbox, message);
         let result = self.device_invites.handle_message(context, now, connectivity, route, mailbox, message);
         if result.as_ref().is_err_and(crate::Error::is_loading) {
             return;
@@ -277,7 +285,13 @@ impl Invites {
         self.joins.flush(context, now, io, connectivity, feed_list);
         self.answerer.late_grants.flush(context, now, io, connectivity);
         let gateway = connectivity.gateway.get_trusted_connection();
-        let changes = [&mut self.device_invites.has_changed, &mut self.ledger.has_changed, &mut self.joins.has_changed];
+        self.orphaned_epochs.flush(context, now, io, gateway);
+        let changes = [
+            &mut self.device_invites.has_changed,
+            &mut self.orphaned_epochs.has_changed,
+            &mut self.ledger.has_changed,
+            &mut self.joins.has_changed,
+        ];
         if changes.map(std::mem::take).contains(&true) || self.mailboxes.are_watches_due(now, gateway) {
             if gateway.is_some() {
                 self.delete_expired_records(context, now);
@@ -335,7 +349,12 @@ impl Invites {
         });
         let probe_mailboxes =
             keyless_records.map(|record| probes::derive_probe_key(&record.terms.request_key).public_key().0);
-        own_mailboxes.chain(request_mailboxes).chain(legacy_mailboxes).chain(probe_mailboxes).collect()
+        own_mailboxes
+            .chain(request_mailboxes)
+            .chain(legacy_mailboxes)
+            .chain(self.orphaned_epochs.iterate_mailboxes())
+            .chain(probe_mailboxes)
+            .collect()
     }
 
     /// Leaves the reason why each invite is closed, for those who use it while no admin is online.

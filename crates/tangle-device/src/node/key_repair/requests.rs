@@ -4,12 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::Rng;
-use tangle_core::encryption::Audience;
+use tangle_core::encryption::{Audience, KeyPost};
 use tangle_core::{Graph, IdentityId, PostId, TangleId};
 use tangle_sync::Time;
 
 use crate::Result;
-use crate::limits::{KEY_REQUEST_DELAY, MAX_KEY_ANSWER_DELAY, MAX_KEY_ANSWERS_PER_HOUR, MAX_KEY_REQUESTS_PER_ROUND};
+use crate::limits::{
+    KEY_REQUEST_DELAY, MAX_BATCH_REQUEST_EPOCHS, MAX_KEY_ANSWER_DELAY, MAX_KEY_ANSWERS_PER_HOUR,
+    MAX_KEY_REQUESTS_PER_ROUND,
+};
 use crate::node::Context;
 use crate::node::keyring::{EpochRow, RequestRow};
 
@@ -27,6 +30,8 @@ pub(super) struct Requests {
     is_answer_expected: bool,
     /// When every online holder has answered the last round.
     answer_deadline: Option<Duration>,
+    /// The gaps that a batch request of this run has named.
+    batched_gaps: BTreeSet<PostId>,
     /// By request.
     answer_times: BTreeMap<PostId, Duration>,
     /// The answers that each member has got until `quota_end_time`. Requests must not use up this device's own quotas.
@@ -38,11 +43,15 @@ impl Requests {
     /// Requests the newest `gaps`, which usually open the others. Returns when to call it again.
     ///
     /// A round requests one epoch of each author and doubles the delay, so epochs that nobody holds cost few posts.
+    /// One more post names the other gaps, once each.
     pub fn request_gaps(&mut self, context: &mut Context, now: Time, gaps: Vec<EpochRow>) -> Result<Option<Duration>> {
         if gaps.len() < std::mem::replace(&mut self.gap_count, gaps.len()) {
             (self.round_count, self.round_time) = (0, None);
         }
-        let (mut awaited_authors, mut authors, mut due_gaps) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
+        let gap_ids = BTreeSet::from_iter(gaps.iter().map(|gap| gap.id));
+        self.batched_gaps.retain(|id| gap_ids.contains(id));
+        let (mut awaited_authors, mut authors) = (BTreeSet::new(), BTreeSet::new());
+        let (mut due_gaps, mut other_gaps) = (Vec::new(), Vec::new());
         for gap in gaps.into_iter().rev() {
             if let Some((id, answer_count)) = gap.own_request
                 && (answer_count == u8::MAX || awaits_answer(context, &gap, &id)?)
@@ -50,10 +59,14 @@ impl Requests {
                 awaited_authors.insert(gap.epoch.origin.identity);
             } else if authors.insert(gap.epoch.origin.identity) {
                 due_gaps.push(gap);
+            } else {
+                other_gaps.push(gap);
             }
         }
         due_gaps.sort_by_key(|gap| awaited_authors.contains(&gap.epoch.origin.identity));
-        due_gaps.truncate(MAX_KEY_REQUESTS_PER_ROUND);
+        other_gaps.splice(..0, due_gaps.split_off(due_gaps.len().min(MAX_KEY_REQUESTS_PER_ROUND)));
+        other_gaps.retain(|gap| !self.batched_gaps.contains(&gap.id));
+        other_gaps.truncate(MAX_BATCH_REQUEST_EPOCHS);
         self.answer_deadline.take_if(|deadline| awaited_authors.is_empty() || *deadline <= now.monotonic);
         // The answer to an open request usually opens the author's other epochs, so they wait for longer than it takes.
         let is_answer_expected = due_gaps.iter().all(|gap| awaited_authors.contains(&gap.epoch.origin.identity));
@@ -66,7 +79,12 @@ impl Requests {
             return Ok(self.answer_deadline);
         }
         if self.round_time.is_some_and(|time| time <= now.monotonic) {
-            tracing::debug!(feed = %due_gaps[0].epoch.origin.tangle, gap_count = self.gap_count, "requesting epochs");
+            let feed = due_gaps[0].epoch.origin.tangle;
+            tracing::debug!(%feed, gap_count = self.gap_count, "requesting epochs");
+            if !other_gaps.is_empty() {
+                context.request_epochs(now, feed, &other_gaps)?;
+                self.batched_gaps.extend(other_gaps.iter().map(|gap| gap.id));
+            }
             due_gaps.into_iter().try_for_each(|gap| context.request_epoch(now, gap))?;
             // A parked round stays due.
             (self.round_count, self.round_time) = (self.round_count + 1, None);
@@ -95,10 +113,17 @@ impl Requests {
         for request in requests.into_iter().filter(|request| !request.answerers.contains(&own_identity)) {
             let row = context.get_key_rows(feed).get_epoch(request.epoch_index)?;
             let Some(row) = row.filter(|row| row.secret.is_some()) else { continue };
+            // The requester gets the epoch that opens this one by an envelope or by another answer.
+            if row.is_linked
+                && matches!(context.read_key_post(feed, request.index)?, Some(KeyPost::BatchRequest { .. }))
+            {
+                context.get_key_rows(feed).put_request(&RequestRow { answer_count: 0, ..request });
+                continue;
+            }
             let read = |graph: &Graph| (graph.get_author(request.index), graph.get_member_count());
             let ((identity, key), member_count) = context.get_store_mut().read_uncommitted_graph(&feed, read)?;
             let answer_count = self.answer_counts.entry(identity).or_default();
-            let time = match self.answer_times.get(&request.id) {
+            let time = match self.answer_times.get(&request.id).or(answer_times.get(&request.id)) {
                 _ if *answer_count >= MAX_KEY_ANSWERS_PER_HOUR => self.quota_end_time,
                 Some(time) => *time,
                 None => now.monotonic + draw_answer_delay(&mut context.rng, member_count * DEVICES_PER_MEMBER),

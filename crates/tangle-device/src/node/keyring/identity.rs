@@ -176,6 +176,45 @@ impl Context {
         })
     }
 
+    /// Lists the epochs of revoked keys that no later epoch links, newest first.
+    fn list_orphaned_epochs(&self) -> Vec<IdentityEpoch> {
+        let log = &self.identity.log;
+        let posts = Vec::from_iter(log.iterate_control_posts(0..log.len()));
+        let links = posts.iter().flat_map(|post| KeyRecord::split_body(post.body().bytes_or_empty()).0.links);
+        let linked_ids = BTreeSet::from_iter(links.map(|(id, _)| id));
+        let is_orphaned =
+            |post: &&VerifiedPost| !linked_ids.contains(&post.id()) && log.get_principal(&post.header().key).is_err();
+        posts.into_iter().rev().filter(is_orphaned).filter_map(|post| IdentityEpoch::decode(post)).collect()
+    }
+
+    /// Lists the orphaned epochs that this device cannot open.
+    pub fn list_missing_orphaned_epochs(&mut self) -> Vec<IdentityEpoch> {
+        self.refresh_identity_keys();
+        let mut epochs = self.list_orphaned_epochs();
+        epochs.retain(|announcement| !self.keyring.identity.held.contains_key(&announcement.id));
+        epochs
+    }
+
+    /// Seals this revoked device's orphaned epochs to the live keys that lack them.
+    pub fn seal_orphaned_epochs(&mut self, max_count: usize) -> Vec<(Epoch, PublicKey, Bytes)> {
+        let (gaps, epochs) = (self.list_identity_gaps(), self.list_orphaned_epochs());
+        let seal = |(id, key): (PostId, PublicKey)| {
+            epochs.iter().find(|announcement| announcement.id == id && announcement.epoch.origin.key == self.key)?;
+            let held = self.keyring.identity.held.get(&id)?;
+            Some((held.epoch, key, held.epoch.seal_envelope(&held.secret, &key)?.into()))
+        };
+        gaps.into_iter().filter_map(seal).take(max_count).collect()
+    }
+
+    /// Opens an `envelope` from outside the log, and posts the envelopes that the log lacks.
+    pub fn adopt_identity_epoch(&mut self, now: Time, announcement: &IdentityEpoch, envelope: &[u8]) -> Result<()> {
+        let Some(secret) = announcement.epoch.open_envelopes(&self.secret_key, envelope) else { return Ok(()) };
+        self.keyring.identity.hold_epoch(announcement, secret);
+        self.keyring.identity.invalidate();
+        let gaps = self.list_identity_gaps();
+        self.repair_identity_gaps(now, &gaps)
+    }
+
     fn build_share_body(&self, gaps: &[(PostId, PublicKey)], rest: &[u8]) -> Bytes {
         let seal = |(id, key): &(PostId, PublicKey)| {
             let held = self.keyring.identity.held.get(id)?;

@@ -4,6 +4,7 @@
 
 mod bodies;
 mod identity;
+mod log_selection;
 mod rebuild;
 mod rows;
 mod scan;

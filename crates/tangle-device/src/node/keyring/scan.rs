@@ -9,6 +9,7 @@ use tangle_core::{COMMON_PART, Graph, KeyLevel, PartsRoot, TangleId};
 
 use super::rows::{EpochRow, RequestRow};
 use crate::Result;
+use crate::limits::MAX_BATCH_REQUEST_EPOCHS;
 use crate::node::Context;
 
 /// The `merge` posts whose bodies are in memory at a time.
@@ -32,7 +33,7 @@ impl Context {
         self.get_key_rows(feed).is_unlock(index)
     }
 
-    pub(super) fn read_key_post(&mut self, feed: TangleId, index: u32) -> Result<Option<KeyPost>> {
+    pub(in crate::node) fn read_key_post(&mut self, feed: TangleId, index: u32) -> Result<Option<KeyPost>> {
         Ok(self.get_store_mut().read_bodies(&feed, &[index])?.first().and_then(|body| KeyPost::decode(body)))
     }
 
@@ -125,11 +126,22 @@ impl Scan<'_> {
                 }
                 if row.secret.is_none() || row.needs_reseal { self.open_envelopes(row, index, parts) } else { Ok(()) }
             }
-            (KeyPost::Request { answer_count }, Some(row)) => {
-                if self.get_rows().get_request(epoch_index, &id)?.is_none() {
-                    let answerers = Vec::new();
-                    self.get_rows().put_request(&RequestRow { epoch_index, index, id, answer_count, answerers });
+            (KeyPost::BatchRequest { epoch_count }, _) => {
+                for &epoch_index in parents.iter().take(usize::from(epoch_count).min(MAX_BATCH_REQUEST_EPOCHS)) {
+                    if self.get_rows().get_epoch(epoch_index)?.is_some() {
+                        self.add_request(RequestRow {
+                            epoch_index,
+                            index,
+                            id,
+                            answer_count: 1,
+                            answerers: Vec::new(),
+                        })?;
+                    }
                 }
+                Ok(())
+            }
+            (KeyPost::Request { answer_count }, Some(row)) => {
+                self.add_request(RequestRow { epoch_index, index, id, answer_count, answerers: Vec::new() })?;
                 if key == self.context.key && row.own_request.is_none_or(|(_, count)| count < answer_count) {
                     self.get_rows().put_epoch(&EpochRow { own_request: Some((id, answer_count)), ..row });
                 }
@@ -137,6 +149,13 @@ impl Scan<'_> {
             }
             (_, None) => Ok(()),
         }
+    }
+
+    fn add_request(&mut self, request: RequestRow) -> Result<()> {
+        if self.get_rows().get_request(request.epoch_index, &request.id)?.is_none() {
+            self.get_rows().put_request(&request);
+        }
+        Ok(())
     }
 
     /// Tries the envelopes that entry `index` has for the epoch `row`, and stores `row`.

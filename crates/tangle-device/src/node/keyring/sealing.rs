@@ -11,6 +11,7 @@ use tangle_core::{
 };
 use tangle_sync::Time;
 
+use super::log_selection::select_posts_to_link;
 use super::rows::{EpochRow, RequestRow};
 use crate::Result;
 use crate::limits::MAX_KEPT_OWN_EPOCHS;
@@ -186,6 +187,12 @@ impl Context {
         Ok(())
     }
 
+    /// Asks for all of `gaps` in one post, which devices of release 90e0eba8 do not answer.
+    pub(in crate::node) fn request_epochs(&mut self, now: Time, feed: TangleId, gaps: &[EpochRow]) -> Result<()> {
+        let post = KeyPost::BatchRequest { epoch_count: gaps.len() as u8 };
+        self.sign_key_post(now, feed, (post, None), gaps, &[], None).map(drop)
+    }
+
     /// Counts a share by `answerer`, if its target is an open request for its epoch.
     pub(super) fn record_answer(
         &mut self,
@@ -216,7 +223,9 @@ impl Context {
             let heads = store.read_uncommitted_graph(member, |log| log.is_identity_log().then(|| list_heads(log)))?;
             let has_new_head = |graph: &Graph| heads.iter().flatten().any(|head| graph.get_index(head).is_none());
             if store.read_uncommitted_graph(&feed, has_new_head)? {
-                identity_logs.push(store.read_uncommitted_graph(member, Graph::clone)?);
+                let log = store.read_uncommitted_graph(member, Graph::clone)?;
+                let selection = store.read_uncommitted_graph(&feed, |graph| select_posts_to_link(graph, &log))?;
+                identity_logs.push(selection.unwrap_or(log));
             }
         }
         let keys = store.read_uncommitted_graph(&feed, |graph| {

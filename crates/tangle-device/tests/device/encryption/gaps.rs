@@ -326,8 +326,9 @@ fn envelopes_for_single_keys_are_resealed_or_else_need_the_phrase() {
 }
 
 /// A revoked laptop posts offline under a new identity epoch. The phone that revoked it links a tablet, and is lost
-/// before that post is uploaded. Returns the tablet too.
-fn start_with_orphaned_epoch() -> (World, HostId, TangleId, tangle_device::RecoveryPhrase) {
+/// before that post is uploaded. If `is_tablet_late`, the laptop is lost too before the relays learn of the tablet. Returns the
+/// tablet too.
+fn start_with_orphaned_epoch(is_tablet_late: bool) -> (World, HostId, TangleId, tangle_device::RecoveryPhrase) {
     let mut world = World::start();
     let (phone, phrase) = world.add_person_with(Some(world.ticket.clone()));
     let feed = world.create_feed(phone);
@@ -339,26 +340,43 @@ fn start_with_orphaned_epoch() -> (World, HostId, TangleId, tangle_device::Recov
     world.revoke_device(laptop, spare);
     world.publish_text(laptop, feed, "late");
     world.revoke_device(phone, laptop);
+    world.set_online(phone, !is_tablet_late);
     let tablet = world.link_device(phone);
-    world.stop_when_settled(phone);
+    match is_tablet_late {
+        true => {
+            world.set_online(tablet, false);
+            world.sync_directly(tablet, phone).unwrap();
+            world.network.stop_node(phone, Stop::Kill);
+        }
+        false => world.stop_when_settled(phone),
+    }
     world.set_online(laptop, true);
-    world.wait_until(laptop, |node| node.get_unsaved_count() == 0);
+    world.wait_until(laptop, |node| node.is_revoked() && node.get_unsaved_count() == 0);
+    if is_tablet_late {
+        world.network.stop_node(laptop, Stop::Kill);
+        world.set_online(tablet, true);
+    }
     world.network.run_for(2 * TIMEOUT);
     (world, tablet, feed, phrase)
 }
 
-/// An expected failure: journal/bugs/revoked-devices-epoch-needs-phrase.md.
 #[test]
-#[should_panic(expected = "the tablet shows [\"AwaitingKey\"]")]
 fn revoked_devices_epoch_needs_phrase() {
-    let (mut world, tablet, feed, _) = start_with_orphaned_epoch();
+    let (mut world, tablet, feed, _) = start_with_orphaned_epoch(false);
     let texts = list_texts(world.get_node(tablet), feed);
     assert!(texts == ["late"], "the tablet shows {texts:?}");
+    // The identity log has the envelope by now.
+    world.restart_device(tablet, false);
+    let next_device = world.link_device(tablet);
+    world.set_online(next_device, false);
+    world.sync_directly(next_device, tablet).unwrap();
+    world.wait_for_texts(next_device, feed, &["late"]);
 }
 
 #[test]
 fn a_recovery_opens_an_epoch_that_only_a_revoked_device_holds() {
-    let (mut world, tablet, feed, phrase) = start_with_orphaned_epoch();
+    let (mut world, tablet, feed, phrase) = start_with_orphaned_epoch(true);
+    assert_eq!(list_texts(world.get_node(tablet), feed), ["AwaitingKey"]);
     let tablet_key = world.get_node(tablet).get_key();
     let recovered = world.recover_identity(&phrase, Some(world.ticket.clone()), &[tablet_key]);
     for host in [recovered, tablet] {
@@ -366,9 +384,7 @@ fn a_recovery_opens_an_epoch_that_only_a_revoked_device_holds() {
     }
 }
 
-/// An expected failure: journal/bugs/serial-key-requests-delay-reading.md.
 #[test]
-#[should_panic(expected = "posts still await their keys after 10s")]
 fn serial_key_requests_delay_reading() {
     const GAP_COUNT: usize = 6;
     let mut world = World::start();
@@ -384,4 +400,21 @@ fn serial_key_requests_delay_reading() {
     let expected = [&HISTORY[..], &["fourth"; GAP_COUNT]].concat();
     assert_eq!(list_texts(world.get_node(victim), feed), expected);
     assert_eq!(texts, expected, "posts still await their keys after {TIMEOUT:?}");
+}
+
+#[test]
+fn a_batch_request_gets_no_share_of_an_epoch_that_another_opens() {
+    let mut world = World::start();
+    let [owner, admin, newcomer] = [(); 3].map(|()| world.add_person());
+    let feed = world.create_rotated_feed(owner, &[]);
+    world.add_member(owner, feed, admin, Role::Admin);
+    world.assert_reads_history(admin, feed);
+    let [_, share_count, _] = world.count_key_posts(owner, feed);
+    let grant = Kind::Grant { role: Role::Reader, identities: vec![world.get_node(newcomer).get_identity()] };
+    let mut client = ModifiedClient::replace_device(&mut world, admin, feed);
+    client.send_post(&mut world, owner, (grant, Bytes::new()), None, None);
+    world.call(newcomer, |node, now| node.follow_feed(now, feed)).unwrap();
+    world.assert_reads_history(newcomer, feed);
+    world.network.run_for(Duration::from_secs(60));
+    assert_eq!(world.count_key_posts(owner, feed)[1..], [share_count + 1, 2]);
 }

@@ -56,7 +56,7 @@ impl World {
             match KeyPost::decode(post.body().bytes_or_empty()) {
                 Some(KeyPost::Epoch { .. }) => counts[0] += 1,
                 Some(KeyPost::Share { .. }) => counts[1] += 1,
-                Some(KeyPost::Request { .. }) => counts[2] += 1,
+                Some(KeyPost::Request { .. } | KeyPost::BatchRequest { .. }) => counts[2] += 1,
                 None => {}
             }
         }

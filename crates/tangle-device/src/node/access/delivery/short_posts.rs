@@ -41,12 +41,16 @@ impl Deliveries {
 
     /// Removes the short post `id` if it is replaceable. Otherwise the other ones go first.
     pub fn skip_short_post(&mut self, context: &mut Context, tangle: TangleId, id: PostId) {
+        let mut is_removed = false;
         self.update_short_posts(context, tangle, |_, short_posts| {
-            short_posts.retain(|short_post| short_post.id != id || !short_post.is_replaceable);
+            is_removed =
+                short_posts.extract_if(.., |short_post| short_post.id == id && short_post.is_replaceable).count() > 0;
             short_posts.sort_by_key(|short_post| short_post.id == id);
         });
-        // The next request waits for the retry timer, so that refusals do not follow each other at once.
-        self.due_requests.remove(&tangle);
+        if !is_removed {
+            // The next request waits for the retry timer, so that the same posts are not refused in a loop.
+            self.due_requests.remove(&tangle);
+        }
     }
 
     /// Goes on to the next post of `tangle`, whose first short post the homes have confirmed.
