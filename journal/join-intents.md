@@ -45,3 +45,9 @@ request when it connected. Its leave was void, so the requester went on waiting,
 cancelled request with `join_cancelled`, and the person can ask again.
 
 With the departure removed from `plan_feed`, the simulator's check of leaves failed in 1 of 400 seeds of the `invites` workload.
+
+## Requests of 90e0eba8
+
+Such a request has no record, so once its join was dismissed nothing closed it. If an upgraded admin's grant named it, a changed `standard` device
+could cancel it at any later time, and end the role. Closing it afterwards would have to read every followed feed. A request now says that it is
+recorded, and a grant names no other. `a_grant_names_no_request_of_an_earlier_release` checks that.

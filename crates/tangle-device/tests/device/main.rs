@@ -16,6 +16,7 @@ mod erasure;
 mod events;
 mod eviction;
 mod feed_list;
+mod forwarding;
 mod full_disk;
 mod grace_periods;
 mod invites;

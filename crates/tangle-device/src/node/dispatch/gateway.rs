@@ -197,6 +197,9 @@ impl DeviceNode {
         let Some(tangle) = self.subscriptions.handle_event(self.context.get_store(), now, event) else { return };
         self.peers.handle_gateway_channel_change(tangle);
         self.repeat_last_revocation(now, event);
+        if matches!(event, EngineEvent::Delivered { .. }) {
+            self.outbox.handle_delivery(tangle);
+        }
         match *event {
             EngineEvent::Synced { tangle, status, .. } => {
                 self.access.notices.handle_synced(&self.context, tangle);

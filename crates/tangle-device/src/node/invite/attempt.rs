@@ -201,6 +201,7 @@ impl Attempt {
             identity_post_count: context.identity.log.len(),
             departures: self.departures.iter().copied().collect(),
             reply_key: reply_key.public_key(),
+            is_recorded: true,
         };
         let request = request.seal_message(ticket, &context.secret_key).map(|message| (ticket.answer_key.0, message));
         // The first interval is longer than any standby delay.

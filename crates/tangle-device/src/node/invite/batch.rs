@@ -6,7 +6,7 @@ use tangle_core::{Graph, IdentityId, KeyLevel, KeyProof, PostId, PublicKey, Veri
 use tangle_sync::{ControlMessage, MailboxRemoval, Time};
 
 use super::answer::{Dependency, QueuedRequest};
-use super::body::{GrantCause, InviteBody, InviteId, compute_request_tag};
+use super::body::{GrantCause, InviteBody, InviteId, RequestTag};
 use super::late_grants::LateGrants;
 use super::ledger::Ledger;
 use super::mailbox::{Mailboxes, Route};
@@ -23,6 +23,7 @@ use crate::{Contact, InviteState, JoinRefusal, Result};
 struct VerifiedRequest {
     departures: Vec<PostId>,
     reply_key: PublicKey,
+    tag: RequestTag,
     identity: IdentityId,
     /// All that the request and this device have of the identity log, ancestors first.
     identity_posts: Vec<VerifiedPost>,
@@ -86,8 +87,7 @@ pub(super) fn answer_batch(
     }
     if !admitted.is_empty() {
         let identities = admitted.keys().copied().collect();
-        let (reply_keys, posts): (Vec<_>, Vec<_>) = admitted.into_values().unzip();
-        let requests = reply_keys.iter().map(compute_request_tag).collect();
+        let (reply_keys, requests, posts): (Vec<_>, Vec<_>, Vec<_>) = admitted.into_values().collect();
         let (posts, cause) = (posts.concat(), GrantCause { invite: id, announcement: record.post, requests });
         let ids = context.sign_posts(now, record.feed, None, |composer, graph| {
             let announcement = record.post.and_then(|post| graph.get_index(&post));
@@ -136,8 +136,8 @@ fn verify_request(
     let (log, identity_posts) = merge_identity_posts(context, record, identity, presented_posts)?;
     let level = proof.authenticate(Some(&log)).map(|principal| principal.level);
     let is_live_device = matches!(level, Ok(KeyLevel::Standard | KeyLevel::Manage));
-    let (departures, reply_key) = (request.departures, request.reply_key);
-    Ok(Some(VerifiedRequest { departures, reply_key, identity, identity_posts, is_live_device }))
+    let (tag, departures, reply_key) = (request.compute_tag(), request.departures, request.reply_key);
+    Ok(Some(VerifiedRequest { departures, reply_key, tag, identity, identity_posts, is_live_device }))
 }
 
 /// Returns the log of `identity` that `presented_posts` and the stored posts form, and its posts in order.
@@ -165,10 +165,16 @@ fn decide_request(
     record: &InviteRecord,
     verified: VerifiedRequest,
     use_state: &mut UseState,
-    admitted: &mut BTreeMap<IdentityId, (PublicKey, Vec<VerifiedPost>)>,
+    admitted: &mut BTreeMap<IdentityId, (PublicKey, RequestTag, Vec<VerifiedPost>)>,
 ) -> Result<Option<Answer>> {
-    let VerifiedRequest { departures: named_departures, identity, identity_posts, is_live_device, reply_key } =
-        verified;
+    let VerifiedRequest {
+        departures: named_departures,
+        identity,
+        identity_posts,
+        is_live_device,
+        reply_key,
+        tag: request_tag,
+    } = verified;
     let (role, is_excluded, departures) = context.get_store_mut().read_uncommitted_graph(&record.feed, |graph| {
         (graph.get_role(&identity), is_excluded(graph, record, &identity), list_departures(graph, &identity))
     })?;
@@ -190,7 +196,7 @@ fn decide_request(
             if !has_use {
                 use_state.add_use(&tag);
             }
-            admitted.insert(identity, (reply_key, identity_posts));
+            admitted.insert(identity, (reply_key, request_tag, identity_posts));
             return Ok(Some(Answer::Accepted));
         }
     };

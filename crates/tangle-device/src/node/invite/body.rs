@@ -60,6 +60,9 @@ pub(super) fn compute_request_tag(reply_key: &PublicKey) -> RequestTag {
     truncate_bytes(&blake3::derive_key("tangle v2 join request tag", reply_key.as_bytes()))
 }
 
+/// Takes the position of a request that a grant does not name.
+pub(super) const NO_REQUEST_TAG: RequestTag = [0; 4];
+
 /// The invite and the requests that a grant answers, as its signer states them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub(in crate::node) struct GrantCause {

@@ -7,6 +7,7 @@ use tangle_sync::Time;
 
 use super::Connectivity;
 use super::attempt::Attempt;
+use super::body::NO_REQUEST_TAG;
 use super::leaves::Leaves;
 use super::plan::{FeedFacts, Grant, ListState, OpenJoin, OpenLeave, Request, RequestFacts, SyncState};
 use super::uses::{is_grant_for_request, read_grant_cause};
@@ -104,7 +105,9 @@ fn list_grants(graph: &Graph, identity: &IdentityId, request_keys: &BTreeSet<Pub
             role,
             is_live: graph.list_role_cancellers(identity, index).is_empty(),
             request_key: request_keys.iter().copied().find(|key| is_grant_for_request(graph, post, key)),
-            tag: read_grant_cause(post).and_then(|cause| cause.requests.get(position).copied()),
+            tag: read_grant_cause(post)
+                .and_then(|cause| cause.requests.get(position).copied())
+                .filter(|tag| *tag != NO_REQUEST_TAG),
         })
     };
     graph.list_role_changes(identity).into_iter().filter_map(describe_grant).collect()

@@ -13,6 +13,7 @@ use tangle_core::{
 };
 use tangle_sync::MailboxId;
 
+use super::body::{NO_REQUEST_TAG, RequestTag, compute_request_tag};
 use super::ticket::{FeedTicket, Rendezvous, truncate_bytes};
 use crate::JoinRefusal;
 use crate::node::peer::PeerTicket;
@@ -135,6 +136,9 @@ pub(super) struct JoinRequest {
     pub departures: Vec<PostId>,
     /// The answer is sealed to this key, and goes to the mailbox of that name.
     pub reply_key: PublicKey,
+    /// Whether the request is a record of the requester's feed list. It follows the signed fields, where earlier releases ignore it.
+    #[serde(skip)]
+    pub is_recorded: bool,
 }
 
 impl JoinRequest {
@@ -142,13 +146,24 @@ impl JoinRequest {
     pub fn seal_message(&self, ticket: &FeedTicket, device_key: &SecretKey) -> Option<Bytes> {
         let signed_bytes = encode_record(&(REQUEST_DOMAIN, ticket.answer_key, self));
         let signatures = [&ticket.derive_request_key(), device_key].map(|key| key.sign(&signed_bytes));
-        seal_value(REQUEST_DOMAIN, &ticket.answer_key, device_key, &(signatures, self))
+        match self.is_recorded {
+            true => seal_value(REQUEST_DOMAIN, &ticket.answer_key, device_key, &(signatures, self, true)),
+            false => seal_value(REQUEST_DOMAIN, &ticket.answer_key, device_key, &(signatures, self)),
+        }
+    }
+
+    /// Nobody would ever close a request that is not recorded, and a `standard` key may decline the grant for an open one.
+    /// So its grant does not name it.
+    pub fn compute_tag(&self) -> RequestTag {
+        if self.is_recorded { compute_request_tag(&self.reply_key) } else { NO_REQUEST_TAG }
     }
 
     /// Checks both signatures. The caller must authenticate `key`.
     pub fn open_message(keys: &AdminKeys, request_key: &PublicKey, envelope: &[u8]) -> Option<Self> {
-        let ([ticket_signature, device_signature], request): ([Signature; 2], Self) =
-            open_value(REQUEST_DOMAIN, &keys.answer_key, envelope)?;
+        let plaintext = open_envelope(&keys.answer_key, REQUEST_DOMAIN.as_bytes(), envelope)?;
+        let (([ticket_signature, device_signature], mut request), remainder): (([Signature; 2], Self), _) =
+            postcard::take_from_bytes(&plaintext).ok()?;
+        request.is_recorded = remainder.first() == Some(&1);
         let signed_bytes = encode_record(&(REQUEST_DOMAIN, keys.answer_key.public_key(), &request));
         let is_signed = request_key.verify(&signed_bytes, &ticket_signature)
             && request.key.verify(&signed_bytes, &device_signature);

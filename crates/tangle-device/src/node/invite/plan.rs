@@ -69,7 +69,7 @@ pub(super) struct Grant {
     pub is_live: bool,
     /// Set if it answers an invite that one of the intents, or the attempt, has used.
     pub request_key: Option<PublicKey>,
-    /// A grant of an earlier release names no request.
+    /// A grant of an earlier release, or for the request of one, names no request.
     pub tag: Option<RequestTag>,
 }
 

@@ -51,6 +51,7 @@ fn announce_invite(context: &mut Context, migrated_use_count: Option<u32>) -> Fe
 fn request_role(invites: &mut Invites, context: &mut Context, ticket: &FeedTicket, seed: u8) -> (Answer, Option<Role>) {
     let requester = Context::create_for_test(seed);
     let request = JoinRequest {
+        is_recorded: true,
         feed: ticket.offer.feed,
         key: requester.key,
         identity_excerpt: requester.identity.encoded_log.clone(),

@@ -40,6 +40,7 @@ fn create_invite() -> (FeedTicket, AdminKeys) {
 
 fn create_request() -> JoinRequest {
     JoinRequest {
+        is_recorded: false,
         feed: FEED,
         key: create_key(1).public_key(),
         identity_excerpt: encode_posts(&[create_identity_root(&create_key(1)).into()]).into(),
@@ -123,6 +124,24 @@ fn a_grant_names_its_requests_after_the_fields_that_earlier_releases_read() {
         assert_eq!(postcard::from_bytes(data), Ok(cause.invite));
         assert!(matches!(InviteBody::decode(&body), Some(InviteBody::Use(decoded)) if decoded == cause));
     }
+}
+
+#[test]
+fn a_grant_names_no_request_of_an_earlier_release() {
+    let (ticket, keys) = create_invite();
+    let request_key = ticket.derive_request_key().public_key();
+    let tags = [false, true].map(|is_recorded| {
+        let message = JoinRequest { is_recorded, ..create_request() }.seal_message(&ticket, &create_key(1)).unwrap();
+        // Release 90e0eba8 opens a request in this way.
+        let fields = super::message::open_value::<([tangle_core::Signature; 2], JoinRequest)>(
+            "tangle v2 join request",
+            &keys.answer_key,
+            &message,
+        );
+        assert_eq!(fields.unwrap().1.reply_key, create_request().reply_key);
+        JoinRequest::open_message(&keys, &request_key, &message).unwrap().compute_tag()
+    });
+    assert_eq!(tags, [super::body::NO_REQUEST_TAG, compute_request_tag(&create_request().reply_key)]);
 }
 
 #[test]

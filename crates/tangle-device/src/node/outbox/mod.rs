@@ -19,7 +19,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use tangle_core::{Coverage, Graph, IdPrefix, PostId, Receipt, TangleId};
 use tangle_sync::limits::MAX_RECEIPT_REQUEST_IDS;
-use tangle_sync::{ChannelId, ConnectionId, ControlMessage, Io, Time, send_control_message};
+use tangle_sync::{ChannelId, ConnectionId, ControlMessage, Io, Time, send_control_message, send_urgent_message};
 
 use self::copies::{SavedRange, list_ids};
 use self::posts::{OwnPosts, TangleOutbox, describe_post, list_own_posts};
@@ -61,6 +61,8 @@ pub(crate) struct Outbox {
     /// Whether `due_tangles` has the rest of a repetition.
     is_repeating: bool,
     due_tangles: BTreeSet<TangleId>,
+    /// The tangles whose upload has just ended. Their requests pass the paced ones.
+    delivered_tangles: BTreeSet<TangleId>,
     /// The tangles whose `details` have grown since the last flush.
     grown_tangles: BTreeSet<TangleId>,
     /// The tangles whose channel waits for a peer. Requests for them would only take from the shared uplink.
@@ -168,6 +170,13 @@ impl Outbox {
     pub fn request_receipt(&mut self, tangle: TangleId) {
         if self.tangles.contains_key(&tangle) {
             self.due_tangles.insert(tangle);
+        }
+    }
+
+    /// Takes the end of an upload to the gateway.
+    pub fn handle_delivery(&mut self, tangle: TangleId) {
+        if self.tangles.len() > MIN_REQUEST_BATCH && self.tangles.contains_key(&tangle) {
+            self.delivered_tangles.insert(tangle);
         }
     }
 
@@ -295,7 +304,13 @@ impl Outbox {
             true if !is_congested => MAX_REQUEST_BATCH,
             true => MIN_REQUEST_BATCH * usize::from(is_timer_due),
         };
-        let batch = BTreeSet::from_iter(std::iter::from_fn(|| self.due_tangles.pop_first()).take(batch_size));
+        let mut batch = BTreeSet::from_iter(std::iter::from_fn(|| self.due_tangles.pop_first()).take(batch_size));
+        // Each of these follows an upload, so the link paces them.
+        let urgent_tangles = Some(std::mem::take(&mut self.delivered_tangles)).filter(|_| is_paced).unwrap_or_default();
+        for tangle in &urgent_tangles {
+            self.due_tangles.remove(tangle);
+            batch.insert(*tangle);
+        }
         let (is_repeat, mut requested_tangles) = (self.is_repeating, Vec::new());
         self.is_repeating &= !self.due_tangles.is_empty();
         for &tangle in batch.difference(&self.deferred_tangles) {
@@ -314,8 +329,12 @@ impl Outbox {
             outbox.due_requests.extend(indexes);
             requested_tangles.push(tangle);
         }
-        let requests =
-            Vec::from_iter(requested_tangles.into_iter().flat_map(|tangle| self.take_due_requests(context, tangle)));
+        let requests = requested_tangles.into_iter().flat_map(|tangle| self.take_due_requests(context, tangle));
+        let (urgent_requests, requests): (Vec<_>, Vec<_>) =
+            requests.partition(|(tangle, _)| urgent_tangles.contains(tangle));
+        for posts in urgent_requests.chunks(MAX_RECEIPT_REQUEST_IDS) {
+            send_urgent_message(io, gateway, &ControlMessage::ReceiptRequest(posts.to_vec()));
+        }
         send_receipt_requests(io, gateway, &requests);
     }
 

@@ -8,6 +8,7 @@ use tangle_store::BarrierId;
 use tangle_sync::{Access, ChannelId, CloseReason, ConnectionId, EngineEvent, Io, RefusalCode};
 
 use super::authentication::Authentication;
+use super::direct_uploads::Uploads;
 use super::feed_search::FeedSearch;
 use super::{Mode, Peer, Peers, Scope, Token};
 use crate::error::PeerError;
@@ -62,12 +63,12 @@ impl DirectSyncs {
     }
 
     /// If `connection` is an attempt, abandons the others of its sync and returns the sync.
-    pub fn handle_connected(&mut self, io: &mut dyn Io, connection: ConnectionId) -> Option<DirectSync> {
+    pub fn handle_connected(&mut self, io: &mut dyn Io, connection: ConnectionId) -> Option<Box<DirectSync>> {
         let (id, token, address) = self.attempts.remove(&connection)?;
         for (other, _) in self.attempts.extract_if(.., |_, attempt| attempt.0 == id) {
             io.close(other);
         }
-        Some(DirectSync {
+        Some(Box::new(DirectSync {
             id,
             token,
             address,
@@ -76,11 +77,12 @@ impl DirectSyncs {
             offered: BTreeSet::new(),
             channels: BTreeMap::new(),
             unsynced: BTreeSet::new(),
+            uploads: Uploads::default(),
             declined: BTreeSet::new(),
             previous_sent_count: 0,
             resync_count: 0,
             round_count: 0,
-        })
+        }))
     }
 
     pub fn handle_failed_attempt(&mut self, connection: ConnectionId, cause: &str) {
@@ -112,6 +114,7 @@ pub(super) struct DirectSync {
     channels: BTreeMap<TangleId, ChannelId>,
     /// The open channels without the peer's `Synced`.
     unsynced: BTreeSet<TangleId>,
+    uploads: Uploads,
     /// The tangles that the peer did not follow or withheld.
     declined: BTreeSet<TangleId>,
     /// The posts sent before the present round.
@@ -183,6 +186,17 @@ impl Peers {
     /// Starts the next round if the present one is complete, or ends the sync.
     pub(super) fn advance_direct_sync(&mut self, scope: &mut Scope, connection: ConnectionId) {
         self.request_feeds(scope, connection);
+        if let Some(Peer { mode: Mode::DirectOpener(sync), .. }) = self.connections.get_mut(&connection) {
+            let is_signing = sync.barrier.is_some() && scope.context.get_store().get_statistics().pending_bytes > 0;
+            let is_downloading = !sync.unsynced.is_empty();
+            match is_signing
+                || is_downloading
+                || sync.barrier.is_some_and(|barrier| !scope.context.is_barrier_reached(barrier))
+            {
+                true => sync.uploads = Uploads::default(),
+                false => sync.uploads.advance(&scope.context.engine, sync.channels.values().copied()),
+            }
+        }
         let Some(Peer {
             key,
             mode: Mode::DirectOpener(sync),
@@ -197,7 +211,7 @@ impl Peers {
             |tangle| sync.channels.get(tangle).is_some_and(|id| scope.context.engine.is_refusing_uploads(*id));
         if !sync.unsynced.iter().all(is_refused)
             || sync.barrier.is_some_and(|barrier| !scope.context.is_barrier_reached(barrier))
-            || !sync.channels.values().all(|channel| scope.context.engine.is_delivered(*channel))
+            || !sync.channels.values().all(|channel| sync.uploads.is_delivered(&scope.context.engine, *channel))
             || sync.channels.values().any(|channel| scope.context.engine.is_fetching_bodies(*channel))
         {
             return;
@@ -250,6 +264,7 @@ impl Peers {
             return;
         };
         sync.round_count += 1;
+        sync.uploads = Uploads::default();
         sync.previous_sent_count = statistics.posts_sent;
         for (tangle, channel) in channels {
             sync.declined.remove(&tangle);

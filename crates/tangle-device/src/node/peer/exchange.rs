@@ -106,7 +106,7 @@ impl Peers {
                 if channel.target.is_none() && (is_new || !offsets.is_synced) {
                     let awaits_synced = offsets.is_synced
                         && offsets.can_request_synced
-                        && (std::mem::take(&mut needs_synced) || offsets.is_in_stream);
+                        && (std::mem::take(&mut needs_synced) || offsets.is_receiving_posts);
                     due_requests.extend(awaits_synced.then_some(channel.id));
                     progress.extends_target |= is_required;
                     channel.target = Some(Box::new(ChannelTarget::new(offsets, awaits_synced)));

@@ -13,6 +13,7 @@ mod channels;
 mod connection_limit;
 mod courier;
 mod direct;
+mod direct_uploads;
 mod dormancy;
 mod exchange;
 mod feed_search;
@@ -200,7 +201,7 @@ enum Mode {
     DirectAcceptor {
         has_named_feeds: bool,
     },
-    DirectOpener(direct::DirectSync),
+    DirectOpener(Box<direct::DirectSync>),
     Live(Box<live::LivePeer>),
 }
 

@@ -3,7 +3,7 @@
 //! They probably share an uplink. So one of them at a time moves the backlog, the tree spreads it, and the others then
 //! open channels that have nothing left to transfer. A member's claim only ever delays another, and for a bounded time.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -18,11 +18,14 @@ pub(super) const MIN_GROUP_SIZE: usize = 3;
 pub(super) const BACKLOG_ENTRY_COUNT: u32 = 256;
 /// The tree has this long to continue the delivery of a backlog.
 const DELIVERY_TIMEOUT: Duration = Duration::from_millis(1500);
-/// The first turn starts after this long per member, up to the maximum, so that simultaneous arrivals know of each other.
-/// The others follow as long after the last turn, so that all homes have its posts.
+/// The others follow this long per member after the last turn, up to the maximum, so that all homes have its posts.
+/// The first turn starts no sooner.
 const ELECTION_DELAY_PER_MEMBER: Duration = Duration::from_millis(10);
 const MAX_ELECTION_DELAY: Duration = Duration::from_millis(500);
-/// A member that does not take its turn delays the next one by this long.
+/// The first turn also waits for a round trip to the farthest member, at this time per edge, up to that maximum. Of two members
+/// that arrive together, one then knows of the other before it starts.
+const EDGE_ROUND_TRIP: Duration = Duration::from_millis(50);
+/// A member that does not take its turn delays the next one by this long, or by the time that it may wait itself.
 const CLAIM_INTERVAL: Duration = Duration::from_millis(300);
 /// A turn ends once it has brought no posts for this long per member, within the bounds, plus the earlier turns' time.
 const TURN_DURATION_PER_MEMBER: Duration = Duration::from_millis(250);
@@ -63,6 +66,17 @@ impl Group<'_> {
     /// Differs between tangles, so that different members move them.
     fn compute_priority(&self, member: MemberId) -> u64 {
         u64::from_le_bytes(member.0) ^ u64::from_le_bytes(self.tangle.get_prefix())
+    }
+
+    /// Returns the number of edges to the farthest member.
+    fn compute_depth(&self) -> u32 {
+        let mut unvisited = BTreeMap::from_iter(self.others.iter().map(|other| (other.member, *other)));
+        let visit_edges = |level: &Vec<&Advertisement>| {
+            let next_level =
+                Vec::from_iter(level.iter().flat_map(|member| &member.edges).filter_map(|edge| unvisited.remove(edge)));
+            (!next_level.is_empty()).then_some(next_level)
+        };
+        std::iter::successors(Some(vec![self.own]), visit_edges).count() as u32 - 1
     }
 
     /// Tells whether the relays have had nearly all that this device has from `other`.
@@ -163,7 +177,10 @@ impl Turns {
             let own_priority = group.compute_priority(group.own.member);
             let waiting = group.others.iter().filter(|other| other.uplink == Uplink::Waiting);
             let rank = waiting.filter(|other| group.compute_priority(other.member) > own_priority).count();
-            return Some(self.leader.1 + delay + (CLAIM_INTERVAL * rank as u32).min(TURN_DURATION.end));
+            let delay = delay.max(EDGE_ROUND_TRIP * group.compute_depth()).min(MAX_ELECTION_DELAY);
+            // A member with a higher priority may be twice as far from the farthest one.
+            let interval = CLAIM_INTERVAL.max((2 * delay).min(MAX_ELECTION_DELAY));
+            return Some(self.leader.1 + delay + (interval * rank as u32).min(TURN_DURATION.end));
         };
         if leader == group.own.member {
             return None;
@@ -181,4 +198,48 @@ impl Turns {
 
 fn get_turn(advertisement: &Advertisement) -> Option<u32> {
     if let Uplink::Syncing { turn } = advertisement.uplink { Some(turn) } else { None }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::topology::Topology;
+    use super::*;
+
+    const MEMBER_COUNT: u8 = 9;
+    const PATH_DELAY_MS: u64 = 20 * (MEMBER_COUNT as u64 - 1);
+
+    /// Returns the advertisement of member `index` of a line.
+    fn create_advertisement(index: u8, uplink: Uplink) -> Advertisement {
+        let mut advertisement = Topology::new(MemberId([index; 8])).get_own_advertisement().clone();
+        let neighbors = (0..MEMBER_COUNT).filter(|other| other.abs_diff(index) == 1);
+        (advertisement.edges, advertisement.uplink) = (neighbors.map(|other| MemberId([other; 8])).collect(), uplink);
+        advertisement
+    }
+
+    /// Returns how many of the line's two ends take a turn, if they reach a relay at `arrival_times_ms`.
+    fn count_leaders(arrival_times_ms: [u64; 2]) -> usize {
+        let mut turns = arrival_times_ms.map(|time_ms| Turns::new(Duration::from_millis(time_ms), 0));
+        let (ends, mut history) = ([0, MEMBER_COUNT - 1], vec![[Uplink::Absent; 2]; PATH_DELAY_MS as usize]);
+        let middle = Vec::from_iter((1..MEMBER_COUNT - 1).map(|index| create_advertisement(index, Uplink::Absent)));
+        for now_ms in 0..1600 {
+            let (delayed, mut states) = (history[now_ms as usize], history[history.len() - 1]);
+            for end in (0..2).filter(|&end| now_ms >= arrival_times_ms[end]) {
+                let own = &create_advertisement(ends[end], states[end]);
+                let other = create_advertisement(ends[1 - end], delayed[1 - end]);
+                let others = middle.iter().chain([&other]).collect();
+                let (tangle, backlog_time) = (TangleId::from_bytes([0; 32]), Duration::ZERO);
+                let group = Group { tangle, own, others, entry_count: 0, backlog_time };
+                states[end] = turns[end].decide_state(Duration::from_millis(now_ms), &group).0;
+            }
+            history.push(states);
+        }
+        (0..2).filter(|&end| history.iter().any(|states| matches!(states[end], Uplink::Syncing { .. }))).count()
+    }
+
+    #[test]
+    fn one_of_two_distant_members_takes_the_first_turn_whenever_they_arrive() {
+        for arrival_times_ms in (0..600).step_by(20).flat_map(|offset_ms| [[0, offset_ms], [offset_ms, 0]]) {
+            assert_eq!(count_leaders(arrival_times_ms), 1, "the arrivals are at {arrival_times_ms:?} ms");
+        }
+    }
 }

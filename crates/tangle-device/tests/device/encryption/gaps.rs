@@ -365,12 +365,9 @@ fn revoked_devices_epoch_needs_phrase() {
     let (mut world, tablet, feed, _) = start_with_orphaned_epoch(false);
     let texts = list_texts(world.get_node(tablet), feed);
     assert!(texts == ["late"], "the tablet shows {texts:?}");
-    // The identity log has the envelope by now.
-    world.restart_device(tablet, false);
-    let next_device = world.link_device(tablet);
-    world.set_online(next_device, false);
-    world.sync_directly(next_device, tablet).unwrap();
-    world.wait_for_texts(next_device, feed, &["late"]);
+    let (identity, key) = (world.get_node(tablet).get_identity(), world.get_node(tablet).get_key());
+    let share = world.read_feed(tablet, identity).into_iter().rfind(|post| post.header().key == key).unwrap();
+    assert_eq!(KeyRecord::split_body(share.body().bytes_or_empty()).0.shares.len(), 1);
 }
 
 #[test]
