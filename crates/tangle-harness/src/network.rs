@@ -124,7 +124,7 @@ fn reserve_ports(count: usize) -> Result<Vec<ReservedPort>> {
 
 impl Network {
     /// Makes relay `index` dial the relays of the roster at `addresses`.
-    pub(crate) fn set_peer_addresses(&self, index: usize, addresses: &[SocketAddr]) -> Result<()> {
+    pub fn set_peer_addresses(&self, index: usize, addresses: &[SocketAddr]) -> Result<()> {
         self.relays[index].edit_config(|config| {
             let relays = config["signed_roster"]["roster"]["relays"].as_array().into_iter().flatten();
             let keys = relays.filter_map(|relay| relay["key"].as_str().map(str::to_owned));
@@ -158,9 +158,12 @@ impl Relay {
     }
 
     fn edit_config(&self, edit: impl FnOnce(&mut toml::Table)) -> Result<()> {
-        let mut config = parse_toml(&std::fs::read_to_string(&self.config_path)?)?;
+        let text = std::fs::read_to_string(&self.config_path)?;
+        let mut config = parse_toml(&text)?;
         edit(&mut config);
-        Ok(std::fs::write(&self.config_path, config.to_string())?)
+        // One of the comments is the first-start token.
+        let comments = Vec::from_iter(text.lines().filter(|line| line.starts_with('#'))).join("\n");
+        Ok(std::fs::write(&self.config_path, format!("{comments}\n{config}"))?)
     }
 
     /// Kills the relay and deletes its data.
