@@ -54,8 +54,11 @@ that, but would hand the network to the first stranger. `tangle cluster` listens
 - A record can overtake that of its sponsor, or the operator's decision. The test of the refund found 72,704 bytes left in the strangers' share for that reason. Such identities are now checked again.
 - The first version found a newly vouched admin's feeds in the index that serves revocations. That index then changed to one that is scanned whole for each lookup, so vouching has its own, of strangers' grants only.
 - Moving a stranger's bytes out of the share when it is vouched for would let a member launder the share through new identities. They now move only into a chain with room.
+- A trial from the guide found that devices print 10 characters of an ID while the commands needed 52, and that one dead relay made a blocked device report all relays as unreachable.
 
 ## Blocks
 
 Each decision is signed by itself, and the later one holds. One signed list would lose an update when two copies of the network directory reach different relays. Unsigned entries would let any volunteer's
 relay block anybody everywhere. The fleet log was no candidate, since a block must work without its quorum.
+
+A decision names its key generation, which ranks before its time. Otherwise a stolen key could sign the highest time, and its block would outlast it.

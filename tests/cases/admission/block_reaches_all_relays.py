@@ -1,10 +1,13 @@
 """One command blocks an identity or a feed, also on a relay that is down, has a new disk or joins later.
 
-Steps: 3 relays. Relay 2 is down while the operator blocks a spammer and a feed. It returns with an empty disk, and a
-fourth relay joins. The first two then stop, and later return. The operator unblocks both.
+Steps: 3 relays. Relay 2 is down while the operator blocks a spammer and a feed. It returns with an empty disk, the
+operator key is replaced, and a fourth relay joins. Each of the two then runs alone.
+The operator unblocks both.
 Expected: each refusal names the block, the later relays list both blocks, other feeds keep working, and after the unblock
 the refused posts are saved.
 """
+
+import time
 
 from harness import Network, Node, allocate_address, require, wait_until
 
@@ -17,16 +20,22 @@ with Network(3) as network:
     for device in [owner, spammer]:
         device.publish_post(garden, "before", wait_saved=True)
     network.relays[2].wipe()
-    result = run_operator_command(network, "block", "identity", spammer.identity)
+    result = run_operator_command(network, "block", "identity", spammer.identity[:10])
     require(result == {"confirmed_count": 2, "relay_count": 3}, f"block printed {result}")
     run_operator_command(network, "block", "feed", market)
     wait_for_refusal(spammer, f"blocked identity {spammer.identity}", "unblock")
     spammer.publish_post(garden, "spam")
+    for _ in range(30):
+        time.sleep(0.1)
+        require(bool(spammer.get_status()["relay_refusal"]), "the relay that is down conceals the refusal")
     wait_for_refusal(owner, f"blocked feed {market}", "unfollow")
     owner.publish_post(market, "offer")
     owner.publish_post(garden, "after", wait_saved=True)
 
     network.relays[2].start()
+    run_operator_command(network, "status", "--wait", "30s")
+    run_operator_command(network, "create-key", "operator", "--output-dir", network.directory / "new-key")
+    (network.directory / "new-key/operator.key").replace(network.directory / "config/operator.key")
     config = run_operator_command(network, "add-relay", allocate_address())["config"]
     network.relays.append(Node(network.directory / "relay-3", ["relay", "--config", config]))
     network.relays[3].start()

@@ -38,6 +38,13 @@ pub enum OperatorError {
     )]
     NoPolicyAnswer,
     #[error(
+        "{0:?} is neither a full ID nor at least the first 10 characters of one that a reachable relay stores; \
+         `tangle status --json` and `tangle feed show` print full IDs"
+    )]
+    UnknownId(String),
+    #[error("several IDs start with {0:?}; `tangle status --json` and `tangle feed show` print full IDs")]
+    AmbiguousId(String),
+    #[error(
         "only one relay has stored the decision, so it would be lost with that relay's disk; it applies there and \
          spreads from there, but repeat the command once more relays run"
     )]

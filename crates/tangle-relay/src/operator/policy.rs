@@ -1,6 +1,6 @@
 //! The operator's end of blocks and vouching. The relays store the decisions and pass them on, so the directory has no copy.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -14,6 +14,8 @@ use crate::limits::{MAX_COMMAND_DECISIONS, QUORUM_COUNT};
 use crate::message::RelayMessage;
 use crate::policy::{Decision, OperatorAnswer, OperatorRequest, PolicyList, PolicyMessage, SponsorReport};
 
+/// The characters of an ID that the commands of a device print.
+const MIN_PREFIX_LENGTH: usize = 10;
 /// How long a request waits for the other relays once two have answered. Some of a large fleet are always silent.
 const LATE_ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -91,6 +93,28 @@ impl NetworkDirectory {
             self.update_roster().map(drop)
         } else {
             Ok(())
+        }
+    }
+
+    /// Returns the ID `text`, or the only one on the answering relays that starts with it.
+    pub fn resolve_id(&self, text: &str) -> Result<TangleId, OperatorError> {
+        let prefix = text.trim().to_ascii_lowercase();
+        if let Ok(id) = prefix.parse() {
+            return Ok(id);
+        }
+        if prefix.len() < MIN_PREFIX_LENGTH {
+            return Err(OperatorError::UnknownId(text.to_owned()));
+        }
+        let mut ids = BTreeSet::new();
+        for (_, answer) in self.send_request(None, OperatorRequest::FindTangles(prefix.clone()))? {
+            if let OperatorAnswer::Tangles(tangles) = answer {
+                ids.extend(tangles.into_iter().filter(|id| id.to_string().starts_with(&prefix)));
+            }
+        }
+        match Vec::from_iter(ids)[..] {
+            [] => Err(OperatorError::UnknownId(text.to_owned())),
+            [id] => Ok(id),
+            _ => Err(OperatorError::AmbiguousId(text.to_owned())),
         }
     }
 

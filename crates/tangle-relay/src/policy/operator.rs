@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tangle_core::{IdPrefix, IdentityId};
+use tangle_core::{IdPrefix, IdentityId, TangleId};
 use tangle_store::{BarrierId, Store};
 use tangle_sync::{ConnectionId, send_relay_message};
 
@@ -24,6 +24,8 @@ pub(crate) enum OperatorRequest {
         first_index: u16,
     },
     Sponsors(IdentityId),
+    /// Asks for the stored tangles whose IDs start with this text.
+    FindTangles(String),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -38,6 +40,8 @@ pub(crate) enum OperatorAnswer {
     },
     /// The identity, its sponsor, and so on.
     Sponsors(Vec<SponsorReport>),
+    /// At most two.
+    Tangles(Vec<TangleId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,6 +82,10 @@ impl NetworkPolicy {
                 let (records, next_index) =
                     table.read_difference(store, first_index, &BTreeMap::new(), TABLE_PAGE_BYTES);
                 OperatorAnswer::Decisions { records: records.into(), next_index }
+            }
+            OperatorRequest::FindTangles(prefix) => {
+                let tangles = context.engine.get_store().list_tangles().into_iter();
+                OperatorAnswer::Tangles(tangles.filter(|id| id.to_string().starts_with(&prefix)).take(2).collect())
             }
             OperatorRequest::Sponsors(identity) => {
                 OperatorAnswer::Sponsors(self.list_sponsors(context.engine.get_store(), identity))

@@ -1,6 +1,6 @@
 //! Connects to one of several addresses, with staggered parallel attempts and a long backoff only from other versions.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::Rng;
@@ -55,6 +55,8 @@ pub struct Dialer {
     avoided: BTreeMap<String, Duration>,
     /// The refusals since the last success.
     refusal_count: usize,
+    /// The addresses whose attempts have failed since the last refusal.
+    failed_addresses: BTreeSet<String>,
     /// The address that is dialled first, and until when.
     preference: Option<(String, Duration)>,
     /// The handshake time of the last connection.
@@ -95,8 +97,15 @@ impl Dialer {
         self.refusal_count >= self.candidates.len().clamp(1, ROUND_LENGTH)
     }
 
+    /// Like [`has_failed`](Self::has_failed), but a relay that is down counts once, however often it is dialled while the
+    /// others wait after their refusals.
+    pub fn has_failed_since_refusal(&self) -> bool {
+        self.has_failed() && self.failed_addresses.len() >= self.candidates.len().clamp(1, ROUND_LENGTH)
+    }
+
     pub fn record_refusal(&mut self, now: Time, address: &str, retry_after: Duration) {
         self.refusal_count += 1;
+        self.failed_addresses.clear();
         self.avoid_address(now, address, retry_after);
     }
 
@@ -217,6 +226,7 @@ impl Dialer {
         self.record_failure(now, &address, &reason.to_string(), backoff, rng);
         let retry_time = now.monotonic + (FAILURE_DELAY_STEP * self.failure_count).min(MAX_FAILURE_DELAY);
         self.failure_count += 1;
+        self.failed_addresses.extend((self.failed_addresses.len() < ROUND_LENGTH).then_some(address));
         let retry_time = if self.is_backing_off() { now.monotonic + BACKOFF_DELAY } else { retry_time };
         self.next_attempt_time = Some(self.next_attempt_time.map_or(retry_time, |time| time.min(retry_time)));
         true

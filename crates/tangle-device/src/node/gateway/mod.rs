@@ -170,7 +170,7 @@ impl Gateway {
 
     /// Returns why a relay has declined to serve this device, until one accepts it.
     pub fn get_refusal(&self) -> Option<&Refusal> {
-        self.refusal.as_ref().filter(|_| self.is_online && !self.dialer.has_failed())
+        self.refusal.as_ref().filter(|_| self.is_online && !self.dialer.has_failed_since_refusal())
     }
 
     /// Tells why the connected relay sends no new members-only posts, if so.

@@ -3,7 +3,6 @@
 use std::time::{Duration, SystemTime};
 
 use serde_json::json;
-use tangle_core::{IdentityId, TangleId};
 use tangle_relay::operator::NetworkDirectory;
 use tangle_relay::{Decision, PolicyList, SponsorReport};
 
@@ -26,8 +25,8 @@ pub(super) enum Command {
     Sponsors {
         #[command(flatten)]
         directory: DirectoryArgument,
-        /// The identity's full ID
-        identity: IdentityId,
+        /// The identity's ID, or at least its first 10 characters
+        identity: String,
     },
 }
 
@@ -35,9 +34,9 @@ pub(super) enum Command {
 pub struct IdentityArguments {
     #[command(flatten)]
     directory: DirectoryArgument,
-    /// The full IDs, as `tangle status` prints them on the people's devices
+    /// The IDs, as `tangle status` prints them on the people's devices
     #[arg(value_name = "IDENTITY", required = true)]
-    identities: Vec<IdentityId>,
+    identities: Vec<String>,
 }
 
 #[derive(clap::Args)]
@@ -46,9 +45,9 @@ pub struct BlockArguments {
     directory: DirectoryArgument,
     /// What the IDs name
     kind: BlockKind,
-    /// The full IDs
+    /// The IDs, or at least their first 10 characters
     #[arg(value_name = "ID", required = true)]
-    ids: Vec<TangleId>,
+    ids: Vec<String>,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -62,7 +61,7 @@ pub(super) fn run(command: Command, context: &Context) -> anyhow::Result<()> {
     let (directory, list, ids, verb) = match command {
         Command::Policy(directory) => return show_policy(&open_directory(&directory)?, context),
         Command::Sponsors { directory, identity } => {
-            return show_sponsors(&open_directory(&directory)?, identity, context);
+            return show_sponsors(&open_directory(&directory)?, &identity, context);
         }
         Command::Vouch(IdentityArguments { directory, identities })
         | Command::Unvouch(IdentityArguments { directory, identities }) => {
@@ -79,6 +78,13 @@ pub(super) fn run(command: Command, context: &Context) -> anyhow::Result<()> {
         }
     };
     let directory = open_directory(&directory)?;
+    let ids = ids.iter().map(|id| directory.resolve_id(id)).collect::<Result<Vec<_>, _>>()?;
+    if !is_listed {
+        let decisions = directory.list_decisions()?;
+        for id in ids.iter().filter(|&&id| !decisions.iter().any(|found| (found.list, found.id) == (list, id))) {
+            context.output.print_note(&format!("{id} was no {}; see `tangle network policy`.", describe_list(list)));
+        }
+    }
     let confirmed_count = directory.change_list(list, &ids, is_listed)?;
     let relay_count = directory.get_roster().roster.relays.len();
     context.output.print_result(&json!({ "confirmed_count": confirmed_count, "relay_count": relay_count }), || {
@@ -114,18 +120,23 @@ fn show_policy(directory: &NetworkDirectory, context: &Context) -> anyhow::Resul
     })
 }
 
-fn describe_decision(decision: &Decision) -> String {
-    let state = match decision.list {
+fn describe_list(list: PolicyList) -> &'static str {
+    match list {
         PolicyList::BlockedIdentities => "blocked identity",
         PolicyList::BlockedFeeds => "blocked feed",
         PolicyList::VouchedIdentities => "vouched identity",
-    };
+    }
+}
+
+fn describe_decision(decision: &Decision) -> String {
+    let state = describe_list(decision.list);
     // The formatter fails past the year 9999.
     let time = SystemTime::UNIX_EPOCH + Duration::from_secs((decision.version / 1000).min(253_402_300_799));
     format!("{state:16}  {}  since {}", decision.id, humantime::format_rfc3339_seconds(time))
 }
 
-fn show_sponsors(directory: &NetworkDirectory, identity: IdentityId, context: &Context) -> anyhow::Result<()> {
+fn show_sponsors(directory: &NetworkDirectory, identity: &str, context: &Context) -> anyhow::Result<()> {
+    let identity = directory.resolve_id(identity)?;
     let chain = directory.list_sponsors(identity)?;
     let convert_report = |report: &SponsorReport| json!({ "identity": report.identity, "state": describe_state(report), "byte_count": report.byte_count });
     let result = json!({
