@@ -70,7 +70,8 @@ impl Graph {
         let fault = catch_page_fault(|| self.insert_posts(&mut input, &mut insertion)).err();
         *posts = input.collect();
         if fault.as_ref().is_some_and(|fault| fault.error.kind() == std::io::ErrorKind::WouldBlock) {
-            self.request_pages_ahead(posts, insertion.outcome.duplicate_count > 0 || !insertion.held_ids.is_empty());
+            let are_old = insertion.outcome.duplicate_count > 0 || !insertion.held_ids.is_empty();
+            self.request_pages_ahead(posts, are_old || self.log.content_index.is_some());
         }
         *step_budget = step_limit.saturating_sub(self.authority.sets.get_step_count());
         for id in &insertion.held_ids {

@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 
 use foldhash::HashSet;
 
+use super::log::ContentIndex;
 use super::{Graph, Verdict};
 use crate::{IdPrefix, Post, PostId};
 
@@ -34,10 +35,15 @@ impl Graph {
         self.get_held_post(&post.id()).is_some() || self.find_post_index(post).is_some()
     }
 
-    /// An entry follows its parents. So it is not in a page if a parent is not, or has no child.
+    /// An entry follows its parents. So it is not in a page if a parent is not, or has no child. In format 2 parents are
+    /// usually old, and the order tells instead.
     fn find_post_index(&self, post: &Post) -> Option<u32> {
         let is_recent = |id: &PostId| self.log.find_recent_index(id).is_some() || self.get_held_post(id).is_some();
-        let index = match self.log.get_stored_count() == 0 || post.header().parents.iter().any(is_recent) {
+        let is_after_pages = |index: &ContentIndex| post.header().get_order() > Some(index.greatest_stored_order);
+        let index = match self.log.get_stored_count() == 0
+            || self.log.content_index.as_deref().is_some_and(is_after_pages)
+            || post.header().parents.iter().any(is_recent)
+        {
             true => self.log.find_recent_index(&post.id()),
             false => self.log.find_index(&post.id()),
         };

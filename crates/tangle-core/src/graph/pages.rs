@@ -61,6 +61,7 @@ impl Graph {
             ..Self::new(tangle)
         };
         let mut graph = graph.with_source(source);
+        graph.record_stored_order();
         let read_unlinked = |control| {
             let post = graph.authority.get_post(control);
             (post.id(), (control, post.clone()))
@@ -96,6 +97,10 @@ impl Graph {
         log.chain(self.chains.list_tables()).chain(authority).chain(content.into_iter().chain(seen).flatten())
     }
 
+    fn record_stored_order(&mut self) {
+        self.log.content_index.iter_mut().for_each(|index| index.greatest_stored_order = index.greatest_order);
+    }
+
     /// Returns the number of log entries that the source's pages cover.
     pub fn get_stored_count(&self) -> u32 {
         self.log.get_stored_count()
@@ -112,6 +117,7 @@ impl Graph {
         let mut pages = Vec::new();
         self.iterate_tables().for_each(|table| table.write_changes(&mut pages));
         self.authority.sets.forget_recent_nodes();
+        self.record_stored_order();
         let summary = Summary {
             version: PAGE_FORMAT_VERSION,
             log: Cow::Borrowed(&self.log),

@@ -112,6 +112,9 @@ pub(in crate::graph) struct ContentIndex {
     snapshots: Table<SetHash>,
     state: SetHash,
     pub greatest_order: Order,
+    /// Its value when the pages were last written. A post with a greater order is in no page.
+    #[serde(skip)]
+    pub greatest_stored_order: Order,
 }
 
 impl ContentIndex {
