@@ -1,6 +1,7 @@
 # Post format 2: a first page without the whole history
 
-This is a design with [an executable model](../models/format2/README.md), which states the rules. Nothing is implemented. It is the second design: a review found that
+This is a design with [an executable model](../models/format2/README.md), which states the rules. Its bytes and verdicts are implemented, with dense parents: [the plan](#implementation-plan) says what is built and what remains.
+It is the second design: a review found that
 [the first](#the-rejected-design-lazy-identity-logs) broke promise 3. [The review of this one](#review-of-the-second-design) repaired 13 counterexamples and left 10.
 [The last decisions](#the-last-decisions) resolve those, and [their review](#review-of-the-last-decisions) changed several. Where sections differ, the later one holds.
 
@@ -337,20 +338,73 @@ The random tests of verdicts, budgets, windows, epochs and the comparison with f
 
 ## Implementation plan
 
-**Build steps 1 and 2 first.** They hold every byte and every verdict, and have vectors. With step 3 and dense parents, a feed works from end to end. The policies of step 4 should be attacked again before they ship.
-A graph has one format, and its insertion, held posts, authority and changes work as they are. Each step can land on its own. The vectors of `generate_vectors.py` check steps 1 and 2.
+A feed of format 2 works from end to end, as [an experimental option](../docs/format-2.md). Devices sign **dense** posts only, so the first page no longer depends on the number of messages,
+but still on the number of members. The 2 s need tracks A and B below.
 
-| Step | Crate | Work |
+### What is built
+
+| Part | Where | State |
 | --- | --- | --- |
-| 1 | `tangle-core` | `post/` and `codec/`: the version, fields and `control_merge`. `graph/`: the parent rule, the signed order as the display position, and heads among control posts only. `authorization/`: a table from a kept ID to the posts that list it, and each revocation's set of adopted posts, for the one `retain` in `update_cancellers`; copies in `is_cancelled_directly`; `seniors`; generations in `permissions.rs` |
-| 2 | `tangle-core`, `tangle-lab` | Runs in the chains table, and spans in `graph/label.rs`. `compose/` with dense control parents. Replay of the vectors |
-| 3 | `tangle-core`, `tangle-device` | The `epoch` reference, and key posts as `control_merge`. Usability already reads `get_next_past`. An opt-in flag for new feeds |
-| 4 | `tangle-core` | `compose/sparse.rs`, from `citation.py`, with budgets, second grants, sparse identity logs and the test against format 1. It changes no verdict |
-| 5 | `tangle-sync`, `tangle-relay`, `tangle-device` | A feature bit, a request for a page, and bundles. Reconciliation by posts over a range, because a peer no longer holds a prefix of each chain. Detached identity bodies. Opening held announcements, which must land together with private epochs. `has_newest_page`. Then the first page can be measured |
-| 6 | `tangle-device` | Conversion, copies and mirrors. Read markers as spans |
-| 7 | `tangle-store`, `tangle-browser` | Eviction, which rewrites a tangle's log, with runs and tombstones |
+| Bytes | core: `post/format_2.rs`, `codec/` | Complete, as [specified](../docs/format.md#format-2), except for private announcements and detached bodies |
+| Verdicts | core: `authorization/seen.rs` | Complete, also for sparse posts: kept lists, adoption, copies, `seniors`, generations, `predecessor`. The model's 103 vectors agree through the store, also shuffled and with restarts |
+| Order, chains, labels | core: `graph/log/content_index.rs`, `graph/spans.rs` | Complete. Runs are computed from a key's posts when a revocation is signed, and are not stored |
+| Composition | core: `compose/format_2.rs` | Dense. It turns format 1's drafts into posts. No device signs `kept`, `adopted`, `seniors`, `predecessor` or an identity post of version 2 |
+| Encryption | device: `node/keyring/` | The `epoch` reference, and key posts as `control_merge`. An announcement is in the past of each post under it, so none is opened while held |
+| Store | `entry/codec.rs` | Entry flag 32, with whole IDs |
+| Sync | `engine/channel/newest_page.rs`, core: `graph/newest_page.rs` | Feature bit 39, and `unsupported_format`. With a backlog of 1,024, a home first sends all control posts and the newest 50 messages with their changes, then `NewestPageSent` |
+| Receipts | relay: `home/receipts.rs`, device: `node/outbox/` | Each post is named |
+| Read markers | device: `node/read_state/format_2.rs` | By order for each key, not by spans |
+| Tests | | `tangle-lab replay`, `simulate --format 2` with the oracle `reference/format_2.rs`, the `posts` fuzz target, `tests/cases/format-2/`. `TANGLE_FEED_FORMAT=2` runs any case in format 2 |
 
-Steps 1 to 5 give the first page. They are a guess at three hours for two implementers, one in `tangle-core` and one on the protocol. Steps 6 and 7 do not fit in that.
+`benchmarks/first-page/measure_first_page.py` measured a newcomer to an encrypted feed on the busy link, with 2,000 members of one device each and no revocations.
+This was a development build on a loaded machine, so the times are indications.
+
+| Format | Posts | First page, three runs | Bytes until then |
+| --- | --- | --- | --- |
+| 1 | 100,000 | 23 to 24 s | 14 MB |
+| 2 | 100,000 | 4.8 to 5.5 s | 3.0 to 3.2 MB |
+| 2 | 1,000,000 | 4.9 to 5.8 s | 3.0 to 3.1 MB |
+
+### Decisions of the implementation
+
+The model has no checkpoints, receipts or old peers. Format 1's versions of those rest on heads, and heads no longer cover messages.
+
+- **A checkpoint's digest is a hash of a set.** Keeping every message as a head would make a million heads. Treating `previous` as an edge fails, since no verdict reads it and a dishonest writer can name anything.
+  A sum of IDs modulo 2^256 falls to Wagner's generalized birthday attack. So it is LtHash16, with a snapshot every 512 entries.
+- **Receipts name every post**, for the same reason: a receipt for a later message says nothing about an earlier one.
+- **Only an end with an empty log announces bit 39.** Announcing it always added 5 bytes to each `Open` of format 1, and an end that has posts of the feed has shown that it reads them.
+  The simulator found a false refusal in the first version of this rule, at seed 233.
+- **Devices do not refuse each other.** 90e0eba8 ends a whole direct sync at a `Refuse`, so its other feeds would never have become current.
+- **The shortcut for new posts needed a second form.** Format 1 knows that a post is in no stored page when a parent is recent. A message of format 2 has old parents, so each loaded a page of the ID index,
+  and seed 112 missed the simulator's 10 s. A post whose order exceeds that of all stored posts is in no page either.
+  That took a seed of the workloads `encryption,long-history,two-homes` from 8.6 to 6.1 CPU-seconds. Format 1 takes 3.7, and the rest of the difference is not explained.
+- **Step 4 was not built on its own.** In an encrypted feed a sparse post still waits for its dense announcement, so sparse parents gain nothing before B2. Sparse revocations also wait for A3.
+
+### What remains
+
+The tracks touch different crates. B can test with sparse posts before A lands: the replay signs any parents that a scenario names. A1 must stay off for encrypted feeds until B2 lands.
+
+**Track A: `tangle-core` and the device's signing.** It changes no verdict.
+
+1. **Sparse messages and grants.** Write `compose/sparse.rs` from `citation.py`: the admin revocations, cancellers, budgets and summaries. It replaces `select_content_ancestors`, and for grants the first branch of `sign_control`.
+   Cache the admin revocations by the control heads, since each message needs them. Sign the second, sparse grant after a restore or a recovery. Port `test_citation.py`'s comparison with format 1.
+2. **Needed identity posts.** Link those instead of a log's heads in `link_identity_logs`. Sparse identity posts and `add_key` of version 2 would break a person's old devices, so they need an opt-in of their own.
+3. **Sparse revocations.** Fill `kept` and `adopted` in `list_seen_posts`. **First design cascades** in the model: `graph/cascades/` reads pasts that would be sparse. Until then revocations stay dense, which is correct, but each that a message cites brings the whole control history.
+4. **Size.** Store runs in the chains table, so that a revocation does not read its subject's posts. Write `previous`, `skip` and `epoch` as back-references in the store, as the stream does. Add short copies of removals.
+5. **Read markers as spans**, which removes the difference in `docs/format-2.md`.
+6. **Conversion**, from `conversion.py`. The verdicts exist. Read and write access at relays do not yet apply the `predecessor` scope.
+
+**Track B: `tangle-sync`, `tangle-relay` and the keyring.**
+
+1. **Bundles.** In `list_newest_page_entries`, replace `list_heads` with each post's bundle from `windows.py`, and cap one author at half of the page. `RangeQueue` sends in log order, so the smallest bundles first need a queue for each.
+   Then send the control posts before older messages, and the newest of those first.
+2. **Opening held announcements, together with private epochs** (`epochs.py`, body type 35). The page then carries the announcement as a held post. A receipt must wait for the post's `epoch`, which is now an ancestor and will not be.
+3. **A request for a page**, for older pages and for direct sync. Today only a home sends a page, unasked, and only the newest. Let the first pages of all feeds precede any feed's backlog.
+4. **Reconciliation over a range of orders.** A download that is interrupted after its page holds no prefix of each chain, and falls back to a pass over all post IDs.
+5. **Detached identity bodies**, then measure again.
+6. **Eviction** in `tangle-store` and `tangle-browser`, with runs and tombstones. It needs A4 and B4.
+
+**Not yet tested in format 2:** the fault runs, the browser, and the fuzz targets other than `posts`.
 
 ## The rejected design: lazy identity logs
 
