@@ -1,5 +1,5 @@
 //! One session on a virtual network: an owner invites a member to a feed, pairs a device, syncs directly, and
-//! edits, deletes and restores a post.
+//! edits, deletes and restores a post. The owner also has a feed of post format 2.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -7,7 +7,8 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use tangle_core::{
-    KeyChange, KeyLevel, NetworkTicket, OperatorKeys, Post, RelayInfo, Roster, SecretKey, SignedRoster, TangleId,
+    KeyChange, KeyLevel, NetworkTicket, OperatorKeys, Post, PostFormat, RelayInfo, Roster, SecretKey, SignedRoster,
+    TangleId,
 };
 use tangle_device::body::Body;
 use tangle_device::view::{PageCursor, PostChange};
@@ -48,6 +49,7 @@ pub static SIGNED_ROSTERS: LazyLock<[SignedRoster; 3]> = LazyLock::new(|| {
 /// What the owner hands to others.
 pub struct Invites {
     pub feed: TangleId,
+    pub format_2_feed: TangleId,
     pub feed_invite: String,
     pub device_invite: String,
     pub peer_ticket: String,
@@ -102,10 +104,12 @@ pub fn create_owner(disk: Arc<MemoryDisk>) -> (DeviceNode, Invites) {
     let (mut node, phrase) = create_device(OWNER, disk);
     let feed = node.create_feed(START_TIME, "feed", false).unwrap();
     publish_text(&mut node, START_TIME, feed, "first", 2);
+    let format_2_feed = node.create_feed_in_format(START_TIME, "format 2", false, PostFormat::V2).unwrap();
+    publish_text(&mut node, START_TIME, format_2_feed, "first", 2);
     let feed_invite = node.invite_to_feed(START_TIME, feed, InviteOptions::default()).unwrap().ticket;
     let device_invite = node.invite_device(START_TIME, KeyLevel::Standard, Vec::new(), None).unwrap();
     let peer_ticket = node.get_peer_ticket().unwrap();
-    (node, Invites { feed, feed_invite, device_invite, peer_ticket, phrase })
+    (node, Invites { feed, format_2_feed, feed_invite, device_invite, peer_ticket, phrase })
 }
 
 /// Returns the log of a feed of post format 2, from the pinned vectors. It has a post of every kind.

@@ -158,8 +158,14 @@ impl ApiClient {
         self.call("POST", "/v1/sync", json!({ "peer": peer.get_status()?.peer_ticket }))
     }
 
+    /// The environment variable `TANGLE_FEED_FORMAT` selects the post format.
     pub fn create_feed(&self, name: &str, is_public: bool) -> Result<String> {
-        self.call_for_field("POST", "/v1/feeds", json!({ "name": name, "is_public": is_public }), "id")
+        let mut request = json!({ "name": name, "is_public": is_public });
+        if let Ok(format) = std::env::var("TANGLE_FEED_FORMAT") {
+            // The daemon refuses a value that is no format.
+            request["format"] = serde_json::from_str(&format).unwrap_or(Value::String(format));
+        }
+        self.call_for_field("POST", "/v1/feeds", request, "id")
     }
 
     pub fn list_feeds(&self) -> Result<Vec<FeedEntry>> {
