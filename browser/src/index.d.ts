@@ -8,7 +8,34 @@ export interface DeviceOptions {
   relayUrls?: Record<string, string>;
 }
 
+export interface AccessOptions {
+  /** The app's name. The person sees it in the request, and everyone on the app's posts. */
+  name: string;
+  /** The ticket of the relay network. */
+  network: string;
+  /** The origin of the community's browser app. With it, the request has a `link`. */
+  communityUrl?: string;
+  /** Shows the request. It is called again if the request changes. */
+  onRequest(request: AccessRequest): void;
+  signal?: AbortSignal;
+}
+
+export interface AccessRequest {
+  /** For `tangle app approve`, or for pasting under "Apps". */
+  ticket: string;
+  link: string | null;
+  /** The approving device shows it too. */
+  code: string;
+  /** The QR code of `link`, or else of `ticket`, with `1` for a dark module. Draw it with a margin of four modules. */
+  qrRows: string[];
+}
+
 export interface Device {
+  /**
+   * Makes the device an app of a person, with its own key and the feeds that the person picks. It resolves once a person
+   * has approved the request, and at once if the device has an identity. It waits through outages and reloads.
+   */
+  requestAccess(options: AccessOptions): Promise<void>;
   /**
    * Calls the device's HTTP API at `path`, such as `/v1/status`. It needs no token.
    *

@@ -3,6 +3,7 @@
 /** @import { Device, DeviceOptions } from "./index.js" */
 /** @import { Announcement, TabMessage, WorkerMessage } from "./messages.js" */
 /** @typedef {Extract<WorkerMessage, {type: "answer"}>} Answer */
+import { requestAccess } from "./access.js";
 import { FilePool } from "./file-pool.js";
 
 const RESTART_DELAY_MS = 1000;
@@ -128,6 +129,11 @@ class WorkerClient {
     };
     const stream = createBodyStream(readChunk, () => this.#sendMessage({ tab, type: "cancel", id }), signal);
     return new Response(status === 204 ? null : stream, { status, headers: { "Content-Type": contentType } });
+  }
+
+  /** @type {Device["requestAccess"]} */
+  requestAccess(options) {
+    return requestAccess(this, options);
   }
 
   async erase() {

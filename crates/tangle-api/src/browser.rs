@@ -19,7 +19,8 @@ use crate::convert::convert_all;
 use crate::create_router;
 use crate::error::{ApiError, ApiResult};
 use crate::extract::JsonBody;
-use crate::types::DeviceKey;
+use crate::limits::DEFAULT_APP_TIMEOUT;
+use crate::types::{DeviceKey, QrCode};
 
 /// It names the device's files in messages.
 const DATA_DIRECTORY: &str = "browser storage";
@@ -54,6 +55,8 @@ impl BrowserApi {
             .route("/v1/identity", post(create_identity))
             .route("/v1/identity/confirmation", post(confirm_identity))
             .route("/v1/identity/pairing", post(pair_device))
+            .route("/v1/identity/app-request", post(create_app_request))
+            .route("/v1/identity/app-connection", post(connect_app))
             .route("/v1/identity/recovery", post(recover_identity))
             .fallback(async |State(api): State<Self>| match api.is_initialized.load(Ordering::Relaxed) {
                 true => ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "recovery_running", "a recovery is running"),
@@ -143,6 +146,15 @@ struct RecoveryRequest {
     invite: Option<String>,
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct AppAccessRequest {
+    name: String,
+    network: String,
+    /// The origin of the community's browser app, which opens the request's link.
+    community_url: Option<String>,
+}
+
 /// Returns the network of the feed invite `invite`, or else that of the ticket `network`.
 fn select_network(network: Option<&str>, invite: Option<&str>) -> ApiResult<Option<NetworkTicket>> {
     let network = network.map(str::parse).transpose().map_err(ApiError::invalid_input)?;
@@ -196,6 +208,30 @@ async fn pair_device(
     api.check_uninitialized()?;
     let pairing = Device::link(Path::new(DATA_DIRECTORY), &request.ticket, DeviceOptions::default());
     api.replace_device(async { Ok((pairing.await?, Json(json!({})))) }).await
+}
+
+async fn create_app_request(
+    State(api): State<BrowserApi>,
+    JsonBody(request): JsonBody<AppAccessRequest>,
+) -> ApiResult<Json<Value>> {
+    api.check_uninitialized()?;
+    let network = request.network.parse().map_err(ApiError::invalid_input)?;
+    let app_request = Device::create_app_request(Path::new(DATA_DIRECTORY), &request.name, &network).await?;
+    let ticket = app_request.encode();
+    let link = request.community_url.map(|url| format!("{}/#{ticket}", url.trim_end_matches('/')));
+    let qr_code = QrCode::encode(link.as_ref().unwrap_or(&ticket)).map_err(ApiError::too_large)?;
+    Ok(Json(json!({ "ticket": ticket, "link": link, "code": app_request.format_code(), "qr_rows": qr_code.rows })))
+}
+
+async fn connect_app(
+    State(api): State<BrowserApi>,
+    JsonBody(request): JsonBody<AppAccessRequest>,
+) -> ApiResult<Json<Value>> {
+    api.check_uninitialized()?;
+    let (directory, network) = (Path::new(DATA_DIRECTORY), request.network.parse().map_err(ApiError::invalid_input)?);
+    let connection =
+        Device::connect_app(directory, &request.name, network, DEFAULT_APP_TIMEOUT, DeviceOptions::default());
+    api.replace_device(async { Ok((connection.await?, Json(json!({})))) }).await
 }
 
 async fn recover_identity(

@@ -51,7 +51,11 @@ impl From<tangle_core::Verdict> for Verdict {
 
 impl From<view::RenderedPost> for Post {
     fn from(post: view::RenderedPost) -> Self {
+        let (data_type, data) = post.data.map(tangle_device::TypedData::into_parts).unzip();
         Self {
+            app_name: post.app_name,
+            data_type,
+            data,
             id: post.id.to_string(),
             feed: post.feed.to_string(),
             identity: post.identity.to_string(),

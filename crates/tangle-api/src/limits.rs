@@ -33,3 +33,5 @@ pub const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 /// The feeds of a list that have their `last_post`, and the characters of its text.
 pub const MAX_PREVIEWED_FEED_COUNT: usize = 200;
 pub const MAX_PREVIEW_CHARACTERS: usize = 200;
+/// How long an approval waits for its app, and a browser's app for its approval, without `timeout_s`.
+pub const DEFAULT_APP_TIMEOUT: Duration = Duration::from_secs(30);

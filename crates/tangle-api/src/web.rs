@@ -21,6 +21,7 @@ const FILES: &[(&str, &str)] = include_files![
     "icon.svg",
     "index.html",
     "js/api.js",
+    "js/apps.js",
     "js/attachments.js",
     "js/backend.js",
     "js/blob-store.js",

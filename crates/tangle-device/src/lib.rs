@@ -15,6 +15,7 @@ pub mod limits;
 mod node;
 mod phrase;
 pub mod profile;
+mod typed_data;
 mod types;
 pub mod view;
 
@@ -31,8 +32,9 @@ pub use node::{
     Membership, NodeOptions, PairingGrant, Plaintext, RecoveryRequest, RestoreProgress, Subjects, SyncId,
     get_invite_network,
 };
-pub use node::{Draft, LostAction, RepairReport};
+pub use node::{AppRequest, Draft, LostAction, RepairReport};
 pub use phrase::RecoveryPhrase;
+pub use typed_data::TypedData;
 pub use types::*;
 
 /// When and where a device connects, for the load generator. It is not a stable interface.

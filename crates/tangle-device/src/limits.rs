@@ -118,3 +118,8 @@ pub(crate) const MAX_BATCH_REQUEST_EPOCHS: usize = MAX_KEY_ANSWERS_PER_HOUR as u
 pub(crate) const MAX_ORPHANED_EPOCH_MAILBOXES: usize = 16;
 /// The most of another member's identity log that a key post newly links, apart from the past of its revocations.
 pub(crate) const MAX_OPTIONAL_LINK_BYTES: usize = 16 << 10;
+
+/// The type of a message's data, that data as JSON, and its nesting of arrays and objects.
+pub const MAX_DATA_TYPE_BYTES: usize = 100;
+pub const MAX_DATA_BYTES: usize = 32 << 10;
+pub const MAX_DATA_DEPTH: usize = 32;

@@ -126,6 +126,7 @@ pub fn check_body(input: &[u8]) -> bool {
     }
     let is_encodable = |change: &ChangeBody| change.kind != ChangeKind::Edit || change.legacy_text.is_some();
     let change = ChangeBody::decode(input).inspect(|change| assert!(!is_encodable(change) || change.encode() == input));
+    let input = tangle_device::TypedData::split_body(input).1;
     Body::decode(input).inspect(|body| assert_eq!(body.encode(), input)).is_some() || change.is_some()
 }
 

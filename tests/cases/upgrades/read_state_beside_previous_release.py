@@ -8,21 +8,10 @@ marker, and shares it after its upgrade.
 """
 
 import json
-import os
-from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack
 
-import harness
 from harness import Device, Network, require, run_command, wait_for_convergence, wait_until
-
-
-@contextmanager
-def use_previous_release() -> Iterator[None]:
-    find_binary, harness.find_binary = harness.find_binary, lambda _: os.environ["TANGLE_PREVIOUS_BINARY"]
-    try:
-        yield
-    finally:
-        harness.find_binary = find_binary
+from releases import use_previous_release
 
 
 def get_state(device: Device, feed: str) -> tuple[int, bool | None]:

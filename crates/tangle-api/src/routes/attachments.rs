@@ -105,7 +105,7 @@ async fn read_form(mut request: Request) -> ApiResult<(CreatePostRequest, Vec<Ne
             }
         }
     }
-    Ok((CreatePostRequest { text: text.unwrap_or_default(), reply_to }, files))
+    Ok((CreatePostRequest { text: text.unwrap_or_default(), reply_to, ..Default::default() }, files))
 }
 
 fn convert_form_error(error: MultipartError) -> ApiError {

@@ -1,16 +1,19 @@
 //! The person's device keys and app keys.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use axum::Json;
+use tangle_device::error::AppError;
 use tangle_device::view::find_key;
-use tangle_device::{AccessChange, KeyInfo, Membership};
+use tangle_device::{AccessChange, AppRequest, Error, KeyInfo, Membership};
 
 use super::members::{change_access, describe_memberships, list_identities};
 use crate::caller::Caller;
 use crate::convert::{convert_all, format_ids};
 use crate::error::{ApiError, ApiResult};
 use crate::extract::{JsonBody, Path, Query};
+use crate::limits::DEFAULT_APP_TIMEOUT;
 use crate::types::*;
 
 /// Lists the person's device keys.
@@ -92,15 +95,50 @@ pub async fn add_app(
     caller: Caller,
     JsonBody(request): JsonBody<CreateAppRequest>,
 ) -> ApiResult<Json<CreateAppResponse>> {
-    let mut scope = BTreeSet::new();
-    for feed in &request.feeds {
-        scope.insert(caller.resolve_feed(feed).await?);
-    }
-    let (app, token) = caller.device.add_app(request.name, Vec::from_iter(scope)).await?;
+    let (app, token) = caller.device.add_app(request.name, resolve_scope(&caller, &request.feeds).await?).await?;
     Ok(Json(CreateAppResponse { key: app.key.to_string(), token }))
 }
 
-/// Revokes an app's key, given the key or the app's name. Its token stops working.
+/// Reads an app's request, so that the person can decide on it.
+#[utoipa::path(
+    post,
+    path = "/v1/app-requests",
+    request_body = TicketRequest,
+    responses((status = 200, body = AppRequestDescription))
+)]
+pub async fn describe_app_request(
+    caller: Caller,
+    JsonBody(request): JsonBody<TicketRequest>,
+) -> ApiResult<Json<AppRequestDescription>> {
+    let request = AppRequest::decode(&request.ticket)?;
+    let request = caller.device.call(move |node, _| node.check_app_request(&request).map(|()| request)).await?;
+    Ok(Json(AppRequestDescription { key: request.key.to_string(), code: request.format_code(), name: request.name }))
+}
+
+/// Adds the key of an app's request for some feeds. It returns once the app has connected.
+#[utoipa::path(
+    post,
+    path = "/v1/app-approvals",
+    request_body = AppApprovalRequest,
+    responses((status = 200, body = App))
+)]
+pub async fn approve_app(caller: Caller, JsonBody(request): JsonBody<AppApprovalRequest>) -> ApiResult<Json<App>> {
+    let (app_request, scope) = (AppRequest::decode(&request.ticket)?, resolve_scope(&caller, &request.feeds).await?);
+    let timeout = request.timeout_s.map_or(DEFAULT_APP_TIMEOUT, |seconds| Duration::from_secs(seconds.into()));
+    let key = caller.device.approve_app(app_request, scope, timeout).await?;
+    let info = caller.device.list_keys().await?.into_iter().find(|info| info.key == key);
+    Ok(Json(info.ok_or(Error::from(AppError::UnknownKey { key }))?.into()))
+}
+
+async fn resolve_scope(caller: &Caller, feeds: &[String]) -> ApiResult<Vec<tangle_core::TangleId>> {
+    let mut scope = BTreeSet::new();
+    for feed in feeds {
+        scope.insert(caller.resolve_feed(feed).await?);
+    }
+    Ok(Vec::from_iter(scope))
+}
+
+/// Revokes an app's key, given the key or the app's name. Its token stops working, and the relays stop serving it.
 #[utoipa::path(
     delete,
     path = "/v1/apps/{key}",

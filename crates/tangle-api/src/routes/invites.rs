@@ -82,9 +82,16 @@ pub async fn dismiss_join(caller: Caller, Path(feed): Path<String>) -> ApiResult
 /// Encodes a ticket as a QR code.
 #[utoipa::path(post, path = "/v1/qr-codes", request_body = TicketRequest, responses((status = 200, body = QrCode)))]
 pub async fn create_qr_code(JsonBody(request): JsonBody<TicketRequest>) -> ApiResult<Json<QrCode>> {
-    // Tickets ignore case, and capitals fit the denser alphanumeric mode.
-    let code = qrcode::QrCode::with_error_correction_level(request.ticket.to_ascii_uppercase(), qrcode::EcLevel::L)
-        .map_err(|error| ApiError::too_large(format!("the ticket does not fit in a QR code: {error}")))?;
-    let format_row = |row: &[qrcode::Color]| row.iter().map(|color| color.select('1', '0')).collect();
-    Ok(Json(QrCode { rows: code.to_colors().chunks(code.width()).map(format_row).collect() }))
+    Ok(Json(QrCode::encode(&request.ticket).map_err(ApiError::too_large)?))
+}
+
+impl QrCode {
+    /// Fails if `ticket` is too long.
+    pub fn encode(ticket: &str) -> Result<Self, String> {
+        // Tickets ignore case, and capitals fit the denser alphanumeric mode.
+        let code = qrcode::QrCode::with_error_correction_level(ticket.to_ascii_uppercase(), qrcode::EcLevel::L)
+            .map_err(|error| format!("the ticket does not fit in a QR code: {error}"))?;
+        let format_row = |row: &[qrcode::Color]| row.iter().map(|color| color.select('1', '0')).collect();
+        Ok(Self { rows: code.to_colors().chunks(code.width()).map(format_row).collect() })
+    }
 }

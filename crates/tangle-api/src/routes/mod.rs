@@ -85,5 +85,7 @@ pub(crate) fn create_device_routes() -> OpenApiRouter<ApiState> {
         .routes(routes!(devices::revoke_device))
         .routes(routes!(devices::post_key_notices))
         .routes(routes!(devices::list_apps, devices::add_app))
+        .routes(routes!(devices::describe_app_request))
+        .routes(routes!(devices::approve_app))
         .routes(routes!(devices::revoke_app))
 }

@@ -6,7 +6,7 @@ use axum::Json;
 use axum::http::HeaderMap;
 use tangle_core::{EncryptedAttachments, PostId, TangleId};
 use tangle_device::view::{PageCursor, PostChange, RenderedPost, encode_message};
-use tangle_device::{DeviceNode, PublishRequest};
+use tangle_device::{DeviceNode, PublishRequest, TypedData};
 
 use crate::caller::Caller;
 use crate::convert::{convert_all, format_ids};
@@ -192,7 +192,17 @@ async fn publish_posts(
             Some(id) => Some(caller.device.call(move |node, _| resolve_reply_target(node, feed, &id)).await?),
             None => None,
         };
-        bodies.push(encode_message(post.text, reply_to)?);
+        bodies.push(match (post.data_type, post.data) {
+            (None, None) => encode_message(post.text, reply_to)?,
+            (None, Some(_)) => return Err(ApiError::invalid_input("data needs type")),
+            (Some(_), _) if post.text.trim().is_empty() => {
+                return Err(ApiError::invalid_input(
+                    "a post with type needs text, which other readers see in place of data",
+                ));
+            }
+            (Some(data_type), data) => TypedData::new(data_type, data.unwrap_or_default())?
+                .encode_body(&encode_message(post.text, reply_to)?)?,
+        });
     }
     let request = PublishRequest { bodies, attachments, idempotency_key, app_key, ..PublishRequest::default() };
     let repeated_request = request.idempotency_key.is_some().then(|| request.clone());

@@ -126,3 +126,29 @@ pub struct App {
     pub feeds: Vec<String>,
     pub is_revoked: bool,
 }
+
+/// The response of `POST /v1/app-requests`, which takes a [`TicketRequest`](super::TicketRequest) with an app's `connect`
+/// ticket or link, and changes nothing.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct AppRequestDescription {
+    pub key: String,
+    /// What the app calls itself. Nothing vouches for it.
+    pub name: String,
+    /// The app shows the same code.
+    pub code: String,
+}
+
+/// The body of `POST /v1/app-approvals`, which returns the [`App`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct AppApprovalRequest {
+    /// The app's `connect` ticket or link.
+    pub ticket: String,
+    /// The feeds that the app may read and post in.
+    #[serde(deserialize_with = "crate::extract::deserialize_list")]
+    pub feeds: Vec<String>,
+    /// How long to wait for the app, in seconds. The default is 30.
+    #[serde(default)]
+    #[schema(format = Int64, maximum = 4_294_967_295_u32)]
+    pub timeout_s: Option<u32>,
+}

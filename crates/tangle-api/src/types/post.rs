@@ -3,6 +3,9 @@
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+/// The typed data of a post.
+pub type DataObject = serde_json::Map<String, serde_json::Value>;
+
 /// A shown content post, and the data of the events `post` and `post_update`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Post {
@@ -25,6 +28,15 @@ pub struct Post {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub is_original_missing: Option<bool>,
     pub reply_to: Option<String>,
+    /// Present if an app signed the post: the name under which the author approved that app.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub app_name: Option<String>,
+    /// Present with `data` if the post has typed data, and `state` is `original` or `edited`. `text` is its fallback.
+    #[serde(rename = "type", default, skip_serializing_if = "Option::is_none")]
+    pub data_type: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub data: Option<DataObject>,
     /// Present if the post has files, and `state` is `original` or `edited`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub attachments: Vec<super::Attachment>,
@@ -61,13 +73,20 @@ pub enum PostState {
 }
 
 /// The body of `POST /v1/feeds/{feed}/posts`, which returns [`Post`].
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct CreatePostRequest {
     /// At most 65,536 bytes of UTF-8.
     pub text: String,
     #[serde(default)]
     pub reply_to: Option<String>,
+    /// Names the kind of `data`, such as `rota.shift`. `text` is then what other readers see, and must not be blank.
+    #[serde(rename = "type", default, skip_serializing_if = "Option::is_none")]
+    pub data_type: Option<String>,
+    /// Up to 32 KiB of JSON. It needs `type`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub data: Option<DataObject>,
 }
 
 /// The query of `POST /v1/feeds/{feed}/posts` and `POST /v1/feeds/{feed}/posts/batch`.

@@ -115,6 +115,15 @@ export const chineseErrors = {
   kept_app_without_device: () => "不能只保留应用而撤销添加它的设备。请同时保留该设备。",
   // Applications
   unknown_app_key: () => "此设备没有该应用的密钥。请在添加该应用的设备上操作。",
+  app_in_other_network: () => "该应用所在的中继网络与此设备的不同。请检查应用的网络设置。",
+  app_request_used: () => "此请求已经批准过。如需更改频道，或在撤销后重新使用，请让应用重新发起请求。",
+  approval_needs_relay: () => "批准需要通过中继送达应用，但此设备未连接中继。请联网后重试。",
+  app_did_not_answer: () => "应用没有响应。一小时内，只要应用和此设备同时打开，它仍可完成连接。",
+  app_not_approved: () => "还没有人批准该应用的请求，或批准它的设备没有运行。",
+  app_relays_unreachable: () => "应用无法连接中继。请检查网络。",
+  invalid_data_type: ({ limit }) => `类型须为 1 至 ${limit} 个 ASCII 字母、数字或 . _ - / : 字符。`,
+  data_too_large: ({ limit }) => `数据最多 ${limit} 字节。请缩减数据。`,
+  data_too_deep: ({ limit }) => `数据最多嵌套 ${limit} 层。请减少层数。`,
   empty_scope: () => "应用的授权范围为空。请至少选择一个频道。",
   scope_too_large: ({ limit }) => `一个应用最多可使用 ${limit} 个频道。请减少所选的数量。`,
   // Invites

@@ -2,10 +2,11 @@
 
 /** @import { Feed, Join, Status } from "./types.js" */
 import { ApiError, callApi, redeemLoginCode, watchChanges } from "./api.js";
+import { openApproval } from "./apps.js";
 import { backend } from "./backend.js";
 import { clearSearches } from "./change-search.js";
 import { renderUnsentPostBanner } from "./composer.js";
-import { describeError } from "./dialog.js";
+import { describeError, runAction } from "./dialog.js";
 import { html, renderIfChanged, setChildren, suppressRepeatedClicks } from "./dom.js";
 import { draftEvents, listPendingPosts } from "./drafts.js";
 import { FeedPane } from "./feed.js";
@@ -79,6 +80,11 @@ async function refreshPage() {
   if (findLinkedTicket("invite")) {
     openJoinForm(findLinkedTicket("invite"));
     removeLinkedTicket();
+  }
+  const appTicket = findLinkedTicket("connect");
+  if (appTicket) {
+    removeLinkedTicket();
+    void runAction(() => openApproval(appTicket));
   }
   const pairingLink = findLinkedTicket("link");
   if (backend.isBrowserDevice && pairingLink && pairingLink !== handledPairingLink) explainPairingLink(status);

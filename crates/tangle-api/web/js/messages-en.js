@@ -129,6 +129,22 @@ export const english = {
   unmute: "Unmute",
   muted: "Muted",
   attachmentPreview: "[File]",
+  apps: "Apps",
+  noApps: "No app can use your feeds.",
+  connectApp: "Connect an app",
+  appLink: "Link or code that the app shows",
+  next: "Next",
+  allow: "Allow",
+  /** @type {(name: string) => string} */
+  appRequest: (name) => `An app that calls itself “${name}” asks to read and post as you.`,
+  appCodeWarning: "Allow it only if you have just asked for this, and the app shows this code:",
+  appFeeds: "The feeds that it may use, with all of their history",
+  /** @type {(name: string) => string} */
+  appConnected: (name) => `${name} is connected. You can return to it now.`,
+  /** @type {(name: string) => string} */
+  revokeAppWarning: (name) => `${name} will no longer read or post. It keeps what it has read, and its posts stay.`,
+  /** @type {(name: string) => string} */
+  viaApp: (name) => `via ${name}`,
   markRead: "Mark all as read",
   revokedDevicePost:
     "This post was written or edited on a device that its owner later revoked. If it was stolen by then, do not trust the post.",

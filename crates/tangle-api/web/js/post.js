@@ -33,6 +33,7 @@ export function renderPost(post, repliedPost, rights, actions) {
     "header",
     { class: "row" },
     html("bdi", { class: "author" }, post.author_name),
+    post.app_name && html("bdi", { class: "badge truncate" }, messages.viaApp(post.app_name)),
     html("time", { class: "muted" }, formatTime(post.timestamp)),
     post.state === "edited" && html("span", { class: "muted" }, messages.edited),
     post.pending_edit && html("span", { class: "badge warning" }, messages.pendingEdit),

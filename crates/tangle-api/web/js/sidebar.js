@@ -2,6 +2,7 @@
 
 /** @import { Feed, Status } from "./types.js" */
 import { callApi } from "./api.js";
+import { openApps } from "./apps.js";
 import { openDevices } from "./devices.js";
 import { openForm, runAction } from "./dialog.js";
 import { html, renderAvatar, renderButton, renderField, renderIfChanged } from "./dom.js";
@@ -75,6 +76,7 @@ export function renderSidebar(status, feeds, selectedId) {
         "div",
         { class: "row wrap" },
         renderButton(messages.devices, () => openDevices(status), "quiet"),
+        renderButton(messages.apps, openApps, "quiet"),
         renderButton(messages.rename, () => openNameForm(status.name), "quiet"),
         renderButton(status.is_online ? messages.goOffline : messages.goOnline, () => runAction(toggleOnline), "quiet"),
       ),

@@ -22,7 +22,7 @@ export async function openTicket(title, instructions, ticket) {
   );
 }
 
-/** @param {"invite" | "link"} kind Returns the ticket of that kind in the page's URL, or an empty string. */
+/** @param {"invite" | "link" | "connect"} kind Returns the ticket of that kind in the page's URL, or an empty string. */
 export function findLinkedTicket(kind) {
   return location.hash.toLowerCase().startsWith(`#${kind}-`) ? location.hash.slice(1) : "";
 }

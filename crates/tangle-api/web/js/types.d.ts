@@ -57,6 +57,7 @@ export interface Post {
   state: "original" | "edited" | "deleted" | "hidden" | "removed" | "unsupported" | "missing" | "awaiting_key";
   pending_edit?: Post["state"];
   reply_to: string | null;
+  app_name?: string;
   attachments?: { name: string; media_type: string; byte_count: number }[];
   concurrent_with_revocation: boolean;
   has_peer_copy?: boolean;
@@ -152,4 +153,11 @@ export interface Explanation {
   role_chain: PostSummary[];
   revocations: PostSummary[];
   has_revoked_key: boolean;
+}
+
+export interface App {
+  key: string;
+  name: string;
+  feeds: string[];
+  is_revoked: boolean;
 }

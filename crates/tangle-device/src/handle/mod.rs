@@ -1,6 +1,7 @@
 //! The asynchronous handle of a running device.
 
 mod access;
+mod app_requests;
 mod attachments;
 mod changes;
 #[cfg(unix)]

@@ -121,7 +121,7 @@ impl Device {
     }
 
     /// Runs the node of `create_node`, and then the device with the returned key until its first sync has ended.
-    async fn enroll(
+    pub(super) async fn enroll(
         data_directory: &Path,
         options: DeviceOptions,
         create_node: impl FnOnce() -> Result<(EnrollmentNode, SecretKey)> + Send + 'static,

@@ -116,7 +116,11 @@ impl DeviceNode {
         let (Some(&id), Some(timestamp)) = (ids.first(), timestamp) else {
             return Err(FeedError::NotFollowed { feed }.into());
         };
-        let (state, text, reply_to) = match request.bodies.first().and_then(|body| Body::decode(body)) {
+        let (data, message) = crate::TypedData::split_body(request.bodies.first().map_or(&[], |body| body));
+        let app = self.list_keys().into_iter().find(|info| {
+            info.key == request.app_key.unwrap_or(self.get_key()) && info.level == tangle_core::KeyLevel::App
+        });
+        let (state, text, reply_to) = match Body::decode(message) {
             Some(Body::Text { text, reply_to }) => (TextState::Original, text, reply_to),
             _ => (TextState::Unsupported, String::new(), None),
         };
@@ -132,6 +136,8 @@ impl DeviceNode {
             pending_edit: None,
             is_original_missing: false,
             reply_to,
+            data,
+            app_name: app.and_then(|app| app.name),
             attachments: request.attachments.iter().flat_map(|files| files.manifest().attachments()).cloned().collect(),
             is_concurrent_with_revocation: false,
             own_state: Some(OwnPostState { receipt_count: 2, is_saved: true, has_peer_copy: false }),

@@ -55,7 +55,7 @@ pub use self::access::{AccessChange, AccessChangeId, AccessReport, AccessWarning
 pub use self::commit::ImportId;
 pub(crate) use self::context::Context;
 pub use self::enrollment::{Enrollment, EnrollmentNode, RecoveryRequest};
-pub use self::invite::{PairingGrant, get_invite_network};
+pub use self::invite::{AppRequest, PairingGrant, get_invite_network};
 pub use self::keyring::Plaintext;
 pub(crate) use self::outbox::Outbox;
 pub use self::peer::SyncId;

@@ -2,16 +2,18 @@
 
 use bytes::Bytes;
 use tangle_core::{
-    AttachmentManifest, COMMON_PART, ChangeBody, ClearBody, Graph, Post, PostId, TangleId, select_winner,
+    AttachmentManifest, COMMON_PART, ChangeBody, ClearBody, Graph, KeyLevel, Post, PostId, TangleId, select_winner,
 };
 use tangle_store::RetainedReader;
 
-use super::limits::MAX_EARLIER_EDIT_COUNT;
+use super::limits::{MAX_EARLIER_EDIT_COUNT, MAX_SHOWN_NAME_CHARACTERS};
 use super::{ChangeHistory, OutcomeCache, RenderedPost, TextState};
 use crate::body::{Body, ChangeKind, ChangedValue};
 use crate::error::ViewError;
 use crate::node::{Context, Outbox};
-use crate::{Plaintext, Result};
+use crate::{Plaintext, Result, TypedData};
+
+const UNNAMED_APP: &str = "app";
 
 /// A tangle whose rows cover its committed log.
 pub(super) struct FeedReader<'a> {
@@ -122,6 +124,8 @@ impl FeedReader<'_> {
             pending_edit: None,
             is_original_missing: false,
             reply_to: None,
+            data: None,
+            app_name: None,
             attachments: Vec::new(),
             is_concurrent_with_revocation: false,
             own_state: None,
@@ -132,13 +136,16 @@ impl FeedReader<'_> {
         let outcome = self.get_outcome(index)?;
         rendered.is_concurrent_with_revocation =
             outcome.has_labelled_change || self.read_graph(|graph| graph.is_concurrent_with_revocation(index))?;
+        rendered.app_name = self.read_graph(|graph| find_app_name(graph, index))?;
         let is_removed = outcome.get_kind(ChangedValue::Visibility) == ChangeKind::Remove;
         let content =
             if outcome.is_deleted() || is_removed { Err(TextState::Missing) } else { self.read_content(post, index)? };
         let manifest = content.as_ref().ok().and_then(|content| Some(AttachmentManifest::split_content(content)?.0));
         let (lacks_original, is_own) = (content == Err(TextState::Missing), rendered.own_state.is_some());
-        match content.map(|content| decode_text(&content)) {
-            Ok(Some((text, reply_to))) => {
+        let mut data = None;
+        match content.map(|content| decode_message(&content)) {
+            Ok(Some((text, reply_to, original_data))) => {
+                data = original_data;
                 (rendered.state, rendered.text, rendered.reply_to) = (TextState::Original, text, reply_to)
             }
             Ok(None) => {}
@@ -168,8 +175,9 @@ impl FeedReader<'_> {
         if rendered.is_original_missing && self.waits_for_bodies {
             self.watch_missing_entry(index);
         }
-        if let Some(manifest) = manifest.filter(|_| matches!(rendered.state, TextState::Original | TextState::Edited)) {
-            rendered.attachments = manifest.attachments().to_vec();
+        if matches!(rendered.state, TextState::Original | TextState::Edited) {
+            rendered.attachments = manifest.map_or_else(Vec::new, |manifest| manifest.attachments().to_vec());
+            rendered.data = data;
         }
         // What the user sees is only as saved as the least saved of the own posts that produce it.
         for change in outcome.winners.into_iter().flatten() {
@@ -231,11 +239,20 @@ impl FeedReader<'_> {
     }
 }
 
-/// Returns the text of a message's `content`, and the post that it answers.
-fn decode_text(content: &[u8]) -> Option<(String, Option<PostId>)> {
+/// Returns the name of the app whose key signed the entry `index`.
+fn find_app_name(graph: &Graph, index: u32) -> Option<String> {
+    let is_app = graph.get_proven_rights(index).0 == KeyLevel::App;
+    let grant = is_app.then(|| graph.get_control_post(graph.get_proof_indexes(index).0))??;
+    let name = crate::profile::decode_name(grant).filter(|name| !name.trim().is_empty());
+    Some(name.as_deref().unwrap_or(UNNAMED_APP).chars().take(MAX_SHOWN_NAME_CHARACTERS).collect())
+}
+
+/// Returns the text of a message's `content`, the post that it answers, and its data.
+fn decode_message(content: &[u8]) -> Option<(String, Option<PostId>, Option<TypedData>)> {
     let body = AttachmentManifest::split_content(content).map_or(content, |(_, body)| body);
+    let (data, body) = TypedData::split_body(body);
     let Body::Text { text, reply_to } = Body::decode(body)? else { return None };
-    Some((text, reply_to))
+    Some((text, reply_to, data))
 }
 
 /// Returns the text in the `content` of `post`, which may be an edit of version 0.1.
@@ -243,6 +260,6 @@ fn decode_edit(post: &Post, content: &[u8]) -> String {
     let is_legacy = *post.kind() == tangle_core::Kind::Merge && post.body().get_parts_root().is_none();
     match ChangeBody::decode(content).and_then(|body| body.legacy_text).filter(|_| is_legacy) {
         Some(text) => text.to_owned(),
-        None => decode_text(content).unwrap_or_default().0,
+        None => decode_message(content).unwrap_or_default().0,
     }
 }

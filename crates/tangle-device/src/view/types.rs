@@ -23,6 +23,10 @@ pub struct RenderedPost {
     /// Whether the device lacks the original of an edited or hidden post, so that `reply_to` and `attachments` are unknown.
     pub is_original_missing: bool,
     pub reply_to: Option<PostId>,
+    /// That of the original, while `state` is `Original` or `Edited`.
+    pub data: Option<crate::TypedData>,
+    /// Present if an app's key signed the message: the name under which its author approved that app.
+    pub app_name: Option<String>,
     /// Empty unless `state` is `Original` or `Edited`.
     pub attachments: Vec<Attachment>,
     pub is_concurrent_with_revocation: bool,

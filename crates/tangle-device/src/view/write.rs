@@ -49,8 +49,9 @@ impl FeedReader<'_> {
     /// Checks that this device's key, or `app_key`, may change `value` of the message at `target_index`.
     pub fn check_change(&mut self, target_index: u32, value: ChangedValue, app_key: Option<PublicKey>) -> Result<()> {
         let (identity, key) = (self.context.identity.id, app_key.unwrap_or(self.context.key));
+        let is_app = app_key.is_some() || self.context.identity.get_level() == Some(tangle_core::KeyLevel::App);
         Ok(self.read_graph(|graph| {
-            let signer = ChangeSigner { identity, key, is_app: app_key.is_some(), role: graph.get_role(&identity) };
+            let signer = ChangeSigner { identity, key, is_app, role: graph.get_role(&identity) };
             signer.check_change(value, graph.get_author(target_index)).map_err(convert_denial)
         })??)
     }

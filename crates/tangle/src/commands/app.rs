@@ -3,6 +3,7 @@
 use axum::http::Method;
 use tangle_api::types::{AppList, CreateAppRequest, CreateAppResponse, FeedList, KeyRevocationResponse};
 
+use super::app_request;
 use super::device::format_revocation;
 use super::warnings::print_access_warnings;
 use crate::context::Context;
@@ -14,6 +15,8 @@ use crate::session::{Session, encode_component, run_synced};
 const EXAMPLES: &str = "\
 Examples:
   TOKEN=$(tangle app add weather-bot --feed Garden)
+  tangle app request rota --network TICKET --data-dir rota      on the app's machine
+  tangle app approve TICKET --feed Garden
   tangle app list
   tangle app revoke weather-bot";
 
@@ -34,6 +37,8 @@ enum Command {
         #[arg(long = "feed", value_name = "FEED", required = true)]
         feeds: Vec<String>,
     },
+    Request(app_request::RequestArgs),
+    Approve(app_request::ApproveArgs),
     /// List the app keys
     List,
     /// Revoke an app key, and with it its token
@@ -44,7 +49,12 @@ enum Command {
 }
 
 pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
+    if let Command::Request(args) = args.command {
+        return app_request::request_access(args, context).await;
+    }
     run_synced(context, async |session| match args.command {
+        Command::Request(_) => unreachable!("a request has no device to open a session on"),
+        Command::Approve(args) => app_request::approve_request(session, args).await,
         Command::Add { name, feeds } => add_app(session, CreateAppRequest { name, feeds }).await,
         Command::List => list_apps(session).await,
         Command::Revoke { app } => revoke_app(session, &app).await,

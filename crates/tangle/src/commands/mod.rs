@@ -1,6 +1,7 @@
 //! One module per command or command group, each with its clap `Args` and its `run`.
 
 mod app;
+mod app_request;
 mod archive;
 mod attachment;
 mod cluster;

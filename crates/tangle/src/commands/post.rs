@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use axum::http::Method;
 use tangle_api::types::{
-    CopyHolder, CreatePostRequest, EditPostRequest, ErasedPost, Post, PostDetail, PostState, RemainingCopy, Status,
-    VisibilityRequest,
+    CopyHolder, CreatePostRequest, DataObject, EditPostRequest, ErasedPost, Post, PostDetail, PostState, RemainingCopy,
+    Status, VisibilityRequest,
 };
 
 use super::log::format_own_state;
@@ -40,6 +40,12 @@ pub struct PostArgs {
     /// Attach a file, as it is; repeat it for up to 32 files of 100 MiB together
     #[arg(long, value_name = "FILE")]
     attach: Vec<std::path::PathBuf>,
+    /// The kind of --data, such as rota.shift; the text is then what other readers see
+    #[arg(long = "type", value_name = "TYPE", conflicts_with = "attach")]
+    data_type: Option<String>,
+    /// A JSON object for the apps that know --type
+    #[arg(long, value_name = "JSON", requires = "data_type", value_parser = |text: &str| serde_json::from_str::<DataObject>(text))]
+    data: Option<DataObject>,
     /// Wait until the post is saved, and fail if the relays make no progress for 15 seconds
     #[arg(long)]
     wait: bool,
@@ -94,7 +100,7 @@ pub struct HideArgs {
 
 pub async fn run_post(args: PostArgs, context: &Context) -> anyhow::Result<()> {
     let text = if args.text.is_none() && !args.attach.is_empty() { String::new() } else { read_text(args.text)? };
-    let request = CreatePostRequest { text, reply_to: args.reply_to };
+    let request = CreatePostRequest { text, reply_to: args.reply_to, data_type: args.data_type, data: args.data };
     let upload =
         (!args.attach.is_empty()).then(|| super::attachment::encode_upload(&request, &args.attach)).transpose()?;
     let publish = async |session: &Session| {

@@ -12,7 +12,7 @@ mod recovery;
 
 use std::time::Duration;
 
-use tangle_core::SecretKey;
+use tangle_core::{NetworkTicket, SecretKey};
 use tangle_store::Store;
 use tangle_sync::{Event, Io, Node, Time};
 
@@ -20,7 +20,7 @@ pub(super) use self::first_sync::FirstSync;
 use self::first_sync::Goal;
 pub use self::recovery::RecoveryRequest;
 use self::recovery::{LogFetch, RecoveryPlan};
-use super::invite::PairingRequest;
+use super::invite::{AppRequest, ApprovalWait, PairingRequest};
 use super::{DeviceNode, NodeOptions, PairingGrant};
 use crate::Result;
 
@@ -34,6 +34,7 @@ pub struct EnrollmentNode {
 
 enum Method {
     Pairing(Box<PairingRequest>),
+    App(Box<ApprovalWait>),
     Recovery(Box<LogFetch>),
 }
 
@@ -63,6 +64,20 @@ impl EnrollmentNode {
         Ok(Self { method, store: Some(store), secret_key })
     }
 
+    /// Waits in the network until a person approves the request, which must be that of `secret_key`, or until the
+    /// monotonic time `deadline`. `store` must be empty.
+    pub fn start_app_request(
+        deadline: Duration,
+        store: Store,
+        secret_key: SecretKey,
+        request: (AppRequest, NetworkTicket),
+        rng_seed: [u8; 32],
+    ) -> Result<Self> {
+        DeviceNode::check_uninitialized(&store)?;
+        let method = Method::App(ApprovalWait::new(deadline, request, secret_key.clone(), rng_seed).into());
+        Ok(Self { method, store: Some(store), secret_key })
+    }
+
     /// Fetches the identity log, so that the recovery key can revoke the earlier keys and add `secret_key`.
     ///
     /// `store` is empty, or belongs to a device of the identity that is revoked or whose recovery is incomplete. The new
@@ -82,7 +97,7 @@ impl EnrollmentNode {
     /// Returns the key with which the driver must authenticate this node's connections.
     pub fn get_connection_key(&self) -> &SecretKey {
         match &self.method {
-            Method::Pairing(_) => &self.secret_key,
+            Method::Pairing(_) | Method::App(_) => &self.secret_key,
             Method::Recovery(fetch) => &fetch.node.context.secret_key,
         }
     }
@@ -90,6 +105,7 @@ impl EnrollmentNode {
     pub fn has_ended(&self) -> bool {
         match &self.method {
             Method::Pairing(request) => request.get_result().is_some(),
+            Method::App(wait) => wait.get_result().is_some(),
             Method::Recovery(fetch) => fetch.has_ended(),
         }
     }
@@ -98,6 +114,7 @@ impl EnrollmentNode {
     pub fn take_result(&mut self) -> Option<Result<Enrollment>> {
         let authorization = match &self.method {
             Method::Pairing(request) => request.get_result()?.clone().map(Authorization::Pairing),
+            Method::App(wait) => wait.get_result()?.clone().map(Authorization::Pairing),
             Method::Recovery(fetch) => fetch.has_ended().then(|| fetch.create_plan())?.map(Authorization::Recovery),
         };
         let (store, secret_key) = (self.store.take()?, self.secret_key.clone());
@@ -107,6 +124,7 @@ impl EnrollmentNode {
     fn get_inner_node(&mut self) -> &mut dyn Node {
         match &mut self.method {
             Method::Pairing(request) => request.as_mut(),
+            Method::App(wait) => wait.as_mut(),
             Method::Recovery(fetch) => fetch.as_mut(),
         }
     }
@@ -124,6 +142,7 @@ impl Node for EnrollmentNode {
     fn get_next_timeout(&self) -> Option<Duration> {
         match &self.method {
             Method::Pairing(request) => request.get_next_timeout(),
+            Method::App(wait) => wait.get_next_timeout(),
             Method::Recovery(fetch) => fetch.get_next_timeout(),
         }
     }

@@ -3,7 +3,7 @@
 //! The invitee puts a request in the invite's mailbox at the relays, or sends it to a device directly. Whoever may
 //! answer signs the `add_key` or `grant` when it sees the request, so the two need not be online together.
 //!
-//! `pairing` answers device invites, and `pairing_request` uses them.
+//! `pairing` answers device invites, and `pairing_request` uses them. `app_request` gets one to an app.
 //!
 //! Feed invites are posts of their feed: `ledger` reads them, `sharing` gives their
 //! keys to the admins, and `answer` and `batch` handle requests.
@@ -16,6 +16,7 @@
 //! `orphaned_epochs` shares the mailboxes, for the envelopes of a revoked device.
 
 mod answer;
+mod app_request;
 mod attempt;
 mod batch;
 mod body;
@@ -58,6 +59,8 @@ use tangle_core::{Role, TangleId};
 use tangle_sync::{ConnectionId, Io, MailboxId, Time};
 
 use self::answer::Answerer;
+pub use self::app_request::AppRequest;
+pub(super) use self::app_request::ApprovalWait;
 use self::confirmations::Confirmations;
 use self::join::Joins;
 use self::late_grants::LateGrants;

@@ -133,7 +133,10 @@ impl DeviceNode {
             return self.change_post(now, feed, target, change, app_key).map(|()| vec![target]);
         }
         let find_replacement = |id| self.get_store().find_replacement(&feed, &id).unwrap_or(id);
-        let encode_draft = |draft: &Draft| encode_message(draft.text.clone(), draft.reply_to.map(find_replacement));
+        let encode_draft = |draft: &Draft| {
+            let message = encode_message(draft.text.clone(), draft.reply_to.map(find_replacement))?;
+            draft.data.as_ref().map_or(Ok(message.clone()), |data| data.encode_body(&message))
+        };
         let bodies = drafts.iter().map(encode_draft).collect::<Result<Vec<_>, _>>()?;
         let Some((root, manifest)) = &draft.files else {
             return self.publish(now, feed, crate::PublishRequest { bodies, app_key, ..Default::default() });

@@ -18,6 +18,7 @@ pub struct Draft {
     /// Why it could not be sent again, if that was asked for.
     pub error: Option<String>,
     pub(crate) key: PublicKey,
+    pub(crate) data: Option<crate::TypedData>,
     pub(crate) files: Option<(PartsRoot, AttachmentManifest)>,
     /// The stranded posts that sending or discarding it disposes of.
     pub(crate) covered_posts: Vec<PostId>,
@@ -56,6 +57,7 @@ pub(super) enum Meaning {
     Message {
         text: Option<String>,
         reply_to: Option<PostId>,
+        data: Option<crate::TypedData>,
         files: Option<(PartsRoot, AttachmentManifest)>,
     },
     Edit {
@@ -111,14 +113,15 @@ pub(super) fn plan_repair(feed: TangleId, posts: Vec<StrandedPost>, is_logged: i
         let history = &mut histories[position].1;
         let edited_post = Some(message).filter(&is_logged);
         let (text, reply_to, error, files, covered_posts) = Default::default();
-        let empty_draft = Draft { post: id, feed, text, reply_to, edited_post, error, key, files, covered_posts };
+        let empty_draft =
+            Draft { post: id, feed, text, reply_to, edited_post, error, key, data: None, files, covered_posts };
         match meaning {
-            Meaning::Message { text, reply_to, files } => {
+            Meaning::Message { text, reply_to, data, files } => {
                 // With a lost ancestor between them, an edit can be sorted before its message.
                 history.text = history.text.take().or(text);
                 let mut covered_posts = history.draft.take().map_or(Vec::new(), |edit| edit.covered_posts);
                 covered_posts.push(id);
-                history.draft = Some(Draft { reply_to, files, covered_posts, ..empty_draft });
+                history.draft = Some(Draft { reply_to, data, files, covered_posts, ..empty_draft });
                 history.is_stranded = true;
             }
             Meaning::Edit { text, .. } => {
@@ -208,7 +211,7 @@ mod tests {
                 let (id, text) = (PostId([number; 32]), rng.random_ratio(4, 5).then(|| number.to_string()));
                 let target = **Vec::from_iter(models.keys()).choose(&mut rng).unwrap();
                 let meaning = match rng.random_range(0..7) {
-                    0 | 1 => Meaning::Message { text, reply_to: None, files: None },
+                    0 | 1 => Meaning::Message { text, reply_to: None, data: None, files: None },
                     2 => Meaning::Edit { target, text },
                     3 | 4 => Meaning::Change {
                         kind: *[Delete, Restore, Show, Hide, Remove].choose(&mut rng).unwrap(),

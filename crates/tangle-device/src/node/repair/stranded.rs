@@ -78,7 +78,8 @@ impl DeviceNode {
         let decrypt = |bytes| self.context.decrypt_stranded_body(tangle, post.key, bytes);
         let content: Bytes = encrypted.map(decrypt).transpose()?.flatten().unwrap_or_default();
         let (manifest, message) = AttachmentManifest::split_content(&content).unzip();
-        let (text, reply_to) = match Body::decode(message.unwrap_or(&content)) {
+        let (data, message) = crate::TypedData::split_body(message.unwrap_or(&content));
+        let (text, reply_to) = match Body::decode(message) {
             Some(Body::Text { text, reply_to }) => (Some(text), reply_to),
             _ => (None, None),
         };
@@ -88,7 +89,7 @@ impl DeviceNode {
             }
             Some(ChangeBody { kind, target, .. }) => Meaning::Change { kind, target },
             None if is_merge => create_action(post.kind.name()),
-            None => Meaning::Message { text, reply_to, files: root.zip(manifest) },
+            None => Meaning::Message { text, reply_to, data, files: root.zip(manifest) },
         })
     }
 }

@@ -88,6 +88,7 @@ pub const CALLS: &[&str] = &[
     "DELETE /v1/feeds/$FEED/invites/$NEW_INVITE",
     "GET /v1/joins",
     r#"POST /v1/feeds/$FEED/posts {"text":"text"}"#,
+    r#"POST /v1/feeds/$FEED/posts {"text":"text","type":"rota.shift","data":{"day":3}}"#,
     r#"POST /v1/feeds/$FEED/posts?wait=saved {"text":"text"}"#,
     r#"POST /v1/feeds/$FEED/posts/batch {"posts":[{"text":"one"},{"text":"two"}]}"#,
     "GET /v1/feeds/$FEED/posts?limit=100&before=end",

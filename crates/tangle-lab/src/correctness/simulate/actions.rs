@@ -258,7 +258,7 @@ impl World {
     }
 
     /// Returns a machine of `person` that has no identity, adding one if the limit allows.
-    fn find_blank_device(&mut self, person: usize) -> Option<HostId> {
+    pub fn find_blank_device(&mut self, person: usize) -> Option<HostId> {
         let blank = self.choose_host(|machine, _| machine.person == Some(person) && machine.secret_key.is_none());
         let has_room = self.list_hosts(|machine, _| !machine.is_relay()).len() < MAX_DEVICE_COUNT;
         blank.or_else(|| has_room.then(|| self.add_device_machine(person)))

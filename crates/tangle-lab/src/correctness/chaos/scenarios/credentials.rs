@@ -225,3 +225,33 @@ pub fn run_app_flood(scenario: &mut Scenario) -> Result<()> {
     scenario.observe_convergence(&mut [&mut owner, &mut member])?;
     read_final_states(&mut [&mut owner, &mut member])
 }
+
+/// An app with its own key is approved while it does not run. The approver and a relay are killed before it connects.
+pub fn run_app_request(scenario: &mut Scenario) -> Result<()> {
+    let mut owner = scenario.start_person("owner")?;
+    let feed = scenario.create_feed(&mut owner)?;
+    let mut device = scenario.fleet.harness.create_device(APP_NAME);
+    let ticket = scenario.fleet.network.ticket.clone();
+    let run_request = |timeout_s: &str| {
+        let arguments = ["app", "request", APP_NAME, "--json", "--network", &ticket, "--timeout-s", timeout_s];
+        anyhow::Ok(device.run_command(&arguments)?.stdout.lines().last().unwrap_or_default().to_owned())
+    };
+    let request: Value = serde_json::from_str(&run_request("0")?)?;
+    let approval = json!({ "ticket": request["ticket"], "feeds": [feed], "timeout_s": 3 });
+    owner.device.api.send_request("POST", "/v1/app-approvals", &[], approval.to_string().as_bytes())?;
+    scenario.kill_relays([0]);
+    owner.restart_with(&[])?;
+    device.account = serde_json::from_str(&run_request("60")?)?;
+    device.start()?;
+    let mut app = scenario.create_user(device, std::slice::from_ref(&feed))?;
+    scenario.fleet.network.relays[0].start()?;
+    scenario.wait_until_converged(&[&owner, &app])?;
+    scenario.publish_saved(&mut app, &feed)?;
+    owner.client.revoke_key(&app.device.account.key)?;
+    scenario.publish_saved(&mut owner, &feed)?;
+    app.restart_with(&[])?;
+    app.client.poll_revocation()?;
+    app.client.publish_post(&feed, None)?;
+    std::thread::sleep(REFUSAL_OBSERVATION_TIME);
+    read_final_states(&mut [&mut owner, &mut app])
+}

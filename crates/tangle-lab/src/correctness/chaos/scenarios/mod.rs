@@ -52,6 +52,7 @@ pub enum ScenarioName {
     Restore,
     ReadMarkers,
     Block,
+    AppRequest,
 }
 
 pub fn run_scenario(name: ScenarioName, harness: &Harness, seed: u64, history_path: &Path) -> Result<()> {
@@ -79,6 +80,7 @@ pub fn run_scenario(name: ScenarioName, harness: &Harness, seed: u64, history_pa
         ScenarioName::SlowRelay => relay_storage::run_slow_relay,
         ScenarioName::Restore => relay_storage::run_restore,
         ScenarioName::ReadMarkers => reading::run_read_markers,
+        ScenarioName::AppRequest => credentials::run_app_request,
     };
     let network = harness.start_network(RELAY_COUNT)?;
     let followers = (0..FOLLOWER_COUNT).map(|index| harness.create_device(&format!("follower-{index}")));

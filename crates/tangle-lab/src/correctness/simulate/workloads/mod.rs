@@ -3,6 +3,7 @@
 
 mod absent_relays;
 mod app_keys;
+mod app_requests;
 mod cascades;
 mod changes;
 mod clocks;
@@ -50,6 +51,7 @@ const WORKLOADS: &[&Workload] = &[
     &restores::WORKLOAD,
     &absent_relays::WORKLOAD,
     &app_keys::WORKLOAD,
+    &app_requests::WORKLOAD,
     &cascades::WORKLOAD,
     &changes::WORKLOAD,
     &clocks::WORKLOAD,
