@@ -35,3 +35,5 @@ pub const MAX_PREVIEWED_FEED_COUNT: usize = 200;
 pub const MAX_PREVIEW_CHARACTERS: usize = 200;
 /// How long an approval waits for its app, and a browser's app for its approval, without `timeout_s`.
 pub const DEFAULT_APP_TIMEOUT: Duration = Duration::from_secs(30);
+/// The posts in the results of a search without `limit`.
+pub const DEFAULT_SEARCH_POST_COUNT: u32 = 20;

@@ -53,6 +53,7 @@ const FILES: &[(&str, &str)] = include_files![
     "js/recovery.js",
     "js/refresh.js",
     "js/revocations.js",
+    "js/search.js",
     "js/sent-drafts.js",
     "js/setup.js",
     "js/sidebar.js",

@@ -84,6 +84,11 @@ impl UnsyncedValues {
         }
     }
 
+    /// Has the next write replace the file.
+    pub fn request_rewrite(&mut self) {
+        (self.file_bytes, self.unwritten_records) = (None, Vec::new());
+    }
+
     /// Has the next write make the values durable, if any has changed.
     pub fn request_sync(&mut self) {
         self.is_sync_due |= self.has_unsynced_changes;

@@ -12,6 +12,7 @@ mod invites;
 pub(crate) mod login;
 mod members;
 mod posts;
+mod search;
 mod status;
 mod storage;
 
@@ -40,6 +41,7 @@ pub(crate) fn create_app_routes() -> OpenApiRouter<ApiState> {
         .routes(routes!(attachments::download_attachment))
         .routes(routes!(explanations::explain_post))
         .routes(routes!(explanations::get_neighborhood))
+        .routes(routes!(search::search_posts))
         .routes(routes!(events::stream_events))
 }
 

@@ -11,6 +11,7 @@ mod device;
 mod feed;
 mod invite;
 mod post;
+mod search;
 mod status;
 mod storage;
 
@@ -22,5 +23,6 @@ pub use device::*;
 pub use feed::*;
 pub use invite::*;
 pub use post::*;
+pub use search::*;
 pub use status::*;
 pub use storage::*;

@@ -124,6 +124,8 @@ export const chineseErrors = {
   invalid_data_type: ({ limit }) => `类型须为 1 至 ${limit} 个 ASCII 字母、数字或 . _ - / : 字符。`,
   data_too_large: ({ limit }) => `数据最多 ${limit} 字节。请缩减数据。`,
   data_too_deep: ({ limit }) => `数据最多嵌套 ${limit} 层。请减少层数。`,
+  invalid_query: ({ limit }) => `搜索内容不能为空，且最多 ${limit} 字节。`,
+  invalid_search_cursor: () => "搜索位置无效。请重新搜索。",
   empty_scope: () => "应用的授权范围为空。请至少选择一个频道。",
   scope_too_large: ({ limit }) => `一个应用最多可使用 ${limit} 个频道。请减少所选的数量。`,
   // Invites

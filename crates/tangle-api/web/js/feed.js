@@ -45,6 +45,11 @@ export class FeedPane {
     this.#lifetime.abort();
   }
 
+  /** @param {string} id */
+  showPost(id) {
+    return this.#timeline.showPost(id);
+  }
+
   #recordVisiblePosts() {
     return this.#readMarker.recordVisiblePosts(this.#timeline.listVisibleIds());
   }

@@ -65,7 +65,8 @@ function setShownIdentity(identity) {
 
 async function refreshPage() {
   // The fragment is read before the list, so that a feed that was just created is in it.
-  const selectedId = new URLSearchParams(location.hash.slice(1)).get("feed");
+  const fragment = new URLSearchParams(location.hash.slice(1));
+  const [selectedId, linkedPostId] = [fragment.get("feed"), fragment.get("post")];
   /** @type {[Status, {feeds: Feed[]}, {joins: Join[]}]} */
   const [status, { feeds }, { joins }] = await Promise.all([
     callApi("GET", "/status"),
@@ -113,6 +114,11 @@ async function refreshPage() {
   );
   if (feed && pane)
     feed.unread_count = await pane.refresh({ ...feed, name: getDistinctNames(feeds).get(feed.id) ?? "" }, status);
+  if (pane && linkedPostId) {
+    const linkedPane = pane;
+    history.replaceState(null, "", `#feed=${pane.feedId}`);
+    void runAction(() => linkedPane.showPost(linkedPostId));
+  }
   renderSidebar(status, feeds, feed?.id);
   const unreadCount = feeds.reduce((sum, feed) => sum + (feed.is_muted ? 0 : feed.unread_count), 0);
   document.title = unreadCount > 0 ? `(${unreadCount}) tangle` : "tangle";

@@ -145,6 +145,11 @@ export const english = {
   revokeAppWarning: (name) => `${name} will no longer read or post. It keeps what it has read, and its posts stay.`,
   /** @type {(name: string) => string} */
   viaApp: (name) => `via ${name}`,
+  search: "Search",
+  noMatches: "No post matches.",
+  moreResults: "More results",
+  /** @type {(count: number) => string} */
+  unsearchedCount: (count) => `Posts that were not searched, because this device lacks their texts: about ${count}.`,
   markRead: "Mark all as read",
   revokedDevicePost:
     "This post was written or edited on a device that its owner later revoked. If it was stolen by then, do not trust the post.",

@@ -7,6 +7,7 @@ import { openDevices } from "./devices.js";
 import { openForm, runAction } from "./dialog.js";
 import { html, renderAvatar, renderButton, renderField, renderIfChanged } from "./dom.js";
 import { formatShortTime, messages, toggleLanguage } from "./i18n.js";
+import { openSearch } from "./search.js";
 import { renderTicketInput } from "./ticket.js";
 import { isRecoveryUnconfirmed } from "./warnings.js";
 
@@ -25,6 +26,7 @@ export const sidebar = html(
     { class: "row" },
     html("img", { src: "/icon.svg", alt: "tangle", width: 28, height: 28 }),
     html("h1", { class: "grow" }, "tangle"),
+    renderButton(messages.search, openSearch, "quiet"),
     renderButton(messages.otherLanguage, toggleLanguage, "quiet"),
   ),
   html(

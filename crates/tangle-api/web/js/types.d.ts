@@ -43,6 +43,7 @@ export interface Feed {
   unread_count: number;
   is_muted: boolean;
   last_post: (Pick<Post, "id" | "author_name" | "timestamp" | "text" | "state"> & { attachment_count: number }) | null;
+  missing_count: number;
   backlog_count: number;
   last_arrival: number;
   digest: string;
@@ -50,6 +51,7 @@ export interface Feed {
 
 export interface Post {
   id: string;
+  feed: string;
   identity: string;
   author_name: string;
   timestamp: number;

@@ -35,5 +35,9 @@ define_error! {
         ChangeNeedsRole { role: Role } => (Forbidden, "change_needs_role"),
         #[error("feed {feed} is being repaired; retry")]
         FeedInRepair { feed: TangleId } => (Storage, "feed_in_repair"),
+        #[error("the search query must have a word, and at most {limit} bytes")]
+        InvalidQuery { limit: usize } => (InvalidInput, "invalid_query"),
+        #[error("after is not the next of an earlier search")]
+        InvalidSearchCursor => (InvalidInput, "invalid_search_cursor"),
     }
 }

@@ -46,6 +46,8 @@ pub(crate) struct Context {
     pub(super) change_count: u64,
     /// Whether a read has shown a state whose later event depends on a value that is not durable yet.
     pub has_uncommitted_read: bool,
+    /// The entries whose texts the budget has evicted since the last flush. They leave the search index too.
+    pub evicted_ranges: Vec<(TangleId, std::ops::Range<u32>)>,
 }
 
 impl Context {
@@ -70,6 +72,7 @@ impl Context {
             reached_barrier: None,
             change_count: 0,
             has_uncommitted_read: false,
+            evicted_ranges: Vec::new(),
         })
     }
 

@@ -300,7 +300,10 @@ fn evict_entries(
     target_bytes: u64,
 ) -> Result<Poll<Option<u32>>> {
     let Some(indexes) = select_entries(context, relays, feed, indexes)? else { return Ok(Poll::Pending) };
-    Ok(Poll::Ready(context.get_store_mut().evict_content(&feed, &indexes, target_bytes)?))
+    let next_index = context.get_store_mut().evict_content(&feed, &indexes, target_bytes)?;
+    let range = indexes.first().zip(indexes.last()).map(|(&first, &last)| first..next_index.unwrap_or(last + 1));
+    context.evicted_ranges.extend(range.map(|range| (feed, range)));
+    Ok(Poll::Ready(next_index))
 }
 
 /// Returns `indexes` without the posts that this device signed and those that the relays lack, once they have answered.

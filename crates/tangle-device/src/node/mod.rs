@@ -108,6 +108,7 @@ pub struct DeviceNode {
     pub(crate) deferred_events: crate::view::DeferredEvents,
     pub(crate) announced: crate::view::AnnouncedMessages,
     pub(crate) concealed_counts: crate::view::ConcealedCounts,
+    pub(crate) search: crate::view::SearchIndex,
     pub(crate) shown_erasures: crate::view::ShownErasures,
     pub(crate) view: crate::view::OutcomeCache,
 }

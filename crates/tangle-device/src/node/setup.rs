@@ -175,6 +175,7 @@ impl DeviceNode {
             deferred_events: crate::view::DeferredEvents::load(context.get_store_mut()),
             concealed_counts: Default::default(),
             announced: crate::view::AnnouncedMessages::load(context.get_store_mut()),
+            search: crate::view::SearchIndex::load(context.get_store()),
             shown_erasures: Default::default(),
             view: Default::default(),
             context,

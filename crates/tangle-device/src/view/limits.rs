@@ -36,3 +36,5 @@ pub const MAX_CURSOR_DELETION_COUNT: usize = 64;
 pub const MAX_SHOWN_ERASURE_COUNT: usize = 16_384;
 /// The newest messages among which a feed's last post is sought. It is one that is not deleted, removed or hidden.
 pub(super) const MAX_LAST_POST_CANDIDATES: usize = 64;
+/// The size of a search query, in bytes of UTF-8.
+pub const MAX_QUERY_BYTES: usize = 256;

@@ -248,7 +248,7 @@ fn find_app_name(graph: &Graph, index: u32) -> Option<String> {
 }
 
 /// Returns the text of a message's `content`, the post that it answers, and its data.
-fn decode_message(content: &[u8]) -> Option<(String, Option<PostId>, Option<TypedData>)> {
+pub(super) fn decode_message(content: &[u8]) -> Option<(String, Option<PostId>, Option<TypedData>)> {
     let body = AttachmentManifest::split_content(content).map_or(content, |(_, body)| body);
     let (data, body) = TypedData::split_body(body);
     let Body::Text { text, reply_to } = Body::decode(body)? else { return None };

@@ -33,6 +33,7 @@ mod reactions;
 mod read_state;
 mod restores;
 mod revocations;
+mod search;
 mod shared_uplink;
 mod slow_links;
 mod stolen_keys;

@@ -63,6 +63,12 @@ impl Store {
         self.unsynced.put_value(key, value);
     }
 
+    /// Like `put_unsynced_value`, but the next job replaces the file, so that the key's earlier values leave the disk.
+    pub fn overwrite_unsynced_value(&mut self, key: &[u8], value: Vec<u8>) {
+        self.unsynced.put_value(key, value);
+        self.unsynced.request_rewrite();
+    }
+
     /// Has a job make the unsynced values durable.
     pub fn sync_unsynced_values(&mut self) {
         self.unsynced.request_sync();

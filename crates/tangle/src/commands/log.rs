@@ -242,7 +242,7 @@ fn format_entry(post: &Post, output: Output) -> anyhow::Result<String> {
 }
 
 /// Only a header starts in the first column, so no text can pass for another person's post.
-fn format_post(post: &Post, palette: Palette) -> String {
+pub(super) fn format_post(post: &Post, palette: Palette) -> String {
     let labels = [
         post.app_name.as_deref().map(|name| palette.paint_dim(format!("via {}", escape_line(name)))),
         post.reply_to.as_deref().map(|id| palette.paint_dim(format!("reply to {}", shorten_id(id)))),

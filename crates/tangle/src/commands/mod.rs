@@ -18,6 +18,7 @@ mod network;
 mod post;
 mod profile;
 mod relay;
+mod search;
 mod status;
 mod storage;
 mod sync;
@@ -33,6 +34,7 @@ pub enum Command {
     Init(init::Args),
     Post(post::PostArgs),
     Log(log::Args),
+    Search(search::Args),
     Download(attachment::Args),
     Edit(post::EditArgs),
     Delete(post::DeleteArgs),
@@ -72,6 +74,7 @@ impl Command {
             Self::Init(args) => init::run(args, context).await,
             Self::Post(args) => post::run_post(args, context).await,
             Self::Log(args) => log::run(args, context).await,
+            Self::Search(args) => search::run(args, context).await,
             Self::Download(args) => attachment::run(args, context).await,
             Self::Edit(args) => post::run_edit(args, context).await,
             Self::Delete(args) => post::run_delete(args, context).await,

@@ -75,6 +75,7 @@ impl DeviceNode {
             self.outbox.handle_deletion(&mut self.context, feed);
             self.invites.handle_damage(&mut self.context, feed);
             self.delete_read_marker(&feed);
+            self.search.erase_feed(self.context.engine.get_store_mut(), &feed);
             self.eviction.handle_deletion(self.context.get_store_mut(), &feed);
             self.context.delete_own_epochs(&feed);
             self.view = Default::default();

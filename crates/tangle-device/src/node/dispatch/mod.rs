@@ -83,6 +83,7 @@ impl Node for DeviceNode {
             self.propagate_changes(now);
             self.flush_read_state(now, io);
             self.flush_eviction(now);
+            self.flush_search(now);
             self.update_retention_clocks(now);
             if !self.parked_steps.is_empty() {
                 self.get_store_mut().delay_commit();
@@ -116,6 +117,7 @@ impl Node for DeviceNode {
             self.peers.get_next_timeout(),
             self.invites.get_next_timeout(),
             self.read_state.get_next_timeout(),
+            self.search.get_next_timeout(),
             self.first_sync.map(|first_sync| first_sync.deadline),
         ];
         timeouts.into_iter().flatten().min()
@@ -155,6 +157,7 @@ impl DeviceNode {
             self.sign_short_revocations(now);
         }
         while let Some(tangle) = self.feed_list.poll_changed_tangle() {
+            self.search.handle_following_change(tangle);
             let is_unfollowed = self.is_feed_evictable(&tangle);
             self.eviction.handle_following_change(self.context.get_store_mut(), tangle, is_unfollowed);
             self.invites.handle_following_change(&mut self.context, tangle);

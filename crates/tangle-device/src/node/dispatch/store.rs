@@ -14,6 +14,7 @@ use crate::node::{DeviceNode, IMPORT_SOURCE, LOCAL_SOURCE};
 impl DeviceNode {
     pub(in crate::node) fn handle_store_event(&mut self, now: Time, event: StoreEvent) {
         self.handle_key_posts(now, &event);
+        self.search.handle_store_event(self.context.engine.get_store_mut(), &event);
         if matches!(event, StoreEvent::BodiesCommitted { .. }) {
             // The body of an edit of version 0.1 changes an outcome without extending the log.
             self.view = Default::default();

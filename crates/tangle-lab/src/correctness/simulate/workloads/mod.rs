@@ -29,6 +29,7 @@ mod read_markers;
 mod reconnects;
 mod removed_writers;
 mod restores;
+mod search;
 mod shown_texts;
 mod stolen_disks;
 mod sudden_absence;
@@ -81,6 +82,7 @@ const WORKLOADS: &[&Workload] = &[
     &reconnects::WORKLOAD,
     &reconnects::TWO_HOMES,
     &removed_writers::WORKLOAD,
+    &search::WORKLOAD,
     &sudden_absence::WORKLOAD,
     &unfollowing::WORKLOAD,
     &unreadable_relays::WORKLOAD,
