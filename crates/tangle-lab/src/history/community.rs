@@ -8,9 +8,10 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
-use tangle_core::{Checkpoint, IdentityId, Kind, PostId, Role, TangleId};
+use tangle_core::{Checkpoint, IdentityId, Kind, PostId, PublicKey, Role, TangleId};
 use tangle_device::body::{Body, encode_feed_name};
 
+use super::epochs::{Epochs, KEY_CHURN_SHARE};
 use super::{Author, Draft, FeedBuilder, Person};
 
 pub const DAY_MS: u64 = 86_400_000;
@@ -51,6 +52,8 @@ pub struct CommunityFeed {
     /// Oldest first.
     pub tail: VecDeque<TailPost>,
     builder: FeedBuilder,
+    /// Set if the feed is encrypted.
+    epochs: Option<Epochs>,
     /// Each member's devices.
     members: Vec<Vec<Author>>,
     /// The time of the next post, from the feed's creation.
@@ -66,7 +69,21 @@ impl CommunityFeed {
         let (builder, root) = FeedBuilder::new(owner, false, rng.random(), FIRST_POST_TIME_MS, name);
         drafts.extend(owner.log.iter().cloned().chain([root]));
         let (churn_share, tail, members, next_post_ms) = Default::default();
-        Self { id: builder.id, posts_per_day, churn_share, tail, builder, members, next_post_ms, rng }
+        Self { id: builder.id, posts_per_day, churn_share, tail, builder, epochs: None, members, next_post_ms, rng }
+    }
+
+    /// Encrypts all posts, and lets members replace keys. The feed must have no member yet.
+    pub fn enable_encryption(&mut self) {
+        self.epochs = Some(Epochs::default());
+    }
+
+    /// Like [`grant_writer`](Self::grant_writer), for a real device. The later epochs are sealed to `epoch_key`.
+    pub fn add_reader(&mut self, identity: IdentityId, epoch_key: PublicKey) -> Draft {
+        if let Some(epochs) = &mut self.epochs {
+            epochs.readers.push((identity, epoch_key));
+            epochs.is_usable = false;
+        }
+        self.grant_writer(identity)
     }
 
     pub fn get_checkpoint(&self) -> Checkpoint {
@@ -77,6 +94,7 @@ impl CommunityFeed {
     pub fn add_member(&mut self, person: &Person) -> Vec<Draft> {
         let grant = self.builder.grant_role([&person.log[..]], Role::Writer);
         self.members.push(person.devices.iter().map(|device| device.with_role(self.id, grant.id())).collect());
+        self.epochs.iter_mut().for_each(|epochs| epochs.people.push(person.clone()));
         person.log.iter().cloned().chain([grant]).collect()
     }
 
@@ -94,13 +112,24 @@ impl CommunityFeed {
     pub fn generate_post(&mut self) -> Vec<Draft> {
         let mut drafts = Vec::new();
         if self.rng.random_bool(self.churn_share) {
-            let identity = self.members.swap_remove(self.rng.random_range(0..self.members.len()))[0].identity;
+            let index = self.rng.random_range(0..self.members.len());
+            let identity = self.members.swap_remove(index)[0].identity;
+            if let Some(epochs) = &mut self.epochs {
+                epochs.people.swap_remove(index);
+                epochs.is_usable = false;
+            }
             drafts.push(
                 self.builder
                     .append_control_post(Kind::Revoke { identities: vec![identity], kept_role: None }, Vec::new()),
             );
             let newcomer = Person::generate(KEYS_PER_PERSON, &mut self.rng);
             drafts.extend(self.add_member(&newcomer));
+        }
+        if let Some(epochs) = self.epochs.as_mut().filter(|_| self.churn_share > 0.0)
+            && self.rng.random_bool(KEY_CHURN_SHARE)
+        {
+            let index = self.rng.random_range(0..self.members.len());
+            drafts.extend(epochs.replace_key(&mut self.builder, (index, &mut self.members[index]), &mut self.rng));
         }
         let author = self
             .members
@@ -109,7 +138,13 @@ impl CommunityFeed {
             .unwrap_or(&self.builder.owner)
             .clone();
         let letters = self.rng.random::<[u8; TEXT_BYTES]>().map(|byte| char::from(b'a' + byte % 26));
-        let (body, checkpoint) = (Body::from_text(String::from_iter(letters)).encode(), self.get_checkpoint());
+        let mut body = Body::from_text(String::from_iter(letters)).encode();
+        if let Some(epochs) = &mut self.epochs {
+            let (announcement, ciphertext) = epochs.encrypt_body(&mut self.builder, &author, &body, &mut self.rng);
+            drafts.extend(announcement);
+            body = ciphertext;
+        }
+        let checkpoint = self.get_checkpoint();
         let draft = self.builder.append_content(&author, body.clone(), self.rng.random_bool(CONCURRENT_SHARE));
         self.next_post_ms += (self.rng.sample::<f64, _>(rand_distr::Exp1) * DAY_MS as f64 / self.posts_per_day) as u64;
         self.builder.timestamp = FIRST_POST_TIME_MS + self.next_post_ms;

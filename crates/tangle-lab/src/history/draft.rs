@@ -4,7 +4,9 @@ use std::num::NonZero;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tangle_core::{Header, IdentityId, Kind, Post, PostId, SecretKey, Signature, TangleId, VerifiedPost, sign_post};
+use tangle_core::{
+    Header, IdentityId, Kind, PartSlice, Post, PostId, SecretKey, Signature, TangleId, VerifiedPost, sign_post,
+};
 
 #[derive(Clone)]
 pub struct Draft {
@@ -18,6 +20,10 @@ impl Draft {
         Self { post: Post::new(header, body, Signature([0; 64])).expect("a generated post is well formed"), secret_key }
     }
 
+    pub fn with_slices(self, slices: Vec<PartSlice>) -> Self {
+        Self { post: self.post.with_slices(slices), ..self }
+    }
+
     pub fn id(&self) -> PostId {
         self.post.id()
     }
@@ -29,7 +35,8 @@ impl Draft {
 
     pub fn sign(&self) -> VerifiedPost {
         let (header, body) = (self.post.header().clone(), self.post.body().bytes_or_empty().clone());
-        sign_post(header, body, &self.secret_key).expect("a generated post names its signing key")
+        let post = sign_post(header, body, &self.secret_key).expect("a generated post names its signing key");
+        if self.post.slices().is_empty() { post } else { post.with_slices(self.post.slices().to_vec()) }
     }
 }
 

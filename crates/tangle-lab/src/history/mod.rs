@@ -7,6 +7,7 @@ mod adversarial;
 mod builder;
 mod community;
 mod draft;
+mod epochs;
 mod feed;
 mod person;
 

@@ -1,4 +1,4 @@
-//! A device with a year of history: starting, catching up, live posts and reconnects, and a newcomer to its largest feed.
+//! A device with a year of encrypted history: starting, catching up, live posts and reconnects, and a newcomer to its largest feed.
 
 use std::time::{Duration, Instant};
 
@@ -12,7 +12,7 @@ use tangle_harness::{Device, Harness, Network};
 use tangle_store::StoreOptions;
 
 use super::store_writer::{StoreWriter, write_history};
-use super::{ProcessArgs, evict_files, split_by_zipf};
+use super::{ProcessArgs, evict_files, read_epoch_key, split_by_zipf};
 use crate::bench::large::{create_texts, measure_live_latency};
 use crate::history::{CommunityFeed, Draft, Person, generate_people, sign_drafts};
 use crate::load::upload_posts;
@@ -26,7 +26,7 @@ const MEMBERSHIP_COUNT: f64 = 9000.0;
 /// It gives the largest feed a million of a year's posts, and 1,900 of the memberships.
 const ZIPF_EXPONENT: f64 = 0.89;
 /// About a quarter of the members are replaced in a year.
-const CHURN_SHARE: f64 = 0.0005;
+pub(super) const CHURN_SHARE: f64 = 0.0005;
 /// The feed of the device's own backlog. The two devices also post in the largest feed, and the generator in the rest.
 const OWN_BACKLOG_FEED: usize = 1;
 const OWN_BACKLOG_POST_COUNT: usize = 200;
@@ -173,9 +173,11 @@ impl Fixture {
             device.init_identity(&device.name.clone(), Some(&network))?;
             device.process.invocation.prefix = args.process.create_prefix()?;
         }
+        let readers = [read_epoch_key(&mut device)?, read_epoch_key(&mut newcomer)?];
         let writers =
             network.relays.iter().map(|relay| StoreWriter::start(&relay.data_directory, StoreOptions::for_relay()));
-        let device_writer = StoreWriter::start(&device.data_directory.join("store"), StoreOptions::for_device());
+        let device_writer = StoreWriter::start(&device.data_directory.join("store"), StoreOptions::for_device())
+            .with_reader(readers[0].0);
         let writers: Vec<_> = writers.chain([device_writer]).collect();
 
         let (owner, mut person_count, mut feeds) = (generate_people(args.seed, 0..1).remove(0), 1, Vec::new());
@@ -183,12 +185,11 @@ impl Fixture {
             let mut groups = vec![Vec::new()];
             let mut feed = CommunityFeed::new(args.seed, index, &owner, share * POSTS_PER_DAY, &mut groups[0]);
             feed.churn_share = CHURN_SHARE;
+            feed.enable_encryption();
             let members = generate_people(args.seed, person_count..person_count + (share * MEMBERSHIP_COUNT) as usize);
             person_count += members.len();
             groups.extend(members.iter().map(|person| feed.add_member(person)));
-            for device in [&device, &newcomer] {
-                groups.push(vec![feed.grant_writer(device.account.identity.parse()?)]);
-            }
+            groups.extend(readers.map(|(identity, epoch_key)| vec![feed.add_reader(identity, epoch_key)]));
             let arrivals = groups.iter().map(|drafts| (feed.id, drafts.iter().map(Draft::sign).collect())).collect();
             writers.iter().for_each(|writer| writer.write_arrivals(&arrivals));
             feeds.push(feed);

@@ -7,7 +7,10 @@ mod store_writer;
 
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use tangle_core::{Graph, IdentityId, PublicKey};
+use tangle_device::Contact;
+use tangle_harness::Device;
 
 use crate::processes::create_affinity_prefix;
 
@@ -42,6 +45,17 @@ fn evict_files(directory: &Path) -> Result<f64> {
         }
     }
     Ok(size_mb)
+}
+
+/// Returns the identity of the stopped `device`, and the public key of its identity epoch.
+fn read_epoch_key(device: &mut Device) -> Result<(IdentityId, PublicKey)> {
+    device.start_with(&["--offline"])?;
+    let Contact { identity, posts } = device.api.get_status()?.contact.parse()?;
+    device.process.terminate()?;
+    let mut log = Graph::new(identity);
+    log.insert(posts);
+    let epoch = log.get_next_past().find_identity_epoch(&identity).context("the contact has no identity epoch")?;
+    Ok((identity, epoch.public_key))
 }
 
 /// Splits `total` over `count` ranks by a Zipf law.

@@ -1,4 +1,4 @@
-//! Pairs a new device over a mobile link, to one large feed and many small ones.
+//! Pairs a new device over a mobile link, to one large feed and many small ones. All are encrypted.
 
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -8,7 +8,8 @@ use serde::Serialize;
 use tangle_harness::{Device, Harness, Network};
 use tangle_store::StoreOptions;
 
-use super::device::{TIMEOUT, has_newest_post, measure_publishing, measure_until, wait_until_current};
+use super::device::{CHURN_SHARE, TIMEOUT, has_newest_post, measure_publishing, measure_until, wait_until_current};
+use super::read_epoch_key;
 use super::store_writer::{StoreWriter, write_history};
 use crate::correctness::chaos::namespaces::{Router, find_unshare_options, get_host_ip, restart_in_new_namespace};
 use crate::history::{CommunityFeed, Draft, generate_people};
@@ -36,6 +37,9 @@ pub struct Args {
     member_count: usize,
     #[arg(long, default_value_t = 20)]
     small_feed_post_count: u32,
+    /// Grant the person's roles after the history, so that only the last epoch is sealed to them.
+    #[arg(long)]
+    new_member: bool,
     /// How long the new device publishes while it downloads the large feed.
     #[arg(long, default_value_t = 15)]
     duration_s: u64,
@@ -50,6 +54,9 @@ struct Report {
     small_feeds_s: f64,
     publish_to_saved: LatencySummary,
     large_page_s: f64,
+    large_page_received_mb: f64,
+    /// Of the requests for that page, which start after the publishing.
+    max_page_request_ms: f64,
     current_s: f64,
     received_mb: f64,
     peak_rss_mb: f64,
@@ -78,7 +85,13 @@ pub fn run(args: Args, output: Output) -> Result<()> {
     })?;
     let publish_to_saved =
         measure_publishing(&device, &ids[1], Duration::from_secs(args.duration_s), PUBLISH_INTERVAL)?;
-    let large_page_s = measure_until(start, || has_newest_post(&device, &feeds[0]))?;
+    let mut max_request_time = Duration::ZERO;
+    let large_page_s = measure_until(start, || {
+        let request_start = Instant::now();
+        has_newest_post(&device, &feeds[0])
+            .inspect(|_| max_request_time = max_request_time.max(request_start.elapsed()))
+    })?;
+    let large_page_received_mb = device.api.get_status()?.bytes_received as f64 / 1e6;
     let current_s = wait_until_current(&device, start)?;
     std::thread::sleep(IDLE_DURATION);
     let usage = read_usage(&device.process)?;
@@ -90,6 +103,8 @@ pub fn run(args: Args, output: Output) -> Result<()> {
         small_feeds_s,
         publish_to_saved,
         large_page_s,
+        large_page_received_mb,
+        max_page_request_ms: max_request_time.as_secs_f64() * 1e3,
         current_s,
         received_mb: device.api.get_status()?.bytes_received as f64 / 1e6,
         peak_rss_mb: usage.peak_rss_bytes as f64 / 1e6,
@@ -101,6 +116,7 @@ pub fn run(args: Args, output: Output) -> Result<()> {
 fn start_first_device(harness: &Harness, network: &mut Network, args: &Args) -> Result<(Device, Vec<CommunityFeed>)> {
     let mut device = harness.create_device("laptop");
     device.init_identity("Wu Lin", Some(network))?;
+    let (identity, epoch_key) = read_epoch_key(&mut device)?;
     let writers =
         network.relays.iter().map(|relay| StoreWriter::start(&relay.data_directory, StoreOptions::for_relay()));
     let (writers, people) = (Vec::from_iter(writers), generate_people(args.seed, 0..args.member_count + 1));
@@ -112,8 +128,10 @@ fn start_first_device(harness: &Harness, network: &mut Network, args: &Args) -> 
         };
         let mut drafts = Vec::new();
         let mut feed = CommunityFeed::new(args.seed, index, &people[0], post_count.into(), &mut drafts);
+        feed.enable_encryption();
+        feed.churn_share = if index == 0 { CHURN_SHARE } else { 0.0 };
         drafts.extend(people[1..].iter().take(member_count).flat_map(|person| feed.add_member(person)));
-        drafts.push(feed.grant_writer(device.account.identity.parse()?));
+        drafts.extend((!args.new_member).then(|| feed.add_reader(identity, epoch_key)));
         let arrivals = [(feed.id, drafts.iter().map(Draft::sign).collect())].into();
         writers.iter().for_each(|writer| writer.write_arrivals(&arrivals));
         feeds.push(feed);
@@ -124,6 +142,11 @@ fn start_first_device(harness: &Harness, network: &mut Network, args: &Args) -> 
         Draft::sign,
         &Vec::from_iter(&writers),
     );
+    for feed in feeds.iter_mut().filter(|_| args.new_member) {
+        let drafts = [vec![feed.add_reader(identity, epoch_key)], feed.generate_post()].concat();
+        let arrivals = [(feed.id, drafts.iter().map(Draft::sign).collect())].into();
+        writers.iter().for_each(|writer| writer.write_arrivals(&arrivals));
+    }
     writers.into_iter().try_for_each(StoreWriter::finish)?;
     network.start_relays()?;
     device.start()?;

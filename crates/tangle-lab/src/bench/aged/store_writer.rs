@@ -8,7 +8,7 @@ use std::thread::JoinHandle;
 
 use anyhow::Result;
 use rayon::prelude::*;
-use tangle_core::{TangleId, VerifiedPost};
+use tangle_core::{IdentityId, TangleId, VerifiedPost};
 use tangle_store::{Disk, FileDisk, FileName, Job, Lane, Source, Store, StoreOptions};
 
 use crate::history::{CommunityFeed, DAY_MS, Draft};
@@ -26,6 +26,7 @@ pub type Arrivals = Arc<[(TangleId, Vec<VerifiedPost>)]>;
 pub struct StoreWriter {
     sender: mpsc::SyncSender<Arrivals>,
     thread: JoinHandle<Result<()>>,
+    reader: Option<IdentityId>,
 }
 
 pub fn open_store(directory: &Path, options: StoreOptions) -> Result<Store> {
@@ -119,6 +120,12 @@ fn write_store(mut store: Store, receiver: mpsc::Receiver<Arrivals>) -> Result<(
     Ok(store.close()?)
 }
 
+fn select_slices(post: &VerifiedPost, reader: Option<&IdentityId>) -> VerifiedPost {
+    let Some(root) = post.body().get_parts_root() else { return post.clone() };
+    let find_slice = |id| post.slices().iter().find_map(|slice| slice.extract_slice(id));
+    post.with_slices(root.list_required_slices(reader).into_iter().filter_map(find_slice).collect())
+}
+
 impl StoreWriter {
     /// Extends the store in `directory`.
     pub fn start(directory: &Path, options: StoreOptions) -> Self {
@@ -133,12 +140,22 @@ impl StoreWriter {
         let thread = std::thread::spawn(move || {
             write_store(Store::open(Arc::new(UnsyncedDisk(FileDisk::open(directory)?)), options)?, receiver)
         });
-        Self { sender, thread }
+        Self { sender, thread, reader: None }
+    }
+
+    /// Makes the store keep only the parts that a home would send to `reader`.
+    pub fn with_reader(self, reader: IdentityId) -> Self {
+        Self { reader: Some(reader), ..self }
     }
 
     pub fn write_arrivals(&self, arrivals: &Arrivals) {
+        let select_posts = |(tangle, posts): &(TangleId, Vec<VerifiedPost>)| {
+            (*tangle, posts.iter().map(|post| select_slices(post, self.reader.as_ref())).collect())
+        };
+        let arrivals =
+            if self.reader.is_some() { arrivals.iter().map(select_posts).collect() } else { arrivals.clone() };
         // If the thread has failed, `finish` returns its error.
-        let _ = self.sender.send(arrivals.clone());
+        let _ = self.sender.send(arrivals);
     }
 
     pub fn finish(self) -> Result<()> {
