@@ -70,6 +70,7 @@ code of its time; [docs/](../docs) describes the present. [bugs/](bugs) has one 
 - [The device's components and errors](device-structure.md)
 - [The outbox, the feed list and key notices](device-state.md)
 - [How a device reconnects](device-reconnect.md)
+- [The first page of a long encrypted feed](first-page.md)
 - [The CPU and memory of a device](device-cost.md)
 - [Keeping own posts safe when disks fail](outbox-audit.md)
 - [What an event ID remembers](event-cursors.md)

@@ -118,3 +118,24 @@ fn a_withheld_body_is_not_saved_blocks_nobody_else_and_reaches_everyone_later() 
     assert_eq!(count_missing_at_relays(&mut world, feed), [0; 3]);
     assert_eq!(count_missing_on_page(&mut world, owner, feed, PageCursor::After(None)), 0);
 }
+
+#[test]
+fn opening_a_feed_during_its_download_does_not_delay_the_headers() {
+    let [closed_time, opened_time] = [false, true].map(|is_opened| {
+        let mut world = World::start();
+        let phone = world.add_person();
+        let feed = world.create_feed(phone);
+        (0..10).for_each(|_| publish_texts(&mut world, phone, feed, 1000));
+        world.wait_until_settled(phone);
+        let laptop = world.link_device(phone);
+        world.network.set_bandwidth(laptop, 300_000);
+        let start_time = world.network.get_elapsed();
+        world.wait_until(laptop, |node| node.get_store().get_committed_log(&feed).len() > 500);
+        if is_opened {
+            assert_eq!(count_missing_on_page(&mut world, laptop, feed, PageCursor::Before(None)), 50);
+        }
+        world.wait_for_post_count(laptop, feed, 10_000);
+        world.network.get_elapsed() - start_time
+    });
+    assert!(opened_time < closed_time.mul_f64(1.1), "{opened_time:?} against {closed_time:?}");
+}

@@ -269,6 +269,12 @@ impl Store {
         self.park_call(tangle)
     }
 
+    /// Parks a long computation on `tangle` behind an empty load, so that the owner handles other events before it repeats the call.
+    /// It does nothing where a read would wait.
+    pub fn yield_call(&mut self, tangle: &TangleId) -> Result<()> {
+        if self.may_wait() { Ok(()) } else { Err(self.park_read(tangle, || Ok(()))) }
+    }
+
     fn park_call(&mut self, tangle: &TangleId) -> StoreError {
         if !may_block() {
             self.loads.parked_tangles.insert(*tangle);

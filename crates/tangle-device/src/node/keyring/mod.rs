@@ -27,7 +27,7 @@ pub(crate) struct Keyring {
     recovery_key: Option<SecretKey>,
     /// By feed, the generation of `identity` with which its gaps were last tried in this run.
     tried_generations: BTreeMap<TangleId, u64>,
-    unfollowed_links: std::collections::BTreeMap<TangleId, scan::UnfollowedLinks>,
+    unfinished_scans: BTreeMap<TangleId, scan::UnfinishedScan>,
     writing_epochs: BTreeMap<TangleId, WritingEpoch>,
     /// The entries whose parts were requested and could not be rebuilt, so that a repeated request costs nothing.
     irregular_posts: BTreeSet<(TangleId, u32)>,
@@ -50,6 +50,7 @@ impl Keyring {
     /// Forgets the log indexes of `tangle`, which has lost entries.
     pub fn handle_renumbering(&mut self, tangle: &TangleId) {
         self.tried_generations.remove(tangle);
+        self.unfinished_scans.remove(tangle);
         self.writing_epochs.remove(tangle);
         self.irregular_posts.retain(|(feed, _)| feed != tangle);
     }

@@ -12,12 +12,12 @@ use crate::Result;
 use crate::limits::MAX_BATCH_REQUEST_EPOCHS;
 use crate::node::Context;
 
-/// The `merge` posts whose bodies are in memory at a time.
+/// The `merge` posts whose bodies are in memory at a time, and the work after which a scan yields the node's thread.
 const BATCH_SIZE: usize = 128;
 
 impl Context {
-    /// Brings the key rows of `feed` up to date. It waits for the disk even in a parked call, because a long history is
-    /// opened by a chain of dependent reads.
+    /// Brings the key rows of `feed` up to date. A long history parks the call several times, and each repetition
+    /// continues the previous one.
     pub fn scan_key_posts(&mut self, feed: TangleId) -> Result<()> {
         self.run_scan(feed, None)
     }
@@ -39,20 +39,29 @@ impl Context {
 
     fn run_scan(&mut self, feed: TangleId, changed_index: Option<u32>) -> Result<()> {
         let (generation, scanned_count) = (self.get_key_generation(), self.get_key_rows(feed).get_scanned_count()?);
-        let has_new_keys = self.keyring.tried_generations.remove(&feed) != Some(generation);
-        let changed_index = changed_index.filter(|index| *index < scanned_count);
-        let mut scan =
-            Scan { links: self.keyring.unfollowed_links.remove(&feed).unwrap_or_default(), context: self, feed };
-        let result = scan.open_links().and_then(|()| scan.run(has_new_keys, changed_index, scanned_count));
-        let links = scan.links;
-        self.keyring.unfollowed_links.extend(result.is_err().then_some((feed, links)));
-        result.map(|()| _ = self.keyring.tried_generations.insert(feed, generation))
+        let has_new_keys = self.keyring.tried_generations.get(&feed) != Some(&generation);
+        let gaps = (has_new_keys && scanned_count > 0).then(|| self.get_key_rows(feed).list_gaps()).transpose()?;
+        self.keyring.tried_generations.insert(feed, generation);
+        let UnfinishedScan { links, gap_indexes } = self.keyring.unfinished_scans.remove(&feed).unwrap_or_default();
+        let gap_indexes = gaps.map_or(gap_indexes, |gaps| gaps.iter().map(|gap| gap.index).collect());
+        let mut scan = Scan { links, gap_indexes, work_count: 0, context: self, feed };
+        let result = scan.run(changed_index.filter(|index| *index < scanned_count), scanned_count);
+        let Scan { links, gap_indexes, .. } = scan;
+        self.keyring.unfinished_scans.extend(result.is_err().then_some((feed, UnfinishedScan { links, gap_indexes })));
+        result
     }
 }
 
-/// The state of `Scan::open_links`, which continues after a parked or failed read.
+/// What continues after a parked or failed read.
 #[derive(Default)]
-pub(super) struct UnfollowedLinks {
+pub(super) struct UnfinishedScan {
+    links: UnfollowedLinks,
+    gap_indexes: Vec<u32>,
+}
+
+/// The state of `Scan::open_links`.
+#[derive(Default)]
+struct UnfollowedLinks {
     /// The held epochs whose links are yet to be opened.
     epoch_indexes: Vec<u32>,
     /// The entry whose envelopes started the traversal.
@@ -62,20 +71,28 @@ pub(super) struct UnfollowedLinks {
 
 struct Scan<'a> {
     links: UnfollowedLinks,
+    /// The gaps that are yet to be tried with the present keys, ascending.
+    gap_indexes: Vec<u32>,
+    /// The posts, gaps and links that this run has finished, and that a repetition skips.
+    work_count: usize,
     context: &'a mut Context,
     feed: TangleId,
 }
 
 impl Scan<'_> {
-    fn run(&mut self, has_new_keys: bool, changed_index: Option<u32>, mut scanned_count: u32) -> Result<()> {
-        let (feed, mut retried_indexes) = (self.feed, BTreeSet::from_iter(changed_index));
-        if has_new_keys && scanned_count > 0 {
-            for gap in self.get_rows().list_gaps()? {
-                retried_indexes.extend(self.get_rows().list_sources(gap.index)?.into_iter().chain([gap.index]));
+    fn run(&mut self, changed_index: Option<u32>, mut scanned_count: u32) -> Result<()> {
+        let feed = self.feed;
+        self.open_links()?;
+        changed_index.map_or(Ok(()), |index| self.apply_posts(&[index]))?;
+        while let Some(&gap_index) = self.gap_indexes.last() {
+            self.yield_if_due()?;
+            if self.get_rows().get_epoch(gap_index)?.is_some_and(|row| row.secret.is_none()) {
+                let indexes =
+                    BTreeSet::from_iter(self.get_rows().list_sources(gap_index)?.into_iter().chain([gap_index]));
+                Vec::from_iter(indexes).chunks(BATCH_SIZE).try_for_each(|indexes| self.apply_posts(indexes))?;
             }
-        }
-        for indexes in Vec::from_iter(retried_indexes).chunks(BATCH_SIZE) {
-            self.apply_posts(indexes)?;
+            self.gap_indexes.pop();
+            self.work_count += 1;
         }
         loop {
             let (indexes, end) = self.context.get_store_mut().read_graph(&feed, |graph| {
@@ -87,10 +104,19 @@ impl Scan<'_> {
             if end == scanned_count {
                 return Ok(());
             }
+            self.yield_if_due()?;
             self.apply_posts(&indexes)?;
+            self.work_count += indexes.len();
             scanned_count = end;
             self.get_rows().set_scanned_count(end);
         }
+    }
+
+    fn yield_if_due(&mut self) -> Result<()> {
+        if self.work_count >= BATCH_SIZE {
+            self.context.get_store_mut().yield_call(&self.feed)?;
+        }
+        Ok(())
     }
 
     fn get_rows(&mut self) -> super::KeyRows<'_> {
@@ -199,6 +225,7 @@ impl Scan<'_> {
                 self.links.epoch_indexes.swap_remove(0);
                 continue;
             };
+            self.yield_if_due()?;
             let links = self.context.get_store_mut().read_part(&self.feed, index, COMMON_PART)?.unwrap_or_default();
             let parents = self.read_graph(|graph| graph.get_parents(index).to_vec())?;
             for (parent, link) in parents.into_iter().zip(links.chunks_exact(LINK_BYTES)) {
@@ -210,6 +237,7 @@ impl Scan<'_> {
                     self.get_rows().put_epoch(&earlier);
                     self.links.epoch_indexes.extend(was_gap.then_some(earlier.index));
                     self.links.has_closed_gap |= was_gap;
+                    self.work_count += usize::from(was_gap);
                 }
             }
             self.links.epoch_indexes.swap_remove(0);

@@ -415,3 +415,25 @@ fn a_batch_request_gets_no_share_of_an_epoch_that_another_opens() {
     world.network.run_for(Duration::from_secs(60));
     assert_eq!(world.count_key_posts(owner, feed)[1..], [share_count + 1, 2]);
 }
+
+#[test]
+fn a_new_member_opens_a_chain_of_epochs_that_takes_several_steps() {
+    let mut world = World::start();
+    let [owner, visitor, newcomer] = [(); 3].map(|()| world.add_person());
+    let contact: Contact = world.get_status(visitor).contact.parse().unwrap();
+    let (feed, visitor) = (world.create_feed(owner), contact.identity);
+    for index in 0..300 {
+        let contacts = vec![contact.clone()];
+        world.call(owner, |node, now| node.grant_role(now, feed, contacts, Role::Reader)).unwrap();
+        world.call(owner, |node, now| node.revoke_members(now, feed, vec![visitor])).unwrap();
+        world.publish_text(owner, feed, &index.to_string());
+        world.network.run_for(Duration::from_millis(10));
+    }
+    world.add_member(owner, feed, newcomer, Role::Reader);
+    world.network.run_for(TIMEOUT);
+    let [_, _, request_count] = world.count_key_posts(newcomer, feed);
+    let cursor = tangle_device::view::PageCursor::After(None);
+    let page = world.call(newcomer, |node, _| node.list_posts(feed, cursor, 300)).unwrap();
+    let texts = Vec::from_iter(page.posts.into_iter().map(|post| post.text));
+    assert_eq!((texts, request_count), (Vec::from_iter((0..300).map(|index| index.to_string())), 0));
+}

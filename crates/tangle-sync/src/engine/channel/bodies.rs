@@ -72,7 +72,10 @@ impl Channel {
         if is_acceptor && !std::mem::replace(&mut self.bodies.is_fetch_announced, true) {
             self.send_message(context, &ChannelMessage::FetchingBodies(true));
         }
-        if self.has_finished_receiving() || self.is_fetching_bodies() {
+        // Before the peer's `Synced`, an opener fetches only opened pages. The backlog's bodies would delay its headers.
+        let is_fetching_all =
+            self.bodies.fetch.as_ref().is_some_and(|fetch| !self.id.is_opener || fetch.delayed_status.is_some());
+        if self.has_finished_receiving() || is_fetching_all {
             self.fetch_bodies(range);
         }
     }
