@@ -1,4 +1,4 @@
-# Every follower refills a substitute (open)
+# Every follower refills a substitute
 
 Found in `bench city` with 20 relays, 1,000 emulated people and a partition of 15 s. The relays' CPU rose from 0.3 to between 3 and 7
 cores, and stayed there for 10 to 45 s after healing, in three runs on a busy machine. Saves took 12 to 42 s from the healing. After
@@ -11,5 +11,5 @@ With 90e0eba8, three did: one for each substitute. [city-runs.md](../city-runs.m
 Since 214224dc, `replication/quorum.rs` accepts it with `local_readiness.min(Unconfirmed)`, and `Unconfirmed` is less than `Stale`.
 So no read is paced until its 2 s without votes have passed, and by then every `Open` is answered.
 
-`tests/cases/fleet/every_follower_refills_substitute.py` is the expected failure: 12 of 12 followers upload in three of three runs.
-It passes with 90e0eba8.
+One value stood for two facts: whether the votes are in, and whether the local copy may be far behind. `Readiness::Behind` now is a
+read of such a copy that awaits its votes, and is paced. `tests/cases/fleet/every_follower_refills_substitute.py` had 12 of 12 uploads without it.

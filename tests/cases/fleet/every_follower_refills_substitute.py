@@ -1,5 +1,4 @@
-# Expected failure: followers uploaded the history
-"""When all homes of a feed are absent, every follower uploads the feed's history to the substitutes.
+"""When all homes of a feed are absent, only a few followers upload the feed's history to the substitutes.
 
 Steps: six relays, and twelve followers of a feed with 10,000 posts. The feed's three homes are paused.
 Expected: one follower for each of the three substitutes uploads the history, as docs/protocol.md states.

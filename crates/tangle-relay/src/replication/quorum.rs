@@ -33,7 +33,8 @@ impl Replication {
         let (tangle, local_readiness) = (open.tangle, self.prepare_to_serve(context, &open.tangle, true));
         // An unconfirmed key gets no posts of a feed, so its device must not call that feed current.
         let is_read = !matches!(&reader, Reader::UnconfirmedKey(principal) if principal.identity != tangle);
-        let readiness = local_readiness.min(if is_read { Readiness::Unconfirmed } else { Readiness::Stale });
+        let readiness =
+            if is_read { get_unconfirmed_readiness(local_readiness) } else { local_readiness.min(Readiness::Stale) };
         let options = AcceptOptions { tangle, reader, salt, gateway_features: Some(gateway_features), readiness };
         if context.engine.accept_channel(context.io, channel, open, options) && is_read {
             let votes = self.reads.add_read(
@@ -184,8 +185,11 @@ impl Replication {
             let connected_count = voters.filter(|&voter| mesh.get_connection(voter).is_some()).count();
             mesh.is_available(RelayId::LOCAL) && connected_count >= QUORUM_COUNT.min(homes.len())
         };
-        let pending_readiness =
-            if now < timeout && { is_possible }() { Readiness::Unconfirmed } else { Readiness::Stale };
+        let pending_readiness = if now < timeout && { is_possible }() {
+            get_unconfirmed_readiness(local_readiness)
+        } else {
+            Readiness::Stale
+        };
         let readiness = match local_readiness {
             Readiness::Syncing => Readiness::Syncing,
             // Without a vote, only a network's single relay can answer.
@@ -240,4 +244,9 @@ impl Replication {
             self.reads.start_retry_timer(now, tangle);
         }
     }
+}
+
+/// Returns the readiness of a read that awaits its votes, at a copy with `local_readiness`.
+fn get_unconfirmed_readiness(local_readiness: Readiness) -> Readiness {
+    local_readiness.min(if local_readiness == Readiness::Current { Readiness::Unconfirmed } else { Readiness::Behind })
 }

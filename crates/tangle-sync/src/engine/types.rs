@@ -12,9 +12,11 @@ pub enum Readiness {
     /// An accepted channel takes posts, but its `Open` is not answered yet. Channels between relays never use this,
     /// because two relays would wait for each other.
     Syncing,
+    /// Like `Unconfirmed`, for a copy that may be far behind. Openers that are ahead of it take turns to refill it.
+    Behind,
     /// The channel passes on the posts that this end has, and sends no `Synced` yet.
     Unconfirmed,
-    /// The channel passes on the posts that this end has, and reports `is_current: false`.
+    /// Like `Behind`, but the channel reports `is_current: false`.
     Stale,
     Current,
 }

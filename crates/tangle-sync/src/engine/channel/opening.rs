@@ -199,8 +199,8 @@ impl Channel {
         let Phase::Deferred(open) = &self.phase else { return Ok(()) };
         let (store, tangle, offered) = (&mut *context.store, &self.tangle, open.offered);
         let count = store.get_committed_log(tangle).len();
-        let is_refill =
-            self.delivery == Delivery::Proxied && self.readiness == Readiness::Stale && offered.count > count;
+        let may_be_behind = matches!(self.readiness, Readiness::Behind | Readiness::Stale);
+        let is_refill = self.delivery == Delivery::Proxied && may_be_behind && offered.count > count;
         if self.readiness == Readiness::Syncing
             || (is_refill && !context.refills.try_start(*tangle, self.key, self.receiver.credit.received_bytes > 0))
         {

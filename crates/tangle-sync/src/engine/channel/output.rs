@@ -146,7 +146,8 @@ impl Channel {
             AccessCheck::Stale(_) => return None,
         };
         let status = SyncStatus { access, is_current: self.readiness == Readiness::Current };
-        let may_announce = self.phase.is_streaming() && self.readiness != Readiness::Unconfirmed;
+        let may_announce =
+            self.phase.is_streaming() && !matches!(self.readiness, Readiness::Behind | Readiness::Unconfirmed);
         // Both would tell the peer that it has all that it may read. A peer with the withheld entries may lack their bodies.
         let lacks_revocation = access == Access::Removed && !self.sender.withheld.is_empty();
         if self.sender.first_withheld_index.is_some() && (status.is_current || lacks_revocation) {
