@@ -110,6 +110,13 @@ impl Membership {
         self.roster.placement.select_relays(name, |_| true)
     }
 
+    /// Tells whether `homes` act without substitutes, and as in `other`, which has the same roster.
+    pub(crate) fn has_same_acting_homes(&self, other: &Self, homes: &[RelayId]) -> bool {
+        let mut members = homes.iter().map(|home| (&self.members[home.to_index()], &other.members[home.to_index()]));
+        members.clone().filter(|(member, _)| member.is_included).count() >= PAIR_SIZE
+            && members.all(|(member, other_member)| member == other_member)
+    }
+
     /// Returns the included ones of `homes`. If those are fewer than two, the next included relays by rank follow.
     pub(crate) fn select_acting(&self, name: &[u8; 32], homes: &[RelayId]) -> RelaySet {
         let is_included = |relay: RelayId| self.members[relay.to_index()].is_included;

@@ -84,7 +84,15 @@ impl Segment {
         for run in memberships.chunk_by(|left, right| Arc::ptr_eq(&left.roster, &right.roster)) {
             cache.take_if(|(cached, _)| !Arc::ptr_eq(&cached.roster, &run[0].roster));
             let (_, homes) = &*cache.get_or_insert_with(|| (&run[0], run[0].select_homes(name)));
-            for membership @ &Membership { first_view, end_view, .. } in run {
+            for (index, membership @ &Membership { first_view, end_view, .. }) in run.iter().enumerate() {
+                // In a large fleet, most views concern none of the homes.
+                if let Some(last) = segment.intervals.last_mut()
+                    && index > 0
+                    && membership.has_same_acting_homes(&run[index - 1], homes)
+                {
+                    last.end_view = end_view;
+                    continue;
+                }
                 let acting = membership.select_acting(name, homes);
                 let mut stores = SmallVec::from_iter(acting.iter().map(|id| membership.members[id.to_index()].store));
                 stores.sort_unstable();
