@@ -18,6 +18,9 @@ pub const SEND_QUEUE_BYTES: usize = 128 << 10;
 /// The size from which a sender ends a chunk of posts.
 pub const STREAM_CHUNK_BYTES: usize = 64 << 10;
 
+/// The posts of each priority after which a relay's channels wait for its next poll. From a cold cache, they take 50 ms.
+pub const SEND_BUDGET_POSTS: u64 = 1024;
+
 /// Returns the size of a channel's next chunk after `previous_bytes`. An interrupted connection loses its incomplete
 /// chunk, which is thus at most a ninth of what it moved, and the receiver sees progress at any rate.
 pub fn get_chunk_bytes(previous_bytes: u64) -> u64 {

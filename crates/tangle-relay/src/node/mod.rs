@@ -331,6 +331,7 @@ impl Node for RelayNode {
 
     fn flush(&mut self, now: Time, io: &mut dyn Io) {
         let _guard = Store::forbid_blocking();
+        self.engine.renew_send_budget();
         self.shards.update_placement(now, io, self.options.uses_shards, self.options.limits.max_send_queue_bytes);
         for event in self.shards.receive_events(now, io) {
             self.handle_event(now, event, io);

@@ -351,7 +351,8 @@ impl Replication {
     /// Does one slice of the background work. The node calls it once between two polls of the sockets.
     pub fn run_background_work(&mut self, context: &mut Context) {
         let now = context.now.monotonic;
-        while let Some(tangle) = self.reads.pop_retry(now) {
+        for _ in 0..BATCH_TANGLES {
+            let Some(tangle) = self.reads.pop_retry(now) else { break };
             self.retry_reads(context, &tangle);
         }
         if now >= self.anti_entropy_time {

@@ -74,6 +74,12 @@ impl Connection {
     }
 }
 
+pub(super) struct Turn {
+    pub group: Option<TangleId>,
+    /// With the index of its priority.
+    pub channel: Option<(ChannelKey, usize)>,
+}
+
 #[derive(Default)]
 pub(super) struct Connections {
     connections: HashMap<ConnectionId, Connection>,
@@ -131,20 +137,22 @@ impl Connections {
         self.ready.insert(id);
     }
 
-    pub fn list_ready(&self) -> Vec<ConnectionId> {
-        self.ready.iter().copied().collect()
+    /// Lists the connections with something to send, in cyclic order from `first_id`.
+    pub fn list_ready(&self, first_id: ConnectionId) -> Vec<ConnectionId> {
+        self.ready.range(first_id..).chain(self.ready.range(..first_id)).copied().collect()
     }
 
-    /// Returns the group and the channel that send next, or `None` if there is neither.
-    pub fn take_turn(&mut self, id: ConnectionId) -> Option<(Option<TangleId>, Option<ChannelKey>)> {
-        let connection = self.get_mut(id)?;
-        let turn =
-            (connection.ready_groups.pop_front(), connection.ready_channels.iter_mut().find_map(VecDeque::pop_front));
-        if turn == (None, None) {
+    /// Returns who sends next, or `None` if nobody does. `may_send` is asked about each priority that has a channel.
+    pub fn take_turn(&mut self, id: ConnectionId, mut may_send: impl FnMut(usize) -> bool) -> Option<Turn> {
+        let Connection { ready_groups, ready_channels, .. } = self.get_mut(id)?;
+        if ready_groups.is_empty() && ready_channels.iter().all(VecDeque::is_empty) {
             self.ready.remove(&id);
             return None;
         }
-        Some(turn)
+        let mut queues = ready_channels.iter_mut().enumerate();
+        let channel = queues.find_map(|(index, queue)| Some((queue.pop_front_if(|_| may_send(index))?, index)));
+        let group = ready_groups.pop_front();
+        (group.is_some() || channel.is_some()).then_some(Turn { group, channel })
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {

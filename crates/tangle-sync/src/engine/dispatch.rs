@@ -9,6 +9,7 @@ use tangle_store::{Priority, StoreEvent};
 use super::channel::{
     Channel, ChannelKey, Context, Delivery, IdleChannel, Result, check_store_capacity, find_long_run,
 };
+use super::connections::Turn;
 use super::subscribers::BroadcastCache;
 use super::{Admission, ChannelError, Engine, EngineEvent};
 use crate::limits::SEND_QUEUE_BYTES;
@@ -271,12 +272,16 @@ impl Engine {
         }
     }
 
-    /// On each connection, alternates between groups and channels, one chunk each, until its send queue is full.
+    /// On each connection, alternates between groups and channels, one chunk each, until its send queue is full or the
+    /// send budget is spent.
     pub(super) fn send_ready(&mut self, io: &mut dyn Io) {
         let mut cache = BroadcastCache::default();
-        for connection in self.connections.list_ready() {
+        for connection in self.connections.list_ready(self.send_budget.first_connection) {
+            let mut is_first_turn = true;
             while io.get_queued_bytes(connection) < SEND_QUEUE_BYTES
-                && let Some((group, key)) = self.connections.take_turn(connection)
+                && let Some(Turn { group, channel }) = self
+                    .connections
+                    .take_turn(connection, |index| self.send_budget.request_turn(connection, index, is_first_turn))
             {
                 if let Some(tangle) = group
                     && let Err(error) = self.run_group(io, connection, &tangle, &mut cache)
@@ -284,11 +289,17 @@ impl Engine {
                 {
                     self.close_tangle(io, &tangle, error.into());
                 }
-                if let Some(key) = key {
+                if let Some((key, priority_index)) = channel {
+                    let mut post_count = 0;
                     self.run_channel(io, key, |channel, context| {
                         channel.is_scheduled = false;
-                        channel.take_turn(context)
+                        let previous_count = context.connection.statistics.posts_sent;
+                        let result = channel.take_turn(context);
+                        post_count = context.connection.statistics.posts_sent - previous_count;
+                        result
                     });
+                    self.send_budget.record_turn(priority_index, post_count);
+                    is_first_turn = false;
                 }
             }
         }

@@ -10,6 +10,7 @@ mod dispatch;
 mod error;
 mod readers;
 mod refill;
+mod send_budget;
 mod subscribers;
 mod table;
 mod types;
@@ -30,6 +31,7 @@ use self::decoding::DecodingQueue;
 use self::error::ChannelError;
 use self::readers::ReaderCache;
 use self::refill::Refills;
+use self::send_budget::SendBudget;
 use self::subscribers::Subscribers;
 use self::table::ChannelTable;
 pub use self::types::{
@@ -66,6 +68,7 @@ pub struct Engine {
     /// The tangles of which the read of a chunk has failed with an I/O error.
     unreadable_tangles: BTreeSet<TangleId>,
     scan_budget: ScanBudget,
+    send_budget: SendBudget,
     /// Channels that may owe an `Ack` or a request for bodies.
     flow_control_channels: BTreeSet<ChannelKey>,
     /// Channels that wait for the store to load a part of their tangle, and the tangles whose loads have ended.
@@ -93,6 +96,7 @@ impl Engine {
             refills: Refills::default(),
             unreadable_tangles: BTreeSet::new(),
             scan_budget: ScanBudget::default(),
+            send_budget: SendBudget::default(),
             flow_control_channels: BTreeSet::new(),
             parked_channels: BTreeSet::new(),
             loaded_tangles: Vec::new(),
@@ -226,6 +230,12 @@ impl Engine {
         self.resume_channels(io, admission);
     }
 
+    /// Lets the flushes until the next call send about [`SEND_BUDGET_POSTS`](crate::limits::SEND_BUDGET_POSTS) of each
+    /// priority. A node with many connections calls it after each poll of its sockets.
+    pub fn renew_send_budget(&mut self) {
+        self.send_budget.renew();
+    }
+
     /// Sends what is due, starts the store's jobs and closes stalled channels.
     pub fn flush(&mut self, now: Time, io: &mut dyn Io) {
         self.scan_budget.set_time(now.monotonic);
@@ -267,6 +277,7 @@ impl Engine {
         self.connections
             .get_next_timeout()
             .into_iter()
+            .chain(self.send_budget.has_waiting_connection().then_some(Duration::ZERO))
             .chain(self.refills.get_next_timeout())
             .chain(self.store.get_retention_timeout())
             .chain(self.store.get_load_error_timeout())

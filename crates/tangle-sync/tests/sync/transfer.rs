@@ -1,7 +1,12 @@
 //! What a sync between honest peers sends.
 
-use tangle_sync::limits::{MAX_FIRST_WINDOW_BYTES, SEND_QUEUE_BYTES};
-use tangle_sync::{Access, OpenOptions, Readiness, SyncStatus};
+use std::time::Duration;
+
+use tangle_sync::limits::{MAX_FIRST_WINDOW_BYTES, SEND_BUDGET_POSTS, SEND_QUEUE_BYTES};
+use tangle_sync::{
+    AcceptOptions, Access, ChannelId, ChannelMessage, ConnectionId, Frame, Open, OpenOptions, Reader, Readiness,
+    SyncStatus,
+};
 
 use crate::support::*;
 
@@ -151,4 +156,43 @@ fn backlog_with_one_post_from_each_of_many_keys_takes_at_most_110_bytes_a_post()
         let byte_count = get_received_bytes(if is_upload { &pair.acceptor } else { &pair.opener });
         assert!(byte_count <= writers.len() * (200 + 110), "{is_upload}, {is_unconfirmed}: {byte_count} bytes");
     }
+}
+
+#[test]
+fn a_send_budget_bounds_each_flush_and_reaches_every_connection() {
+    const CONNECTION_COUNT: u64 = 20;
+    const POST_COUNT: u64 = 3000;
+    let (mut pair, mut owner) = (create_pair(), Person::new(1));
+    let feed = owner.create_feed(&mut pair.acceptor);
+    owner.publish(&mut pair.acceptor, feed, POST_COUNT as usize);
+    pair.opener.open_channel(pair.opener.create_open_options(feed));
+    let frame = Frame::decode(ConnectionId(0), &pair.opener.io.frames[0]).unwrap();
+    let Frame::Channel { body, .. } = frame else { panic!("{frame:?}") };
+    let Ok(ChannelMessage::Open(open)) = ChannelMessage::decode(&body) else { panic!("{body:?}") };
+    let (open, end) = (Open { window_log2: 22, ..open }, &mut pair.acceptor);
+    let connections = (0..CONNECTION_COUNT).map(ConnectionId);
+    for connection in connections.clone() {
+        let (reader, salt, readiness) = (Reader::Relay, end.salt, Readiness::Current);
+        let options = AcceptOptions { tangle: feed, reader, salt, gateway_features: None, readiness };
+        assert!(end.engine.accept_channel(
+            &mut end.io,
+            ChannelId { connection, is_opener: false, number: 0 },
+            &open,
+            options
+        ));
+    }
+    let mut sent_counts = vec![0];
+    for flush_count in 1.. {
+        end.engine.renew_send_budget();
+        end.engine.flush(end.now, &mut end.io);
+        let previous_total: u64 = sent_counts.iter().sum();
+        sent_counts = connections.clone().map(|connection| end.engine.get_statistics(connection).posts_sent).collect();
+        let post_count = sent_counts.iter().sum::<u64>() - previous_total;
+        assert!(post_count <= 2 * SEND_BUDGET_POSTS, "flush {flush_count} sent {post_count} posts");
+        assert!(flush_count < CONNECTION_COUNT || !sent_counts.contains(&0), "{sent_counts:?}");
+        if end.engine.get_next_timeout() != Some(Duration::ZERO) {
+            break;
+        }
+    }
+    assert!(sent_counts.iter().all(|count| *count > POST_COUNT), "{sent_counts:?}");
 }
