@@ -95,6 +95,14 @@ pub const MIN_SLOW_HOLD_TIME: Duration = Duration::from_secs(30);
 pub const MAX_SLOW_HOLD_TIME: Duration = Duration::from_secs(1800);
 /// The hold time of a slow relay that has kept its work, because too many relays were slow.
 pub const LOADED_SLOW_HOLD_TIME: Duration = Duration::from_secs(3);
+/// The event loop counts as busy for [`MAX_DELAY_GAP`] after a tick that runs this long after its time.
+pub const BUSY_LOOP_LATENESS: Duration = Duration::from_millis(25);
+/// Replaces [`LATE_COMMIT_TIME`] while the event loop is busy, since a commit takes several iterations.
+pub const BUSY_LATE_COMMIT_TIME: Duration = Duration::from_secs(1);
+/// A relay counts as busy while it gets this many new sessions a second.
+pub const BUSY_SESSION_RATE: u64 = 50;
+/// No work starts to move for this long after many relays were busy or slow.
+pub const CONGESTION_HOLD_TIME: Duration = Duration::from_secs(10);
 /// A second process with a relay's key is forgotten once it has not dialled in for this long.
 pub const DUPLICATE_EXPIRY: Duration = Duration::from_secs(10);
 /// How often a relay reads the free space of its data directory.
@@ -107,6 +115,15 @@ pub const MAX_DEVICE_FRAME_BYTES: usize = MAX_FRAME_BYTES - (32 << 10);
 /// A starting gateway waits at most this long for its peer connections before it routes devices.
 pub const GATEWAY_START_TIMEOUT: Duration = Duration::from_millis(500);
 pub const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(15);
+/// The bounds of the number of sessions that a gateway sets up concurrently.
+pub const MIN_CONCURRENT_SETUPS: usize = 64;
+pub const MAX_CONCURRENT_SETUPS: usize = 1024;
+/// Between those bounds, the limit is the number of setups that have finished within this time.
+pub const TARGET_SETUP_TIME: Duration = Duration::from_millis(500);
+/// An unfinished setup stops counting against the limit after this long.
+pub const SETUP_TIMEOUT: Duration = Duration::from_secs(2);
+/// A session that has waited for one to two times this long is refused. It exceeds the timeout of a peer connection.
+pub const SETUP_QUEUE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The most sessions that await their authentication. Further devices are told to retry.
 pub const MAX_PENDING_SESSIONS: usize = 8192;
 /// The most bytes that one such session, and all of them together, may send ahead.

@@ -76,6 +76,8 @@ pub(crate) enum RelayMessage {
     HostStatus(HostStatus),
     Dial(DialMessage),
     Policy(PolicyMessage),
+    /// Precedes `ProbeAnswer` if the sender has a busy event loop, many new sessions or late round trips.
+    Busy,
     /// A message of a later release, which the receiver skips.
     #[serde(other)]
     Unknown,

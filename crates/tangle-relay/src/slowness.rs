@@ -18,6 +18,13 @@ pub enum SlowResource {
     Disk,
 }
 
+/// The causes of delays that lie in a relay's own work.
+#[derive(Clone, Copy)]
+pub(crate) struct LocalLoad {
+    pub is_loop_busy: bool,
+    pub has_session_burst: bool,
+}
+
 pub(crate) fn is_delayed(round_trip: Duration, typical: Option<Duration>) -> bool {
     typical.is_some_and(|typical| round_trip > (2 * typical).max(typical + LATE_ROUND_TRIP_MARGIN))
 }

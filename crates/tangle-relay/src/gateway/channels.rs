@@ -117,6 +117,7 @@ impl Gateway {
         let message =
             ChannelMessage::ProxiedOpen { reader, salt: session.salt, gateway_features: Features::SUPPORTED, open };
         send_channel_message(context.io, route.to_channel(), &message);
+        self.setups.record_open(device.connection);
         Ok(route)
     }
 
@@ -171,7 +172,11 @@ impl Gateway {
     /// Passes a home's message to the device. Returns false if the channel is not a proxied one.
     pub fn forward_to_device(&mut self, context: &mut Context, channel: ChannelId, body: &Bytes) -> bool {
         let id = RouteId { peer_connection: channel.connection, number: channel.number };
-        let Some(&mut Route { device, is_speculative, .. }) = self.routes.get_route(id) else { return false };
+        let Some(route) = self.routes.get_route(id) else { return false };
+        let Route { device, is_speculative, .. } = *route;
+        if !std::mem::replace(&mut route.is_answered, true) {
+            self.setups.record_answer(context.now.monotonic, device.connection);
+        }
         if is_speculative {
             self.hold_message(context, id, body);
             return true;
@@ -227,6 +232,9 @@ impl Gateway {
         tells_home: bool,
     ) {
         let Some(route) = self.routes.remove_route(id) else { return };
+        if !route.is_answered {
+            self.setups.record_answer(context.now.monotonic, route.device.connection);
+        }
         if let Some(reason) = reason {
             send_channel_message(context.io, route.device, &ChannelMessage::Close(reason));
         }

@@ -14,6 +14,7 @@ mod roster;
 mod routes;
 mod saves;
 mod session;
+mod setup;
 mod speculation;
 mod votes;
 
@@ -30,6 +31,7 @@ use self::rerouting::FleetChanges;
 use self::routes::RouteTable;
 use self::saves::HeldReceipts;
 use self::session::Session;
+use self::setup::SetupLimiter;
 use self::votes::VoteRequests;
 use crate::context::Context;
 use crate::limits::{GATEWAY_START_TIMEOUT, MAX_DEVICE_FRAME_BYTES, POLICY_RETRY_DELAY};
@@ -40,6 +42,7 @@ pub(crate) struct Gateway {
     /// The sessions that await their first authentication, with their timeouts.
     pending_sessions: BTreeMap<ConnectionId, Duration>,
     pending_bytes: usize,
+    setups: SetupLimiter,
     /// The connections of closed sessions, until the node takes them.
     closed_connections: Vec<ConnectionId>,
     routes: RouteTable,
@@ -134,6 +137,7 @@ impl Gateway {
             (self.start_timeout, self.changes.affects_all) = (None, true);
         }
         self.reroute_sessions(context);
+        self.start_queued_setups(context);
         self.vote_requests.send_requests(context);
         self.release_receipts(context);
     }
@@ -141,6 +145,7 @@ impl Gateway {
     /// Enforces the timeouts of sessions and the bounds of their send queues.
     pub fn handle_tick(&mut self, context: &mut Context) {
         self.expire_pending_sessions(context);
+        self.expire_setups(context);
         self.update_shedding(context);
         self.send_paced_rosters(context);
         self.repeat_receipt_requests(context);

@@ -38,6 +38,8 @@ pub(super) struct Route {
     pub uploaded_bytes: u32,
     /// Whether the device's authentication is outstanding, so that it may be sent nothing from the home.
     pub is_speculative: bool,
+    /// Whether the home has sent anything on it.
+    pub is_answered: bool,
     pub delivery: Delivery,
     subscription_index: u32,
     /// The index in the subscription's `followers`.
@@ -139,6 +141,7 @@ impl RouteTable {
             traffic: Traffic::Upload,
             uploaded_bytes: 0,
             is_speculative: false,
+            is_answered: false,
             delivery: Delivery::Skipped,
             subscription_index,
             follower_index: subscription.followers.len() as u32,

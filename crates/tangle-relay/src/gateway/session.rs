@@ -123,6 +123,7 @@ impl Gateway {
             send_control_message(context.io, connection, &ControlMessage::Clock(time.get_bounds(context.now)));
         }
         self.pending_sessions.insert(connection, context.now.monotonic + AUTHENTICATION_TIMEOUT);
+        self.setups.add_session(context.now.monotonic, connection, &salt);
         if self.start_timeout.is_none() {
             self.reroute_session(context, connection, &BTreeSet::new());
         }
@@ -182,7 +183,9 @@ impl Gateway {
         connection: ConnectionId,
         lost: &BTreeSet<RelayId>,
     ) {
-        let Some(session) = self.sessions.get_mut(&connection) else { return };
+        let Some(session) = self.sessions.get_mut(&connection).filter(|_| !self.setups.is_queued(connection)) else {
+            return;
+        };
         session.mailboxes.values_mut().for_each(|relays| relays.retain(|relay| !lost.contains(relay)));
         session.watch_mailboxes(context, connection);
         if !session.receipt_relays.is_disjoint(lost) {
@@ -315,6 +318,7 @@ impl Gateway {
         for (frame, length) in deferred_frames {
             self.handle_device_frame(context, connection, frame, length);
         }
+        self.setups.record_authentication(context.now.monotonic, connection);
     }
 
     /// Counts `byte_count` against the limits of the session's address and identity.
@@ -380,6 +384,7 @@ impl Gateway {
         context.io.close(connection);
         self.closed_connections.push(connection);
         self.pending_sessions.remove(&connection);
+        self.setups.remove_session(connection);
         self.pending_bytes -= session.deferred_bytes;
         for route in self.routes.list_device_routes(connection).into_iter().rev() {
             self.close_route(context, route, None, true);

@@ -2,6 +2,9 @@
 //!
 //! One connection gives too few samples to find a lossy relay quickly. But that relay sees delays on many of its
 //! connections at once, so it diagnoses itself, and tells all others.
+//!
+//! Moving work costs reconnects and catch-ups, so none starts to move while the fleet is congested. Relays report that
+//! they are busy from their first delay on, which is before any of them calls itself slow.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -9,10 +12,10 @@ use std::time::Duration;
 use tangle_sync::{Io, send_relay_message};
 
 use super::{Mesh, MeshEvent};
-use crate::limits::{MAX_DELAY_GAP, MAX_UNANSWERED_PROBES, PROBES_PER_TICK, TICK_INTERVAL};
+use crate::limits::{CONGESTION_HOLD_TIME, MAX_DELAY_GAP, MAX_UNANSWERED_PROBES, PROBES_PER_TICK, TICK_INTERVAL};
 use crate::message::RelayMessage;
 use crate::placement::RelayId;
-use crate::slowness::{SlownessDetector, is_delayed};
+use crate::slowness::{LocalLoad, SlownessDetector, is_delayed};
 
 #[derive(Default)]
 pub(super) struct PeerLatency {
@@ -25,6 +28,8 @@ pub(super) struct PeerLatency {
     /// Until when the last answer counts as recent, and the last one that was late by the peer's own standard.
     answer_expiry_time: Duration,
     delay_expiry_time: Duration,
+    /// Until when the peer's last `Busy` applies.
+    busy_expiry_time: Duration,
     detector: SlownessDetector,
     pub is_avoided: bool,
 }
@@ -34,7 +39,13 @@ pub(super) struct LocalLatency {
     /// The lower median of the round trips to the other relays.
     typical_round_trip: Option<Duration>,
     detector: SlownessDetector,
-    slow_relay_count: usize,
+    congestion_end_time: Duration,
+    is_shedding: bool,
+}
+
+/// Returns how many of `relay_count` relays may be slow for their work to move: a tenth, or three if that is at most a third.
+fn get_max_slow_count(relay_count: usize) -> usize {
+    (relay_count / 10).max(3).min(relay_count / 3)
 }
 
 impl Mesh {
@@ -78,17 +89,32 @@ impl Mesh {
         }
     }
 
-    /// A relay that may be slow itself sets no standard, nor does an idle one, whose round trips are outdated.
-    pub fn create_probe_answer(&self, now: Duration) -> RelayMessage {
+    /// A busy relay sets no standard, since it may cause the delay. Nor does an idle one, whose round trips are outdated.
+    pub fn answer_probe(&self, now: Duration, io: &mut dyn Io, relay: RelayId, load: LocalLoad) {
+        let Some(peer_connection) = self.get_connection(relay) else { return };
+        let is_busy = load.is_loop_busy || load.has_session_burst || self.latency.detector.has_recent_delay(now);
+        if is_busy {
+            send_relay_message(io, peer_connection.id, &RelayMessage::Busy);
+        }
         // Its last answer may be two ticks old, which is less than the detection time.
         let min_expiry_time = now + MAX_DELAY_GAP - 2 * TICK_INTERVAL;
-        RelayMessage::ProbeAnswer {
-            typical_round_trip: self
-                .latency
-                .typical_round_trip
-                .filter(|_| !self.latency.detector.has_recent_delay(now))
-                .filter(|_| self.peers.iter().any(|peer| min_expiry_time < peer.latency.answer_expiry_time)),
-        }
+        let is_probing = || self.peers.iter().any(|peer| min_expiry_time < peer.latency.answer_expiry_time);
+        let typical_round_trip = self.latency.typical_round_trip.filter(|_| !is_busy && is_probing());
+        send_relay_message(io, peer_connection.id, &RelayMessage::ProbeAnswer { typical_round_trip });
+    }
+
+    pub fn record_busy_relay(&mut self, now: Duration, relay: RelayId) {
+        self.peers[relay.to_index()].latency.busy_expiry_time = now + MAX_DELAY_GAP;
+    }
+
+    /// Goes only by what relays say of themselves, since to a slow relay all others look slow.
+    fn is_fleet_busy(&self, now: Duration) -> bool {
+        let count_peers = |predicate: &dyn Fn(&super::Peer) -> bool| {
+            self.peers.iter().filter(|peer| peer.peer_connection.is_some() && predicate(peer)).count()
+        };
+        let busy_count = count_peers(&|peer| now < peer.latency.busy_expiry_time);
+        (busy_count >= 2 && 3 * busy_count > count_peers(&|peer| now < peer.latency.answer_expiry_time))
+            || count_peers(&|peer| peer.health.slow_resource.is_some()) > get_max_slow_count(self.get_connected_count())
     }
 
     /// `typical_round_trip` is that of `relay`.
@@ -120,8 +146,8 @@ impl Mesh {
         self.latency.detector.is_slow(now)
     }
 
-    /// Avoids the slow relays. No further one is avoided while over a third are slow, since the rest would follow.
-    pub fn update_avoided_relays(&mut self, now: Duration) {
+    /// Avoids the slow relays. No further one is avoided while many are slow or busy, since the rest would follow.
+    pub fn update_avoided_relays(&mut self, now: Duration, load: LocalLoad) {
         let connected = self.peers.iter().filter(|peer| peer.peer_connection.is_some());
         let mut round_trips: Vec<_> = connected.filter_map(|peer| peer.latency.round_trip).collect();
         let median_index = round_trips.len().checked_sub(1).map(|last_index| last_index / 2);
@@ -141,19 +167,23 @@ impl Mesh {
             peer.peer_connection.is_some()
                 && (peer.health.slow_resource.is_some() || peer.latency.detector.is_slow(now))
         };
-        self.latency.slow_relay_count = self.peers.iter().filter(|peer| is_slow(peer)).count();
-        let has_spare_capacity = self.has_spare_capacity();
+        if self.is_fleet_busy(now) {
+            self.latency.congestion_end_time = now + CONGESTION_HOLD_TIME;
+        }
+        let slow_count = self.peers.iter().filter(|peer| is_slow(peer)).count();
+        let has_spare_capacity = slow_count <= get_max_slow_count(self.get_connected_count());
+        let can_move_work = has_spare_capacity && now >= self.latency.congestion_end_time;
+        // Devices that were just set up would cost the next relay as much.
+        let can_start_shedding = can_move_work && !load.has_session_burst;
+        self.latency.is_shedding = self.get_health(RelayId::LOCAL).is_slow_gateway()
+            && (can_start_shedding || (self.latency.is_shedding && has_spare_capacity));
         for (peer, relay) in self.peers.iter_mut().zip((0..).map(RelayId)) {
-            let is_avoided = is_slow(peer) && (has_spare_capacity || peer.latency.is_avoided);
+            let is_avoided = is_slow(peer) && (can_move_work || peer.latency.is_avoided);
             if !std::mem::replace(&mut peer.latency.is_avoided, is_avoided) && is_avoided {
                 tracing::debug!(relay = %peer.key, "avoiding a slow relay");
                 self.events.push_back(MeshEvent::Avoided(relay));
             }
         }
-    }
-
-    fn has_spare_capacity(&self) -> bool {
-        3 * self.latency.slow_relay_count <= self.get_connected_count()
     }
 
     pub fn is_avoided(&self, relay: RelayId) -> bool {
@@ -162,11 +192,11 @@ impl Mesh {
 
     pub fn has_shed_work(&self) -> bool {
         self.is_avoided(RelayId::LOCAL)
-            && (self.has_spare_capacity() || !self.get_health(RelayId::LOCAL).is_slow_gateway())
+            && (self.latency.is_shedding || !self.get_health(RelayId::LOCAL).is_slow_gateway())
     }
 
     /// Tells whether this relay's devices would be served faster by other relays.
     pub fn should_shed_devices(&self) -> bool {
-        self.has_shed_work() && self.get_health(RelayId::LOCAL).is_slow_gateway()
+        self.latency.is_shedding
     }
 }

@@ -228,8 +228,10 @@ impl Roles {
             RelayMessage::Policy(message) => self.home.admission.network_policy.handle_message(context, relay, message),
             RelayMessage::Stopping => context.mesh.expect_restart(context.now.monotonic, relay),
             RelayMessage::Probe => {
-                context.send_to_relay(relay, &context.mesh.create_probe_answer(context.now.monotonic))
+                let (now, load) = (context.now.monotonic, self.monitor.get_load(context.now.monotonic));
+                context.mesh.answer_probe(now, context.io, relay, load);
             }
+            RelayMessage::Busy => context.mesh.record_busy_relay(context.now.monotonic, relay),
             RelayMessage::ProbeAnswer { typical_round_trip } => {
                 context.mesh.handle_probe_answer(context.now.monotonic, relay, typical_round_trip);
             }

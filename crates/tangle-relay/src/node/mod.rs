@@ -403,7 +403,7 @@ impl Roles {
         }
         let lateness = now - std::mem::replace(&mut self.tick_time, now + TICK_INTERVAL);
         self.update_slowness(context, lateness);
-        self.read_monitor.handle_tick(now, context.engine.get_store_mut(), context.mesh);
+        self.read_monitor.handle_tick(now, lateness, context.engine.get_store_mut(), context.mesh);
         self.update_disk_state(context);
         if context.mesh.fleet.get_adopted_view().is_some() {
             // A log that has started takes the bootstrap with its next checkpoint.

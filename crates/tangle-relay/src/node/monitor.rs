@@ -4,8 +4,12 @@ use std::time::Duration;
 
 use tangle_store::{BarrierId, Store, StoreEvent};
 
-use crate::limits::{LATE_COMMIT_TIME, LATE_TICK_TIME, PROBE_IDLE_TIMEOUT, STALLED_COMMIT_TIMEOUT};
-use crate::slowness::{SlowResource, SlownessDetector};
+use crate::limits::{
+    BUSY_LATE_COMMIT_TIME, BUSY_LOOP_LATENESS, BUSY_SESSION_RATE, LATE_COMMIT_TIME, LATE_TICK_TIME, MAX_DELAY_GAP,
+    PROBE_IDLE_TIMEOUT, STALLED_COMMIT_TIMEOUT, TICK_INTERVAL,
+};
+use crate::slowness::{LocalLoad, SlowResource, SlownessDetector};
+use crate::status::Counters;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) enum DiskState {
@@ -19,10 +23,19 @@ pub(super) enum DiskState {
 #[derive(Default)]
 pub(super) struct ResourceMonitor {
     pub disk_state: DiskState,
-    /// The barrier behind the oldest uncommitted write, and the time of its request.
+    /// The barrier behind the oldest uncommitted write, and the time of its request plus the lateness of later ticks.
     barrier: Option<(BarrierId, Duration)>,
     disk_detector: SlownessDetector,
     cpu_detector: SlownessDetector,
+    /// What the slow round trips were attributed to when they were detected.
+    round_trip_cause: Option<SlowResource>,
+    /// When the next tick is due.
+    tick_time: Duration,
+    /// Until when the event loop counts as busy.
+    busy_expiry_time: Duration,
+    session_count: u64,
+    /// A moving average of the new sessions a second.
+    session_rate: u64,
     request_count: u64,
     /// The time from which the relay counts as idle.
     idle_time: Duration,
@@ -53,19 +66,36 @@ impl ResourceMonitor {
     }
 
     fn check_commit_delay(&mut self, now: Duration) {
-        if self.get_commit_delay(now) >= LATE_COMMIT_TIME && self.disk_state != DiskState::Failed {
+        let max_delay = if self.get_load(now).is_loop_busy { BUSY_LATE_COMMIT_TIME } else { LATE_COMMIT_TIME };
+        if self.get_commit_delay(now) >= max_delay && self.disk_state != DiskState::Failed {
             self.disk_detector.record_delay(now);
         }
     }
 
-    /// Handles a tick that runs `lateness` after its time. `request_count` grows with all device traffic.
-    pub fn handle_tick(&mut self, now: Duration, lateness: Duration, request_count: u64) {
+    /// Handles a tick that runs `lateness` after its time.
+    pub fn handle_tick(&mut self, now: Duration, lateness: Duration, counters: &Counters) {
+        self.tick_time = now + TICK_INTERVAL;
+        if lateness >= BUSY_LOOP_LATENESS {
+            self.busy_expiry_time = now + MAX_DELAY_GAP;
+        }
+        self.barrier = self.barrier.map(|(barrier, start_time)| (barrier, now.min(start_time + lateness)));
         self.check_commit_delay(now);
         if lateness >= LATE_TICK_TIME {
             self.cpu_detector.record_delay(now);
         }
+        let new_count = counters.session_count - std::mem::replace(&mut self.session_count, counters.session_count);
+        // A second has four ticks.
+        self.session_rate = self.session_rate * 3 / 4 + new_count;
+        let request_count = counters.session_count + counters.delivery_count + counters.receipt_count;
         if std::mem::replace(&mut self.request_count, request_count) != request_count {
             self.idle_time = now + PROBE_IDLE_TIMEOUT;
+        }
+    }
+
+    pub fn get_load(&self, now: Duration) -> LocalLoad {
+        LocalLoad {
+            is_loop_busy: now < self.busy_expiry_time || now >= self.tick_time + BUSY_LOOP_LATENESS,
+            has_session_burst: self.session_rate >= BUSY_SESSION_RATE,
         }
     }
 
@@ -78,18 +108,21 @@ impl ResourceMonitor {
         now < self.idle_time
     }
 
-    pub fn find_slow_resource(&self, now: Duration, is_network_slow: bool) -> Option<SlowResource> {
+    pub fn update_slow_resource(&mut self, now: Duration, is_network_slow: bool) -> Option<SlowResource> {
         // A starved process also sees slow round trips and commits.
+        let cause = if self.get_load(now).is_loop_busy { SlowResource::Cpu } else { SlowResource::Network };
+        self.round_trip_cause = is_network_slow.then(|| self.round_trip_cause.unwrap_or(cause));
         let resources = [
             (self.cpu_detector.is_slow(now), SlowResource::Cpu),
-            (is_network_slow, SlowResource::Network),
+            (is_network_slow, self.round_trip_cause.unwrap_or(cause)),
             (self.disk_detector.is_slow(now), SlowResource::Disk),
         ];
         resources.into_iter().find_map(|(is_slow, resource)| is_slow.then_some(resource))
     }
 
+    /// Excludes the time for which ticks were overdue, since the event loop then handled no result of a commit either.
     pub fn get_commit_delay(&self, now: Duration) -> Duration {
-        self.barrier.map_or(Duration::ZERO, |(_, start_time)| now.saturating_sub(start_time))
+        self.barrier.map_or(Duration::ZERO, |(_, start_time)| now.min(self.tick_time).saturating_sub(start_time))
     }
 
     /// Returns the previous state if it has changed.

@@ -45,7 +45,9 @@ impl ReadMonitor {
         self.pending_read = None;
     }
 
-    pub fn handle_tick(&mut self, now: Duration, store: &mut Store, mesh: &Mesh) {
+    /// The tick's `lateness` does not count as time of the pending read.
+    pub fn handle_tick(&mut self, now: Duration, lateness: Duration, store: &mut Store, mesh: &Mesh) {
+        self.pending_read = self.pending_read.map(|(number, start_time)| (number, start_time + lateness));
         store.retry_failed_read();
         self.pending_read = (store.get_oldest_pending_read())
             .map(|number| self.pending_read.filter(|(known, _)| *known == number).unwrap_or((number, now)));

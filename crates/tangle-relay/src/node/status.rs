@@ -49,18 +49,14 @@ impl Roles {
     /// Runs once a tick, which is `lateness` behind its time.
     pub(super) fn update_slowness(&mut self, context: &mut Context, lateness: Duration) {
         let (now, counters, mesh) = (context.now.monotonic, &*context.counters, &mut *context.mesh);
-        self.monitor.handle_tick(
-            now,
-            lateness,
-            counters.session_count + counters.delivery_count + counters.receipt_count,
-        );
+        self.monitor.handle_tick(now, lateness, counters);
         if self.monitor.has_traffic(now) {
             mesh.probe_relays(now, context.io);
         }
         if !mesh.has_shed_work() {
             self.monitor.shorten_hold_times(now);
         }
-        let slow_resource = self.monitor.find_slow_resource(now, mesh.is_network_slow(now));
+        let slow_resource = self.monitor.update_slow_resource(now, mesh.is_network_slow(now));
         let health = mesh.get_health(RelayId::LOCAL);
         match slow_resource {
             _ if slow_resource == health.slow_resource => {}
@@ -68,7 +64,7 @@ impl Roles {
             None => tracing::info!("this relay is no longer slow"),
         }
         mesh.set_health(context.io, RelayId::LOCAL, Health { slow_resource, ..health });
-        mesh.update_avoided_relays(now);
+        mesh.update_avoided_relays(now, self.monitor.get_load(now));
     }
 
     fn list_reached_limits(&self, limits: &RelayLimits, send_queue_bytes: usize) -> Vec<String> {

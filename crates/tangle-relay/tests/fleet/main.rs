@@ -12,6 +12,7 @@ mod fleet;
 mod lost_rosters;
 mod lost_stores;
 mod mailboxes;
+mod overload;
 mod policy;
 mod reads;
 mod removal;
