@@ -354,7 +354,8 @@ but still on the number of members. The 2 s need tracks A and B below.
 | Sync | `engine/channel/newest_page.rs`, core: `graph/newest_page.rs` | Feature bit 39, and `unsupported_format`. With a backlog of 1,024, a home first sends all control posts and the newest 50 messages with their changes, then `NewestPageSent` |
 | Receipts | relay: `home/receipts.rs`, device: `node/outbox/` | Each post is named |
 | Read markers | device: `node/read_state/format_2.rs` | By order for each key, not by spans |
-| Tests | | `tangle-lab replay`, `simulate --format 2` with the oracle `reference/format_2.rs`, the `posts` fuzz target, `tests/cases/format-2/`. `TANGLE_FEED_FORMAT=2` runs any case in format 2 |
+| Short copies | core: `compose/short_copies.rs` | As in format 1, with the original's order, operation and spans |
+| Tests | | `tangle-lab replay`, `simulate --format 2` with the oracle `reference/format_2.rs`, the fuzz targets, `tests/cases/format-2/`. `TANGLE_FEED_FORMAT=2` runs any case or fault run in format 2 |
 
 `benchmarks/first-page/measure_first_page.py` measured a newcomer to an encrypted feed on the busy link, with 2,000 members of one device each and no revocations.
 This was a development build on a loaded machine, so the times are indications.
@@ -390,7 +391,7 @@ The tracks touch different crates. B can test with sparse posts before A lands: 
    Cache the admin revocations by the control heads, since each message needs them. Sign the second, sparse grant after a restore or a recovery. Port `test_citation.py`'s comparison with format 1.
 2. **Needed identity posts.** Link those instead of a log's heads in `link_identity_logs`. Sparse identity posts and `add_key` of version 2 would break a person's old devices, so they need an opt-in of their own.
 3. **Sparse revocations.** Fill `kept` and `adopted` in `list_seen_posts`. **First design cascades** in the model: `graph/cascades/` reads pasts that would be sparse. Until then revocations stay dense, which is correct, but each that a message cites brings the whole control history.
-4. **Size.** Store runs in the chains table, so that a revocation does not read its subject's posts. Write `previous`, `skip` and `epoch` as back-references in the store, as the stream does. Add short copies of removals.
+4. **Size.** Store runs in the chains table, so that a revocation does not read its subject's posts. Write `previous`, `skip` and `epoch` as back-references in the store, as the stream does.
 5. **Read markers as spans**, which removes the difference in `docs/format-2.md`.
 6. **Conversion**, from `conversion.py`. The verdicts exist. Read and write access at relays do not yet apply the `predecessor` scope.
 
@@ -404,7 +405,18 @@ The tracks touch different crates. B can test with sparse posts before A lands: 
 5. **Detached identity bodies**, then measure again.
 6. **Eviction** in `tangle-store` and `tangle-browser`, with runs and tombstones. It needs A4 and B4.
 
-**Not yet tested in format 2:** the fault runs, the browser, and the fuzz targets other than `posts`.
+### Format 1's tests in format 2
+
+CI's two fault runs passed in format 2, and so did over 230 cases. **Not yet run in format 2:** the browser, the cases that need an earlier release, and those of `fleet`, `local-network`, `page` and `upgrades`. These fail:
+
+| Case | Reason |
+| --- | --- |
+| `follower_upload_omits_valid_posts` | A removed writer's message is no ancestor of another's, so a relay does not take it from a follower without a role. The docs state this |
+| `incomplete_repair_succeeds`, `repair_signs_void_removal`, `repair_leaves_orphaned_ban`, `first_repair_signs_no_posts --no-copy`, `repair_keeps_copy_of_deleted_post --discard` | They expect posts that wait for a lost message. In format 2 none does |
+| `unfinished_upload_slows_saving` | Open. Naming each post is slow: with `--control` on a loaded machine, 40,000 posts took 12 s to save, and 6.9 s in format 1. A receipt for a span would fix it |
+
+Format 1's `bench backlog --only cpu` took 52.8, 52.5 and 62.8 CPU-seconds before format 2, and 52.6, 53.6 and 63.8 after, in alternating runs of development builds on a loaded machine.
+`bench adversarial` reports the same memory for each post. A decoded `Header` has one more pointer.
 
 ## The rejected design: lazy identity logs
 

@@ -1,8 +1,8 @@
 //! Repeats a revocation on the shortest causal past that gives it the same effect.
 //!
 //! A revocation has all that its device holds in its past, which a stolen key can make arbitrarily large. A copy cancels no
-//! grant and labels no post that the original does not, unless its caller excludes posts. A `revoke` of format 2 has
-//! no content in its past, and gets no copy.
+//! grant and labels no post that the original does not, unless its caller excludes posts. In format 2 it has the
+//! original's order, operation and spans.
 
 use std::collections::BTreeSet;
 
@@ -10,7 +10,7 @@ use bytes::Bytes;
 
 use super::signer::Signer;
 use super::{ComposeError, Composition};
-use crate::{Graph, Header, IdentityId, KeyLevel, Kind, PostFormat, PostId, PublicKey, RemovalCause, Role, SecretKey};
+use crate::{Graph, Header, IdentityId, KeyLevel, Kind, Post, PostId, PublicKey, RemovalCause, Role, SecretKey};
 
 impl Graph {
     /// Composes a copy of the `revoke` or `revoke_key` entry `index`, which `secret_key` signed. The last of the result's
@@ -29,15 +29,11 @@ impl Graph {
         let mut signer = self.create_copy_signer(header, secret_key);
         match &header.kind {
             Kind::RevokeKey { .. } => self.copy_key_revocation(&mut signer, &self.list_batch_keys(header))?,
-            Kind::Revoke { identities, kept_role } if self.format() == PostFormat::V1 => {
+            Kind::Revoke { identities, kept_role } => {
                 // The copy would cancel a later grant.
                 let identities = identities.iter().copied().filter(|other| self.get_role(other) == *kept_role);
-                self.copy_removal(
-                    &mut signer,
-                    identities.collect(),
-                    (*kept_role, RemovalCause::decode(post)),
-                    &|other| other < index && is_included(other),
-                )?
+                let is_included = |other| other < index && is_included(other);
+                self.copy_removal(&mut signer, post, (identities.collect(), *kept_role), &is_included)?
             }
             _ => {}
         }
@@ -54,12 +50,12 @@ impl Graph {
         let mut signer = None;
         for post in &original.posts {
             let Kind::Revoke { identities, kept_role } = post.kind() else { continue };
-            if identities.contains(&post.identity()) || self.format() == PostFormat::V2 {
+            if identities.contains(&post.identity()) {
                 return Ok(None);
             }
             let signer = signer.get_or_insert_with(|| self.create_copy_signer(post.header(), secret_key));
             let id_count = signer.composition.ids.len();
-            self.copy_removal(signer, identities.clone(), (*kept_role, RemovalCause::decode(post)), &|_| true)?;
+            self.copy_removal(signer, post, (identities.clone(), *kept_role), &|_| true)?;
             // A removal that is repeated within one millisecond would have the same copy.
             if signer.composition.ids[id_count..].last().is_none_or(|id| self.get_index(id).is_some()) {
                 return Ok(None);
@@ -131,22 +127,24 @@ impl Graph {
         Ok(())
     }
 
-    /// The copy's past has the subjects' posts, for R3 and the label. A demotion also repeats its grant.
+    /// The copy's past has the subjects' posts, for R3 and the label, or in format 2 their control posts. A demotion also repeats its grant.
     fn copy_removal(
         &self,
         signer: &mut Signer,
-        mut identities: Vec<IdentityId>,
-        (kept_role, cause): (Option<Role>, Option<RemovalCause>),
+        original: &Post,
+        (mut identities, kept_role): (Vec<IdentityId>, Option<Role>),
         is_included: &dyn Fn(u32) -> bool,
     ) -> Result<(), ComposeError> {
         let mut parents = Vec::from_iter(signer.role_proof.and_then(|proof| self.get_index(&proof)));
         let is_revocation = |other: &u32| self.get_control_post(*other).is_some_and(|post| post.kind().is_revocation());
+        let fields = original.header().format_2.as_deref();
+        let is_parent = |&other: &u32| is_included(other) && (fields.is_none() || self.is_control(other));
         identities.retain(|identity| {
             let mut changes = self.list_role_changes(identity).into_iter().filter(|&other| is_included(other));
             let Some(first_grant) = changes.next() else { return false };
             parents.push(first_grant);
             parents.extend(changes.filter(|other| kept_role.is_some() && is_revocation(other)));
-            parents.extend(self.iterate_posts_by(identity).filter(|&other| is_included(other)));
+            parents.extend(self.iterate_posts_by(identity).filter(is_parent));
             true
         });
         let parents = self.list_maximal(&parents);
@@ -159,12 +157,18 @@ impl Graph {
             return Ok(());
         }
         let (mut parents, mut links) = (self.list_minimal_ids(parents), vec![signer.key_proof]);
+        // With the original's order, a copy of this copy is the same post.
+        let order = original.header().get_order();
+        signer.order = order;
         if let Some(role) = kept_role {
             let grant = Kind::Grant { identities: identities.clone(), role };
             parents = vec![signer.sign_with_merges(grant, Bytes::new(), &[], parents, std::mem::take(&mut links))?];
         }
-        let body = cause.map(RemovalCause::encode).unwrap_or_default();
-        signer.sign_with_merges(Kind::Revoke { identities, kept_role }, body, &[], parents, links)?;
+        signer.order = order;
+        let body = RemovalCause::decode(original).map(RemovalCause::encode).unwrap_or_default();
+        let revocation = (Kind::Revoke { identities, kept_role }, fields.cloned().unwrap_or_default());
+        let id = signer.sign_with_fields(revocation, body, &[], parents, links)?;
+        signer.composition.ids.push(id);
         Ok(())
     }
 

@@ -236,3 +236,29 @@ fn checkpoints_identify_sets_in_any_order_and_with_any_part_in_memory() {
         }
     }
 }
+
+#[test]
+fn the_short_copy_of_a_removal_omits_other_control_posts_and_keeps_the_spans() {
+    for kept_role in [None, Some(Role::Reader)] {
+        let (mut peer, owner) = Peer::with_format(1, false, PostFormat::V2);
+        let (member, _) = peer.add_member(&owner.phone, Role::Writer);
+        let seen_ids = publish(&mut peer, &member.phone, 3);
+        let (_, unrelated_grant) = peer.add_member(&owner.phone, Role::Writer);
+        let original = peer.compose(&owner.phone, |composer, feed| {
+            let revocation = Kind::Revoke { identities: vec![member.identity], kept_role };
+            composer.compose_sequence(feed, vec![(revocation, Bytes::new())], RequiredAncestors::default())
+        });
+        let copy = peer.feed.compose_short_removals(&original.unwrap(), &owner.phone.secret_key).unwrap().unwrap();
+        let (ids, unseen_ids) = (copy.ids.clone(), publish(&mut peer, &member.phone, 1));
+        peer.insert_valid(copy);
+
+        let feed = &peer.feed;
+        let get_index = |id: &PostId| feed.get_index(id).unwrap();
+        let removal = get_index(ids.last().unwrap());
+        assert_eq!(feed.get_role(&member.identity), kept_role);
+        assert!(!feed.is_in_past(get_index(&unrelated_grant), removal));
+        assert!(seen_ids.iter().all(|id| feed.has_seen(removal, get_index(id))));
+        assert!(!feed.has_seen(removal, get_index(&unseen_ids[0])));
+        assert_eq!(feed.compose_short_revocation(removal, &|_| true, &owner.phone.secret_key).unwrap().ids, ids);
+    }
+}
