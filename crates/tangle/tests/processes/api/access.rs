@@ -85,6 +85,7 @@ fn an_app_token_reaches_only_its_scope() -> Result<()> {
         }
         for (feed, post) in [(private_feed.as_str(), private_post.as_str()), ("Diary", &private_post[..8])] {
             let path = template
+                .replace("/v1/search", "/v1/search?q=private&feed={feed}")
                 .replace("{feed}", feed)
                 .replace("{index}", "0")
                 .replace("{id}", post)
@@ -94,6 +95,10 @@ fn an_app_token_reaches_only_its_scope() -> Result<()> {
         }
     }
     assert_problem(app.send_request("GET", &format!("/v1/events?feed={private_feed}"), &[], b"")?, 403);
+    for (client, expected_count) in [(&owner.api, 1), (&app, 0)] {
+        let results: Value = client.get("/v1/search?q=private")?;
+        assert_eq!(results["posts"].as_array().map(Vec::len), Some(expected_count));
+    }
     assert_problem(send_json(&app, "POST", "/v1/feeds/Garden/invites", json!({}))?, 403);
     assert_problem(
         send_json(&app, "POST", "/v1/feeds/Garden/posts", json!({"text": "x", "reply_to": private_post}))?,
