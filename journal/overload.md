@@ -41,5 +41,14 @@ The newest session starts first, since the device of the oldest is about to leav
 `crates/tangle-relay/tests/fleet/overload.rs` runs in virtual time, where duty cycles stand for busy event loops and work costs no CPU time.
 So those tests show the rules, not their effect on goodput.
 
+| Scenario | Before | After |
+| --- | --- | --- |
+| 6 of 13 relays get 100 ms of delay at once, with 41 devices | 53 sessions shed | None |
+| One of ten event loops runs every 191 ms | Sheds for a slow network | Sheds for a slow CPU |
+| Commits of 1.8 s, and an event loop that runs every 1.7 s | Unavailable | Available |
+| 160 devices reconnect at once, and the homes take 300 ms | 1,120 channels opened at once | 448, and no refusal |
+
+Duty cycles on eight of ten relays did not reproduce the shedding with the old rule, in three choices of periods. That test only guards against a regression.
+
 Only reasoned, not measured: the thresholds, the 90% of goodput at three times the capacity, the recovery within 5 s, and the carrier's return. That needs 300 setups
 a second, which the least limit allows up to 210 ms a setup, and a grown one up to 500 ms. Handshakes and the channels that are reopened after a `Resync` are not limited.

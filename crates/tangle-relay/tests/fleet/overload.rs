@@ -41,8 +41,19 @@ fn set_loop_period(fleet: &mut Fleet, index: usize, period_ms: u64) {
 fn no_relay_sheds_its_devices_while_most_event_loops_are_busy() {
     let mut fleet = start_fleet(10);
     let run_traffic = start_traffic(&mut fleet);
-    for (index, period_ms) in [47, 53, 59, 67, 71, 79, 173, 191].into_iter().enumerate() {
+    for (index, period_ms) in [40, 40, 40, 40, 40, 40, 601, 701].into_iter().enumerate() {
         set_loop_period(&mut fleet, index, period_ms);
+    }
+    run_traffic(&mut fleet, Duration::from_secs(15));
+    assert_eq!(fleet.sum_statuses(|status| status.counters.shed_session_count), 0);
+}
+
+#[test]
+fn no_relay_sheds_its_devices_when_half_of_the_networks_become_slow_at_once() {
+    let mut fleet = start_fleet(13);
+    let run_traffic = start_traffic(&mut fleet);
+    for &host in &fleet.hosts[..6] {
+        fleet.network.set_extra_delay(host, Duration::from_millis(100));
     }
     run_traffic(&mut fleet, Duration::from_secs(15));
     assert_eq!(fleet.sum_statuses(|status| status.counters.shed_session_count), 0);
@@ -59,10 +70,11 @@ fn one_relay_with_a_busy_event_loop_sheds_its_devices_and_names_the_cpu() {
     assert_eq!((status.slow_resource, status.connection_count), (Some(SlowResource::Cpu), 0));
 }
 
+/// A commit of 1.8 s ends just after one iteration, so the event loop handles its result after 3.4 s.
 #[test]
 fn a_commit_does_not_count_as_hung_while_the_event_loop_is_late() {
     let mut fleet = start_fleet(3);
-    fleet.network.set_disk_delay(fleet.hosts[0], Duration::from_millis(20));
+    fleet.network.set_disk_delay(fleet.hosts[0], Duration::from_millis(1800));
     set_loop_period(&mut fleet, 0, 1700);
     for index in 0..40 {
         fleet.insert_posts(0, create_posts(index, &[]));
