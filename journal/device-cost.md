@@ -166,14 +166,30 @@ times the floor. 90e0eba8 made 21, 62 and 97 system calls, so the second copies 
 | Reading and rendering the post | 12% | 8% | |
 | Signatures and key agreement | 6% | 6% | 6% |
 
-No single gap is worth more than a tenth, so local changes cannot reach the targets. `strace` and the profiles show this waste:
+No single gap is worth more than a tenth, so local changes cannot reach the targets. `strace` and the profiles showed three kinds of waste. Each
+change below had a daemon of its own in one run, which gave them all the same posts, beside two unchanged daemons. The cells are the mean µs of four
+passes, and system calls. The load was higher still, the floor about 240 µs, and the two unchanged daemons differ by up to 8%.
 
-- The write of the event cursor is a disk job of its own, which starts while the next post is verified, and so delays that commit.
-- An own post takes four disk jobs: the commit, the event cursor, the receipts, and the zeroing of its copy. The last two could be one.
-- The audit verifies each receipt a second time, which is 1.8% of an own post.
+| Change | Delivery | Own post | Own post with an idempotency key |
+| --- | --- | --- | --- |
+| None | 1,226 and 1,250; 21 | 4,323 and 4,271; 60 | 4,412 and 4,089; 63 |
+| **The event cursor's write waits for the commit of a post that is being verified** | 1,121; 16 | 4,299; 61 | 4,212; 63 |
+| Not kept: one disk job writes the receipts and zeroes the copy | 1,222; 21 | 4,125; 56 | 4,045; 58 |
+| **The audit no longer verifies each receipt again** | 1,295; 21 | 4,168; 60 | 4,109; 63 |
+| Lost: zeros fill the last block of `copies`, so that its length seldom changes | 1,200; 21 | 4,248; 61 | 4,236; 63 |
+| All four | 1,096; 16 | 4,025; 56 | 3,964; 58 |
+
+The two kept changes save about 9% of a delivery and at most 3% of an own post, which leaves them at 4.7 and 17 times the floor. A reconnect is unchanged. The first change helps only
+if the next post comes before the daemon's next timer. The third is within the noise here, and was 1.8% of the profile. The padding might pay on a file
+system with a journal, which was not measured.
+
+The shared job failed `a_post_is_saved_only_with_its_file_and_a_later_post_overtakes_the_upload`. With its timing, the relays stored no new slice for
+3 s of the upload that resumes after the restart, and the post was saved after 16 s instead of 13. That pause was not traced.
 
 Downloading 300,000 encrypted posts of 200 bytes wrote 232 MB for a store of 143 MB. The log was written once (120 MB), the rows 3.9 times (65 MB)
-and the index 6.7 times (42 MB). The excess is thus the merges of the two trees, at a size ratio of 2.
+and the index 6.7 times (42 MB). The excess is thus in the two trees. We guessed that merging runs at a size ratio above 2 would halve it. Two downloads
+each wrote 247 and 234 MB at a ratio of 2, 200 and 232 at 3, and 222 and 223 at 4. That is too little for the additional runs that reads would visit,
+so the ratio stays. Rows that are replaced between flushes are the next suspect.
 
 Callgrind gave no instruction counts, because the daemon did not stay up under it. A run without the pauses was meant to show the cost of cold caches,
 and was lost in the machine's load.

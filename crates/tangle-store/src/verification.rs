@@ -99,6 +99,10 @@ impl VerificationQueue {
         Self { queues: Default::default(), concurrency: concurrency.max(1) }
     }
 
+    pub fn is_verifying_live_posts(&self) -> bool {
+        self.queues[Priority::Live as usize].running_batch_count > 0
+    }
+
     pub fn push_chunk(&mut self, priority: Priority, chunk: Chunk) {
         let queue = &mut self.queues[priority as usize];
         queue.post_count += chunk.posts.len();

@@ -150,6 +150,10 @@ impl Store {
         });
         let task = task.or_else(|| {
             self.writer.as_ref().filter(|_| !self.unsynced.is_writing && !self.copies.is_writing)?;
+            // The commit of a live post includes these writes, and would otherwise wait for them.
+            if self.verification.is_verifying_live_posts() {
+                return None;
+            }
             let task = self.unsynced.start_write(&self.disk).map(Task::WriteUnsynced);
             task.or_else(|| self.copies.start_write(&self.disk).map(Task::WriteCopies))
         });

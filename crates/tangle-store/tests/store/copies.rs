@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tangle_core::{ClearBody, ExtraParts, PostId, PostParts};
-use tangle_store::{Disk, FileName, MemoryDisk, Source, Store, StoreEvent, StoreOptions};
+use tangle_store::{Disk, FileName, MemoryDisk, Priority, Source, Store, StoreEvent, StoreOptions};
 
 use crate::support::*;
 
@@ -320,4 +320,25 @@ fn lost_sequence_numbers_stay_known_and_are_not_issued_again() {
             assert!(!store.is_known_sequence(store.get_last_sequence() + 1).unwrap());
         }
     }
+}
+
+#[test]
+fn an_unsynced_value_shares_the_disk_job_of_a_live_post() {
+    let count_disk_jobs = |store: &mut Store| {
+        let mut job_count = 0;
+        while let jobs = Vec::from_iter(std::iter::from_fn(|| store.poll_job()))
+            && !jobs.is_empty()
+        {
+            job_count += jobs.iter().filter(|job| job.lane() == tangle_store::Lane::Disk).count();
+            jobs.into_iter().for_each(|job| store.complete_job(job.run()));
+        }
+        job_count
+    };
+    let (disk, feed) = (create_disk(), Feed::new(1, 2, BODY_BYTES));
+    let (mut store, last_index) = (open_store(&disk), feed.posts.len() - 1);
+    ingest_posts(&mut store, feed.id, feed.get_posts(..last_index));
+    store.put_unsynced_value(b"key", b"first value".to_vec());
+    store.submit_with_priority(feed.id, feed.get_posts(last_index..), SOURCE, Priority::Live).unwrap();
+    assert_eq!(count_disk_jobs(&mut store), 1);
+    assert!(has_bytes(&disk, b"first value"));
 }

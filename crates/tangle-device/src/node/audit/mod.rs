@@ -139,8 +139,7 @@ impl Audit {
     }
 
     /// Takes a verified receipt of a relay of the roster.
-    pub fn handle_receipt(&mut self, receipt: &Receipt) {
-        let Some(coverage) = receipt.verify_coverage() else { return };
+    pub fn handle_receipt(&mut self, receipt: &Receipt, coverage: Coverage) {
         self.queries.values_mut().for_each(|(_, query)| query.add_receipt(receipt, coverage));
         for id in &receipt.post_ids {
             let Some(request) = self.requests.get_mut(id) else { continue };
@@ -236,7 +235,10 @@ mod tests {
             audit.add_requests(&mut context, feed).unwrap();
             let (ids, mut findings) = (Vec::from_iter(audit.requests.keys().copied()), Vec::new());
             for relay_key in [1, 2, 3].map(|seed| SecretKey::from_bytes([seed; 32])) {
-                audit.handle_receipt(&Receipt::sign_with_coverage(ids.clone(), Coverage::NamedPosts, &relay_key));
+                audit.handle_receipt(
+                    &Receipt::sign_with_coverage(ids.clone(), Coverage::NamedPosts, &relay_key),
+                    Coverage::NamedPosts,
+                );
             }
             audit.end_batch(&mut findings);
             assert_eq!(matches!(findings[..], [Finding::LacksPosts(_)]), !is_uploaded);
@@ -253,7 +255,10 @@ mod tests {
             audit.add_requests(&mut context, feed).unwrap();
             let ids = Vec::from_iter(audit.queries.get_mut(&feed).unwrap().1.start_requests(Duration::ZERO));
             (1..=3).for_each(|relay| {
-                audit.handle_receipt(&Receipt::sign(ids.clone(), &SecretKey::from_bytes([relay; 32])))
+                audit.handle_receipt(
+                    &Receipt::sign(ids.clone(), &SecretKey::from_bytes([relay; 32])),
+                    Coverage::CausalPast,
+                )
             });
             if has_new_post {
                 context

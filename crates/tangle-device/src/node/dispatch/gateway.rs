@@ -164,7 +164,7 @@ impl DeviceNode {
         let Some(coverage) = receipt.verify_coverage().filter(|_| self.gateway.is_in_roster(&receipt.relay_key)) else {
             return tracing::warn!(relay = %receipt.relay_key, "ignoring a receipt that no relay of the roster signed");
         };
-        self.audit.handle_receipt(receipt);
+        self.audit.handle_receipt(receipt, coverage);
         self.invites.get_confirmations_mut().handle_receipt(receipt);
         self.access.deliveries.handle_receipt(receipt);
         if let Some(tangle) = self.outbox.find_receipted_tangle(receipt).filter(|_| self.has_room_for_steps()) {
