@@ -112,6 +112,24 @@ knows the reinstalled relays and the others, and the new one never hears from a 
 | Most relays with tokens act as after `bootstrap` | Two stale copies of three would hide posts, where 90e0eba8 did not. |
 | Most relays with tokens start a log in which their stores replace unknown ones | Chosen. The rule for destroyed stores then makes a feed current once its three homes run, as in 90e0eba8. |
 
+## Checks that had become weaker
+
+A model that had not written the code found eight checks that were weaker than those of 90e0eba8. Restoring them found these faults:
+
+| Check | Fault | Fix |
+| --- | --- | --- |
+| A new disk among five relays, of which two are absent | The three others were a bare quorum, so the log stopped | They become the only voters |
+| A run on another volume with a missing or read-only run file | `remove-relay` gave up that run's partner | The relay says that it has no record, and the log counts that as a lost store |
+| A disk that is lost 1.9 to 2.5 s after a home hangs | The exclusion only began with the connection's timeout of 2 s, and a hung leader kept its rank in the election | It begins after 1.5 s of silence |
+
+The searches had judged by the shipped stamps alone. They now also derive obligations from the adopted memberships: a post on two acting stores binds every relay with
+that view or a later one, and all relays after a checkpoint without a gap. The fleet search also requires that `remove-relay` waits for each post's last holder. Both require a
+share of counted saves: in the simulator's seeds 0 to 99, 13,390 of 15,104 posts counted in the moment in which their second home had them.
+
+The simulator had printed a panic of the Raft library. A dishonest relay had changed the index of an acknowledgement from 4 to 12, so its honest leader sent appends after an
+entry that did not exist, with the term 0, which the library takes for a match. Both messages are now dropped. Seeds 1139, 1182, 1354 and 1355, and seed 511 of
+`invites`, had failed before 386c6003, and now pass, as did seeds 1000 to 1599. A changed product gives a seed another trace, so that does not identify their causes.
+
 ## What it costs
 
 - Two homes that are killed in the same moment block their feeds. The earlier release could often tell from their orderly closes that it had all of their posts.
@@ -138,20 +156,6 @@ The last run misses the target of 1.5 times the healthy p99; the cause is not tr
 1. Done: [roster changes go through the log](roster-format-2.md).
 2. Done: rosters name their predecessor, and forks of additions merge.
 3. A checkpoint waits for every substitute's copy. With large feeds that takes minutes, in which a third absent home blocks a feed. Listings could carry the source's completeness.
-4. `bench churn` needs cuts, longer absences and a run with 200 relays on a quiet machine.
+4. `bench churn` needs a run with 200 relays on a quiet machine. Its slowest reconnect, 5.3 s, fits a device's stall timeout at a gateway that is cut from the other relays.
+   An isolated gateway could send `ProbeRelays` to its devices at once.
 5. The state is written whole for each view: about 25 kB at 200 relays.
-
-## Checks that became weaker
-
-A model that had not written the code compared the tests with their predecessors. These need their earlier strictness back:
-
-| Check | What it no longer covers |
-| --- | --- |
-| The fleet search and the simulator | Both judge with the shipped stamps, so stamps that count too little remove obligations. Neither requires a minimum of counted saves |
-| `search/world.rs` | Without a cut, a quarter of the tangles get no saves |
-| `simulate/currentness.rs` | Saves that count only after a home has signed again. `check_absence_stall` also excuses stalls that the log should end |
-| `unroutable_majority_claims_current` | Second posts and placement |
-| `longer_fork_readmits_removed_relay` | Four of its eight versions |
-| `lost_stores.rs` | `irreplaceable_relays`, a short cut, an early empty return and separate uploads. One test has seven relays instead of five |
-| `restarts.rs` | An added relay's snapshot, and a hidden save while a majority is down |
-| `reads::a_slow_home…` | The disk delay during its final check |

@@ -6,5 +6,4 @@ Models that tested the fixes saw these. None has a short script or a traced caus
 | --- | --- |
 | With one home absent, two posts stayed unsaved for 20.5 s after healing | One of six runs, before the [fleet log](fleet-log.md). A gateway now repeats the request each tick once it has one receipt |
 | An upgrade turned a `missing` post into `edited` without a `post_update` | One run |
-| With the first build of the fleet log, simulator seeds 1139, 1182, 1354 and 1355 ended with an incomplete store or a feed that was not current, and seed 511 of the `invites` workload with an unfinished drain | One run each, before 386c6003 |
 | Relays of 61f70437, which is no release, cannot talk to those from 4defbb4d on: that changed the fleet log's messages without a feature bit, so each side drops the connection as malformed. A rolling upgrade is then a partition. Restart all relays together instead | One run of five relays under load: seven reconnects were current without saved posts, and `network status --wait` failed until the last relay. No post was lost. The same run from 90e0eba8 passed. The cases have no build of 61f70437 |

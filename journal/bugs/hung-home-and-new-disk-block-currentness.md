@@ -1,15 +1,12 @@
-# A hung home and a new disk block currentness (a limit)
+# A hung home and a new disk blocked currentness
 
-**With the [fleet log](../fleet-log.md).** The wait is now needed only if the disk is lost before the hung home is excluded, which takes 2 s. [relays.md](../../docs/relays.md#currentness) states the limit. The rest of this file describes the inference before the log.
+Found by a model that tested the core. If one home hangs and a second is wiped before the first is excluded, their feeds are not current until the first returns or is removed.
+The third home cannot tell this from a cut behind which the two saved a post, so [relays.md](../../docs/relays.md#currentness) states it as a limit, for faults within 2 s.
 
-Found by a model that tested the core. If one home hangs and a second is wiped within 3 s, the third does not vouch for them, and
-their feeds are not current until the first returns or is removed.
+**Cause.** The exclusion began only when the connection timed out, up to 2 s after the hang, so the limit was longer than stated.
 
-The third home cannot tell this from a cut behind which the two saved a post. It could if a relay announced that it is about to
-sign receipts.
+**Fix.** The [fleet log](../fleet-log.md) takes a relay for lost after 1.5 s of silence, and a silent leader has no rank in the election.
 
-`tests/cases/fleet/hung_home_and_new_disk_block_currentness.py` is the expected failure.
+**Not built.** A relay could announce that it is about to sign receipts. That would help only an idle fleet.
 
-That announcement was not built: it would help only an idle fleet, since a busy
-relay is always about to sign a receipt. A home that falls silent while another is absent has the same wait after a new disk
-([why](unseen-return-claims-current.md)).
+**Tests.** `tests/cases/fleet/hung_home_and_new_disk_block_currentness.py`, and `a_disk_that_is_lost_two_seconds_after_a_home_hangs_blocks_no_feed`.

@@ -26,6 +26,8 @@ pub enum Change {
     SignedRoster(SignedRoster),
     /// The stores of these relays may have run without a connection to the included ones. The membership stays.
     Unobserved(Vec<PublicKey>),
+    /// This relay has no record of its last run, so that may have used another store, which is lost.
+    UnrecordedRun(PublicKey),
 }
 
 /// The memberships between two checkpoints, in which two stores that no checkpoint has copied since may have saved posts.
@@ -148,7 +150,7 @@ impl History {
             Change::Checkpoint(sources) if self.is_checkpoint_possible() => {
                 return self.apply_checkpoint(next, sources);
             }
-            Change::Checkpoint(_) | Change::Unobserved(_) => return,
+            Change::Checkpoint(_) | Change::Unobserved(_) | Change::UnrecordedRun(_) => return,
             Change::Roster(roster) | Change::SignedRoster(SignedRoster { roster, .. }) => {
                 let added =
                     Member { store: StoreId::UNKNOWN, is_included: false, has_checkpoint: false, change_view: view };

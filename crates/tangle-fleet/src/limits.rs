@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 pub(crate) const MAX_VOTERS: usize = 7;
+/// The voters to which a group shrinks while its available relays are a bare quorum.
+pub(crate) const MIN_REDUCED_VOTERS: usize = 3;
 /// The Raft ticks in one timeout of a peer connection. The leader sends a heartbeat in each.
 pub(crate) const TICKS_PER_PEER_TIMEOUT: u32 = 8;
 /// The ticks without a leader after which a voter grants votes. In each further tick, the next in rank starts an election.

@@ -123,6 +123,8 @@ pub(crate) struct Announcement {
     /// The relay that it would let start the first log.
     pub nominee: Option<PublicKey>,
     pub origin: Origin,
+    /// Whether its run file was missing or is unwritable, and it has not been included since.
+    pub has_unrecorded_run: bool,
 }
 
 /// What a relay tells the leader.

@@ -24,12 +24,18 @@ impl UnobservedStores {
         self.relays.contains(key)
     }
 
+    /// Tells whether the loss of a store of the relay `key` would make a further relay a sole holder.
+    pub fn has_partner(&self, key: &PublicKey) -> bool {
+        self.contains(key) && self.relays.iter().any(|other| other != key && !self.sole_holders.contains(other))
+    }
+
     /// `membership` is that of the view before `change`.
     pub fn apply_change(&mut self, membership: &Membership, change: &Change) {
         match change {
             Change::Unobserved(keys) => {
                 self.relays.extend(keys.iter().filter(|key| membership.find_member(key).is_some()));
             }
+            Change::UnrecordedRun(key) => self.record_loss(membership, key),
             Change::Checkpoint(_) => {
                 self.retain_relays(|key| membership.find_member(key).is_some_and(|member| !member.is_included))
             }

@@ -59,6 +59,15 @@ impl Io for RoutingIo<'_> {
         self.shards.set_keepalive(self.driver, connection, keepalive);
     }
 
+    /// Only for peer connections, which stay with the driver.
+    fn watch_silence(&mut self, connection: ConnectionId, duration: std::time::Duration) {
+        self.driver.watch_silence(connection, duration);
+    }
+
+    fn is_silent(&self, connection: ConnectionId) -> bool {
+        self.driver.is_silent(connection)
+    }
+
     fn close(&mut self, connection: ConnectionId) {
         self.shards.close_connection(self.driver, connection, false);
     }

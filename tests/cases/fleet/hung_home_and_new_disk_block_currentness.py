@@ -1,9 +1,7 @@
 # Requires: root
-# Expected failure: is_current False after
-# Racy: the failure depends on timing
-"""No feed is current while a home stays hung, if another home's disk was replaced 2.5 s after the hang.
+"""No feed is current while a home stays hung, if another home's disk was replaced about 2 s after the hang.
 
-Steps: three idle relays with a fully replicated feed. Relay 0 is paused and stays so. 2.5 s later relay 1 restarts
+Steps: three idle relays with a fully replicated feed. Relay 0 is paused and stays so. 2.5 to 1.9 s later relay 1 restarts
 with an empty disk. Relay 2 runs throughout and has every post. A device reconnects.
 Expected: relay 1 is refilled from relay 2, and the device is current within 10 s.
 With the bug: it is not current after 30 s. `--control` waits 8 s between the two faults.

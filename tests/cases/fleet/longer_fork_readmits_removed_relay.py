@@ -22,6 +22,11 @@ def query_status(directory):
     return subprocess.run(command, capture_output=True, text=True)
 
 
+def list_versions():
+    reports = json.loads(query_status(second_copy).stdout)["relays"]
+    return [report["status"] and report["status"]["roster_version"] for report in reports]
+
+
 def run_only(running_relays):
     for relay in network.relays:
         if relay not in running_relays:
@@ -43,10 +48,13 @@ with Network(5) as network:
         config_path = run_network_command(second_copy, "add-relay", address, "--without-majority")["config"]
         network.relays.append(Node(network.directory / f"added-{index}", ["relay", "--config", config_path]))
         network.relays[-1].start()
+    # Relay 4 keeps the roster that it gets first, so it meets the second copy's before the others start.
+    run_only(network.relays[2:])
+    wait_until(lambda: list_versions()[2:] == [4] * 6, "the second copy's relays have its roster", 30)
     run_only(network.relays)
     wait_until(lambda: json.loads(query_status(second_copy).stdout)["reachable_count"] == 8, "all relays answer", 30)
-    versions = [report["status"]["roster_version"] for report in json.loads(query_status(second_copy).stdout)["relays"]]
-    require(versions[:4] == [3, 3, 4, 4], f"the relays that saw the removal did not keep their roster: {versions}")
+    versions = list_versions()
+    require(versions == [3] * 2 + [4] * 6, f"the relays that saw the removal did not keep their roster: {versions}")
     for directory in (first_copy, second_copy):
         result = query_status(directory)
         require(result.returncode == 1 and "two rosters" in result.stderr, f"{directory.name} does not report the fork")

@@ -1,6 +1,7 @@
 """`network recover` replaces a fleet log whose voters are mostly lost, and gives up no saved post.
 
-Steps: five relays store 20 feeds. Relays 0 and 1 stop for good, one after the other. Relay 2 then gets an empty disk.
+Steps: five relays store 20 feeds. Relays 0 and 1 stop for good, one after the other, so the other three become the
+voters. Relay 2 stops too. Once it is excluded, it and relay 3 start with empty disks.
 Expected: `network status` names the command. After it, every feed is current with its post, and a second run does nothing.
 """
 
@@ -14,6 +15,10 @@ def run_network_command(*arguments):
     return run_command("tangle", "network", *arguments, "--network-dir", network.directory / "config")
 
 
+def get_fleet_log():
+    return json.loads(run_network_command("status", "--json"))["fleet_log"]
+
+
 with Network(5) as network:
     author = network.create_person("Author")
     feeds = [author.create_feed(f"Feed {index}", is_public=True) for index in range(20)]
@@ -24,8 +29,14 @@ with Network(5) as network:
         run_network_command("status", "--wait", "30s")
         relay.kill()
     run_network_command("status", "--wait", "30s")
-    network.relays[2].wipe()
-    network.relays[2].start()
+    wait_until(lambda: len(get_fleet_log()["voters"]) == 3, "the three running relays are the voters")
+    view = get_fleet_log()["view"]
+    network.relays[2].kill()
+    wait_until(lambda: (log := get_fleet_log())["view"] > view and log["is_settled"], "relay 2 is excluded")
+    for relay in network.relays[2:4]:
+        relay.wipe()
+    for relay in network.relays[2:4]:
+        relay.start()
     time.sleep(3)
     require("tangle network recover" in run_network_command("status"), "the status does not name the command")
     require(json.loads(run_network_command("recover", "--json"))["is_recovered"], "the log was not replaced")

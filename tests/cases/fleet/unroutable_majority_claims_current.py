@@ -14,6 +14,7 @@ With the bug: a feed is current at both sites, and lacks its saved second post a
 
 import json
 import os
+import signal
 import sys
 import tempfile
 import time
@@ -43,6 +44,11 @@ def start_relay(site, config_path):
     return nodes[-1]
 
 
+def count_site_a_homes(feed):
+    homes = run_json("network", "homes", "--network-dir", config, "--offline", feed)["homes"]
+    return sum(home["address"].startswith(HOST_A) for home in homes)
+
+
 def create_person(name):
     created = run_json("init", "--name", name, "--network", ticket, "--data-dir", directory / name)
     nodes.append(Device(directory / name, created))
@@ -67,7 +73,13 @@ with tempfile.TemporaryDirectory() as directory_name:
         run_json("network", "status", "--network-dir", config, "--wait", "30s")
         reader.kill()
 
+        local_feeds = [feed for feed in feeds if count_site_a_homes(feed) >= 2]
+        other_feeds = [feed for feed in feeds if feed not in local_feeds]
+        require(local_feeds and other_feeds, f"{len(local_feeds)} of {FEED_COUNT} feeds have two homes at site A")
         stopped_relays = [] if "--control" in sys.argv else relays[2:]
+        # A power cut stops them at once, so the others exclude none of them.
+        for relay in stopped_relays:
+            relay.process.send_signal(signal.SIGSTOP)
         for relay in stopped_relays:
             relay.kill()
         time.sleep(2)
@@ -89,15 +101,25 @@ with tempfile.TemporaryDirectory() as directory_name:
             time.sleep(5)
             states = {feed: reader.get_feed(feed) for feed in feeds}
 
-        reachable_feeds = [feed for feed, state in states.items() if state["is_current"]]
-        other_feeds = [feed for feed in feeds if feed not in reachable_feeds]
-        require(reachable_feeds and other_feeds, f"{len(reachable_feeds)} of {FEED_COUNT} feeds are current at site A")
+        current_feeds = [feed for feed, state in states.items() if state["is_current"]]
+        require(current_feeds == local_feeds, "the current feeds at site A are not those with two homes there")
         author.set_online(False)
         author.set_online(True)
-        wait_until(lambda: all(author.get_feed(feed)["is_current"] for feed in other_feeds), "site B is current", 20)
+        follower = create_person("Follower")
+        for feed in feeds:
+            follower.follow_feed(feed)
+        for device in (author, follower):
+            wait_until(lambda: all(device.get_feed(feed)["is_current"] for feed in other_feeds), "B is current", 20)
+        stale_count = sum(follower.get_feed(feed)["post_count"] < 2 for feed in other_feeds)
+        require(not stale_count, f"{stale_count} of {FEED_COUNT} feeds are current at site B without their second post")
         time.sleep(5)
-        split_count = sum(author.get_feed(feed)["is_current"] for feed in reachable_feeds)
+        split_count = sum(device.get_feed(feed)["is_current"] for feed in local_feeds for device in (author, follower))
         require(not split_count, f"{split_count} of {FEED_COUNT} feeds are current at both sites")
+
+        for site, host, other_host in ((site_a, HOST_A, HOST_B), (site_b, HOST_B, HOST_A)):
+            site.run_ip("link set wan up", f"route replace {other_host}/32 dev wan src {host}")
+        with site_a.enter():
+            wait_until(lambda: all(reader.get_feed(feed)["post_count"] == 2 for feed in feeds), "all posts arrive", 20)
     finally:
         for node in nodes:
             node.kill()

@@ -20,6 +20,7 @@ impl FleetLog {
             lost_adoption: self.lost_adoption,
             nominee: self.log.is_none().then(|| self.choose_founder()).flatten(),
             origin: self.founding.origin,
+            has_unrecorded_run: self.has_unrecorded_run,
         };
         if self.announcement.as_ref() != Some(&announcement) {
             if self.announcement.as_ref().is_none_or(|last| last.role != announcement.role) {

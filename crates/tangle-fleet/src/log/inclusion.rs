@@ -60,8 +60,8 @@ impl FleetLog {
     pub(super) fn update_absences(&mut self, now: Duration) {
         let log = self.get_log_id();
         for peer in self.peers.values_mut() {
-            let is_available =
-                peer.announcement.as_ref().is_some_and(|found| found.is_writable && found.position.log == log);
+            let is_available = !peer.is_silent
+                && peer.announcement.as_ref().is_some_and(|found| found.is_writable && found.position.log == log);
             peer.absence = peer.absence.or(Some((now, false))).filter(|_| !is_available);
         }
     }

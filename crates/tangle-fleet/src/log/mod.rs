@@ -81,6 +81,8 @@ struct Peer {
     absence: Option<(Duration, bool)>,
     /// The relay's store that has closed its connection, unless it may have run since.
     stopped_store: Option<StoreId>,
+    /// Whether the connection is about to time out.
+    is_silent: bool,
     /// Whether that store reached an excluded relay that this one does not.
     has_hidden_peer: bool,
 }
@@ -102,6 +104,7 @@ pub struct FleetLog {
     lost_adoption: Option<Adoption>,
     /// The last result of [`Self::is_store_observed`].
     is_observed: bool,
+    has_unrecorded_run: bool,
     announcement: Option<Announcement>,
     is_write_due: bool,
     /// The position in the running write, and the messages that wait for it.
@@ -138,6 +141,7 @@ impl FleetLog {
             durable_position: None,
             lost_adoption: stored.as_ref().and_then(|stored| stored.lost_adoption),
             is_observed: false,
+            has_unrecorded_run: false,
             announcement: None,
             is_write_due: stored.is_none(),
             running_write: None,
@@ -235,7 +239,9 @@ impl FleetLog {
     }
 
     fn find_available(&self, key: &PublicKey) -> Option<&Announcement> {
-        self.find_announcement(key).filter(|found| found.is_writable && found.position.log == self.get_log_id())
+        self.find_announcement(key)
+            .filter(|found| found.is_writable && found.position.log == self.get_log_id())
+            .filter(|_| !self.peers.get(key).is_some_and(|peer| peer.is_silent))
     }
 
     fn find_leader(&self) -> Option<(PublicKey, &[MemberId])> {
@@ -303,11 +309,19 @@ impl FleetLog {
             self.tick_time = now + LEADER_LOSS_DELAY;
         }
         if let Some(peer) = self.peers.get_mut(&key) {
-            (peer.is_connected, peer.absence) = (false, peer.absence.or(Some((now, true))));
+            (peer.is_connected, peer.is_silent, peer.absence) = (false, false, peer.absence.or(Some((now, true))));
             (peer.announcement, peer.report, peer.sent_report) = (None, None, None);
             self.outbox.retain(|(recipient, _)| *recipient != key);
             self.view_source.take_if(|source| *source == key);
             self.has_input = true;
+        }
+    }
+
+    /// A connected relay that `is_silent` counts as lost, so that its exclusion is complete when its connection times out.
+    pub fn set_silent(&mut self, now: Duration, key: &PublicKey, is_silent: bool) {
+        if let Some(peer) = self.peers.get_mut(key).filter(|peer| peer.is_connected && peer.is_silent != is_silent) {
+            peer.absence = peer.absence.or(is_silent.then_some((now, true)));
+            (peer.is_silent, self.has_input) = (is_silent, true);
         }
     }
 
@@ -374,6 +388,7 @@ impl FleetLog {
             self.lead_group(now);
             self.send_report();
             self.is_observed = self.is_store_observed();
+            self.has_unrecorded_run &= !self.is_observed;
         }
     }
 }

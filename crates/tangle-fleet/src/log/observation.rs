@@ -30,6 +30,11 @@ impl FleetLog {
         self.has_input |= self.peers.get_mut(key).is_some_and(|peer| peer.stopped_store.take().is_some());
     }
 
+    /// Records that no run file shows which store this relay last ran on.
+    pub fn set_unrecorded_run(&mut self) {
+        self.has_unrecorded_run = true;
+    }
+
     /// Lists the stores of the present membership that this relay has seen stop.
     pub(super) fn list_stopped_stores(&self) -> Vec<StoreId> {
         let find_store = |key| Some(self.history.get_membership().find_member(key)?.store);
@@ -57,7 +62,7 @@ impl FleetLog {
         } else {
             self.find_announcement(key).map(|found| found.position.store)
         };
-        store != Some(member.store)
+        store != Some(member.store) || self.peers.get(key).is_some_and(|peer| peer.is_silent)
     }
 
     /// Returns the entry that must precede the `next` one, if the log lacks an unobserved store that can have a partner.
@@ -81,22 +86,36 @@ impl FleetLog {
             _ => false,
         };
         // Such a store may have saved a post with any absent one, even during a cut that was too short to be noticed.
-        let has_unaccounted_loss = missing.iter().any(|(key, member)| {
-            let is_replaced =
-                self.find_announcement(key).filter(|_| is_changed(key) && member.store != StoreId::UNKNOWN);
+        let unaccounted = missing.iter().filter(|(key, member)| {
+            let is_replaced = self
+                .find_announcement(key)
+                .filter(|_| is_changed(key) && member.store != StoreId::UNKNOWN)
+                .filter(|found| found.position.store != member.store);
             is_replaced.is_some_and(|successor| {
                 successor
                     .lost_adoption
                     .is_none_or(|lost| (lost.store, lost.state) != (member.store, AdoptionState::Observed))
             })
         });
+        let unaccounted = Vec::from_iter(unaccounted);
+        // An included relay may have been with it too, and not have timed out yet. The next checkpoint clears the others.
+        let all_keys = membership.iterate_members().map(|(relay, _)| relay.key);
+        let new_keys = Vec::from_iter(all_keys.filter(|key| !unobserved.contains(key)));
+        if unaccounted.iter().any(|(_, member)| !member.is_included) && !new_keys.is_empty() {
+            return Some(Change::Unobserved(new_keys));
+        }
         let keys = missing.iter().filter(|(key, member)| {
             (!member.is_included || is_changed(key))
                 && !unobserved.contains(key)
-                && (has_unaccounted_loss || !has_stopped(key, member))
+                && (!unaccounted.is_empty() || !has_stopped(key, member))
         });
         let keys = Vec::from_iter(keys.map(|(key, _)| *key));
-        (missing.len() > 1 && !keys.is_empty()).then_some(Change::Unobserved(keys))
+        if missing.len() > 1 && !keys.is_empty() {
+            return Some(Change::Unobserved(keys));
+        }
+        let mut returned =
+            self.iterate_announcements().filter(|(key, found)| found.has_unrecorded_run && is_changed(key));
+        returned.find(|(key, _)| unobserved.has_partner(key)).map(|(key, _)| Change::UnrecordedRun(key))
     }
 
     /// Lists the relays whose stores are missing, and may have the only copy of a save that does not count.

@@ -7,7 +7,7 @@ use tangle_core::{PublicKey, RelayInfo};
 
 use super::FleetLog;
 use crate::group::{Command, MemberId};
-use crate::limits::{MAX_VOTERS, VOTER_REPLACEMENT_DELAY};
+use crate::limits::{MAX_VOTERS, MIN_REDUCED_VOTERS, VOTER_REPLACEMENT_DELAY};
 use crate::message::{Report, Role};
 
 /// Why a voter should be replaced, least urgent first.
@@ -68,8 +68,13 @@ impl FleetLog {
         }
     }
 
+    /// A leader whose heartbeats have stopped starts no election, so it has no rank.
     pub(super) fn get_election_rank(&self) -> usize {
-        self.get_voters().iter().filter(|&&voter| voter < self.member && self.is_voter_available(voter)).count()
+        let leader = self.find_leader().map(|(key, _)| key);
+        let is_earlier = |&&voter: &&MemberId| {
+            voter < self.member && self.is_voter_available(voter) && self.find_voter_key(voter) != leader
+        };
+        self.get_voters().iter().filter(is_earlier).count()
     }
 
     pub(super) fn update_role(&mut self) -> Role {
@@ -94,6 +99,18 @@ impl FleetLog {
             count @ ..=2 => count.max(1),
             count => count - (count + 1) % 2,
         }
+    }
+
+    fn is_absence_lasting(&self, key: &PublicKey, now: Duration) -> bool {
+        self.peers.get(key).and_then(|peer| peer.absence).is_some_and(|(time, _)| now >= time + VOTER_REPLACEMENT_DELAY)
+    }
+
+    /// Like [`Self::get_target_voter_count`], but if the present relays are a bare quorum, three of them survive a further loss.
+    fn choose_voter_count(&self, now: Duration) -> usize {
+        let present =
+            self.roster.relays.iter().filter(|relay| !relay.is_draining && !self.is_absence_lasting(&relay.key, now));
+        let target_count = self.get_target_voter_count();
+        if 2 * present.count() <= target_count + 1 { target_count.min(MIN_REDUCED_VOTERS) } else { target_count }
     }
 
     fn count_zone_voters(&self, voters: &[MemberId], zone: &str) -> usize {
@@ -135,16 +152,15 @@ impl FleetLog {
 
     /// Changes one voter at a time. A replacement removes first, so that the quorum never grows by an absent voter.
     pub(super) fn choose_voter_change(&self, now: Duration) -> Option<Command> {
-        let (voters, target_count) = (self.get_voters(), self.get_target_voter_count());
+        let (voters, target_count) = (self.get_voters(), self.choose_voter_count(now));
         let candidate = self.choose_candidate(voters);
         let rank_voter = |&voter: &MemberId| {
             let Some(relay) = self.find_voter_relay(voter).filter(|_| !self.is_voter_destroyed(voter)) else {
                 return (Defect::Destroyed, 0, voter);
             };
-            let absence = self.peers.get(&relay.key).and_then(|peer| peer.absence);
             let zone_count = self.count_zone_voters(voters, &relay.zone);
-            let defect = match absence {
-                Some((time, _)) if now >= time + VOTER_REPLACEMENT_DELAY => Defect::Absent,
+            let defect = match () {
+                _ if self.is_absence_lasting(&relay.key, now) => Defect::Absent,
                 _ if relay.is_draining => Defect::Draining,
                 _ if candidate.is_some_and(|(count, _)| zone_count > count + 1) => Defect::CrowdedZone,
                 _ => Defect::None,

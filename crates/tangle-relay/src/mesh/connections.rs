@@ -145,7 +145,7 @@ impl Mesh {
     /// Gives the established peer connections the timeout of `options`.
     pub fn apply_options(&self, io: &mut dyn Io, options: &RelayOptions) {
         for connection in self.list_other_relays().filter_map(|relay| self.get_connection(relay)) {
-            io.set_keepalive(connection.id, get_keepalive(options));
+            set_timeouts(io, connection.id, options);
         }
     }
 
@@ -227,7 +227,7 @@ impl Mesh {
             self.connections.remove(&attempt);
         }
         self.connections.insert(connection, relay);
-        io.set_keepalive(connection, get_keepalive(options));
+        set_timeouts(io, connection, options);
         if info.is_outbound {
             // Changes go only to peer connections, so the health in this end's `PeerHello` may be outdated.
             send_relay_message(io, connection, &RelayMessage::Health(self.get_health(RelayId::LOCAL)));
@@ -238,6 +238,24 @@ impl Mesh {
         self.restart_probes(now, io, relay);
         self.events.push_back(MeshEvent::Connected(relay));
         true
+    }
+
+    /// Tells the fleet log if `connection` is a peer connection that has fallen silent.
+    pub fn handle_silent(&mut self, now: Duration, connection: ConnectionId) {
+        if let Some(relay) = self.find_connected_relay(connection) {
+            self.fleet.set_silent(now, &self.get_key(relay), true);
+            self.silent_relays.insert(relay);
+        }
+    }
+
+    /// Runs once a tick, since heartbeats cause no event.
+    pub fn update_silent_relays(&mut self, now: Duration, io: &dyn Io) {
+        for relay in std::mem::take(&mut self.silent_relays) {
+            match self.get_connection(relay).filter(|connection| io.is_silent(connection.id)) {
+                Some(_) => _ = self.silent_relays.insert(relay),
+                None => self.fleet.set_silent(now, &self.get_key(relay), false),
+            }
+        }
     }
 
     pub fn list_duplicates(&self, now: Duration) -> Vec<DuplicateRelay> {
@@ -309,6 +327,7 @@ fn get_attempt_timeout(options: &RelayOptions) -> Duration {
     options.peer_timeout * 3 / 2
 }
 
-fn get_keepalive(options: &RelayOptions) -> Keepalive {
-    Keepalive { interval: options.peer_timeout / 4, timeout: options.peer_timeout }
+fn set_timeouts(io: &mut dyn Io, connection: ConnectionId, options: &RelayOptions) {
+    io.set_keepalive(connection, Keepalive { interval: options.peer_timeout / 4, timeout: options.peer_timeout });
+    io.watch_silence(connection, options.peer_timeout * 3 / 4);
 }

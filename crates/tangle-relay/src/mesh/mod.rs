@@ -120,6 +120,8 @@ pub(crate) struct Mesh {
     rng: ChaCha8Rng,
     next_timeout: Option<Duration>,
     events: VecDeque<MeshEvent>,
+    /// The connected relays that the fleet log takes for silent.
+    silent_relays: std::collections::BTreeSet<RelayId>,
 }
 
 impl Peer {
@@ -173,6 +175,7 @@ impl Mesh {
             rng,
             next_timeout: None,
             events: VecDeque::new(),
+            silent_relays: Default::default(),
         };
         mesh.index_roster(Duration::ZERO);
         mesh

@@ -323,7 +323,8 @@ impl Node for RelayNode {
                 // Damage or a failed write must be known before the next frame is answered.
                 roles.handle_engine_events(context);
             }
-            Event::Drained { .. } | Event::Silent { .. } | Event::Discovered { .. } => {}
+            Event::Silent { connection } => context.mesh.handle_silent(context.now.monotonic, connection),
+            Event::Drained { .. } | Event::Discovered { .. } => {}
         });
         // The local home answers while the session and its route are in the CPU cache.
         self.receive_loopback_frames(now, io);
@@ -404,6 +405,7 @@ impl Roles {
         let lateness = now - std::mem::replace(&mut self.tick_time, now + TICK_INTERVAL);
         self.update_slowness(context, lateness);
         self.read_monitor.handle_tick(now, lateness, context.engine.get_store_mut(), context.mesh);
+        context.mesh.update_silent_relays(now, context.io);
         self.update_disk_state(context);
         if context.mesh.fleet.get_adopted_view().is_some() {
             // A log that has started takes the bootstrap with its next checkpoint.

@@ -13,6 +13,8 @@ use crate::values::{read_value, write_value};
 pub(crate) const FLEET_LOG_KEY: &[u8] = b"relay/fleet_log";
 /// The value is the [`Adoption`] in the run file, from its reading to the start of the node.
 const RECORDED_ADOPTION_KEY: &[u8] = b"relay/recorded_adoption";
+/// Present from the start of a relay whose run file is missing or unwritable to the start of its node.
+const UNRECORDED_RUN_KEY: &[u8] = b"relay/unrecorded_run";
 /// The value is an [`Origin`] other than the default, until the store has joined a log.
 const ORIGIN_KEY: &[u8] = b"relay/origin";
 const MIN_ROSTER_VERSION_KEY: &[u8] = b"relay/min_roster_version";
@@ -30,6 +32,12 @@ pub(crate) fn set_recorded_adoption(store: &mut Store, adoption: Option<Adoption
         Some(adoption) => write_value(store, RECORDED_ADOPTION_KEY, &adoption),
         None => store.delete_value(RECORDED_ADOPTION_KEY),
     }
+}
+
+/// Tells the next [`load_fleet_log`] that the relay may have run on another store since it last used `store`.
+pub fn mark_run_as_unrecorded(store: &mut Store) {
+    set_recorded_adoption(store, None);
+    write_value(store, UNRECORDED_RUN_KEY, &true);
 }
 
 pub(crate) fn get_origin(store: &Store) -> Origin {
@@ -58,6 +66,10 @@ pub(crate) fn load_fleet_log(
     // An added relay has lost no roster at its first start, but its network is not new.
     let origin = Some(get_origin(store)).filter(|origin| *origin != Origin::FirstStart || roster.version == 1);
     fleet.set_origin(origin.unwrap_or_default());
+    if store.get_value(UNRECORDED_RUN_KEY).is_some() {
+        store.delete_value(UNRECORDED_RUN_KEY);
+        fleet.set_unrecorded_run();
+    }
     let loaded_store = fleet.get_store();
     read_value(store, RECORDED_ADOPTION_KEY).into_iter().for_each(|adoption| fleet.compare_adoption(adoption));
     let is_complete = take_legacy_completeness(store) == Some(key);

@@ -43,6 +43,7 @@ use tangle_core::{IdentityId, TangleId};
 use tangle_store::{Source, Store, StoreEvent, SubmissionId};
 use tangle_sync::{ConnectionId, Readiness};
 
+pub use self::disk::mark_run_as_unrecorded;
 pub(crate) use self::disk::{
     FLEET_LOG_KEY, describe_lost_roster, get_origin, load_fleet_log, mark_disk_as_replaced, require_roster_version,
     set_origin, set_recorded_adoption,

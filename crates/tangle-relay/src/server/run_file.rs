@@ -16,7 +16,8 @@ use tangle_store::Store;
 
 use crate::limits::{ROSTER_SYNC_TIMEOUT, TICK_INTERVAL};
 use crate::replication::{
-    get_origin, mark_disk_as_replaced, require_roster_version, set_origin, set_recorded_adoption,
+    get_origin, mark_disk_as_replaced, mark_run_as_unrecorded, require_roster_version, set_origin,
+    set_recorded_adoption,
 };
 use crate::revoked_keys::set_filter_complete;
 use crate::values::{read_value, write_value};
@@ -104,6 +105,9 @@ pub fn record_run(store: &mut Store, last_run: &RunRecord, id: String, is_first_
     }
     require_roster_version(store, last_run.roster_version);
     set_recorded_adoption(store, last_run.adoption);
+    if last_id.is_empty() && !store.get_open_report().was_empty {
+        mark_run_as_unrecorded(store);
+    }
     write_value(store, RUN_FILE_KEY, &[last_id, run.encode_id()]);
     run
 }
@@ -134,7 +138,7 @@ impl RunFile {
             let path = path.display();
             tracing::warn!(%path, %error, "cannot record this run, so only other relays can notice a restored data directory");
             // The file may have missed earlier runs too.
-            set_recorded_adoption(store, None);
+            mark_run_as_unrecorded(store);
         }
         Arc::new(Self { path: path.to_owned(), record: Mutex::new(record), has_failed: AtomicBool::new(false) })
     }

@@ -27,6 +27,8 @@ pub struct Fleet {
     pub roster: SignedRoster,
     /// The contents of each relay's run file. A relay without one starts as on a new machine.
     pub run_records: BTreeMap<usize, RunRecord>,
+    /// The contents of the run files that their relays cannot write.
+    pub read_only_run_records: BTreeMap<usize, RunRecord>,
     /// The relays whose configurations have lost their first-start tokens.
     pub consumed_tokens: BTreeSet<usize>,
     configured_rosters: Vec<SignedRoster>,
@@ -83,6 +85,7 @@ impl Fleet {
             configured_rosters: vec![roster.clone(); relay_count],
             roster,
             run_records: BTreeMap::new(),
+            read_only_run_records: BTreeMap::new(),
             consumed_tokens: BTreeSet::new(),
             keys,
             start_count: 0,
@@ -168,6 +171,10 @@ impl Fleet {
         if let Some(record) = self.run_records.get_mut(&index) {
             let is_first_start = self.consumed_tokens.insert(index);
             *record = record_run(&mut store, record, self.start_count.to_string(), is_first_start);
+            store.run_until_idle().unwrap();
+        } else if let Some(record) = self.read_only_run_records.get(&index) {
+            record_run(&mut store, record, self.start_count.to_string(), false);
+            tangle_relay::mark_run_as_unrecorded(&mut store);
             store.run_until_idle().unwrap();
         }
         let node = RelayNode::new(

@@ -6,6 +6,9 @@ use tangle_relay::RunRecord;
 
 use crate::fleet::{CONVERGENCE_TIMEOUT, EXCLUSION_TIME, Fleet, create_posts, get_tangle};
 
+/// Longer than the connection timeout and an exclusion.
+const FAULT_INTERVAL: Duration = Duration::from_secs(8);
+
 /// Relays with run files, and the indexes of the homes of tangle 0.
 struct Fixture {
     fleet: Fleet,
@@ -24,13 +27,25 @@ impl Fixture {
         Self { fleet, absent, wiped, third }
     }
 
-    /// Saves a post on `absent` and `wiped` once that counts, stops the former, empties the latter's disk, and ends
-    /// the partition.
-    fn assert_unseen_save_is_awaited(self, keeps_run_file: bool) {
-        let (Self { mut fleet, absent, wiped, third }, tangle) = (self, get_tangle(0));
-        fleet.wait_until(|fleet| fleet.is_save_counted(&[absent, wiped], &tangle));
-        fleet.insert_posts(wiped, create_posts(0, &[1, 2]));
-        fleet.wait_until(|fleet| [wiped, absent].iter().all(|&home| fleet.get_post_count(home, &tangle) == 3));
+    /// Saves a post on `absent` and `wiped` once that counts, and then calls [`Self::lose_savers`].
+    fn assert_unseen_save_is_awaited(mut self, keeps_run_file: bool) {
+        let (savers, tangle) = ([self.absent, self.wiped], get_tangle(0));
+        self.fleet.wait_until(|fleet| fleet.is_save_counted(&savers, &tangle));
+        self.save_post();
+        self.lose_savers(keeps_run_file);
+        self.fleet.assert_never_current(&[self.wiped, self.third], &tangle);
+        self.assert_post_is_protected();
+    }
+
+    fn save_post(&mut self) {
+        let savers = [self.wiped, self.absent];
+        self.fleet.insert_posts(self.wiped, create_posts(0, &[1, 2]));
+        self.fleet.wait_until(|fleet| savers.iter().all(|&home| fleet.get_post_count(home, &get_tangle(0)) == 3));
+    }
+
+    /// Stops `absent`, empties the disk of `wiped`, and ends the partition.
+    fn lose_savers(&mut self, keeps_run_file: bool) {
+        let Self { ref mut fleet, absent, wiped, .. } = *self;
         fleet.kill_relay(absent);
         fleet.wipe_relay(wiped);
         if !keeps_run_file {
@@ -40,10 +55,127 @@ impl Fixture {
         fleet.start_relay(wiped);
         fleet.wait_until(|fleet| fleet.get_node(wiped).get_linked_relay_count() == fleet.hosts.len() - 1);
         fleet.network.run_for(Duration::from_millis(100));
-        fleet.assert_never_current(&[wiped, third], &tangle);
-        fleet.start_relay(absent);
-        fleet.wait_until_current(third, &tangle, 3);
     }
+
+    /// Requires that `remove-relay` keeps waiting for `absent`, and that its return brings the third post.
+    #[track_caller]
+    fn assert_post_is_protected(self) {
+        let (Self { mut fleet, absent, third, .. }, tangle) = (self, get_tangle(0));
+        for _ in 0..200 {
+            fleet.network.run_for(Duration::from_millis(100));
+            assert_eq!(fleet.get_status(third).details.irreplaceable_relays, [fleet.keys[absent]]);
+        }
+        fleet.network.heal_links();
+        if !fleet.network.is_running(fleet.hosts[absent]) {
+            fleet.start_relay(absent);
+        }
+        fleet.wait_until(|fleet| fleet.get_post_count(third, &tangle) == 3 && fleet.is_current(third, &tangle));
+        fleet.wait_until(|fleet| fleet.get_status(third).details.irreplaceable_relays.is_empty());
+    }
+}
+
+#[test]
+fn an_unseen_run_before_a_new_disk_or_machine_loses_no_post() {
+    for keeps_run_file in [true, false] {
+        let mut fixture = Fixture::start(5);
+        let Fixture { ref mut fleet, absent, wiped, .. } = fixture;
+        fleet.partition_relays(&[absent]);
+        fleet.network.run_for(FAULT_INTERVAL);
+        fleet.kill_relay(wiped);
+        fleet.network.run_for(FAULT_INTERVAL);
+        fleet.network.heal_links();
+        fleet.partition_relays(&[absent, wiped]);
+        fleet.start_relay(wiped);
+        fleet.network.run_for(FAULT_INTERVAL);
+        fixture.save_post();
+        fixture.lose_savers(keeps_run_file);
+        fixture.assert_post_is_protected();
+    }
+}
+
+/// The post is saved before the returned home is included, or a moment after that.
+#[test]
+fn a_return_during_a_cut_that_does_not_time_out_loses_no_post() {
+    for (keeps_run_file, delay_ms) in
+        [true, false].into_iter().flat_map(|keeps| [0, 50, 200, 800].map(|ms| (keeps, ms)))
+    {
+        let mut fixture = Fixture::start(3);
+        let Fixture { ref mut fleet, absent, wiped, third } = fixture;
+        fleet.kill_relay(absent);
+        fleet.network.run_for(FAULT_INTERVAL);
+        fleet.partition_relays(&[third]);
+        fleet.start_relay(absent);
+        fleet.network.run_for(Duration::from_millis(delay_ms));
+        fixture.save_post();
+        let is_counted = fixture.fleet.is_save_counted(&[absent, wiped], &get_tangle(0));
+        fixture.lose_savers(keeps_run_file);
+        if is_counted {
+            fixture.fleet.assert_never_current(&[wiped, third], &get_tangle(0));
+        }
+        fixture.assert_post_is_protected();
+    }
+}
+
+/// One home runs on an empty volume, and saves a post with the absent one while the third home reaches neither. It then
+/// returns to its own volume, with a read-only run file throughout, or with none.
+#[test]
+fn a_read_only_or_missing_run_file_hides_no_run_on_another_volume() {
+    for is_read_only in [true, false] {
+        let mut fixture = Fixture::start(5);
+        let Fixture { ref mut fleet, absent, wiped, .. } = fixture;
+        fleet.kill_relay(absent);
+        fleet.network.run_for(FAULT_INTERVAL);
+        let own_volume = fleet.disks[wiped].clone();
+        fleet.wipe_relay(wiped);
+        if is_read_only {
+            fleet.read_only_run_records.insert(wiped, fleet.run_records.remove(&wiped).unwrap());
+        }
+        fleet.network.run_for(FAULT_INTERVAL);
+        fleet.partition_relays(&[absent, wiped]);
+        [absent, wiped].into_iter().for_each(|home| fleet.start_relay(home));
+        fleet.network.run_for(EXCLUSION_TIME);
+        fleet.save_posts(&[wiped, absent], create_posts(0, &[1, 2]));
+        [absent, wiped].into_iter().for_each(|home| fleet.kill_relay(home));
+        fleet.network.heal_links();
+        fleet.disks[wiped] = own_volume;
+        fleet.run_records.entry(wiped).and_modify(|record| *record = RunRecord::default());
+        fleet.start_relay(wiped);
+        fleet.network.run_for(EXCLUSION_TIME);
+        fixture.assert_post_is_protected();
+    }
+}
+
+#[test]
+fn a_home_that_returns_empty_before_its_partner_times_out_loses_no_post() {
+    let mut fixture = Fixture::start(5);
+    let Fixture { ref mut fleet, absent, wiped, .. } = fixture;
+    fleet.kill_relay(wiped);
+    fleet.network.run_for(FAULT_INTERVAL);
+    fleet.partition_relays(&[absent, wiped]);
+    fleet.start_relay(wiped);
+    fixture.save_post();
+    let fleet = &mut fixture.fleet;
+    fleet.wipe_relay(wiped);
+    fleet.network.heal_links();
+    fleet.partition_relays(&[absent]);
+    fleet.start_relay(wiped);
+    fleet.network.run_for(FAULT_INTERVAL);
+    fixture.assert_post_is_protected();
+}
+
+/// A gateway that still counts on two acting stores passes on no receipt, so the second upload waits for its timeouts.
+#[test]
+fn separate_uploads_to_an_absent_home_and_a_briefly_cut_one_lose_no_post() {
+    let mut fixture = Fixture::start(3);
+    let Fixture { ref mut fleet, absent, wiped, .. } = fixture;
+    fleet.partition_relays(&[absent]);
+    fleet.network.run_for(FAULT_INTERVAL);
+    fleet.save_posts(&[absent], create_posts(0, &[1, 2]));
+    fleet.partition_relays(&[wiped]);
+    fleet.wait_until(|fleet| fleet.get_node(wiped).get_linked_relay_count() == 1);
+    fixture.save_post();
+    fixture.lose_savers(true);
+    fixture.assert_post_is_protected();
 }
 
 #[test]
@@ -179,7 +311,12 @@ fn a_store_that_could_not_write_its_view_acts_in_no_earlier_one() {
 
 #[test]
 fn new_disks_of_other_relays_keep_the_last_home_current() {
-    let (Fixture { mut fleet, absent, wiped: second_absent, third }, tangle) = (Fixture::start(7), get_tangle(0));
+    [5, 7].into_iter().for_each(replace_disks_beside_two_absent_homes);
+}
+
+fn replace_disks_beside_two_absent_homes(relay_count: usize) {
+    let (Fixture { mut fleet, absent, wiped: second_absent, third }, tangle) =
+        (Fixture::start(relay_count), get_tangle(0));
     [absent, second_absent].into_iter().for_each(|index| fleet.kill_and_exclude_relay(index));
     for index in fleet.rank_relays(&tangle).into_iter().skip(3) {
         fleet.wipe_relay(index);
@@ -220,5 +357,19 @@ fn each_new_disk_becomes_complete_while_a_relay_stays_absent() {
         [third, index].into_iter().for_each(|index| fleet.start_relay(index));
         fleet.wait_until(|fleet| fleet.get_status(index).is_store_complete);
         fleet.network.run_for(EXCLUSION_TIME);
+    }
+}
+
+/// Each relay hangs in turn, so one of them is the leader. The delays vary the phase of the heartbeats.
+#[test]
+fn a_disk_that_is_lost_two_seconds_after_a_home_hangs_blocks_no_feed() {
+    for (hung, delay_ms) in (0..3).flat_map(|index| (0..500).step_by(100).map(move |delay_ms| (index, delay_ms))) {
+        let (Fixture { mut fleet, .. }, wiped) = (Fixture::start(3), (hung + 1) % 3);
+        fleet.network.run_for(Duration::from_millis(delay_ms));
+        fleet.network.set_paused(fleet.hosts[hung], true);
+        fleet.network.run_for(Duration::from_millis(1900));
+        fleet.wipe_relay(wiped);
+        fleet.start_relay(wiped);
+        fleet.wait_until_current(wiped, &get_tangle(0), 2);
     }
 }

@@ -127,7 +127,6 @@ fn a_slow_home_is_current_only_with_the_post_of_two_lost_stores() {
     fleet.set_online(follower, true);
     let is_current = |fleet: &mut Fleet| fleet.get_device(follower).get_feed(feeds[0]).unwrap().is_current;
     fleet.assert_during(CONVERGENCE_TIMEOUT, |fleet| !is_current(fleet));
-    fleet.network.set_disk_delay(fleet.hosts[0], Duration::ZERO);
     fleet.start_relay(1);
     fleet.wait_until(is_current);
     assert_eq!(fleet.count_shown_posts(follower, &feeds), 2);

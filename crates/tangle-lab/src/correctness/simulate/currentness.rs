@@ -14,6 +14,8 @@ use super::machine::Machine;
 use super::world::World;
 use crate::correctness::reference::History;
 
+const PENDING_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+
 struct Replication {
     /// When a save of the post first would have counted.
     time: Duration,
@@ -22,11 +24,27 @@ struct Replication {
 }
 
 #[derive(Default)]
-pub struct ReplicatedPosts(BTreeMap<TangleId, BTreeMap<PostId, Replication>>);
+pub struct ReplicatedPosts {
+    counted: BTreeMap<TangleId, BTreeMap<PostId, Replication>>,
+    /// The posts that two relays have, and whose save would count only once one of them has signed again.
+    pending: BTreeMap<TangleId, BTreeSet<PostId>>,
+    next_check_time: Duration,
+    /// The posts that two homes have had.
+    home_posts: BTreeSet<PostId>,
+}
+
+/// What a running relay would sign for a tangle.
+struct Signer {
+    host: HostId,
+    stamp: Stamp,
+    /// The first view of its membership, if it acts in that and a checkpoint without a gap has followed. This does not
+    /// depend on `stamp`.
+    settled_view: Option<u64>,
+}
 
 impl ReplicatedPosts {
     pub fn remove_holder(&mut self, host: HostId) {
-        for posts in self.0.values_mut() {
+        for posts in self.counted.values_mut() {
             posts.retain(|_, replication| {
                 replication.holders.retain(|holder| *holder != host);
                 !replication.holders.is_empty()
@@ -35,35 +53,93 @@ impl ReplicatedPosts {
     }
 
     fn list_before(&self, tangle: &TangleId, time: Duration) -> History {
-        let posts = self.0.get(tangle).into_iter().flatten();
+        let posts = self.counted.get(tangle).into_iter().flatten();
         posts.filter(|(_, replication)| replication.time < time).map(|(id, _)| *id).collect()
     }
 }
 
 impl World {
     pub fn record_replicated_posts(&mut self, host: HostId, entries: &[Entry]) {
+        if self.machines[host.0].is_relay() {
+            for entries in entries.chunk_by(|left, right| left.0 == right.0) {
+                self.record_saves(entries[0].0, entries.iter().map(|(_, post)| post.id()).collect());
+            }
+        }
+        self.check_pending_saves();
+    }
+
+    fn check_pending_saves(&mut self) {
+        let now = self.network.get_elapsed();
+        if now >= self.replicated_posts.next_check_time {
+            self.replicated_posts.next_check_time = now + PENDING_CHECK_INTERVAL;
+            for (tangle, ids) in std::mem::take(&mut self.replicated_posts.pending) {
+                self.record_saves(tangle, ids);
+            }
+        }
+    }
+
+    /// Lists the running relays, grouped by their logs.
+    fn list_signers(&mut self, tangle: &TangleId) -> Vec<Vec<Signer>> {
+        let mut groups: Vec<(_, Vec<_>)> = Vec::new();
+        for host in self.list_hosts(|machine, network| machine.is_relay() && machine.is_running(network)) {
+            let key = self.machines[host.0].get_relay_info().key;
+            let node = self.network.get_node::<RelayNode>(host);
+            let (log, history) = (node.get_fleet_log(), node.get_fleet_log().get_history());
+            let membership = history.get_membership();
+            let is_settled = history.count_pending_memberships() + history.count_gaps() == 0
+                && log.get_adopted_view() == Some(history.get_view())
+                && log.is_voting(&key)
+                && membership.find_member(&key).is_some_and(|member| member.store == log.get_store())
+                && membership.list_acting_relays(&tangle.0).contains(&key);
+            let signer = Signer {
+                host,
+                stamp: node.create_stamp(tangle),
+                settled_view: is_settled.then(|| membership.get_first_view()),
+            };
+            match groups.iter_mut().find(|(id, _)| *id == log.get_log_id()) {
+                Some((_, signers)) => signers.push(signer),
+                None => groups.push((log.get_log_id(), vec![signer])),
+            }
+        }
+        groups.into_iter().map(|(_, signers)| signers).collect()
+    }
+
+    /// Records those of `ids` whose save would count now, by the stamps or by two settled signers.
+    fn record_saves(&mut self, tangle: TangleId, ids: BTreeSet<PostId>) {
         // A forced roster change may replace the fleet log on one side of a partition.
-        if !self.machines[host.0].is_relay() || self.round.has_forced_roster_change {
+        if self.round.has_forced_roster_change {
             return;
         }
-        let mut relays = self.list_hosts(|machine, network| machine.is_relay() && machine.is_running(network));
-        if !relays.contains(&host) {
-            return;
-        }
-        let log = self.network.get_node::<RelayNode>(host).get_fleet_log().get_log_id();
-        relays.retain(|&relay| self.network.get_node::<RelayNode>(relay).get_fleet_log().get_log_id() == log);
-        for entries in entries.chunk_by(|left, right| left.0 == right.0) {
-            let (tangle, time) = (entries[0].0, self.network.get_elapsed());
-            let stamps =
-                relays.iter().map(|&relay| (relay, self.network.get_node::<RelayNode>(relay).create_stamp(&tangle)));
-            let signers = Vec::from_iter(stamps.filter(|(_, stamp)| stamp.is_acting));
-            for (_, post) in entries {
-                let has_post = |(relay, _): &(HostId, Stamp)| self.ledger.get_ids(*relay, &tangle).contains(&post.id());
-                let (holders, stamps): (Vec<_>, Vec<_>) = signers.iter().copied().filter(has_post).unzip();
-                if is_save_counted(&stamps) {
-                    let posts = self.replicated_posts.0.entry(tangle).or_default();
-                    posts.entry(post.id()).or_insert(Replication { time, holders });
-                }
+        let (groups, homes, time) =
+            (self.list_signers(&tangle), self.list_home_hosts(&tangle), self.network.get_elapsed());
+        for id in ids {
+            let has_post = |host: HostId| self.ledger.get_ids(host, &tangle).contains(&id);
+            let (mut is_stamped, mut counted_holders) = (false, Vec::new());
+            for signers in &groups {
+                let holders = Vec::from_iter(signers.iter().filter(|signer| has_post(signer.host)));
+                let views = Vec::from_iter(holders.iter().filter_map(|signer| signer.settled_view));
+                let is_settled = views.iter().enumerate().any(|(index, view)| views[..index].contains(view));
+                let is_counted = is_save_counted(&Vec::from_iter(holders.iter().map(|signer| signer.stamp)));
+                let acting = holders.iter().filter(|signer| signer.stamp.is_acting || signer.settled_view.is_some());
+                counted_holders.extend(acting.filter(|_| is_counted || is_settled).map(|signer| signer.host));
+                is_stamped |= is_counted;
+            }
+            let holder_count =
+                self.machines.iter().filter(|machine| machine.is_relay() && has_post(machine.host)).count();
+            let posts = &mut self.replicated_posts;
+            if homes.iter().filter(|&&home| has_post(home)).count() >= 2 && posts.home_posts.insert(id) {
+                *self.outcome.counts.entry("home_saves").or_default() += 1;
+                *self.outcome.counts.entry("counted_home_saves").or_default() += u64::from(is_stamped);
+            }
+            if !counted_holders.is_empty() {
+                posts
+                    .counted
+                    .entry(tangle)
+                    .or_default()
+                    .entry(id)
+                    .or_insert(Replication { time, holders: counted_holders });
+            } else if holder_count >= 2 && posts.counted.get(&tangle).is_none_or(|counted| !counted.contains_key(&id)) {
+                posts.pending.entry(tangle).or_default().insert(id);
             }
         }
     }
@@ -108,12 +184,13 @@ impl World {
     /// A device that calls a tangle current must have what all of its homes had before this round's faults, and what
     /// two acting stores had in one interval, one of them complete, when its connection began.
     pub fn check_current_claims(&mut self, host: HostId) -> Result<()> {
+        self.check_pending_saves();
         if self.may_mislead_relays() || self.machines[host.0].is_dishonest_device {
             return Ok(());
         }
         let address = self.network.get_node::<DeviceNode>(host).get_status().relay_address;
         let start = address.and_then(|address| self.network.get_connection_start(host, &address)).unwrap_or_default();
-        let tangles = self.round.settled_posts.keys().chain(self.replicated_posts.0.keys());
+        let tangles = self.round.settled_posts.keys().chain(self.replicated_posts.counted.keys());
         for tangle in tangles.copied().collect::<BTreeSet<_>>() {
             if !self.network.get_node::<DeviceNode>(host).is_tangle_current(&tangle) {
                 continue;

@@ -180,7 +180,7 @@ impl World {
     ) -> Option<HostId> {
         let host = self.choose_host(is_selected).filter(|_| self.count_remaining_losses() > 0)?;
         self.round.loss_count += 1;
-        self.state.sudden_absence.intact_hosts.remove(&host);
+        self.record_store_loss(host);
         self.record_action(name, host, ());
         Some(host)
     }
@@ -275,7 +275,9 @@ impl World {
         let Some(host) = self.choose_loss("dishonest_relay", Machine::is_awake_relay) else { return Ok(()) };
         self.has_relay_lied = true;
         // It can report a rollback to every other relay.
-        self.state.sudden_absence.intact_hosts.clear();
+        for host in self.list_hosts(|machine, _| machine.is_relay()) {
+            self.record_store_loss(host);
+        }
         self.round.dishonest_hosts.push(host);
         self.network.start_tampering(host);
         Ok(())

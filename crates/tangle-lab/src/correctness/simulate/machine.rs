@@ -202,8 +202,9 @@ impl World {
             (secret_key.public_key(), Store::open(machine.disk.clone(), machine.store_options.clone())?);
         if let Some(roster) = machine.configured_roster.clone() {
             if store.get_open_report().may_have_lost_data() {
-                self.state.sudden_absence.intact_hosts.remove(&host);
+                self.record_store_loss(host);
             }
+            let machine = &mut self.machines[host.0];
             let id = u64::from_le_bytes(self.rng.random()).to_string();
             let is_first_start = !std::mem::replace(&mut machine.has_started, true);
             machine.run_id = record_run(&mut store, &machine.run_id, id, is_first_start);
@@ -263,7 +264,7 @@ impl World {
         machine.expected_verdicts.clear();
         machine.disk_generation += 1;
         self.replicated_posts.remove_holder(host);
-        self.state.sudden_absence.intact_hosts.remove(&host);
+        self.record_store_loss(host);
         self.ledger.forget_host(host);
     }
 }

@@ -175,6 +175,12 @@ mod tests {
             "checked_restores",
             "checked_evictions",
         ];
+        // The others reach their second home while that is excluded, or before either is complete.
+        let [save_count, counted_count] = ["home_saves", "counted_home_saves"].map(|name| report.counts[name]);
+        assert!(
+            100 * counted_count >= 80 * save_count,
+            "{counted_count} of {save_count} saves by two homes count at once"
+        );
         for name in actions.into_iter().chain(checks) {
             assert!(report.counts.contains_key(name), "the sample has no `{name}`");
         }

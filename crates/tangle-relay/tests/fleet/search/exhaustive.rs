@@ -51,7 +51,7 @@ impl Sequence {
         let mut world = World::start(self.relay_count);
         perform_actions(&mut world, &self.actions)?;
         let extensions = self.list_extensions(&world);
-        check_recovery(world).map(|()| extensions)
+        check_recovery(world).map(|_| extensions)
     }
 }
 

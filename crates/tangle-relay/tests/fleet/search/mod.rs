@@ -4,16 +4,21 @@
 
 mod exhaustive;
 mod restarts;
+mod saves;
 mod world;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use self::saves::SaveCounts;
 use self::world::{Action, World};
 use crate::fleet::{Fleet, create_posts, get_tangle};
 
 const SAMPLE_SEEDS: std::ops::Range<u64> = 0..100;
 const ACTION_COUNT: usize = 40;
+const MIN_HOME_SAVES_PER_SEED: u64 = 50;
+/// Of the saves by two homes on the larger side. The others meet a new store or an excluded one without a quorum.
+const MIN_COUNTED_PERCENT: u64 = 80;
 
 /// Performs those of `actions` that are allowed.
 fn perform_actions(world: &mut World, actions: &[Action]) -> Result<(), String> {
@@ -21,14 +26,15 @@ fn perform_actions(world: &mut World, actions: &[Action]) -> Result<(), String> 
 }
 
 /// Lets all relays return. Each tangle must then become current.
-fn check_recovery(mut world: World) -> Result<(), String> {
-    let ending = [Action::WaitMs(5000), Action::Cut(0)].into_iter().chain((0..7).map(Action::Start));
-    perform_actions(&mut world, &Vec::from_iter(ending))?;
+fn check_recovery(mut world: World) -> Result<SaveCounts, String> {
+    perform_actions(&mut world, &[Action::WaitMs(5000)])?;
+    world.check_removals()?;
+    perform_actions(&mut world, &Vec::from_iter([Action::Cut(0)].into_iter().chain((0..7).map(Action::Start))))?;
     world.distribute_roster();
-    world.check_liveness()
+    world.check_liveness().map(|()| world.counts)
 }
 
-fn run_actions(relay_count: usize, actions: &[Action]) -> Result<(), String> {
+fn run_actions(relay_count: usize, actions: &[Action]) -> Result<SaveCounts, String> {
     let mut world = World::start(relay_count);
     perform_actions(&mut world, actions)?;
     check_recovery(world)
@@ -110,9 +116,12 @@ fn no_sequence_of_faults_and_roster_changes_makes_is_current_wrong() {
         let (start, end) = text.split_once("..").expect("TANGLE_SEARCH_SEEDS must be START..END");
         start.parse().unwrap()..end.parse().unwrap()
     });
-    let failed_seeds = seeds.filter(|&seed| {
+    let (mut home_save_count, mut stamped_count) = (0, 0);
+    let failed_seeds = seeds.clone().filter(|&seed| {
         let (relay_count, actions) = generate_actions(seed);
-        if run_actions(relay_count, &actions).is_ok() {
+        if let Ok(counts) = run_actions(relay_count, &actions) {
+            (home_save_count, stamped_count) =
+                (home_save_count + counts.home_save_count, stamped_count + counts.stamped_count);
             return false;
         }
         let actions = reduce_actions(relay_count, actions);
@@ -120,6 +129,9 @@ fn no_sequence_of_faults_and_roster_changes_makes_is_current_wrong() {
         true
     });
     assert_eq!(failed_seeds.collect::<Vec<_>>(), Vec::<u64>::new());
+    println!("{stamped_count} of {home_save_count} saves by two homes count");
+    assert!(home_save_count >= MIN_HOME_SAVES_PER_SEED * seeds.count() as u64);
+    assert!(100 * stamped_count >= MIN_COUNTED_PERCENT * home_save_count);
 }
 
 #[test]
@@ -288,4 +300,10 @@ fn a_home_that_missed_a_post_and_an_addition_hides_no_post() {
     let setup = [Stop(0), Save, Stop(1), Stop(2), Start(0)];
     let faults = [Stop(0), Wipe(1), Add].map(|action| [action, Save, WaitMs(4000)]);
     run_actions(5, &[&setup[..], faults.as_flattened()].concat()).unwrap();
+}
+
+#[test]
+fn a_drain_during_a_cut_hides_no_post_of_the_smaller_side() {
+    use Action::{Cut, Drain, Save};
+    run_actions(5, &[Save, Cut(3), Save, Drain(0), Save]).unwrap();
 }

@@ -1,13 +1,14 @@
-//! A fleet, the actions of its operator and its faults, and the posts whose saves count.
+//! A fleet, the actions of its operator and its faults.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use tangle_core::{Graph, PostId, RelayInfo, TangleId};
-use tangle_relay::{RunRecord, is_save_counted, list_homes};
+use tangle_core::{RelayInfo, TangleId};
+use tangle_relay::{RunRecord, list_homes};
 use tangle_store::MemoryDisk;
 
-use crate::fleet::{Fleet, create_posts, create_relay_info, get_tangle};
+use super::saves::{SaveCounts, SavedPost};
+use crate::fleet::{Fleet, create_relay_info, get_tangle};
 
 const TANGLE_COUNT: usize = 24;
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -34,22 +35,14 @@ pub enum Action {
     WaitMs(u64),
 }
 
-struct SavedPost {
-    tangle: TangleId,
-    id: PostId,
-    /// The relays that saved the post, and have not lost their disks since.
-    savers: Vec<usize>,
-    lost_count: usize,
-}
-
 pub struct World {
     pub fleet: Fleet,
-    tangles: Vec<TangleId>,
+    pub tangles: Vec<TangleId>,
     backups: Vec<MemoryDisk>,
     cut_mask: u8,
     cut_time: Option<Duration>,
-    saved_posts: Vec<SavedPost>,
-    save_count: u64,
+    pub saved_posts: Vec<SavedPost>,
+    pub counts: SaveCounts,
 }
 
 impl World {
@@ -59,7 +52,15 @@ impl World {
         fleet.start_relays();
         let backups = fleet.disks.iter().map(|disk| disk.copy_contents()).collect();
         let tangles = (0..TANGLE_COUNT).map(get_tangle).collect();
-        Self { fleet, tangles, backups, cut_mask: 0, cut_time: None, saved_posts: Vec::new(), save_count: 0 }
+        Self {
+            fleet,
+            tangles,
+            backups,
+            cut_mask: 0,
+            cut_time: None,
+            saved_posts: Vec::new(),
+            counts: SaveCounts::default(),
+        }
     }
 
     pub fn find_relay(&self, index: usize) -> Option<&RelayInfo> {
@@ -74,12 +75,12 @@ impl World {
         (0..self.fleet.hosts.len()).filter(|&index| self.find_relay(index).is_some()).collect()
     }
 
-    fn are_connected(&self, first: usize, second: usize) -> bool {
+    pub fn are_connected(&self, first: usize, second: usize) -> bool {
         self.is_running(first) && self.is_running(second) && self.cut_mask >> first & 1 == self.cut_mask >> second & 1
     }
 
     /// Lists the running relays on the larger side of the cut, where the operator and the authors are.
-    fn list_reachable_relays(&self) -> Vec<usize> {
+    pub fn list_reachable_relays(&self) -> Vec<usize> {
         let running = self.list_relays().into_iter().filter(|&index| self.is_running(index));
         let (first, second): (Vec<_>, Vec<_>) = running.partition(|index| self.cut_mask >> index & 1 == 0);
         if first.len() >= second.len() { first } else { second }
@@ -164,76 +165,12 @@ impl World {
         self.saved_posts.retain(|post| post.lost_count < 2);
     }
 
-    fn has_post(&mut self, index: usize, tangle: &TangleId, id: &PostId) -> bool {
-        let store = self.fleet.get_node(index).get_store_mut();
-        let committed_count = store.get_committed_log(tangle).len();
-        let is_committed = |graph: &Graph| graph.get_index(id).is_some_and(|index| index < committed_count);
-        committed_count > 0 && store.read_graph(tangle, is_committed).unwrap()
-    }
-
-    fn save_posts(&mut self, reachable: &[usize]) -> Result<(), String> {
-        self.save_count += 1;
-        let others = Vec::from_iter(
-            self.list_relays().into_iter().filter(|relay| self.is_running(*relay) && !reachable.contains(relay)),
-        );
-        let mut pending = Vec::new();
-        for index in 0..TANGLE_COUNT {
-            let (posts, tangle) = (create_posts(index, &[self.save_count]), self.tangles[index]);
-            // Each side of a cut has authors, who reach the acting relays that run there.
-            let side = if index % 4 == 3 { &others } else { reachable };
-            let acting = Vec::from_iter(
-                side.iter().copied().filter(|&relay| self.fleet.get_node(relay).create_stamp(&tangle).is_acting),
-            );
-            if acting.len() >= 2 {
-                pending.push(SavedPost { tangle, id: posts[1].id(), savers: acting.clone(), lost_count: 0 });
-                self.fleet.insert_posts(acting[index % acting.len()], posts);
-            }
-        }
-        self.run_and_check(Duration::from_millis(500))?;
-        for mut post in pending {
-            post.savers.retain(|&relay| self.has_post(relay, &post.tangle, &post.id));
-            let stamps =
-                Vec::from_iter(post.savers.iter().map(|&relay| self.fleet.get_node(relay).create_stamp(&post.tangle)));
-            self.saved_posts.extend(is_save_counted(&stamps).then_some(post));
-        }
-        Ok(())
-    }
-
-    fn run_and_check(&mut self, duration: Duration) -> Result<(), String> {
+    pub fn run_and_check(&mut self, duration: Duration) -> Result<(), String> {
         let deadline = self.fleet.network.get_elapsed() + duration;
         while self.fleet.network.get_elapsed() < deadline {
             self.fleet.network.run_for(CHECK_INTERVAL);
             if self.cut_time.is_none_or(|time| self.fleet.network.get_elapsed() >= time + CUT_DETECTION_TIME) {
                 self.check_safety()?;
-            }
-        }
-        Ok(())
-    }
-
-    /// A read that is called current has the posts of the serving relay and of the acting relays that it reaches.
-    fn check_safety(&mut self) -> Result<(), String> {
-        for server in self.list_relays().into_iter().filter(|&index| self.is_running(index)).collect::<Vec<_>>() {
-            for (tangle, id) in self.saved_posts.iter().map(|post| (post.tangle, post.id)).collect::<Vec<_>>() {
-                let keys = self
-                    .fleet
-                    .get_node(server)
-                    .get_fleet_log()
-                    .get_history()
-                    .get_membership()
-                    .list_acting_relays(&tangle.0);
-                let acting =
-                    Vec::from_iter((0..self.fleet.hosts.len()).filter(|&index| keys.contains(&self.fleet.keys[index])));
-                let voters = Vec::from_iter(
-                    acting.iter().copied().chain([server]).filter(|&voter| self.are_connected(server, voter)),
-                );
-                if !voters.iter().any(|&voter| self.has_post(voter, &tangle, &id))
-                    && self.fleet.is_current(server, &tangle)
-                {
-                    let savers = &self.saved_posts.iter().find(|post| post.id == id).unwrap().savers;
-                    return Err(format!(
-                        "relay {server} with the acting relays {acting:?} is current without a post of {savers:?}"
-                    ));
-                }
             }
         }
         Ok(())

@@ -31,6 +31,8 @@ pub struct State {
     pub removed_relays: Vec<(HostId, RelayInfo)>,
     /// The relays that have every post that they ever saved, and know that.
     pub intact_hosts: BTreeSet<HostId>,
+    /// The stores that were lost since a checkpoint without the absent relay and without a gap, if there was one.
+    later_loss_count: Option<usize>,
 }
 
 fn stop_relay(world: &mut World) -> Result<()> {
@@ -41,6 +43,7 @@ fn stop_relay(world: &mut World) -> Result<()> {
     let kept_address = world.ticket.addresses[0].clone();
     let host = world.choose_host(|machine, network| machine.is_awake_relay(network) && machine.address != kept_address);
     world.record_intact_relays();
+    world.state.sudden_absence.later_loss_count = None;
     host.into_iter().for_each(|host| stop_relay_permanently(world, host));
     Ok(())
 }
@@ -68,6 +71,27 @@ impl World {
         for host in self.list_hosts(Machine::is_awake_relay) {
             if self.network.get_node::<RelayNode>(host).get_status().is_store_complete {
                 self.state.sudden_absence.intact_hosts.insert(host);
+            }
+        }
+    }
+
+    /// Follows a fault in which the relay on `host` may have lost posts.
+    pub fn record_store_loss(&mut self, host: HostId) {
+        if self.has_sudden_absence() && self.machines[host.0].is_relay() {
+            self.observe_checkpoint();
+            self.state.sudden_absence.later_loss_count.iter_mut().for_each(|count| *count += 1);
+        }
+        self.state.sudden_absence.intact_hosts.remove(&host);
+    }
+
+    fn observe_checkpoint(&mut self) {
+        let absent = self.machines.iter().filter(|machine| machine.is_absent);
+        let absent_keys = Vec::from_iter(absent.map(|machine| machine.get_relay_info().key));
+        for host in self.list_hosts(Machine::is_awake_relay) {
+            let history = self.network.get_node::<RelayNode>(host).get_fleet_log().get_history();
+            let is_excluded = |key| history.get_membership().find_member(key).is_none_or(|member| !member.is_included);
+            if history.count_pending_memberships() + history.count_gaps() == 0 && absent_keys.iter().all(is_excluded) {
+                self.state.sudden_absence.later_loss_count.get_or_insert(0);
             }
         }
     }
@@ -104,6 +128,13 @@ impl World {
             );
         }
         let status = self.query_network_status();
+        // After that checkpoint, only the loss of two further stores or of the log's quorum may block a tangle.
+        self.observe_checkpoint();
+        let loss_count = self.state.sudden_absence.later_loss_count;
+        ensure!(
+            loss_count.is_none_or(|count| count >= if status.has_leader() { 2 } else { 1 }),
+            "a tangle is not current, although only {loss_count:?} stores were lost after the absence's checkpoint"
+        );
         ensure!(
             status.has_irreplaceable_relay() || status.may_have_unreachable_tangles,
             "a tangle is not current, and the network status does not name the absent relay as the cause"

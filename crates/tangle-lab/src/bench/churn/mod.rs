@@ -1,16 +1,18 @@
 //! Reconnects of real devices while a tenth of the relays is down at every moment.
 
-use std::collections::VecDeque;
+mod faults;
+
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 use tangle_harness::{Device, Fleet};
 
+use self::faults::{Faults, sum_commits};
 use crate::output::Output;
 use crate::processes::create_harness;
 use crate::statistics::LatencySummary;
@@ -24,7 +26,10 @@ const POLL_INTERVAL: Duration = Duration::from_millis(2);
 const RECONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A reconnect meets a fresh failure if it overlaps this time after one.
 const FAILOVER_TIME: Duration = Duration::from_secs(3);
-const SETUP_TIMEOUT: Duration = Duration::from_secs(120);
+const SETUP_TIMEOUT: Duration = Duration::from_secs(300);
+/// The phase in which the leader or a zone is lost, and the time of that loss in it.
+const LOSS_PHASE_DURATION: Duration = Duration::from_secs(8);
+const LOSS_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -43,6 +48,9 @@ pub struct Args {
     /// The time between two failures. With each, the relay that has been down for longest returns.
     #[arg(long, default_value_t = 6)]
     fault_interval_s: u64,
+    /// The restarts of one relay in the last phase, 2 s apart.
+    #[arg(long, default_value_t = 20)]
+    flap_count: u32,
 }
 
 #[derive(Serialize)]
@@ -60,6 +68,12 @@ struct Report {
     view_count: Option<u64>,
     /// The posts that relays committed under churn beyond three copies of each new one, for each relay and day.
     repair_posts_per_relay_day: f64,
+    /// The reconnects while the leader of the fleet log, or a whole zone, falls silent. The target is a maximum of 3 s.
+    leader_loss: Option<LatencySummary>,
+    zone_loss: LatencySummary,
+    /// What the restarts of the flapping relay caused: views, and posts that the other relays committed.
+    flapping_view_count: Option<u64>,
+    flapping_repair_post_count: i64,
 }
 
 struct Feed {
@@ -82,23 +96,41 @@ pub fn run(args: Args, output: Output) -> Result<()> {
     ensure!(args.fault_interval_s > 0, "--fault-interval-s must be positive");
     let (harness, mut rng) = (create_harness()?, ChaCha8Rng::seed_from_u64(args.seed));
     let mut fleet = Fleet::new(&harness, harness.create_zoned_network(args.relay_count, ZONE_COUNT)?);
+    let mut churn = Faults::create(&mut fleet)?;
     fleet.network.start_relays()?;
     fleet.wait_until_replicated(SETUP_TIMEOUT)?;
     let workload = Workload::start(&fleet, &args, &mut rng)?;
     let duration = Duration::from_secs(args.duration_s);
     let (healthy, _) = workload.run_phase(duration / 4, || Ok(()))?;
 
-    let mut churn = Churn { commit_count: -sum_commits(&fleet, 0..args.relay_count)?, ..Churn::default() };
+    churn.commit_count = -sum_commits(&fleet, 0..args.relay_count)?;
     let interval = Duration::from_secs(args.fault_interval_s);
     let (reconnects, saves) =
-        workload.run_phase(duration, || churn.inject_faults(&mut fleet, (duration, interval), &mut rng))?;
-    churn.absent_relays.drain(..).try_for_each(|index| restore_relay(&mut fleet, index))?;
+        workload.run_phase(duration, || churn.inject_churn(&mut fleet, (duration, interval), &mut rng))?;
+    churn.restore_relays(&mut fleet)?;
     let status = fleet.wait_until_replicated(SETUP_TIMEOUT)?;
     let repair_count = churn.commit_count + sum_commits(&fleet, 0..args.relay_count)? - 3 * saves.len() as i64;
     workload.readers.iter().try_for_each(|(reader, feeds)| {
         ensure!(workload.reconnect_reader(reader, feeds)?.is_some(), "a reader is not current after the churn");
         Ok(())
     })?;
+
+    let mut measure_loss = |relays: &[usize]| {
+        let (samples, _) =
+            workload.run_phase(LOSS_PHASE_DURATION, || churn.pause_relays(&mut fleet, relays, LOSS_DELAY))?;
+        churn.restore_relays(&mut fleet)?;
+        anyhow::Ok((summarize_samples(&samples), fleet.wait_until_replicated(SETUP_TIMEOUT)?))
+    };
+    let reports = status["relays"].as_array().context("the network status has no relays")?;
+    let leader = reports.iter().position(|report| report["key"] == status["fleet_log"]["leader"]);
+    let leader_loss = leader.map(|index| measure_loss(&[index])).transpose()?.map(|(summary, _)| summary);
+    let (zone_loss, calm_status) = measure_loss(&Vec::from_iter((0..args.relay_count).step_by(ZONE_COUNT)))?;
+
+    let flapping_index = args.relay_count - 1;
+    let calm_commit_count = sum_commits(&fleet, 0..flapping_index)?;
+    churn.flap_relay(&mut fleet, flapping_index, args.flap_count)?;
+    let flapping_repair_post_count = sum_commits(&fleet, 0..flapping_index)? - calm_commit_count;
+    let views = [calm_status, fleet.run_network_command(&["status"])?].map(|found| found["fleet_log"]["view"].as_u64());
 
     let is_fresh = |&(time, duration): &Sample| {
         let end_time = time + duration.unwrap_or_default();
@@ -115,60 +147,16 @@ pub fn run(args: Args, output: Output) -> Result<()> {
         fault_count: churn.fault_times.len(),
         view_count: status["fleet_log"]["view"].as_u64(),
         repair_posts_per_relay_day: repair_count as f64 / args.relay_count as f64 * 86_400.0 / duration.as_secs_f64(),
+        leader_loss,
+        zone_loss,
+        flapping_view_count: views[0].zip(views[1]).map(|(first, last)| last - first),
+        flapping_repair_post_count,
     })
 }
 
 fn summarize_samples(samples: &[Sample]) -> LatencySummary {
     let convert = |(_, duration): &Sample| duration.map_or(f64::INFINITY, |found| found.as_secs_f64() * 1e3);
     LatencySummary::from_samples(&mut Vec::from_iter(samples.iter().map(convert)))
-}
-
-fn sum_commits(fleet: &Fleet, relays: std::ops::Range<usize>) -> Result<i64> {
-    fleet.network.relays[relays].iter().map(|relay| Ok(relay.read_metric("committed_posts_total")? as i64)).sum()
-}
-
-fn restore_relay(fleet: &mut Fleet, index: usize) -> Result<()> {
-    let relay = &mut fleet.network.relays[index];
-    let result = if relay.process.is_running() { relay.process.resume() } else { relay.start().map(drop) };
-    Ok(result?)
-}
-
-#[derive(Default)]
-struct Churn {
-    absent_relays: VecDeque<usize>,
-    fault_times: Vec<Instant>,
-    /// Makes up for the counters that restarts have reset.
-    commit_count: i64,
-}
-
-impl Churn {
-    /// Kills and pauses take turns, and a fifth of the faults also empty the disk.
-    fn inject_faults(
-        &mut self,
-        fleet: &mut Fleet,
-        (duration, interval): (Duration, Duration),
-        rng: &mut ChaCha8Rng,
-    ) -> Result<()> {
-        let (start, relay_count) = (Instant::now(), fleet.network.relays.len());
-        for number in 0..duration.as_secs().div_ceil(interval.as_secs()) as u32 {
-            std::thread::sleep((start + number * interval).saturating_duration_since(Instant::now()));
-            let index = (0..relay_count).filter(|index| !self.absent_relays.contains(index)).choose(rng);
-            let index = index.expect("most relays run");
-            if number % 2 == 0 {
-                self.commit_count += sum_commits(fleet, index..index + 1)?;
-            }
-            self.fault_times.push(Instant::now());
-            match number % 10 {
-                2 | 6 => fleet.network.relays[index].wipe()?,
-                0 | 4 | 8 => fleet.network.relays[index].process.kill(),
-                _ => fleet.network.relays[index].process.pause()?,
-            }
-            self.absent_relays.push_back(index);
-            let is_full = self.absent_relays.len() > relay_count.div_ceil(10);
-            self.absent_relays.pop_front_if(|_| is_full).map_or(Ok(()), |index| restore_relay(fleet, index))?;
-        }
-        Ok(())
-    }
 }
 
 impl Workload {
