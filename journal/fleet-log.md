@@ -120,6 +120,7 @@ A model that had not written the code found eight checks that were weaker than t
 | --- | --- | --- |
 | A new disk among five relays, of which two are absent | The three others were a bare quorum, so the log stopped | They become the only voters |
 | A run on another volume with a missing or read-only run file | `remove-relay` gave up that run's partner | The relay says that it has no record, and the log counts that as a lost store |
+| The exhaustive search, with saves on both sides of a cut | A relay took a peer's report of a current copy from an earlier interval for completeness in the present one. Its readiness was then wrong, though reads use real votes | The report counts only in its interval |
 | A disk that is lost 1.9 to 2.5 s after a home hangs | The exclusion only began with the connection's timeout of 2 s, and a hung leader kept its rank in the election | It begins after 1.5 s of silence |
 
 The searches had judged by the shipped stamps alone. They now also derive obligations from the adopted memberships: a post on two acting stores binds every relay with

@@ -157,7 +157,7 @@ impl Replication {
         state.activity_time = context.now.monotonic;
         let replica = state.get_or_add_replica(relay);
         (replica.channel, replica.is_synced, replica.unacknowledged) = (Some(channel), false, None);
-        (replica.is_source_current, replica.late_offer_time) = (false, None);
+        (replica.source_current_view, replica.late_offer_time) = (None, None);
         replica.direction = if sends_posts { Direction::Both } else { Direction::Inbound };
         replica.opened_count = Some(context.engine.get_store().get_committed_log(tangle).len());
         replica.content.iter_mut().for_each(|content| content.is_awaited = false);
@@ -234,7 +234,8 @@ impl Replication {
         if !replica.is_synced {
             replica.direction = Direction::Outbound;
         }
-        replica.is_source_current = status.is_current;
+        let position = context.mesh.fleet.find_position(&context.mesh.get_key(relay));
+        replica.source_current_view = position.map(|found| found.view).filter(|_| status.is_current);
         self.renew_votes(context, relay, tangle);
         self.schedule.mark_due(tangle);
     }

@@ -169,7 +169,12 @@ impl Replication {
             let stamp = match mesh.fleet.find_position(&mesh.get_key(relay)) {
                 Some(position) => {
                     let view = position.view.min(mesh.fleet.get_adopted_view()?);
-                    let is_complete = synced_replica.is_some_and(|replica| replica.is_source_current);
+                    // A report from an earlier interval says nothing of the posts that counted in that one later.
+                    let is_complete =
+                        synced_replica.and_then(|replica| replica.source_current_view).is_some_and(|reported_view| {
+                            let intervals = Intervals::new(mesh.fleet.get_history(), &tangle.0);
+                            reported_view >= intervals.create_stamp(position.store, view, &[]).first_view
+                        });
                     Stamp {
                         store: position.store,
                         first_view: view,

@@ -30,8 +30,8 @@ pub(super) struct Replica {
     /// Whether this relay has got the posts that the peer had when `channel` was opened, and the content that every
     /// reader needs.
     pub is_synced: bool,
-    /// Whether the peer has reported its copy as current on `channel`.
-    pub is_source_current: bool,
+    /// The view in which the peer has reported its copy as current on `channel`.
+    pub source_current_view: Option<u64>,
     pub direction: Direction,
     /// The durable count here when `channel` was opened; `None` if content has been committed since.
     pub opened_count: Option<u32>,
@@ -146,7 +146,7 @@ impl TangleState {
                 relay,
                 channel: None,
                 is_synced: false,
-                is_source_current: false,
+                source_current_view: None,
                 late_offer_time: None,
                 direction: Direction::Both,
                 opened_count: None,
