@@ -48,6 +48,14 @@ impl Io for RoutingIo<'_> {
         }
     }
 
+    /// Only for peer connections, which never move to a shard.
+    fn send_deferred(&mut self, connection: ConnectionId, parts: &[&[u8]]) {
+        match connection {
+            ConnectionId::LOOPBACK => self.loopback.push_frame(parts),
+            _ => self.driver.send_deferred(connection, parts),
+        }
+    }
+
     fn get_queued_bytes(&self, connection: ConnectionId) -> usize {
         match connection {
             ConnectionId::LOOPBACK => self.loopback.get_queued_bytes(),

@@ -133,6 +133,8 @@ pub const MAX_PENDING_BYTES: usize = 128 << 20;
 pub const MAX_RETAINED_PROOF_BYTES: usize = 8 << 10;
 /// While all send queues together are large, a device with a queue of this size gets no further backlog.
 pub const SLOW_CONSUMER_QUEUE_BYTES: usize = 1 << 20;
+/// After a period of this length without a post, a device in the background gets its next one at once again.
+pub const QUIET_PERIOD: Duration = Duration::from_secs(30);
 /// A tangle counts as flooded for this long after a bulk broadcast.
 pub const FLOOD_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A device catches up from its checkpoints once it awaits this many broadcasts or bytes, or has been sent this many

@@ -78,6 +78,11 @@ pub(crate) enum RelayMessage {
     Policy(PolicyMessage),
     /// Precedes `ProbeAnswer` if the sender has a busy event loop, many new sessions or late round trips.
     Busy,
+    /// From a gateway: whether a follower of `tangle` needs its broadcasts at once.
+    BroadcastUrgency {
+        tangle: TangleId,
+        is_urgent: bool,
+    },
     /// A message of a later release, which the receiver skips.
     #[serde(other)]
     Unknown,

@@ -31,8 +31,8 @@ pub use message::{
     send_control_message, send_relay_message, send_urgent_message,
 };
 pub use node::{
-    ConnectionId, ConnectionInfo, DetachedConnection, DisconnectReason, Event, Io, Keepalive, LinkOffsets, Node, Salt,
-    Time,
+    ConnectionId, ConnectionInfo, DeferringIo, DetachedConnection, DisconnectReason, Event, Io, Keepalive, LinkOffsets,
+    Node, Salt, Time,
 };
 pub use split_mix::mix_bits;
 pub use token_bucket::{Rate, TokenBucket};

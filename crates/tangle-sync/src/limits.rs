@@ -166,6 +166,8 @@ pub const BACKGROUND_DEVICE_KEEPALIVE: Keepalive =
 pub const BACKGROUND_GATEWAY_SILENCE: Duration = Duration::from_secs(110);
 pub const BACKGROUND_GATEWAY_KEEPALIVE: Keepalive =
     Keepalive { interval: Duration::from_secs(105), timeout: Duration::from_secs(630) };
+/// The longest time for which a deferred frame waits. It is the interval of the heartbeats between relays.
+pub const MAX_SEND_DEFERRAL: Duration = Duration::from_millis(500);
 /// The least time between two deliveries of live posts to a device in the background.
 pub const BACKGROUND_DELIVERY_INTERVAL: Duration = Duration::from_secs(5);
 

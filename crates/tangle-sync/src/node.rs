@@ -143,6 +143,12 @@ pub trait Io {
         self.send(connection, parts);
     }
 
+    /// Like [`Io::send`], but the frame may wait for the connection's next write, for up to
+    /// [`MAX_SEND_DEFERRAL`](crate::limits::MAX_SEND_DEFERRAL). It keeps its order among the other frames.
+    fn send_deferred(&mut self, connection: ConnectionId, parts: &[&[u8]]) {
+        self.send(connection, parts);
+    }
+
     /// Returns the number of queued bytes that the operating system has not yet accepted.
     fn get_queued_bytes(&self, connection: ConnectionId) -> usize;
 
@@ -187,6 +193,35 @@ pub trait Io {
 
     /// Runs `job` off the node's thread and reports it with [`Event::JobDone`]. Jobs may finish in any order.
     fn spawn_job(&mut self, job: Job);
+}
+
+/// Defers every frame that is sent through it, so that the functions which encode messages need no second form.
+pub struct DeferringIo<'a>(pub &'a mut dyn Io);
+
+impl Io for DeferringIo<'_> {
+    fn connect(&mut self, address: &str, expected_key: Option<PublicKey>) -> ConnectionId {
+        self.0.connect(address, expected_key)
+    }
+
+    fn send(&mut self, connection: ConnectionId, parts: &[&[u8]]) {
+        self.0.send_deferred(connection, parts);
+    }
+
+    fn get_queued_bytes(&self, connection: ConnectionId) -> usize {
+        self.0.get_queued_bytes(connection)
+    }
+
+    fn set_keepalive(&mut self, connection: ConnectionId, keepalive: Keepalive) {
+        self.0.set_keepalive(connection, keepalive);
+    }
+
+    fn close(&mut self, connection: ConnectionId) {
+        self.0.close(connection);
+    }
+
+    fn spawn_job(&mut self, job: Job) {
+        self.0.spawn_job(job);
+    }
 }
 
 /// A device or relay without sockets, threads or a clock.

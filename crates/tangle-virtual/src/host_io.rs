@@ -37,6 +37,10 @@ impl Io for HostIo<'_> {
         self.transport.send_urgent_frame(connection, parts.concat().into());
     }
 
+    fn send_deferred(&mut self, connection: ConnectionId, parts: &[&[u8]]) {
+        self.transport.defer_frame(connection, parts.concat().into());
+    }
+
     fn get_queued_bytes(&self, connection: ConnectionId) -> usize {
         self.transport.get_queued_bytes(connection)
     }

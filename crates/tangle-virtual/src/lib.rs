@@ -47,6 +47,7 @@ pub struct Traffic {
     /// Heartbeats are not frames.
     pub frame_count: u64,
     pub frame_bytes: u64,
+    pub deferred_frame_count: u64,
     /// By sender and receiver.
     link_bytes: BTreeMap<(HostId, HostId), u64>,
 }

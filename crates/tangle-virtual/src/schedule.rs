@@ -25,6 +25,7 @@ pub(crate) enum ConnectionAction {
     CheckTimeout,
     CheckSilence,
     ReportDrained,
+    SendDeferred,
 }
 
 /// Actions of equal time run in the order in which they were pushed.

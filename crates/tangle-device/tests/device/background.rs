@@ -61,3 +61,40 @@ fn a_dead_gateway_is_replaced_within_120_s_or_soon_after_the_return() {
         assert!(world.get_status(reader).is_current && world.find_gateway(reader) != gateway, "{is_background}");
     }
 }
+
+#[test]
+fn homes_defer_only_the_posts_of_devices_that_get_batches() {
+    let mut world = World::start_with_relays(12);
+    let [writer, others @ ..] = [(); 5].map(|()| world.add_person());
+    world.network.run_for(SECOND);
+    // The writer follows its feeds in the foreground.
+    let reader = others.into_iter().find(|&host| world.find_gateway(host) != world.find_gateway(writer)).unwrap();
+    let feeds = [(); 4].map(|()| world.create_feed(writer));
+    feeds.iter().for_each(|&feed| world.add_member(writer, feed, reader, Role::Reader));
+    world.network.run_for(10 * SECOND);
+    // Returns the time until the reader has one more post in each feed, and the frames that were deferred for those.
+    let publish_round = |world: &mut World, post_count| {
+        world.network.take_traffic();
+        feeds.iter().for_each(|&feed| drop(world.publish(writer, feed, 1).unwrap()));
+        let duration: Duration = feeds.iter().map(|&feed| world.wait_for_post_count(reader, feed, post_count)).sum();
+        (duration, world.network.take_traffic().deferred_frame_count)
+    };
+    assert_eq!(publish_round(&mut world, 1).1, 0);
+    world.call(reader, |node, now| node.set_background(now, true));
+    world.network.run_for(SECOND);
+    publish_round(&mut world, 2);
+    world.network.run_for(10 * SECOND);
+    let (duration, deferred_count) = publish_round(&mut world, 3);
+    assert!(deferred_count > 0 && duration < 6 * SECOND, "{deferred_count} frames, {duration:?}");
+
+    world.call(reader, |node, now| node.set_background(now, false));
+    world.wait_until(reader, |node| node.is_current());
+    assert!(publish_round(&mut world, 4).0 < 4 * ROUND_TRIP);
+
+    world.call(reader, |node, now| node.set_background(now, true));
+    world.network.run_for(SECOND);
+    publish_round(&mut world, 5);
+    world.network.run_for(61 * SECOND);
+    world.publish(writer, feeds[0], 1).unwrap();
+    assert!(world.wait_for_post_count(reader, feeds[0], 6) < 4 * ROUND_TRIP);
+}

@@ -18,7 +18,7 @@ use foldhash::HashMap;
 use mio::Registry;
 use tangle_core::PublicKey;
 use tangle_store::Job;
-use tangle_sync::limits::SEND_QUEUE_BYTES;
+use tangle_sync::limits::{MAX_SEND_DEFERRAL, SEND_QUEUE_BYTES};
 use tangle_sync::{ConnectionId, DetachedConnection, DisconnectReason, Event, Io, Keepalive, LinkOffsets};
 
 pub(crate) use self::datagrams::QuicSettings;
@@ -230,6 +230,18 @@ impl Io for Network {
             WriteState::Delayed(_) if may_delay => {}
             WriteState::Idle | WriteState::Delayed(_) => self.schedule_write(id),
             WriteState::Scheduled | WriteState::Blocked | WriteState::Ended => {}
+        }
+    }
+
+    fn send_deferred(&mut self, id: ConnectionId, parts: &[&[u8]]) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        // The next heartbeat writes the frame if nothing else does.
+        let may_defer = connection.phase == Phase::Open
+            && connection.quic.is_none()
+            && connection.keepalive.interval <= MAX_SEND_DEFERRAL
+            && connection.get_queued_bytes() + parts.iter().map(|part| part.len()).sum::<usize>() < COALESCING_BYTES;
+        if !may_defer || connection.session.queue_frame(parts, &mut self.buffer_pool).is_err() {
+            self.send(id, parts);
         }
     }
 

@@ -60,7 +60,9 @@ impl Network {
         }
         if get_heartbeat_time(connection) < self.now {
             connection.last_write_time = self.now;
-            if !connection.has_output() {
+            if connection.has_output() {
+                self.schedule_write(id);
+            } else {
                 self.send(id, &[]);
             }
         }

@@ -2,6 +2,7 @@ use std::net::{TcpListener, TcpStream};
 use std::time::Duration;
 
 use tangle_net::TransportOptions;
+use tangle_sync::limits::MAX_SEND_DEFERRAL;
 use tangle_sync::{DisconnectReason, Event, Keepalive};
 
 use crate::support::{Peer, TIMEOUT, create_options};
@@ -85,4 +86,24 @@ fn silent_handshakes_time_out_in_both_directions() {
     let socket = TcpStream::connect(&peer.address).unwrap();
     socket.set_read_timeout(Some(TIMEOUT)).unwrap();
     assert_eq!(socket.peek(&mut [0]).unwrap(), 0);
+}
+
+#[test]
+fn deferred_frames_share_the_write_of_the_next_frame_or_heartbeat() {
+    let (client, server) = (Peer::start(), Peer::start());
+    let (connection, _) = client.connect_to(&server);
+    client.run_on_loop(move |io| {
+        io.set_keepalive(connection, Keepalive { interval: MAX_SEND_DEFERRAL, timeout: TIMEOUT });
+    });
+    let mut sent_byte_counts = std::collections::BTreeSet::new();
+    for index in 0..40u8 {
+        sent_byte_counts.insert(client.run_on_loop(move |io| {
+            io.send_deferred(connection, &[&[index]]);
+            io.get_traffic(connection).0
+        }));
+    }
+    assert!(sent_byte_counts.len() < 20, "40 deferred frames took {} writes", sent_byte_counts.len());
+    client.send_frame(connection, &[40]);
+    client.run_on_loop(move |io| io.send_deferred(connection, &[&[41]]));
+    (0..=41).for_each(|index| assert_eq!(server.expect_frame(), &[index][..]));
 }

@@ -5,8 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use tangle_sync::limits::MIN_LINK_OFFER_BYTES;
 use tangle_sync::{
-    ChannelId, ChannelMessage, CloseReason, ConnectionId, Features, LinkOffer, Open, Reader, Refusal, RefusalCode,
-    send_channel_body, send_channel_message,
+    ChannelId, ChannelMessage, CloseReason, ConnectionId, DeferringIo, Features, Io, LinkOffer, Open, Reader, Refusal,
+    RefusalCode, send_channel_body, send_channel_message,
 };
 
 use super::Gateway;
@@ -103,7 +103,7 @@ impl Gateway {
             return Err(context.create_refusal(RefusalCode::SubscriptionLimit, reason, POLICY_RETRY_DELAY));
         }
         let allocate_number = |peer_connection| context.engine.allocate_channel(peer_connection).number;
-        let route = self.routes.add_route(context.mesh, device, open.tangle, allocate_number);
+        let route = self.routes.add_route(context.mesh, (device, session.pace), open.tangle, allocate_number);
         if let Err(refusal) = check_peer_queue(context, route.peer_connection) {
             self.routes.remove_route(route);
             return Err(refusal);
@@ -116,6 +116,7 @@ impl Gateway {
         }
         let message =
             ChannelMessage::ProxiedOpen { reader, salt: session.salt, gateway_features: Features::SUPPORTED, open };
+        self.send_urgency_changes(context);
         send_channel_message(context.io, route.to_channel(), &message);
         self.setups.record_open(device.connection);
         Ok(route)
@@ -239,7 +240,10 @@ impl Gateway {
             send_channel_message(context.io, route.device, &ChannelMessage::Close(reason));
         }
         if tells_home {
-            send_channel_message(context.io, id.to_channel(), &ChannelMessage::Close(CloseReason::Finished));
+            // The home of a live route sends it nothing but broadcasts, unless the device has asked for more.
+            let io: &mut dyn Io =
+                if route.delivery == Delivery::Live { &mut DeferringIo(context.io) } else { context.io };
+            send_channel_message(io, id.to_channel(), &ChannelMessage::Close(CloseReason::Finished));
         }
     }
 }

@@ -6,6 +6,7 @@ use tangle_sync::{CloseReason, ConnectionId};
 
 use super::Gateway;
 use super::routes::Delivery;
+use super::urgency::Pace;
 use crate::context::Context;
 use crate::limits::{MAX_DEVICE_QUEUE_BYTES, SLOW_CONSUMER_QUEUE_BYTES};
 
@@ -33,6 +34,9 @@ impl Gateway {
         context.io.get_shards().push_broadcast(channels, (body, is_bulk), context.options.limits.max_send_queue_bytes);
         for route in held_routes {
             self.hold_message(context, route, body);
+        }
+        for connection in self.routes.record_broadcast(tangle) {
+            self.set_pace(context, connection, Pace::Batched);
         }
     }
 

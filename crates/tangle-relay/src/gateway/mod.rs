@@ -16,9 +16,10 @@ mod saves;
 mod session;
 mod setup;
 mod speculation;
+mod urgency;
 mod votes;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -46,6 +47,8 @@ pub(crate) struct Gateway {
     /// The connections of closed sessions, until the node takes them.
     closed_connections: Vec<ConnectionId>,
     routes: RouteTable,
+    /// When each session with batched posts is checked for a quiet period, ascending.
+    quiet_timers: VecDeque<(Duration, ConnectionId)>,
     vote_requests: VoteRequests,
     held_receipts: HeldReceipts,
     /// While set, sessions wait for the first peer connections, so that they are not routed to substitutes.
@@ -138,6 +141,7 @@ impl Gateway {
         }
         self.reroute_sessions(context);
         self.start_queued_setups(context);
+        self.send_urgency_changes(context);
         self.vote_requests.send_requests(context);
         self.release_receipts(context);
     }
@@ -146,6 +150,7 @@ impl Gateway {
     pub fn handle_tick(&mut self, context: &mut Context) {
         self.expire_pending_sessions(context);
         self.expire_setups(context);
+        self.run_quiet_timers(context);
         self.update_shedding(context);
         self.send_paced_rosters(context);
         self.repeat_receipt_requests(context);

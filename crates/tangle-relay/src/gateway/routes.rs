@@ -9,6 +9,7 @@ use tangle_core::TangleId;
 use tangle_sync::{ChannelId, ConnectionId, KeyedSlab};
 
 use super::rate_limit::Traffic;
+use super::urgency::Pace;
 use crate::limits::FLOOD_TIMEOUT;
 use crate::mesh::{CachedHomes, Mesh};
 use crate::placement::RelayId;
@@ -41,6 +42,9 @@ pub(super) struct Route {
     /// Whether the home has sent anything on it.
     pub is_answered: bool,
     pub delivery: Delivery,
+    pace: Pace,
+    /// Whether it has had a broadcast since its `pace` was set.
+    has_delivery: bool,
     subscription_index: u32,
     /// The index in the subscription's `followers`.
     follower_index: u32,
@@ -63,6 +67,8 @@ pub(super) struct Subscription {
     homes: CachedHomes,
     /// The indexes of its routes.
     followers: Vec<u32>,
+    /// The routes with an urgent pace.
+    urgent_count: u32,
     /// The tangle counts as flooded until then.
     flood_end_time: Duration,
 }
@@ -88,6 +94,8 @@ pub(super) struct RouteTable {
     peer_subscriptions: HashMap<ConnectionId, HashSet<u32>>,
     /// The subscribed tangles that the return of any relay may give a better server.
     provisional_tangles: HashSet<TangleId>,
+    /// The subscriptions that have got their first urgent route or lost their last one, until their homes are told.
+    pub urgency_changes: Vec<(ConnectionId, TangleId, bool)>,
 }
 
 impl RouteTable {
@@ -116,7 +124,7 @@ impl RouteTable {
     pub fn add_route(
         &mut self,
         mesh: &Mesh,
-        device: ChannelId,
+        (device, pace): (ChannelId, Pace),
         tangle: TangleId,
         allocate_number: impl FnOnce(ConnectionId) -> u64,
     ) -> RouteId {
@@ -124,7 +132,14 @@ impl RouteTable {
             let mut homes = CachedHomes::default();
             let server = mesh.choose_server(&tangle.0, &mut homes);
             let peer_connection = mesh.get_connection(server).expect("only connected relays are chosen").id;
-            Subscription { server, peer_connection, homes, followers: Vec::new(), flood_end_time: Duration::ZERO }
+            Subscription {
+                server,
+                peer_connection,
+                homes,
+                followers: Vec::new(),
+                urgent_count: 0,
+                flood_end_time: Duration::ZERO,
+            }
         });
         let subscription = &mut self.subscriptions[subscription_index];
         let peer_connection = subscription.peer_connection;
@@ -143,13 +158,52 @@ impl RouteTable {
             is_speculative: false,
             is_answered: false,
             delivery: Delivery::Skipped,
+            pace: Pace::Batched,
+            has_delivery: false,
             subscription_index,
             follower_index: subscription.followers.len() as u32,
         });
         subscription.followers.push(index);
         let indexes = self.device_routes.entry(device.connection).or_default();
         indexes.insert(search_channel(&self.routes, indexes, device).expect_err("the channel has no route"), index);
+        self.set_route_pace(index, pace);
         id
+    }
+
+    fn set_route_pace(&mut self, index: u32, pace: Pace) {
+        let route = &mut self.routes[index];
+        let (is_urgent, was_urgent) = (pace.is_urgent(), route.pace.is_urgent());
+        (route.pace, route.has_delivery) = (pace, false);
+        let tangle = *self.subscriptions.get_key(route.subscription_index);
+        let Subscription { urgent_count, peer_connection, .. } = &mut self.subscriptions[route.subscription_index];
+        *urgent_count = *urgent_count + u32::from(is_urgent) - u32::from(was_urgent);
+        if is_urgent != was_urgent && *urgent_count == u32::from(is_urgent) {
+            self.urgency_changes.push((*peer_connection, tangle, is_urgent));
+        }
+    }
+
+    pub fn set_device_pace(&mut self, connection: ConnectionId, pace: Pace) {
+        for index in self.device_routes.get(&connection).cloned().unwrap_or_default() {
+            self.set_route_pace(index, pace);
+        }
+    }
+
+    /// Tells whether the device has had a broadcast since its pace was set.
+    pub fn has_delivery(&self, connection: ConnectionId) -> bool {
+        self.device_routes.get(&connection).into_iter().flatten().any(|&index| self.routes[index].has_delivery)
+    }
+
+    /// Records a broadcast of `tangle` on its live routes. Returns the devices for which it ends a quiet period.
+    pub fn record_broadcast(&mut self, tangle: &TangleId) -> Vec<ConnectionId> {
+        let mut connections = Vec::new();
+        for &index in self.subscriptions.get(tangle).into_iter().flat_map(|subscription| &subscription.followers) {
+            let route = &mut self.routes[index];
+            if route.delivery == Delivery::Live {
+                route.has_delivery = true;
+                connections.extend((route.pace == Pace::Quiet).then_some(route.device.connection));
+            }
+        }
+        connections
     }
 
     /// Returns the relay that serves `tangle`, and the tangle's homes.
@@ -159,7 +213,9 @@ impl RouteTable {
     }
 
     pub fn remove_route(&mut self, id: RouteId) -> Option<Route> {
-        let device = self.routes.get(&id)?.device;
+        let index = self.routes.find_index(&id)?;
+        self.set_route_pace(index, Pace::Batched);
+        let device = self.routes[index].device;
         let indexes = self.device_routes.get_mut(&device.connection)?;
         indexes.remove(search_channel(&self.routes, indexes, device).ok()?);
         if indexes.is_empty() {

@@ -15,6 +15,7 @@ use super::Gateway;
 use super::rate_limit::{SessionReserve, Traffic};
 use super::relay_probes::RelayProbes;
 use super::speculation::Speculation;
+use super::urgency::Pace;
 use crate::context::Context;
 use crate::limits::{
     AUTHENTICATION_TIMEOUT, MAX_DEVICE_FRAME_BYTES, MAX_PENDING_BYTES, MAX_PENDING_SESSION_BYTES, MAX_PENDING_SESSIONS,
@@ -31,6 +32,8 @@ pub(super) struct Session {
     pub key: PublicKey,
     pub reserve: SessionReserve,
     pub salt: Salt,
+    pub pace: Pace,
+    pub has_quiet_timer: bool,
     /// The newest roster that the device has, or was sent.
     pub roster_version: u64,
     pub reads_roster_format_2: bool,
@@ -85,6 +88,8 @@ impl Gateway {
             key: info.peer_key,
             reserve: SessionReserve::new(info.remote_ip, context.now.monotonic),
             salt,
+            pace: Pace::Foreground,
+            has_quiet_timer: false,
             roster_version,
             reads_roster_format_2: features.contains(tangle_sync::Features::ROSTER_FORMAT_2),
             identity,
@@ -345,6 +350,7 @@ impl Gateway {
             .io
             .set_keepalive(connection, if is_background { BACKGROUND_GATEWAY_KEEPALIVE } else { GATEWAY_KEEPALIVE });
         context.io.get_shards().set_background(connection, is_background);
+        self.set_pace(context, connection, if is_background { Pace::Quiet } else { Pace::Foreground });
     }
 
     pub(super) fn expire_pending_sessions(&mut self, context: &mut Context) {

@@ -226,6 +226,9 @@ impl Roles {
             }
             RelayMessage::Dial(message) => self.dial_check.handle_message(context, relay, message),
             RelayMessage::Policy(message) => self.home.admission.network_policy.handle_message(context, relay, message),
+            RelayMessage::BroadcastUrgency { tangle, is_urgent } => {
+                context.engine.set_broadcast_urgency(peer_connection, tangle, is_urgent);
+            }
             RelayMessage::Stopping => context.mesh.expect_restart(context.now.monotonic, relay),
             RelayMessage::Probe => {
                 let (now, load) = (context.now.monotonic, self.monitor.get_load(context.now.monotonic));

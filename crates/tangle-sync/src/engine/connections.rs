@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use tangle_core::TangleId;
 use tangle_store::Priority;
 
@@ -35,6 +35,8 @@ pub(super) struct Connection {
     /// The channel whose downloads go first.
     pub foreground_channel: Option<ChannelKey>,
     pub has_large_window: bool,
+    /// The tangles whose broadcasts a gateway needs at once; `None` if it has never named any, and needs all.
+    pub urgent_tangles: Option<HashSet<TangleId>>,
     pub statistics: ConnectionStatistics,
 }
 

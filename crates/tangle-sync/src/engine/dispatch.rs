@@ -14,7 +14,7 @@ use super::subscribers::BroadcastCache;
 use super::{Admission, ChannelError, Engine, EngineEvent};
 use crate::limits::SEND_QUEUE_BYTES;
 use crate::message::{ChannelId, ChannelMessage, CloseReason, Reader, send_channel_message};
-use crate::node::{ConnectionId, Io, Time};
+use crate::node::{ConnectionId, DeferringIo, Io, Time};
 
 impl Engine {
     /// Runs `action` on a channel, and then schedules, parks, compacts or closes the channel as its new state requires.
@@ -315,10 +315,13 @@ impl Engine {
     ) -> Result {
         let Some(group) = self.subscribers.get_group(tangle, connection) else { return Ok(()) };
         let _guard = tangle_store::Store::forbid_blocking();
+        let urgent_tangles = self.connections.get(connection).and_then(|found| found.urgent_tangles.as_ref());
+        let is_urgent = urgent_tangles.is_none_or(|tangles| tangles.contains(tangle));
+        let group_io: &mut dyn Io = if is_urgent { &mut *io } else { &mut DeferringIo(&mut *io) };
         let result =
             group.find_denied_member(&mut self.store, tangle, &self.channels).and_then(|denied| match denied {
                 Some(_) => Ok((denied, 0)),
-                None => Ok((None, group.send_chunk(io, &mut self.store, tangle, &self.channels, cache)?)),
+                None => Ok((None, group.send_chunk(group_io, &mut self.store, tangle, &self.channels, cache)?)),
             });
 
         let (denied, post_count) = result?;

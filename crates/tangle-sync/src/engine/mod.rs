@@ -405,6 +405,13 @@ impl Engine {
         state.window.apply_sample(Duration::ZERO, round_trip + 2 * TARGET_QUEUE_DELAY);
     }
 
+    /// Records whether the gateway of `connection` needs the broadcasts of `tangle` at once. After the first call,
+    /// those of the tangles that it has not named are deferred.
+    pub fn set_broadcast_urgency(&mut self, connection: ConnectionId, tangle: TangleId, is_urgent: bool) {
+        let tangles = self.connections.get_or_insert(connection).urgent_tangles.get_or_insert_default();
+        let _ = if is_urgent { tangles.insert(tangle) } else { tangles.remove(&tangle) };
+    }
+
     /// Reserves a channel that the engine does not run. A gateway uses it for the channels that it proxies.
     pub fn allocate_channel(&mut self, connection: ConnectionId) -> ChannelId {
         self.connections.allocate_channel(connection)

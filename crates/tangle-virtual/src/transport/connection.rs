@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::Rng;
 use tangle_core::PublicKey;
-use tangle_sync::limits::{MAX_FRAME_BYTES, SEND_QUEUE_BYTES};
+use tangle_sync::limits::{MAX_FRAME_BYTES, MAX_SEND_DEFERRAL, SEND_QUEUE_BYTES};
 use tangle_sync::{ConnectionId, ConnectionInfo, DisconnectReason, Event, Keepalive};
 
 use super::Transport;
@@ -19,6 +19,7 @@ const SYN_RETRY_DELAY: Duration = Duration::from_secs(1);
 const HANDSHAKE_TRIP_COUNT: u32 = 4;
 /// What the kernel accepts, so that it does not count as queued.
 const SOCKET_BUFFER_BYTES: usize = 128 << 10;
+const MAX_DEFERRED_BYTES: usize = 16 << 10;
 const SEGMENT_BYTES: usize = 1400;
 /// Linux's minimum. It doubles with each further loss of the same segment.
 const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
@@ -54,6 +55,8 @@ pub(super) struct Endpoint {
     keepalive: Keepalive,
     inbox: VecDeque<(Duration, Packet)>,
     inbox_bytes: usize,
+    /// The frames that wait for this end's next write.
+    deferred_frames: Vec<Bytes>,
     is_receive_scheduled: bool,
     /// Since when nothing arrives because of the network.
     stall_start: Option<Duration>,
@@ -101,7 +104,26 @@ impl Transport {
             .min()
     }
 
+    /// Keeps `frame` until the next one is sent, or for the longest time that a real transport may.
+    pub fn defer_frame(&mut self, id: ConnectionId, frame: Bytes) {
+        let Some(frames) = self.endpoints.get_mut(&id).map(|endpoint| &mut endpoint.deferred_frames) else { return };
+        if frames.iter().chain([&frame]).map(Bytes::len).sum::<usize>() >= MAX_DEFERRED_BYTES {
+            return self.send_frame(id, frame);
+        }
+        frames.push(frame);
+        self.traffic.deferred_frame_count += 1;
+        if frames.len() == 1 {
+            self.schedule_action(self.schedule.get_now() + MAX_SEND_DEFERRAL, id, ConnectionAction::SendDeferred);
+        }
+    }
+
+    fn send_deferred_frames(&mut self, id: ConnectionId) {
+        let frames = self.endpoints.get_mut(&id).map(|endpoint| std::mem::take(&mut endpoint.deferred_frames));
+        frames.into_iter().flatten().for_each(|frame| self.send_frame(id, frame));
+    }
+
     pub fn send_frame(&mut self, id: ConnectionId, frame: Bytes) {
+        self.send_deferred_frames(id);
         assert!((1..=MAX_FRAME_BYTES).contains(&frame.len()), "a node sent a frame of {} bytes", frame.len());
         match self.endpoints.get_mut(&id) {
             Some(Endpoint { dial: Some(dial), .. }) => dial.unsent_frames.push(frame),
@@ -169,6 +191,7 @@ impl Transport {
     }
 
     pub fn close_connection(&mut self, id: ConnectionId) {
+        self.send_deferred_frames(id);
         self.remove_endpoint(id, Packet::Close);
     }
 
@@ -241,6 +264,10 @@ impl Transport {
                 endpoint.reported_receive_time = Some(endpoint.last_receive_time);
                 (!self.machines[endpoint.host.0].is_paused).then_some(Event::Silent { connection: id })
             }
+            ConnectionAction::SendDeferred => {
+                self.send_deferred_frames(id);
+                None
+            }
             ConnectionAction::ReportDrained => Some(Event::Drained { connection: id }),
         }
     }
@@ -288,6 +315,7 @@ impl Transport {
             keepalive: self.options.default_keepalive,
             inbox: VecDeque::new(),
             inbox_bytes: 0,
+            deferred_frames: Vec::new(),
             is_receive_scheduled: false,
             stall_start: None,
             hears_heartbeats: true,
