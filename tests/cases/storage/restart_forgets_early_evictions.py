@@ -8,7 +8,8 @@ still fails, and the disk is enlarged. Offline, the member follows the feed agai
 reads the feed offline.
 Expected: every text is there: "A feed that is followed again is current only once its evicted texts are back".
 With the bug: `sync` succeeds, and the evicted texts are `missing`.
---leave runs `feed leave` instead. After the restart, the feed must be followed exactly if that request has failed.
+--leave runs `feed leave` instead. After the restart, the feed must be followed exactly if that request has failed
+and no retry of its commit has succeeded.
 --uncommitted-leave makes it fail: the failing commit also has 10 MB of another feed, for which no deletion makes room.
 --control enlarges the disk before the daemon stops. Requires root.
 """
@@ -73,11 +74,12 @@ with Network(3) as network:
         if "--control" in sys.argv:
             enlarge_disk()
             time.sleep(5)
+        is_commit_failing = is_disk_full()
+        require(is_commit_failing or not IS_UNCOMMITTED or "--control" in sys.argv, "setup: a retry has succeeded")
         member.process.terminate()
         member.process.wait()
         enlarge_disk()
-        # With --control, the retried commit has the failed leave.
-        expected_is_followed = has_leave_failed and "--control" not in sys.argv
+        expected_is_followed = has_leave_failed and is_commit_failing
         if IS_LEAVE:
             feeds = json.loads(run_command("tangle", "feed", "list", "--json", "--offline", "--data-dir", mount_point))
             is_followed = any(entry["id"] == feed for entry in feeds["feeds"])
