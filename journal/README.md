@@ -98,5 +98,6 @@ code of its time; [docs/](../docs) describes the present. [bugs/](bugs) has one 
 - [Making one run of the city benchmark count](city-benchmark.md)
 - [The city on separate machines](city-runs.md)
 - [A load generator that can be the city](city-generator.md)
+- [The whole city](whole-city.md)
 - [Feedback loops under overload](overload.md)
 - [What the fixes since 7edd28b cost](cost-of-the-fixes.md)

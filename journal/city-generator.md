@@ -66,18 +66,8 @@ relays 626 CPU-seconds. The steady load takes about 70 cores of generators at mo
 | One thread serves a district, and a connection is complete at its `Welcome` | The thread fell behind on handshakes. The relays saw a slow network and shed its devices, whose reconnects kept it behind: 54,000 disconnections in three minutes, and no end | Four threads, 64 first connections each until they are current, and no moves before the load. The setup then ended in 38 s |
 | A `SlowRelay` refusal can be a flag | The refusals of the setup moved thousands of devices at the start of the load. Six relays on under four cores then refused 3.2 million requests and did not recover in three minutes, also for the device processes | Devices wait between moves and avoid the relay, as real ones do. See below |
 
-## Open: a whole district has not passed a load
+## A district on starved cores
 
-Runs with 1,000 and 2,000 people pass every check, the former through a partition of ten minutes. With the last fix, 10,000 people on six
-relays still failed, on eight cores of which they got about three. No post was wrong or repeated, and the 3,046 devices of a carrier were current
-within 2.6 s. But 2,557 devices left their gateways in the first second and 2,264 in second 75, each time followed by a storm: 48,000
-disconnections, 1.3 million resyncs and 540,000 refusals in all. The first storm took 55 s to end. At the drain timeout almost no feed
-was current, also on the device processes.
-
-We did not separate three possible causes: relays that shed their devices whenever other programs take their cores, the work of those
-moves keeping them slow, and a generator whose lag (p99 of 317 ms) looks like a slow network. Repeat this run on an idle machine before a larger one:
-
-```sh
-benchmarks/city/run-hosts target/release/tangle-lab 3 2 --json --relays 6 --zones 3 --people 10000 --devices 10 --feeds 40 \
-  --posts-per-second 10 --duration-s 90 --start-delay-s 30 --fault carrier:50:10:0.3
-```
+With about three cores for six relays, 10,000 people failed: 2,557 devices left their gateways in the first second, followed by a storm of 48,000
+disconnections, 1.3 million resyncs and 540,000 refusals. The same run passes on an idle machine, without a disconnection. So the cause was the relays'
+shedding under a lack of CPU, which [the whole city](whole-city.md) then showed too.
