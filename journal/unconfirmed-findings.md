@@ -4,7 +4,6 @@ Models that tested the fixes saw these. None has a short script or a traced caus
 
 | Finding | Evidence |
 | --- | --- |
-| A storm of connections may still collapse a fleet of 200 relays | [One run](whole-city.md#the-collapse), before four fixes. One machine cannot repeat it |
 | Behind 300 uploading feeds at 200 kB/s, a new post uploads after 8 s | Seen while testing receipt requests |
 | After a partition of 15 s, emulated saves took 14.9 s and deliveries in the background 94 s | `bench city` with 20 relays on a busy machine, after the refills were paced |
 | With one home absent, two posts stayed unsaved for 20.5 s after healing | One of six runs, before the [fleet log](fleet-log.md). A gateway now repeats the request each tick once it has one receipt |

@@ -9,7 +9,7 @@ reconnect and 60 µs of relay CPU for each delivery. It cannot answer these:
 2. Do the p99 targets hold with 10,000 devices on each relay and a round trip of 40 ms, also through each fault?
 3. Do 600,000 returning devices, or the 400,000 of a lost zone, start a storm? On starved cores, one district did not recover from one.
 
-Only 2 million connections on 200 relays answer the first. **No run of that size has reached its load yet.**
+Only 2 million connections on 200 relays answer the first. **No run has reached its load yet, so all three are open.**
 
 ## The runs
 
@@ -23,6 +23,7 @@ time to other guests. Each row is one run.
 | 200, 2,000,000 | 100 of 4 cores | With the first merge fix | On starved machines the index reached 450 runs, and those relays kept losing their peers |
 | The same | The same | With both merge fixes | The upload took 647 s, and the merges 55 s more. **The fleet collapsed while the devices connected** |
 | The same | The same | Main, with the send budget | Starved machines held the upload to 5,000 posts/s a relay, so we stopped it |
+| 100, 1,000,000 | 50 of 6 cores | The same, and then main | One starved machine made the upload take 1,285 s. **The devices did not connect with either build** |
 
 ## Merges
 
@@ -57,10 +58,32 @@ from the counters and from profiles of two machines. No run has separated them.
 | One flush filled the send queues of 199 peers, so heartbeats stopped. Lost peers made substitutes, which asked for more copies | `send_chunk` had 25% to 40% of the thread, and a metrics request took up to 1.7 s | A budget of 1,024 posts for each priority between two polls |
 | Checkpoints stalled, and every vote walked all views since the last | `Intervals::new` had 16% to 29% of the thread | Views that concern none of the homes are skipped |
 
-The setup now connects 50 devices a second to each relay, which avoids the storm and does not show that it is survived. The fault `carrier` must.
+## Those changes did not end it
 
-Still unbounded: handshakes, channels that reopen after `Resync`, and the sum of the copies to all substitutes. The setup also waits for every third
-home, so one starved machine decides its length. Reusing the relays' directories between runs would save most of a run's cost.
+The last run connected only 50 devices a second to each relay, and began after a pause of 2 s of one machine that was still merging. Without the changes
+of overload.md, every relay's thread was saturated within three minutes, relays shed their devices again, and most had about 900 substitute tangles.
+
+We then restarted all relays at once with main. That is harsher than a clean start, since the substitutes' copies and about 200,000 devices were there already.
+The watched relay shed nothing, and kept at least 89 of its 100 links. But its devices stayed at 2,300, its new sessions fell to 2 a second, and in 130 s its substitute
+tangles rose from 1,770 to 3,650, and the view from 148 to 220. So the mesh now mostly survives, and serving does not.
+
+| Share of the relay's thread | While connecting | Two minutes after the restart |
+| --- | --- | --- |
+| Ranking all relays for a tangle (`select_relays`) | 11% or more | 25% |
+| `Intervals::new`, which includes part of that | 8% | 21% |
+| `Home::flush`, mostly `take_outdated_requests`, which stamps 1,024 receipts again after each change | Under 5% | 16% |
+| The first read check of a channel, with its page reads | 14% | Under 5% |
+| Sending posts | Under 5% | 10% |
+| System calls | 22% | 6% |
+
+What we would do next, in this order. None of it is tested.
+
+1. Copies to substitutes must yield to devices. A few starved relays are excluded again and again, each pair of them gives hundreds of large feeds a substitute,
+   and the limit of 3 MiB/s for each is most of a thread at these feeds' cost. Slow those copies while the loop is busy, and start none for a relay that is only late.
+2. Cache a tangle's homes, acting set and intervals for a membership, so that a vote, a receipt or a handoff ranks no relay.
+3. A view changed every two seconds. Bound the work of each, and let a relay that is behind stay excluded until it has caught up.
+4. A first connection costs the fleet about 6 ms of its threads. The carrier's return allows 3, beside the load.
+5. Make a run cheap. Keep the relays' directories between runs, do not wait for every third home, and reproduce the loop on one machine with starved relays and large feeds.
 
 ## Deferred broadcasts
 
