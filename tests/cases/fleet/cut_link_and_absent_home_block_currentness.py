@@ -1,4 +1,5 @@
 # Expected failure: not within 20 s: every feed is current
+# Racy: the relays' keys and the readers' gateways are random
 """A feed is never current while one home is absent and the link between the other two is cut.
 
 Steps: four relays store 40 feeds. Relay 3 stops. Relays 0 and 1 then lose their link, and the log excludes one of them.
