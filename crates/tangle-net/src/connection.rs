@@ -9,7 +9,6 @@ use mio::Registry;
 use mio::net::TcpStream;
 use tangle_sync::Keepalive;
 
-use crate::TrafficCounters;
 use crate::buffer_pool::BufferPool;
 use crate::dial::Dial;
 use crate::limits::{DEFAULT_KEEPALIVE, WRITE_CHUNK_BYTES};
@@ -17,6 +16,7 @@ use crate::network::QuicPath;
 use crate::session::Session;
 use crate::stall::StallDetector;
 use crate::web_socket::WebSocket;
+use crate::{LoopCounter, TrafficCounters};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Phase {
@@ -48,6 +48,8 @@ pub(crate) struct Connection {
     pub socket: Option<TcpStream>,
     pub remote_ip: IpAddr,
     pub is_inbound: bool,
+    /// See [`Io::mark_relay_link`](tangle_sync::Io::mark_relay_link).
+    pub is_relay_link: bool,
     pub dial: Option<Box<Dial>>,
     /// Present during the first seconds of a connection with early data.
     pub quic: Option<Box<QuicPath>>,
@@ -87,6 +89,7 @@ impl Connection {
             socket: None,
             remote_ip: Ipv4Addr::UNSPECIFIED.into(),
             is_inbound: false,
+            is_relay_link: false,
             dial: None,
             quic: None,
             web_socket: None,
@@ -108,6 +111,10 @@ impl Connection {
             phase_deadline,
             timer_time: Duration::MAX,
         }
+    }
+
+    pub fn select_counter(&self, link_counter: LoopCounter, device_counter: LoopCounter) -> LoopCounter {
+        if self.is_relay_link { link_counter } else { device_counter }
     }
 
     pub fn get_queued_bytes(&self) -> usize {

@@ -9,9 +9,12 @@ use mio::net::TcpListener;
 use mio::{Events, Poll, Token};
 use tangle_sync::{ConnectionId, Event, Node, Time};
 
+use crate::LoopCounter;
 use crate::clock::{get_monotonic_time, get_time};
 use crate::handle::{Notification, Request};
-use crate::limits::{ACCEPT_BATCH_COUNT, ACCEPT_RETRY_DELAY, LOAD_WINDOW, MIN_PHASE_BUDGET, SHUTDOWN_TIMEOUT};
+use crate::limits::{
+    ACCEPT_BATCH_COUNT, ACCEPT_RETRY_DELAY, LOAD_WINDOW, LONG_ITERATION_TIME, MIN_PHASE_BUDGET, SHUTDOWN_TIMEOUT,
+};
 use crate::network::{FinishedJob, Network, ReadQueue};
 use crate::runtime_waiter::RuntimeWaiter;
 
@@ -29,6 +32,9 @@ pub(crate) struct EventLoop<N> {
     requests: Receiver<Request<N>>,
     notifications: Receiver<Notification>,
     now: Time,
+    /// The end of the last phase that was counted, and of the last wait.
+    phase_end_time: Duration,
+    wait_end_time: Duration,
     load: LoadMeter,
     /// The time of the next `accept`, while the listener may have pending connections.
     accept_time: Option<Duration>,
@@ -56,6 +62,8 @@ impl<N: Node> EventLoop<N> {
             requests,
             notifications,
             now: Time::default(),
+            phase_end_time: get_monotonic_time(),
+            wait_end_time: get_monotonic_time(),
             load: LoadMeter::default(),
             accept_time: None,
             has_pending_requests: false,
@@ -94,35 +102,61 @@ impl<N: Node> EventLoop<N> {
 
     /// Flushes the node and writes. Returns the time budget of the next input phase.
     fn run_output_phase(&mut self) -> Duration {
-        let start_time = self.update_time();
+        let start_time = self.finish_phase(LoopCounter::ResultTime);
         self.needs_flush = false;
         self.flush_node();
+        self.finish_phase(LoopCounter::FlushTime);
         self.network.write_scheduled();
         // With thousands of writes in an iteration, a fixed budget would leave input a vanishing share.
-        let budget = MIN_PHASE_BUDGET.max((self.update_time() - start_time) / 2);
+        let budget = MIN_PHASE_BUDGET.max((self.finish_phase(LoopCounter::WriteTime) - start_time) / 2);
         if !self.bulk_results.is_empty() {
             self.apply_bulk_results(budget / 4);
             self.needs_flush = true;
+            self.finish_phase(LoopCounter::ResultTime);
         }
+        let is_long = !self.network.settings.is_shard && self.now.monotonic > self.wait_end_time + LONG_ITERATION_TIME;
+        self.network.loop_counters.add_count(LoopCounter::LongIterations, is_long.into());
+        self.network.loop_counters.add_count(LoopCounter::Iterations, 1);
+        self.network.publish_loop_counters();
         budget
     }
 
     fn run_input_phase(&mut self, budget: Duration) {
         self.deliver_events();
         self.network.read_datagrams();
+        self.count_phase(LoopCounter::InputTime, get_monotonic_time());
         while self.network.run_next_timer() {
             self.deliver_events();
         }
+        self.count_phase(LoopCounter::FlushTime, get_monotonic_time());
         while let Ok(notification) = self.notifications.try_recv() {
             match notification {
                 Notification::JobDone(job) if job.is_bulk() => self.bulk_results.push_back(job),
                 notification => self.handle_notification(notification),
             }
         }
+        self.count_phase(LoopCounter::ResultTime, get_monotonic_time());
         self.read_connections(ReadQueue::Established, budget);
         self.accept_connections();
         self.read_connections(ReadQueue::Handshaking, budget);
+        self.count_phase(LoopCounter::InputTime, get_monotonic_time());
         self.run_requests(budget);
+    }
+
+    /// Updates the time, and counts that since the last phase towards `counter`.
+    fn finish_phase(&mut self, counter: LoopCounter) -> Duration {
+        let end_time = self.update_time();
+        self.count_phase(counter, end_time);
+        end_time
+    }
+
+    fn count_phase(&mut self, counter: LoopCounter, end_time: Duration) {
+        let time = end_time - std::mem::replace(&mut self.phase_end_time, end_time);
+        match (self.network.settings.is_shard, counter) {
+            (false, _) => self.network.loop_counters.add_time(counter, time),
+            (true, LoopCounter::WaitTime) => {}
+            (true, _) => self.network.loop_counters.add_time(LoopCounter::ShardTime, time),
+        }
     }
 
     /// Applies at least one waiting result of a backlog, and more until `budget` is spent.
@@ -173,7 +207,7 @@ impl<N: Node> EventLoop<N> {
                 Err(error) if error.kind() == ErrorKind::Interrupted => poll_events.clear(),
                 result => result?,
             }
-            self.update_time();
+            self.wait_end_time = self.finish_phase(LoopCounter::WaitTime);
             for event in poll_events.iter() {
                 match event.token() {
                     WAKER_TOKEN => {}
@@ -197,6 +231,7 @@ impl<N: Node> EventLoop<N> {
     fn handle_notification(&mut self, notification: Notification) {
         match notification {
             Notification::JobDone(result) => {
+                self.network.loop_counters.add_time(result.time_counter, result.run_time);
                 let result = self.network.jobs.finish_job(result);
                 self.network.events.push_back(Event::JobDone(result));
             }

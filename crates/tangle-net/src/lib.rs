@@ -26,6 +26,7 @@ mod handle;
 pub mod limits;
 #[cfg(unix)]
 mod listener;
+mod loop_counters;
 #[cfg(unix)]
 mod network;
 mod options;
@@ -52,6 +53,7 @@ pub use buffer_pool::BufferPool;
 pub use clock::get_time;
 #[cfg(unix)]
 pub use handle::{NodeHandle, RunningNode};
+pub use loop_counters::LoopCounter;
 pub use options::{NetError, NodeStopped, TrafficCounters, TransportOptions};
 pub use session::{PeerInfo, Received, Role, Session, SessionConfig, SessionTicket};
 #[cfg(unix)]

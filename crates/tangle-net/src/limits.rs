@@ -123,6 +123,9 @@ pub const COALESCING_TARGET: Duration = Duration::from_millis(5);
 /// A send queue of this size is never delayed.
 pub const COALESCING_BYTES: usize = 16 << 10;
 
+/// An iteration that works for longer is counted as long.
+pub const LONG_ITERATION_TIME: Duration = Duration::from_millis(100);
+
 /// The loop counts as busy if it worked for over half of the last window of this length.
 pub const LOAD_WINDOW: Duration = Duration::from_millis(50);
 

@@ -7,6 +7,7 @@ use tangle_core::SecretKey;
 use tangle_sync::limits::PROTOCOL_VERSION;
 
 use crate::limits;
+use crate::loop_counters::{LoopCounter, SharedLoopCounters};
 
 pub type OutboundKeySelector = Box<dyn Fn() -> SecretKey + Send>;
 
@@ -67,9 +68,15 @@ pub struct TrafficCounters {
     pub(crate) connection_count: AtomicU64,
     pub(crate) refused_count: AtomicU64,
     pub(crate) quic_start_count: AtomicU64,
+    pub(crate) loop_counters: SharedLoopCounters,
 }
 
 impl TrafficCounters {
+    /// Returns the value of `counter` as of each event loop's last wait.
+    pub fn get_loop_counter(&self, counter: LoopCounter) -> u64 {
+        self.loop_counters.get_value(counter)
+    }
+
     pub fn get_bytes_sent(&self) -> u64 {
         self.bytes_sent.load(Ordering::Relaxed)
     }

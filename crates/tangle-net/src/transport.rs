@@ -25,6 +25,7 @@ pub struct Transport {
     listen_address: Option<SocketAddr>,
     counters: Arc<TrafficCounters>,
     limiter: InboundLimiter,
+    is_shard: bool,
 }
 
 impl Transport {
@@ -42,6 +43,7 @@ impl Transport {
             listener,
             udp_socket: udp_socket.flatten(),
             counters: Arc::default(),
+            is_shard: false,
             options,
         })
     }
@@ -65,6 +67,7 @@ impl Transport {
             listen_address: None,
             counters: self.counters.clone(),
             limiter: self.limiter.clone(),
+            is_shard: true,
         }
     }
 
@@ -108,7 +111,8 @@ impl Transport {
     }
 
     fn create_loop<N: Node>(self, node: N) -> Result<(NodeHandle<N>, EventLoop<N>, ExitGuard), NetError> {
-        let Self { options, session_config, mut listener, udp_socket, listen_address, counters, limiter } = self;
+        let Self { options, session_config, mut listener, udp_socket, listen_address, counters, limiter, is_shard } =
+            self;
         let poll = Poll::new()?;
         let waker = Arc::new(Waker::new(poll.registry(), WAKER_TOKEN)?);
         if let Some(listener) = &mut listener {
@@ -127,6 +131,7 @@ impl Transport {
             select_outbound_key: options.select_outbound_key,
             protocol_version: options.protocol_version,
             handshake_timeout: options.handshake_timeout,
+            is_shard,
         };
         let mut network = Network::new(settings, poll.registry().try_clone()?, limiter, notifier, counters.clone());
         network.discovery = discovery;

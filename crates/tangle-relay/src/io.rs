@@ -72,6 +72,10 @@ impl Io for RoutingIo<'_> {
         self.driver.watch_silence(connection, duration);
     }
 
+    fn mark_relay_link(&mut self, connection: ConnectionId) {
+        self.driver.mark_relay_link(connection);
+    }
+
     fn is_silent(&self, connection: ConnectionId) -> bool {
         self.driver.is_silent(connection)
     }

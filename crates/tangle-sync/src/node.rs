@@ -164,6 +164,9 @@ pub trait Io {
 
     fn set_keepalive(&mut self, connection: ConnectionId, keepalive: Keepalive);
 
+    /// Names a connection between two relays, whose traffic the driver counts separately.
+    fn mark_relay_link(&mut self, _connection: ConnectionId) {}
+
     /// Asks for [`Event::Silent`] after `duration` without input, which is less than the keepalive timeout.
     fn watch_silence(&mut self, _connection: ConnectionId, _duration: Duration) {}
 

@@ -14,6 +14,7 @@ use tangle_sync::{ConnectionId, TokenBucket};
 
 use super::Network;
 use super::fast_start::QuicPath;
+use crate::LoopCounter;
 use crate::connection::Connection;
 use crate::handle::{LoopSender, Notification};
 use crate::limits::{DATAGRAM_BATCH_COUNT, MAX_QUIC_CONNECTIONS, QUIC_PAUSE_DURATION, UNVALIDATED_QUIC_RATE};
@@ -141,6 +142,7 @@ impl Network {
     /// Makes one read, and returns false if the socket is empty.
     fn read_endpoint(&mut self, endpoint_id: ConnectionId) -> bool {
         let Some(endpoint) = self.quic.endpoints.get(&endpoint_id) else { return false };
+        self.loop_counters.add_count(LoopCounter::DatagramReads, 1);
         match endpoint.receive_datagrams(&mut self.read_buffer) {
             Ok(arrival) => {
                 self.counters.bytes_received.fetch_add(arrival.len as u64, Ordering::Relaxed);

@@ -2,9 +2,11 @@
 
 use std::num::NonZero;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::time::{Duration, Instant};
 
 use tangle_store::{Job, JobResult, Lane};
 
+use crate::LoopCounter;
 use crate::handle::{LoopSender, Notification};
 use crate::limits::{MAX_DECODING_THREADS, MAX_READ_THREADS};
 use crate::pool::{Priority, ThreadPool};
@@ -12,11 +14,21 @@ use crate::pool::{Priority, ThreadPool};
 pub(crate) struct FinishedJob {
     result: std::thread::Result<JobResult>,
     is_bulk: bool,
+    pub time_counter: LoopCounter,
+    pub run_time: Duration,
 }
 
 impl FinishedJob {
     fn from_job(job: Job) -> Self {
-        Self { is_bulk: job.is_bulk(), result: catch_unwind(AssertUnwindSafe(|| job.run())) }
+        let time_counter = match job.lane() {
+            Lane::Compute => LoopCounter::ComputeJobTime,
+            Lane::Read => LoopCounter::ReadJobTime,
+            Lane::Disk => LoopCounter::DiskJobTime,
+            Lane::Maintenance => LoopCounter::MaintenanceJobTime,
+        };
+        let (is_bulk, start_time) = (job.is_bulk(), Instant::now());
+        let result = catch_unwind(AssertUnwindSafe(|| job.run()));
+        Self { result, is_bulk, time_counter, run_time: start_time.elapsed() }
     }
 
     /// See [`Job::is_bulk`].

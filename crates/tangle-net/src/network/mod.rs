@@ -29,14 +29,15 @@ use self::handshakes::HandshakePool;
 pub(crate) use self::jobs::FinishedJob;
 use self::jobs::JobRunner;
 pub(crate) use self::transfer::ReadQueue;
-use crate::TrafficCounters;
 use crate::buffer_pool::BufferPool;
 use crate::connection::{Connection, Phase, WriteState};
 use crate::handle::{LoopSender, Notification};
 use crate::limits::{COALESCING_BYTES, COALESCING_DELAY, LINGER_TIMEOUT, READ_CHUNK_BYTES};
 use crate::listener::InboundLimiter;
+use crate::loop_counters::LocalLoopCounters;
 use crate::resolver::Resolver;
 use crate::session::{Role, SessionConfig, SessionTicket};
+use crate::{LoopCounter, TrafficCounters};
 
 pub(crate) struct NetworkSettings {
     pub session_config: Arc<SessionConfig>,
@@ -45,6 +46,7 @@ pub(crate) struct NetworkSettings {
     pub protocol_version: u32,
     pub accepts_remote_ipv6: bool,
     pub handshake_timeout: Duration,
+    pub is_shard: bool,
 }
 
 pub(crate) struct Network {
@@ -54,10 +56,11 @@ pub(crate) struct Network {
     pub is_coalescing: bool,
     /// The events that the node has not yet handled.
     pub events: VecDeque<Event>,
+    pub loop_counters: LocalLoopCounters,
     pub jobs: JobRunner,
     pub handshakes: HandshakePool,
     pub discovery: Option<crate::discovery::Discovery>,
-    settings: NetworkSettings,
+    pub settings: NetworkSettings,
     registry: Registry,
     limiter: InboundLimiter,
     counters: Arc<TrafficCounters>,
@@ -95,6 +98,7 @@ impl Network {
             now: Duration::ZERO,
             is_coalescing: false,
             events: VecDeque::new(),
+            loop_counters: LocalLoopCounters::default(),
             jobs: JobRunner::new(notifier.clone()),
             handshakes: HandshakePool::new(notifier.clone()),
             discovery: None,
@@ -127,6 +131,10 @@ impl Network {
         }
         let timer_time = self.timers.keys().next().copied();
         timer_time.into_iter().chain(self.delayed_writes.front().map(|(time, _)| *time)).min()
+    }
+
+    pub fn publish_loop_counters(&mut self) {
+        self.loop_counters.move_to(&self.counters.loop_counters);
     }
 
     fn allocate_id(&mut self) -> ConnectionId {
@@ -216,6 +224,8 @@ impl Io for Network {
             tracing::error!(connection = id.0, %reason, "cannot send a frame");
             return self.abort_connection(id, reason);
         }
+        let counter = connection.select_counter(LoopCounter::LinkFramesSent, LoopCounter::DeviceFramesSent);
+        self.loop_counters.add_count(if parts.is_empty() { LoopCounter::HeartbeatsSent } else { counter }, 1);
         let queued_bytes = connection.get_queued_bytes();
         connection.is_drained_event_due |= queued_bytes >= SEND_QUEUE_BYTES;
         if connection.socket.is_none() || connection.quic.is_some() {
@@ -241,8 +251,9 @@ impl Io for Network {
             && connection.keepalive.interval <= MAX_SEND_DEFERRAL
             && connection.get_queued_bytes() + parts.iter().map(|part| part.len()).sum::<usize>() < COALESCING_BYTES;
         if !may_defer || connection.session.queue_frame(parts, &mut self.buffer_pool).is_err() {
-            self.send(id, parts);
+            return self.send(id, parts);
         }
+        self.loop_counters.add_count(LoopCounter::LinkFramesSent, 1);
     }
 
     fn send_urgent(&mut self, id: ConnectionId, parts: &[&[u8]]) {
@@ -277,6 +288,10 @@ impl Io for Network {
         }
         connection.keepalive = keepalive;
         self.arm_timer(id);
+    }
+
+    fn mark_relay_link(&mut self, id: ConnectionId) {
+        self.connections.entry(id).and_modify(|connection| connection.is_relay_link = true);
     }
 
     fn watch_silence(&mut self, id: ConnectionId, duration: Duration) {

@@ -10,6 +10,7 @@ use tangle_sync::{ConnectionId, ConnectionInfo, DisconnectReason, Event, Io};
 use super::datagrams::UDP_TOKEN_BIT;
 use super::fast_start::InputSource;
 use super::{DecodedInput, Network};
+use crate::LoopCounter;
 use crate::connection::{Phase, WriteState};
 use crate::limits::MAX_STORED_TICKETS;
 use crate::session::{Received, Session, describe_failure};
@@ -125,6 +126,7 @@ impl Network {
 
     fn read_tcp(&mut self, id: ConnectionId) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
+        self.loop_counters.add_count(connection.select_counter(LoopCounter::LinkReads, LoopCounter::DeviceReads), 1);
         let Some(socket) = &mut connection.socket else { return };
         let length = match socket.read(&mut self.read_buffer) {
             Ok(0) if connection.is_reset => return self.abort_connection(id, DisconnectReason::Reset),
@@ -180,6 +182,7 @@ impl Network {
     fn apply_input(&mut self, id: ConnectionId, DecodedInput { items, result }: DecodedInput) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         let mut join_token = None;
+        let counter = connection.select_counter(LoopCounter::LinkFramesReceived, LoopCounter::DeviceFramesReceived);
         items.into_iter().for_each(|received| {
             self.events.push_back(match received {
                 Received::Join(token) => return join_token = Some(token),
@@ -207,7 +210,10 @@ impl Network {
                     };
                     Event::Connected { connection: id, info }
                 }
-                Received::Frame(frame) => Event::Frame { connection: id, frame },
+                Received::Frame(frame) => {
+                    self.loop_counters.add_count(counter, 1);
+                    Event::Frame { connection: id, frame }
+                }
             });
         });
         let is_closed = connection.web_socket.as_ref().is_some_and(|web_socket| web_socket.is_closed());
@@ -276,6 +282,7 @@ impl Network {
             return;
         }
         connection.last_write_time = self.now;
+        self.loop_counters.add_count(connection.select_counter(LoopCounter::LinkWrites, LoopCounter::DeviceWrites), 1);
         connection.write_state =
             match connection.write_once(&mut self.write_buffer, &mut self.buffer_pool, &self.counters) {
                 Ok(false) => WriteState::Blocked,

@@ -1,4 +1,4 @@
-use tangle_net::NodeStopped;
+use tangle_net::{LoopCounter, NodeStopped};
 use tangle_sync::limits::{MAX_FRAME_BYTES, SEND_QUEUE_BYTES};
 use tangle_sync::{DisconnectReason, Event};
 
@@ -35,6 +35,23 @@ fn frames_of_one_iteration_share_one_write() {
     client.run_on_loop(move |io| (0..100).for_each(|index| io.send(connection, &[&[index]])));
     (0..100).for_each(|index| assert_eq!(server.expect_frame()[..], [index]));
     assert_eq!(get_write_count(), initial_count + 1);
+}
+
+#[test]
+fn relay_links_are_counted_apart_from_other_connections() {
+    let (client, server) = (Peer::start(), Peer::start());
+    let [link, other] = [(); 2].map(|()| client.connect_to(&server).0);
+    client.run_on_loop(move |io| {
+        io.mark_relay_link(link);
+        [link, link, link, other].into_iter().for_each(|connection| io.send(connection, &[b"frame"]));
+    });
+    (0..4).for_each(|_| drop(server.expect_frame()));
+    // The next iteration follows the publication of the counters.
+    let counters = client.handle.get_counters().clone();
+    let expected = [(LoopCounter::LinkFramesSent, 3), (LoopCounter::LinkWrites, 1), (LoopCounter::DeviceFramesSent, 1)];
+    let actual =
+        client.run_on_loop(move |_| expected.map(|(counter, _)| (counter, counters.get_loop_counter(counter))));
+    assert_eq!(actual, expected);
 }
 
 #[test]

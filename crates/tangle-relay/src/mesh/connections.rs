@@ -330,4 +330,5 @@ fn get_attempt_timeout(options: &RelayOptions) -> Duration {
 fn set_timeouts(io: &mut dyn Io, connection: ConnectionId, options: &RelayOptions) {
     io.set_keepalive(connection, Keepalive { interval: options.peer_timeout / 4, timeout: options.peer_timeout });
     io.watch_silence(connection, options.peer_timeout * 3 / 4);
+    io.mark_relay_link(connection);
 }

@@ -9,7 +9,8 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
-use tangle_net::{NodeHandle, TrafficCounters};
+use rustix::time::{ClockId, clock_gettime};
+use tangle_net::{LoopCounter, NodeHandle, TrafficCounters};
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 
@@ -61,11 +62,35 @@ async fn get_readiness(State(handle): State<Handle>) -> Result<&'static str, Fai
 }
 
 async fn get_metrics(State(handle): State<Handle>) -> Result<impl IntoResponse, Failure> {
-    let status = call_node(&handle, RelayNode::get_status).await?;
-    Ok(([(header::CONTENT_TYPE, "text/plain; version=0.0.4")], format_metrics(&status, handle.get_counters())))
+    let (status, times) = call_node(&handle, |node| (node.get_status(), ThreadTimes::read())).await?;
+    let text = format_metrics(&status, handle.get_counters(), &times);
+    Ok(([(header::CONTENT_TYPE, "text/plain; version=0.0.4")], text))
 }
 
-fn format_metrics(status: &RelayStatus, traffic: &TrafficCounters) -> String {
+/// The kernel's account of the calling thread.
+struct ThreadTimes {
+    cpu_time: Duration,
+    /// The time for which the thread has waited for a core, or zero if the kernel does not report it.
+    run_queue_time: Duration,
+    process_cpu_time: Duration,
+}
+
+impl ThreadTimes {
+    fn read() -> Self {
+        let read_clock = |clock| clock_gettime(clock).try_into().unwrap_or_default();
+        let statistics = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
+        let run_queue_ns = statistics.split(' ').nth(1).and_then(|field| field.parse().ok());
+        Self {
+            cpu_time: read_clock(ClockId::ThreadCPUTime),
+            run_queue_time: Duration::from_nanos(run_queue_ns.unwrap_or(0)),
+            process_cpu_time: read_clock(ClockId::ProcessCPUTime),
+        }
+    }
+}
+
+fn format_metrics(status: &RelayStatus, traffic: &TrafficCounters, times: &ThreadTimes) -> String {
+    let get_count = |counter| traffic.get_loop_counter(counter);
+    let get_microseconds = |counter| get_count(counter) / 1000;
     let fleet = status.fleet.clone().unwrap_or_default();
     let counters = &status.counters;
     #[rustfmt::skip]
@@ -129,6 +154,31 @@ fn format_metrics(status: &RelayStatus, traffic: &TrafficCounters) -> String {
         ("write_hold_microseconds_total", "Time for which writes were held", traffic.get_hold_time().as_micros() as u64),
         ("sent_bytes_total", "Bytes written to sockets", traffic.get_bytes_sent()),
         ("received_bytes_total", "Bytes read from sockets", traffic.get_bytes_received()),
+        ("loop_wait_microseconds_total", "Time for which the main event loop waited for work", get_microseconds(LoopCounter::WaitTime)),
+        ("loop_input_microseconds_total", "Its time for reading and handling frames", get_microseconds(LoopCounter::InputTime)),
+        ("loop_result_microseconds_total", "Its time for the results of jobs, and for these metrics", get_microseconds(LoopCounter::ResultTime)),
+        ("loop_flush_microseconds_total", "Its time for timers, fan-out and background work", get_microseconds(LoopCounter::FlushTime)),
+        ("loop_write_microseconds_total", "Its time for encrypting and writing", get_microseconds(LoopCounter::WriteTime)),
+        ("shard_microseconds_total", "Time for which the shards worked", get_microseconds(LoopCounter::ShardTime)),
+        ("compute_job_microseconds_total", "Time of verification and decoding on other threads", get_microseconds(LoopCounter::ComputeJobTime)),
+        ("read_job_microseconds_total", "Time of disk reads on other threads", get_microseconds(LoopCounter::ReadJobTime)),
+        ("commit_job_microseconds_total", "Time of commits on the disk thread", get_microseconds(LoopCounter::DiskJobTime)),
+        ("maintenance_job_microseconds_total", "Time of merges and scrubbing on their thread", get_microseconds(LoopCounter::MaintenanceJobTime)),
+        ("loop_cpu_microseconds_total", "CPU time of the main event loop", times.cpu_time.as_micros() as u64),
+        ("loop_run_queue_microseconds_total", "Time for which the main event loop waited for a core", times.run_queue_time.as_micros() as u64),
+        ("process_cpu_microseconds_total", "CPU time of all threads", times.process_cpu_time.as_micros() as u64),
+        ("loop_iterations_total", "Iterations of all event loops", get_count(LoopCounter::Iterations)),
+        ("loop_long_iterations_total", "Iterations of the main event loop that took over 100 ms", get_count(LoopCounter::LongIterations)),
+        ("link_frames_sent_total", "Frames sent to other relays", get_count(LoopCounter::LinkFramesSent)),
+        ("link_frames_received_total", "Frames received from other relays", get_count(LoopCounter::LinkFramesReceived)),
+        ("link_writes_total", "Writes to other relays", get_count(LoopCounter::LinkWrites)),
+        ("link_reads_total", "Reads from other relays", get_count(LoopCounter::LinkReads)),
+        ("device_frames_sent_total", "Frames sent to devices", get_count(LoopCounter::DeviceFramesSent)),
+        ("device_frames_received_total", "Frames received from devices", get_count(LoopCounter::DeviceFramesReceived)),
+        ("device_writes_total", "TCP writes to devices", get_count(LoopCounter::DeviceWrites)),
+        ("device_reads_total", "TCP reads from devices", get_count(LoopCounter::DeviceReads)),
+        ("heartbeats_sent_total", "Heartbeats sent to devices and other relays", get_count(LoopCounter::HeartbeatsSent)),
+        ("datagram_reads_total", "Reads from the UDP socket", get_count(LoopCounter::DatagramReads)),
     ];
     let mut text = String::new();
     for (name, help, value) in metrics {
