@@ -95,7 +95,12 @@ impl Membership {
 
     /// Returns the keys of the relays that act for the tangle `name`.
     pub fn list_acting_relays(&self, name: &[u8; 32]) -> SmallVec<[PublicKey; 3]> {
-        self.select_acting(name, &self.select_homes(name)).into_iter().map(|relay| self.get_key(relay)).collect()
+        self.select_acting(name, &self.select_homes(name)).0.into_iter().map(|relay| self.get_key(relay)).collect()
+    }
+
+    /// Tells whether both have their roster from the same entry of the log.
+    pub fn has_same_roster(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.roster, &other.roster)
     }
 
     pub(crate) fn find_member_mut(&mut self, key: &PublicKey) -> Option<&mut Member> {
@@ -110,22 +115,22 @@ impl Membership {
         self.roster.placement.select_relays(name, |_| true)
     }
 
-    /// Tells whether `homes` act without substitutes, and as in `other`, which has the same roster.
-    pub(crate) fn has_same_acting_homes(&self, other: &Self, homes: &[RelayId]) -> bool {
-        let mut members = homes.iter().map(|home| (&self.members[home.to_index()], &other.members[home.to_index()]));
-        members.clone().filter(|(member, _)| member.is_included).count() >= PAIR_SIZE
-            && members.all(|(member, other_member)| member == other_member)
-    }
-
     /// Returns the included ones of `homes`. If those are fewer than two, the next included relays by rank follow.
-    pub(crate) fn select_acting(&self, name: &[u8; 32], homes: &[RelayId]) -> RelaySet {
-        let is_included = |relay: RelayId| self.members[relay.to_index()].is_included;
+    ///
+    /// It also returns the last view that changed a member on which that result depends.
+    pub(crate) fn select_acting(&self, name: &[u8; 32], homes: &[RelayId]) -> (RelaySet, u64) {
+        let mut change_view = 0;
+        let mut is_included = |relay: RelayId| {
+            let member = &self.members[relay.to_index()];
+            change_view = member.change_view.max(change_view);
+            member.is_included
+        };
         let mut acting: RelaySet = homes.iter().copied().filter(|&home| is_included(home)).collect();
         if acting.len() < PAIR_SIZE {
             let ranked = self.roster.placement.select_relays(name, is_included);
             let substitute_count = PAIR_SIZE - acting.len();
             acting.extend(ranked.into_iter().filter(|relay| !homes.contains(relay)).take(substitute_count));
         }
-        acting
+        (acting, change_view)
     }
 }

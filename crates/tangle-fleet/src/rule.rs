@@ -3,8 +3,6 @@
 //! An interval is a run of views in which a tangle has the same acting set. A store that has adopted a view is fenced:
 //! it neither signs nor votes in an earlier interval. So a copy of it has all that it will ever sign in those.
 
-use std::sync::Arc;
-
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tangle_core::PublicKey;
@@ -79,34 +77,33 @@ struct Segment {
 
 impl Segment {
     /// `cache` has the homes under the last roster, since ranking the relays is most of the work.
-    fn new<'a>(memberships: &'a [Membership], name: &[u8; 32], cache: &mut Option<(&'a Membership, RelaySet)>) -> Self {
+    ///
+    /// It walks backwards, and skips the views that concern no relay of the tangle: in a large fleet, almost all.
+    fn new<'a>(mut memberships: &'a [Membership], name: &[u8; 32], cache: &mut (&'a Membership, RelaySet)) -> Self {
         let mut segment = Self::default();
-        for run in memberships.chunk_by(|left, right| Arc::ptr_eq(&left.roster, &right.roster)) {
-            cache.take_if(|(cached, _)| !Arc::ptr_eq(&cached.roster, &run[0].roster));
-            let (_, homes) = &*cache.get_or_insert_with(|| (&run[0], run[0].select_homes(name)));
-            for (index, membership @ &Membership { first_view, end_view, .. }) in run.iter().enumerate() {
-                // In a large fleet, most views concern none of the homes.
-                if let Some(last) = segment.intervals.last_mut()
-                    && index > 0
-                    && membership.has_same_acting_homes(&run[index - 1], homes)
-                {
-                    last.end_view = end_view;
-                    continue;
-                }
-                let acting = membership.select_acting(name, homes);
-                let mut stores = SmallVec::from_iter(acting.iter().map(|id| membership.members[id.to_index()].store));
-                stores.sort_unstable();
-                match segment.intervals.last_mut() {
-                    Some(last) if last.stores == stores => last.end_view = end_view,
-                    _ => segment.intervals.push(Interval { first_view, end_view, stores }),
-                }
-                for key in homes.iter().chain(&acting).map(|&relay| membership.get_key(relay)) {
-                    if !segment.holders.contains(&key) {
-                        segment.holders.push(key);
-                    }
+        while let Some((last, earlier)) = memberships.split_last() {
+            if !cache.0.has_same_roster(last) {
+                *cache = (last, last.select_homes(name));
+            }
+            let (acting, change_view) = last.select_acting(name, &cache.1);
+            let is_same = |found: &Membership| found.has_same_roster(last) && found.first_view >= change_view;
+            let first_index =
+                if is_same(&memberships[0]) { 0 } else { earlier.partition_point(|found| !is_same(found)) };
+            let first_view = memberships[first_index].first_view;
+            let mut stores = SmallVec::from_iter(acting.iter().map(|id| last.members[id.to_index()].store));
+            stores.sort_unstable();
+            match segment.intervals.last_mut() {
+                Some(next) if next.stores == stores => next.first_view = first_view,
+                _ => segment.intervals.push(Interval { first_view, end_view: last.end_view, stores }),
+            }
+            for key in cache.1.iter().chain(&acting).map(|&relay| last.get_key(relay)) {
+                if !segment.holders.contains(&key) {
+                    segment.holders.push(key);
                 }
             }
+            memberships = &memberships[..first_index];
         }
+        segment.intervals.reverse();
         segment
     }
 }
@@ -122,14 +119,19 @@ pub struct Intervals<'a> {
 
 impl<'a> Intervals<'a> {
     pub fn new(history: &'a History, name: &[u8; 32]) -> Self {
+        Self::with_homes(history, name, history.get_membership().select_homes(name))
+    }
+
+    /// Like [`Self::new`], without ranking the relays. `homes` are indexes in the roster of the present membership.
+    pub fn with_homes(history: &'a History, name: &[u8; 32], homes: RelaySet) -> Self {
         let is_affected = |(gap, segment): &(&Gap, Segment)| {
             let is_copied = |store| !gap.uncopied_stores.contains(&store);
             !segment.intervals.iter().all(|interval| interval.meets_every_pair(is_copied))
         };
-        let mut cache = None;
-        let gaps = history.gaps.iter().map(|gap| (gap, Segment::new(&gap.memberships, name, &mut cache)));
-        let gaps = gaps.filter(is_affected).collect();
-        Self { history, recent: Segment::new(&history.memberships, name, &mut cache), gaps }
+        let mut cache = (history.get_membership(), homes);
+        let recent = Segment::new(&history.memberships, name, &mut cache);
+        let gaps = history.gaps.iter().rev().map(|gap| (gap, Segment::new(&gap.memberships, name, &mut cache)));
+        Self { history, recent, gaps: gaps.filter(is_affected).collect() }
     }
 
     fn get_present(&self) -> &Interval {
@@ -143,6 +145,25 @@ impl<'a> Intervals<'a> {
     /// Returns the stores of the present acting set, ascending.
     pub fn get_acting_stores(&self) -> &[StoreId] {
         &self.get_present().stores
+    }
+
+    /// Returns the first view of the present interval, as far as the history reaches back.
+    pub fn get_first_view(&self) -> u64 {
+        self.get_present().first_view
+    }
+
+    /// Lists the relays and the stores whose copies the rule can use. Copies of other stores change no result.
+    pub fn list_sources(&self) -> (SmallVec<[PublicKey; 8]>, SmallVec<[StoreId; 8]>) {
+        let segments = self.gaps.iter().map(|(_, segment)| segment).chain([&self.recent]);
+        let mut keys = SmallVec::from_iter(segments.flat_map(|segment| &segment.holders).copied());
+        keys.sort_unstable();
+        keys.dedup();
+        let present = keys.iter().filter_map(|key| Some(self.history.get_membership().find_member(key)?.store));
+        let mut stores =
+            SmallVec::from_iter(self.iterate_intervals().flat_map(|found| &found.stores).copied().chain(present));
+        stores.sort_unstable();
+        stores.dedup();
+        (keys, stores)
     }
 
     /// Tells whether two stores that acted together were lost between two checkpoints, and neither has been copied since.

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use smallvec::SmallVec;
 use tangle_core::{PublicKey, RelayInfo, Roster};
 
-use crate::mix_bits;
+use crate::split_mix::{mix_bits, multiply_bits, premix_bits};
 
 /// The number of relays that store each tangle.
 pub const HOME_COUNT: usize = 3;
@@ -17,6 +17,13 @@ const WEIGHT_SCALE: u64 = 1 << 31;
 const TABLE_INDEX_BITS: u32 = 8;
 /// `log2(1 + index / 256)`, rounded down to [`FRACTION_BITS`].
 const LOGARITHMS: [u32; (1 << TABLE_INDEX_BITS) + 1] = build_logarithms();
+
+/// The mean length of a shortlist. With five equal zones, 99% of the shortlists then decide the homes.
+const SHORTLIST_MEAN_LENGTH: u64 = 12;
+/// A power of two. A longer shortlist is discarded.
+const SHORTLIST_CAPACITY: usize = 64;
+/// The smallest roster for which a shortlist is faster than ranking all relays.
+const MIN_SHORTLISTED_RELAYS: usize = 2 * SHORTLIST_MEAN_LENGTH as usize;
 
 /// One relay's local name for a relay. It stays the same across roster versions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -43,6 +50,45 @@ struct Candidate {
     inverse_weight: u64,
 }
 
+/// Finds the candidates of a name whose cost is at most `max_cost`, in one pass without branches. They rank above all others.
+#[derive(Clone, PartialEq, Eq)]
+struct ShortlistFilter {
+    max_cost: u64,
+    /// For each candidate, its premixed seed, and a bound in the upper 31 bits of the hashes with at most `max_cost`.
+    thresholds: Vec<(u64, u64)>,
+}
+
+impl ShortlistFilter {
+    fn new(candidates: &[Candidate], is_weighted: bool) -> Self {
+        let max_cost = if is_weighted {
+            // A cost of `max_cost` is reached with about `ln 2 * max_cost / inverse_weight / 2^FRACTION_BITS` of the hashes.
+            let total_weight: u64 = candidates.iter().map(|found| WEIGHT_SCALE / found.inverse_weight.max(1)).sum();
+            (SHORTLIST_MEAN_LENGTH << FRACTION_BITS) * WEIGHT_SCALE / total_weight * 3 / 2
+        } else {
+            u64::MAX / candidates.len() as u64 * SHORTLIST_MEAN_LENGTH
+        };
+        let create_threshold = |candidate: &Candidate| {
+            // This inverts `bound_negative_log2`.
+            let max_complement = match is_weighted {
+                true => (max_cost / candidate.inverse_weight.max(1) + 1).saturating_mul(1 << (64 - FRACTION_BITS)),
+                false => max_cost,
+            };
+            (premix_bits(candidate.seed), !max_complement >> 33 << 33)
+        };
+        Self { max_cost, thresholds: candidates.iter().map(create_threshold).collect() }
+    }
+
+    /// Returns the ascending indexes of a superset of those candidates, unless they exceed `buffer`.
+    fn list_indexes<'a>(&self, name_hash: u64, buffer: &'a mut [u16; SHORTLIST_CAPACITY]) -> Option<&'a [u16]> {
+        let (premixed_name, mut count) = (premix_bits(name_hash), 0);
+        for (index, &(premixed_seed, min_hash)) in self.thresholds.iter().enumerate() {
+            buffer[count % SHORTLIST_CAPACITY] = index as u16;
+            count += usize::from(multiply_bits(premixed_name ^ premixed_seed) >= min_hash);
+        }
+        (count < SHORTLIST_CAPACITY).then(|| &buffer[..count])
+    }
+}
+
 /// Ranks the relays of one roster version.
 #[derive(Clone, Default, PartialEq, Eq)]
 pub struct Placement {
@@ -51,6 +97,8 @@ pub struct Placement {
     /// Whether two weights differ.
     is_weighted: bool,
     zone_count: usize,
+    /// `None` in a small roster.
+    filter: Option<ShortlistFilter>,
 }
 
 impl Placement {
@@ -75,44 +123,69 @@ impl Placement {
         let mut candidates: Vec<_> = relays.into_iter().map(create_candidate).collect();
         candidates.sort_unstable_by_key(|candidate| candidate.id);
         let is_weighted = candidates.windows(2).any(|pair| pair[0].inverse_weight != pair[1].inverse_weight);
-        Self { candidates, is_weighted, zone_count: zones.len() }
+        let filter =
+            (candidates.len() >= MIN_SHORTLISTED_RELAYS).then(|| ShortlistFilter::new(&candidates, is_weighted));
+        Self { candidates, is_weighted, zone_count: zones.len(), filter }
     }
 
     /// Returns the first three eligible relays in the rank of `name`, in different zones where possible.
     ///
     /// A relay that is selected among all relays is also selected among any subset that includes it. So a home is
     /// active in every view that reaches it.
-    pub fn select_relays(&self, name: &[u8; 32], is_eligible: impl FnMut(RelayId) -> bool) -> RelaySet {
-        self.select_candidates(self.candidates.iter(), name, is_eligible)
+    pub fn select_relays(&self, name: &[u8; 32], mut is_eligible: impl FnMut(RelayId) -> bool) -> RelaySet {
+        let name_hash = hash_to_u64(name);
+        let selected = self.select_from_shortlist(name_hash, &mut is_eligible);
+        list_ids(&selected.unwrap_or_else(|| self.select_candidates(self.candidates.iter(), name_hash, is_eligible)))
     }
 
     /// Like [`Self::select_relays`] with only `relays` eligible, at a cost that does not depend on the roster's size.
     pub fn select_among<'a>(&self, name: &[u8; 32], relays: impl Iterator<Item = &'a RelayId>) -> RelaySet {
         let indexes = relays.filter_map(|relay| self.candidates.binary_search_by_key(relay, |found| found.id).ok());
         let candidates: SmallVec<[_; 8]> = indexes.map(|index| &self.candidates[index]).collect();
-        self.select_candidates(candidates.iter().copied(), name, |_| true)
+        list_ids(&self.select_candidates(candidates.iter().copied(), hash_to_u64(name), |_| true))
+    }
+
+    /// Returns `None` if a relay outside the shortlist could be selected.
+    fn select_from_shortlist(&self, name_hash: u64, is_eligible: impl FnMut(RelayId) -> bool) -> Option<Selection<'_>> {
+        let (filter, mut buffer) = (self.filter.as_ref()?, [0; SHORTLIST_CAPACITY]);
+        let indexes = filter.list_indexes(name_hash, &mut buffer)?;
+        let candidates = indexes.iter().map(|&index| &self.candidates[usize::from(index)]);
+        let selected = self.select_candidates(candidates, name_hash, is_eligible);
+        let is_final = |(index, candidate): (usize, &&Candidate)| {
+            let hash = mix_bits(name_hash ^ candidate.seed);
+            let cost = if self.is_weighted { compute_negative_log2(hash) * candidate.inverse_weight } else { !hash };
+            cost <= filter.max_cost
+                && (index >= self.zone_count || selected[..index].iter().all(|other| other.zone != candidate.zone))
+        };
+        (selected.len() == HOME_COUNT && selected.iter().enumerate().all(is_final)).then_some(selected)
     }
 
     fn select_candidates<'a>(
         &self,
         candidates: impl Iterator<Item = &'a Candidate> + Clone,
-        name: &[u8; 32],
+        name_hash: u64,
         is_eligible: impl FnMut(RelayId) -> bool,
-    ) -> RelaySet {
+    ) -> Selection<'a> {
         match self.is_weighted {
-            true => select_by_rank::<true>(candidates, (hash_to_u64(name), self.zone_count), is_eligible),
+            true => select_by_rank::<true>(candidates, (name_hash, self.zone_count), is_eligible),
             // The cost never grows with the hash, so with equal weights the hash alone gives the same order.
-            false => select_by_rank::<false>(candidates, (hash_to_u64(name), self.zone_count), is_eligible),
+            false => select_by_rank::<false>(candidates, (name_hash, self.zone_count), is_eligible),
         }
     }
+}
+
+type Selection<'a> = SmallVec<[&'a Candidate; HOME_COUNT]>;
+
+fn list_ids(selected: &[&Candidate]) -> RelaySet {
+    selected.iter().map(|candidate| candidate.id).collect()
 }
 
 fn select_by_rank<'a, const IS_WEIGHTED: bool>(
     candidates: impl Iterator<Item = &'a Candidate> + Clone,
     (name_hash, zone_count): (u64, usize),
     mut is_eligible: impl FnMut(RelayId) -> bool,
-) -> RelaySet {
-    let mut selected: SmallVec<[&Candidate; HOME_COUNT]> = SmallVec::new();
+) -> Selection<'a> {
+    let mut selected = Selection::new();
     for _ in 0..HOME_COUNT {
         let are_zones_used = (0..zone_count).all(|zone| selected.iter().any(|other| other.zone == zone));
         // A candidate whose cost exceeds `max_cost` ranks below `best`.
@@ -136,7 +209,7 @@ fn select_by_rank<'a, const IS_WEIGHTED: bool>(
         }
         selected.extend(best.map(|(_, candidate)| candidate));
     }
-    selected.iter().map(|candidate| candidate.id).collect()
+    selected
 }
 
 /// Returns `1 - hash / 2^64` with [`FRACTION_BITS`], which is at most [`compute_negative_log2`].
@@ -204,20 +277,20 @@ mod tests {
 
     #[test]
     fn the_selection_is_that_of_ranking_every_relay() {
-        for seed in 0..2000_u64 {
+        for seed in 0..6000_u64 {
             let draw = |label: u64, count: u64| mix_bits(seed << 32 | label) % count;
             let create_relay = |index: u64| RelayInfo {
-                weight: [1, 200, 1000, 4000, 1_000_000][draw(100 + index, 1 + seed % 5) as usize],
+                weight: [1, 200, 1000, 4000, 1_000_000][draw(2000 + index, 1 + seed % 5) as usize],
                 ..RelayInfo::new(
                     PublicKey([index as u8; 32]),
                     String::new(),
-                    draw(200 + index, 1 + seed % 4).to_string(),
+                    draw(1000 + index, 1 + seed % 6).to_string(),
                 )
             };
-            let relays = Vec::from_iter((0..1 + draw(0, 30)).map(create_relay));
+            let relays = Vec::from_iter((0..1 + draw(0, if seed < 2000 { 30 } else { 250 })).map(create_relay));
             let (placement, name) =
                 (Placement::new((0..).map(RelayId).zip(&relays)), blake3::hash(&seed.to_le_bytes()).into());
-            let is_eligible = |relay: RelayId| draw(300 + u64::from(relay.0), 4) != 0;
+            let is_eligible = |relay: RelayId| draw(3000 + u64::from(relay.0), 4) != 0;
             let mut expected = Vec::<&Candidate>::new();
             for _ in 0..HOME_COUNT {
                 let is_free = |found: &&Candidate| is_eligible(found.id) && !expected.contains(found);

@@ -8,7 +8,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use smallvec::SmallVec;
 use tangle_core::{Coverage, Graph, PostId, Receipt, SecretKey, TangleId};
-use tangle_fleet::{Intervals, Stamp, StoreId};
+use tangle_fleet::{Stamp, StoreId};
 use tangle_store::Store;
 use tangle_sync::limits::MAX_RECEIPT_REQUEST_IDS;
 
@@ -201,7 +201,7 @@ impl ReceiptIssuer {
                     // The bytes may still arrive, and then get a receipt of their own.
                     self.generations[0].add_request(client, (tangle, post), true);
                 }
-                let intervals = Intervals::new(context.mesh.fleet.get_history(), &tangle.0);
+                let intervals = replication.get_intervals(context.mesh, &tangle);
                 let stamp = replication.create_receipt_stamp(context.mesh, &tangle, &intervals);
                 self.recent_stamps.add_stamp(context.now.monotonic, (client, (tangle, post)), stamp);
                 let draft_key = (coverage, stamp, SmallVec::from_slice(intervals.get_acting_stores()));

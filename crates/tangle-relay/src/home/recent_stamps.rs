@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use tangle_core::{PostId, TangleId};
-use tangle_fleet::{Intervals, Stamp};
+use tangle_fleet::Stamp;
 
 use super::Client;
 use crate::limits::{INCOMPLETE_SAVE_DELAY, MAX_RECENT_STAMPS};
@@ -34,19 +34,25 @@ impl RecentStamps {
     /// Returns the requests for which the store now acts in another interval, or has become complete.
     pub fn take_outdated_requests(&mut self, mesh: &Mesh, replication: &mut Replication) -> Vec<Request> {
         let mut requests = Vec::new();
-        if replication.take_stamp_change() {
-            self.stamps.retain(|&(_, request @ (_, (tangle, _)), signed)| {
-                let stamp = replication.create_receipt_stamp(
-                    mesh,
-                    &tangle,
-                    &Intervals::new(mesh.fleet.get_history(), &tangle.0),
-                );
-                let is_same =
-                    signed.is_acting && signed.has_same_interval(&stamp) && signed.is_complete >= stamp.is_complete;
-                requests.extend((stamp.is_acting && !is_same).then_some(request));
-                !stamp.is_acting || is_same
-            });
+        if !replication.take_stamp_change() {
+            return requests;
         }
+        let (store, view) = (mesh.fleet.get_store(), mesh.fleet.get_adopted_view());
+        self.stamps.retain_mut(|(_, request, signed)| {
+            // Only another view can improve on such a stamp.
+            if signed.is_acting && signed.is_complete && (signed.store, Some(signed.view)) == (store, view) {
+                return true;
+            }
+            let (_, (tangle, _)) = request;
+            let stamp = replication.create_receipt_stamp(mesh, tangle, &replication.get_intervals(mesh, tangle));
+            let is_same =
+                signed.is_acting && signed.has_same_interval(&stamp) && signed.is_complete >= stamp.is_complete;
+            if stamp.is_acting && is_same {
+                signed.view = stamp.view;
+            }
+            requests.extend((stamp.is_acting && !is_same).then_some(*request));
+            !stamp.is_acting || is_same
+        });
         requests
     }
 }

@@ -1,5 +1,6 @@
 //! The present view of the fleet log, in this relay's IDs.
 
+use tangle_fleet::Intervals;
 use tangle_sync::Features;
 
 use super::Mesh;
@@ -13,6 +14,22 @@ impl Mesh {
         for peer in &mut self.peers {
             peer.is_included = membership.find_member(&peer.key).is_some_and(|member| member.is_included);
         }
+        self.logged_membership = (*membership.get_roster() == self.roster.roster).then(|| membership.clone());
+    }
+
+    /// Tells whether the present view has this relay's roster, and so the same homes.
+    fn is_roster_logged(&self) -> bool {
+        let membership = self.fleet.get_history().get_membership();
+        self.logged_membership.as_ref().is_some_and(|logged| logged.has_same_roster(membership))
+    }
+
+    /// Returns the history of `name`, which has `homes` under this relay's roster.
+    pub fn get_intervals(&self, name: &[u8; 32], homes: &[RelayId]) -> Intervals<'_> {
+        if !self.is_roster_logged() {
+            return Intervals::new(self.fleet.get_history(), name);
+        }
+        let indexes = homes.iter().map(|&home| RelayId(self.get_peer(home).roster_index));
+        Intervals::with_homes(self.fleet.get_history(), name, indexes.collect())
     }
 
     pub fn is_included(&self, relay: RelayId) -> bool {
@@ -39,17 +56,23 @@ impl Mesh {
 
     /// Returns the relays that act for `name`.
     pub fn list_acting(&self, name: &[u8; 32]) -> RelaySet {
+        self.list_acting_with_homes(name, &self.placement.select_relays(name, |_| true))
+    }
+
+    /// Like [`Self::list_acting`]. It ranks the relays only if fewer than two of `homes` are included.
+    pub fn list_acting_with_homes(&self, name: &[u8; 32], homes: &[RelayId]) -> RelaySet {
+        let included: RelaySet = homes.iter().copied().filter(|&home| self.is_included(home)).collect();
+        if included.len() >= QUORUM_COUNT && self.is_roster_logged() {
+            return included;
+        }
         let keys = self.fleet.get_history().get_membership().list_acting_relays(name);
         keys.iter().filter_map(|key| self.ids.get(key).copied()).collect()
     }
 
-    /// Returns those of them that are not among `homes`. It ranks the relays only if there can be any.
+    /// Returns the acting relays that are not among `homes`.
     pub fn list_acting_substitutes(&self, name: &[u8; 32], homes: &[RelayId]) -> RelaySet {
-        let is_roster_logged =
-            self.fleet.get_history().get_membership().get_roster().version == self.get_roster_version();
-        if is_roster_logged && homes.iter().filter(|&&home| self.is_included(home)).count() >= QUORUM_COUNT {
-            return RelaySet::new();
-        }
-        self.list_acting(name).into_iter().filter(|relay| !homes.contains(relay)).collect()
+        let mut relays = self.list_acting_with_homes(name, homes);
+        relays.retain(|relay| !homes.contains(relay));
+        relays
     }
 }

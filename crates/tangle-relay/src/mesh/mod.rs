@@ -14,7 +14,7 @@ use foldhash::HashMap;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 use tangle_core::{PublicKey, SignedRoster};
-use tangle_fleet::FleetLog;
+use tangle_fleet::{FleetLog, Membership};
 use tangle_sync::{ConnectionId, Features, Io, Salt, send_relay_message};
 
 use self::absence::{Absence, AbsenceStage};
@@ -80,6 +80,8 @@ struct Peer {
     /// `None` once the roster no longer lists the relay.
     address: Option<String>,
     is_draining: bool,
+    /// Valid while the roster lists the relay.
+    roster_index: u16,
     peer_connection: Option<PeerConnection>,
     health: Health,
     /// Whether the view of the fleet log includes a store of the relay.
@@ -110,6 +112,8 @@ pub(crate) struct Mesh {
     /// In roster order.
     roster_relays: Vec<RelayId>,
     placement: Placement,
+    /// The last indexed membership of the fleet log, if it has `roster`.
+    logged_membership: Option<Membership>,
     /// Indexed by [`RelayId`]. Relays that leave the roster keep their entry.
     peers: Vec<Peer>,
     ids: BTreeMap<PublicKey, RelayId>,
@@ -132,6 +136,7 @@ impl Peer {
             key,
             address: None,
             is_draining: false,
+            roster_index: 0,
             peer_connection: None,
             health: Health::default(),
             is_included: false,
@@ -163,6 +168,7 @@ impl Mesh {
             fleet,
             roster,
             placement: Placement::default(),
+            logged_membership: None,
             peers: vec![local],
             ids: BTreeMap::from([(key, RelayId::LOCAL)]),
             connections: HashMap::from_iter([(ConnectionId::LOOPBACK, RelayId::LOCAL)]),
@@ -228,6 +234,7 @@ impl Mesh {
             });
             let peer = &mut self.peers[id.to_index()];
             (peer.address, peer.is_draining) = (Some(relay.address.clone()), relay.is_draining);
+            peer.roster_index = members.len() as u16;
             members.push((id, relay));
         }
         self.roster_relays = members.iter().map(|(id, _)| *id).collect();

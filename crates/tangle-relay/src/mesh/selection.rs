@@ -62,6 +62,14 @@ impl Mesh {
         &cache.homes
     }
 
+    /// Like [`Self::get_homes`], for a `cache` that may be absent and cannot be updated.
+    pub fn list_homes(&self, name: &[u8; 32], cache: Option<&CachedHomes>) -> RelaySet {
+        match cache.filter(|cache| cache.generation == self.roster_generation) {
+            Some(cache) => RelaySet::from_slice(&cache.homes),
+            None => self.placement.select_relays(name, |_| true),
+        }
+    }
+
     fn select_homes(&self, name: &[u8; 32], cache: &CachedHomes) -> CachedHomes {
         let generation = self.roster_generation;
         let previous_homes = if cache.generation + 1 == generation { &cache.homes[..] } else { &[] };

@@ -17,7 +17,7 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tangle_core::{PublicKey, RosterError, SecretKey, SignedRoster, TangleId};
-use tangle_fleet::{Adoption, FleetLog, Intervals, Stamp};
+use tangle_fleet::{Adoption, FleetLog, Stamp};
 use tangle_store::Store;
 use tangle_sync::limits::STORE_RETRY_DELAY;
 use tangle_sync::{ConnectionId, Engine, Event, Io, Node, Reader, Time};
@@ -184,7 +184,7 @@ impl RelayNode {
 
     /// Returns the stamp that a receipt for a post of `tangle` would have now.
     pub fn create_stamp(&self, tangle: &TangleId) -> Stamp {
-        let intervals = Intervals::new(self.mesh.fleet.get_history(), &tangle.0);
+        let intervals = self.roles.replication.get_intervals(&self.mesh, tangle);
         self.roles.replication.create_receipt_stamp(&self.mesh, tangle, &intervals)
     }
 

@@ -21,6 +21,10 @@ impl Replication {
         self.epoch.is_store_checked && self.epoch.forked_roster.is_none()
     }
 
+    pub fn get_intervals<'a>(&self, mesh: &'a Mesh, tangle: &TangleId) -> Intervals<'a> {
+        mesh.get_intervals(&tangle.0, &self.tangles.list_homes(mesh, tangle))
+    }
+
     /// Returns the stamp for a receipt, and the copies that it needed.
     fn create_stamp(&self, mesh: &Mesh, tangle: &TangleId, intervals: &Intervals) -> (Stamp, Vec<SourceCopy>) {
         let (store, view) = (mesh.fleet.get_store(), mesh.fleet.get_adopted_view());
@@ -57,7 +61,7 @@ impl Replication {
     pub(super) fn is_answer_current(&self, mesh: &Mesh, tangle: &TangleId, votes: &[(Stamp, bool)]) -> bool {
         let is_usable = self.can_vote() && mesh.is_available(RelayId::LOCAL) && !self.damaged_tangles.contains(tangle);
         is_usable && mesh.fleet.get_adopted_view().is_some() && {
-            let intervals = Intervals::new(mesh.fleet.get_history(), &tangle.0);
+            let intervals = self.get_intervals(mesh, tangle);
             let (stamp, copies) = self.create_vote_stamp(mesh, tangle, &intervals);
             intervals.is_read_current(stamp, votes, &copies)
         }
@@ -116,7 +120,7 @@ impl Replication {
 
     /// Tells whether this relay is a home that has every post of `tangle` that all homes once had.
     pub fn is_complete_home(&mut self, mesh: &Mesh, tangle: &TangleId) -> bool {
-        let stamp = self.create_receipt_stamp(mesh, tangle, &Intervals::new(mesh.fleet.get_history(), &tangle.0));
+        let stamp = self.create_receipt_stamp(mesh, tangle, &self.get_intervals(mesh, tangle));
         stamp.is_acting && stamp.is_complete && self.epoch.is_settled() && !self.is_syncing(mesh, tangle)
     }
 
@@ -160,7 +164,8 @@ impl Replication {
             return Readiness::Syncing;
         }
         let state = self.tangles.get_or_add_state(tangle);
-        let is_home = mesh.get_homes(&tangle.0, &mut state.homes).contains(&RelayId::LOCAL);
+        let homes = RelaySet::from_slice(mesh.get_homes(&tangle.0, &mut state.homes));
+        let is_home = homes.contains(&RelayId::LOCAL);
         let predict_vote = |relay: RelayId| {
             let (peer, replica) = (&self.peers[relay.to_index()], state.find_replica(relay));
             let synced_replica = replica.filter(|replica| replica.is_synced);
@@ -172,8 +177,7 @@ impl Replication {
                     // A report from an earlier interval says nothing of the posts that counted in that one later.
                     let is_complete =
                         synced_replica.and_then(|replica| replica.source_current_view).is_some_and(|reported_view| {
-                            let intervals = Intervals::new(mesh.fleet.get_history(), &tangle.0);
-                            reported_view >= intervals.create_stamp(position.store, view, &[]).first_view
+                            reported_view >= mesh.get_intervals(&tangle.0, &homes).get_first_view().min(view)
                         });
                     Stamp {
                         store: position.store,
@@ -189,7 +193,8 @@ impl Replication {
             };
             Some((stamp, has_posts))
         };
-        let acting = mesh.list_acting(&tangle.0).into_iter().filter(|&relay| relay != RelayId::LOCAL);
+        let acting =
+            mesh.list_acting_with_homes(&tangle.0, &homes).into_iter().filter(|&relay| relay != RelayId::LOCAL);
         let votes: SmallVec<[_; 3]> = acting.filter_map(predict_vote).collect();
         if self.is_answer_current(mesh, tangle, &votes) { Readiness::Current } else { Readiness::Stale }
     }

@@ -5,7 +5,6 @@
 //! with the retained copies that result.
 
 use tangle_core::TangleId;
-use tangle_fleet::Intervals;
 
 use super::Replication;
 use super::channels::has_delivered_log;
@@ -28,7 +27,7 @@ impl TangleState {
             && holders.len() == homes.len()
             && holders.iter().all(|&relay| relay != RelayId::LOCAL && mesh.is_available(relay))
             && (home_count == homes.len() || (home_count >= QUORUM_COUNT && !mesh.is_healing()))
-            && !Intervals::new(mesh.fleet.get_history(), &tangle.0).is_copy_needed(mesh.fleet.get_store());
+            && !mesh.get_intervals(&tangle.0, homes).is_copy_needed(mesh.fleet.get_store());
         is_possible.then_some(holders)
     }
 }

@@ -1,10 +1,12 @@
 //! Listings: how a store lets the others copy it after it has adopted a membership.
 //!
-//! The inventory of a connection has offered each tangle to its homes. A listing adds only the tangles that have grown
-//! since their last offer and whose acting set may have changed, and the offers to substitutes. Its end names the store and its view.
+//! The inventory of a connection has offered each tangle to its homes. A listing adds only the tangles whose acting set
+//! may have changed: for homes if they have grown since their last offer, and for substitutes in any case. Its end names
+//! the store and its view.
 
 use std::collections::BTreeSet;
 
+use tangle_core::TangleId;
 use tangle_fleet::LogId;
 
 use super::Replication;
@@ -25,6 +27,8 @@ pub(super) struct Listings {
     last_membership: Option<ListedMembership>,
     /// The relays whose inventories were queued after the last listing.
     pub due_relays: BTreeSet<RelayId>,
+    /// The stored tangles for which a substitute acted at the last listing, or at their first commit after it.
+    pub substituted_tangles: BTreeSet<TangleId>,
 }
 
 impl Listings {
@@ -57,14 +61,35 @@ impl Replication {
         };
         let changed_relays: BTreeSet<_> =
             mesh.list_roster_relays().filter(|&relay| is_new && is_changed(relay)).collect();
-        let mut recipients = std::mem::take(&mut self.listings.due_relays);
+        let due_relays = std::mem::take(&mut self.listings.due_relays);
+        let mut recipients = due_relays.clone();
         recipients.extend(mesh.list_peers().filter(|_| is_new));
         recipients.retain(|&relay| mesh.has_fleet_log_feature(relay));
-        for (tangle, state) in self.tangles.iterate_states().filter(|(_, state)| state.copy != LocalCopy::Empty) {
+        let tangles = if !is_new || (self.scan.is_index_complete() && !changed_relays.contains(&RelayId::LOCAL)) {
+            let mut tangles = self.tangles.list_dependents(changed_relays.iter().copied());
+            tangles.retain(|tangle| !self.listings.substituted_tangles.contains(tangle));
+            tangles.extend(&self.listings.substituted_tangles);
+            tangles
+        } else {
+            self.tangles.list_tangles()
+        };
+        self.listings.substituted_tangles.clear();
+        for tangle in &tangles {
+            let state = self.tangles.find_state_mut(tangle).filter(|state| state.copy != LocalCopy::Empty);
+            let Some(state) = state else { continue };
             let homes = RelaySet::from_slice(mesh.get_homes(&tangle.0, &mut state.homes));
             let mut relays = mesh.list_acting_substitutes(&tangle.0, &homes);
-            let has_new_interval =
-                (is_new && !relays.is_empty()) || homes.iter().any(|home| changed_relays.contains(home));
+            let mut has_new_interval = homes.iter().any(|home| changed_relays.contains(home));
+            if !relays.is_empty() {
+                self.listings.substituted_tangles.insert(*tangle);
+                let is_earlier = |previous: ListedMembership| {
+                    previous.first_view < mesh.get_intervals(&tangle.0, &homes).get_first_view()
+                };
+                has_new_interval |=
+                    is_new && (changed_relays.contains(&RelayId::LOCAL) || previous.is_none_or(is_earlier));
+                // A substitute keeps the offers of its interval until it has fetched them.
+                relays.retain(|relay| has_new_interval || due_relays.contains(relay));
+            }
             relays
                 .extend(state.unoffered_homes.iter().copied().filter(|home| has_new_interval && homes.contains(home)));
             // A channel to a relay that no longer acts would keep that from handing off its copy.

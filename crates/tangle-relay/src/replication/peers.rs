@@ -17,6 +17,9 @@ pub(super) struct PeerState {
     pub has_fetched_local_store: bool,
     /// The last listing that has followed that answer.
     pub listing: Option<Listing>,
+    /// That listing and the first view of the local membership, once its offers of this relay's own share have
+    /// ended, and those that the membership makes obsolete were discarded.
+    pub resolved_listing: Option<(Listing, u64)>,
     /// The roster version of the inventory for the relay, once all of that is queued.
     pub queued_inventory_version: Option<u64>,
     /// The newest roster version that the relay knows of, by its last inventory request.

@@ -5,7 +5,6 @@
 //! voter has.
 
 use tangle_core::{PublicKey, TangleId};
-use tangle_fleet::Intervals;
 use tangle_sync::{AcceptOptions, ChannelId, Features, Open, Reader, Readiness, Salt};
 
 use super::Replication;
@@ -14,7 +13,7 @@ use super::message::{Ballot, ChannelOffset, Currentness, Vote};
 use super::reads::{Read, StampedVote};
 use crate::context::Context;
 use crate::limits::{MAX_PENDING_VOTES, QUORUM_COUNT, SYNCING_TIMEOUT, VOTE_RETRY_DELAY};
-use crate::placement::{RelayId, RelaySet};
+use crate::placement::RelayId;
 
 impl Replication {
     /// Answers a device's `Open`, which the gateway `relay` has passed on.
@@ -68,7 +67,7 @@ impl Replication {
         else {
             return;
         };
-        let intervals = Intervals::new(context.mesh.fleet.get_history(), &tangle.0);
+        let intervals = self.get_intervals(context.mesh, tangle);
         let (mut stamp, _) = self.create_vote_stamp(context.mesh, tangle, &intervals);
         // The event of the damage may still be queued.
         if store.is_damaged(tangle) {
@@ -218,8 +217,8 @@ impl Replication {
         self.update_reads(context, tangle, Readiness::Syncing);
         let (mesh, ballot, now) = (&*context.mesh, self.reads.get_ballot(), context.now.monotonic);
         let Some(reads) = self.reads.find_reads(tangle) else { return };
-        let voters: RelaySet =
-            mesh.list_acting(&tangle.0).into_iter().filter(|&voter| mesh.get_connection(voter).is_some()).collect();
+        let mut voters = mesh.list_acting_with_homes(&tangle.0, &self.tangles.list_homes(mesh, tangle));
+        voters.retain(|voter| mesh.get_connection(*voter).is_some());
         let (view, is_recent) = (
             mesh.fleet.get_history().get_view(),
             reads.reads.values().any(|read| now < read.start_time + SYNCING_TIMEOUT),

@@ -94,6 +94,11 @@ impl Scan {
             || self.running.as_ref().is_some_and(|scan| scan.requests.contains_key(&relay))
     }
 
+    /// Tells whether each stored tangle is indexed by its homes under the present roster.
+    pub fn is_index_complete(&self) -> bool {
+        self.scope.max(self.running.as_ref().map(|scan| scan.scope)).is_none_or(|scope| scope < Scope::Moved)
+    }
+
     pub fn get_next_timeout(&self) -> Option<Duration> {
         if self.running.is_some() { Some(Duration::ZERO) } else { self.scope.map(|_| self.earliest_start_time) }
     }

@@ -11,7 +11,7 @@ use super::Replication;
 use super::message::OfferKind;
 use super::tangles::Replica;
 use crate::context::Context;
-use crate::mesh::{CachedHomes, Mesh};
+use crate::mesh::Mesh;
 use crate::placement::RelayId;
 use crate::values::{read_value, write_value};
 
@@ -85,7 +85,7 @@ impl Replication {
         {
             return;
         }
-        (peer.listing, self.epoch.is_progress_stale) = (Some(listing), true);
+        (peer.listing, peer.resolved_listing, self.epoch.is_progress_stale) = (Some(listing), None, true);
         for tangle in Vec::from_iter(peer.content_tangles.difference(&peer.inventory_content_tangles).copied()) {
             let state = self.tangles.get_or_add_state(&tangle);
             let is_home = context.mesh.get_homes(&tangle.0, &mut state.homes).contains(&RelayId::LOCAL);
@@ -105,16 +105,22 @@ impl Replication {
         if !self.sources.is_valid(mesh) {
             let owner = Some((mesh.fleet.get_log_id(), mesh.fleet.get_store()));
             self.sources = CopiedSources { owner, ..CopiedSources::default() };
+            self.peers.iter_mut().for_each(|peer| peer.resolved_listing = None);
         }
         for relay in mesh.list_peers() {
             let Some(listing) = self.find_listing(mesh, relay) else { continue };
-            self.discard_obsolete_offers(mesh, relay, listing.view);
-            let pending = &self.peers[relay.to_index()].inventory_content_tangles;
-            let is_home =
-                |tangle: &TangleId| mesh.get_homes(&tangle.0, &mut CachedHomes::default()).contains(&RelayId::LOCAL);
-            if pending.iter().any(is_home) {
-                continue;
+            let resolved_listing = Some((listing, history.get_membership().get_first_view()));
+            // A substitute may have thousands of open offers, and this runs for each relay's listing.
+            if self.peers[relay.to_index()].resolved_listing != resolved_listing {
+                let is_checked = self.discard_obsolete_offers(mesh, relay, listing.view);
+                let peer = &mut self.peers[relay.to_index()];
+                let is_home = |tangle| self.tangles.list_homes(mesh, tangle).contains(&RelayId::LOCAL);
+                if peer.inventory_content_tangles.iter().any(is_home) {
+                    continue;
+                }
+                peer.resolved_listing = resolved_listing.filter(|_| is_checked);
             }
+            let pending = &self.peers[relay.to_index()].inventory_content_tangles;
             let previous = self.sources.records.get(&listing.store).copied();
             let full_view =
                 if pending.is_empty() { Some(listing.view) } else { previous.and_then(|found| found.full_view) };
@@ -134,12 +140,14 @@ impl Replication {
     }
 
     /// Ends the copies from `relay` that only earlier memberships called for, once its listing of `view` is of the present one.
-    fn discard_obsolete_offers(&mut self, mesh: &Mesh, relay: RelayId, view: u64) {
+    /// Returns false if that listing may still need this check under the present membership.
+    fn discard_obsolete_offers(&mut self, mesh: &Mesh, relay: RelayId, view: u64) -> bool {
         let (history, position) = (mesh.fleet.get_history(), mesh.fleet.find_position(&mesh.get_key(relay)));
-        if view < history.get_membership().get_first_view()
-            || position.is_none_or(|found| found.view > history.get_view())
-        {
-            return;
+        if view < history.get_membership().get_first_view() {
+            return true;
+        }
+        if position.is_none_or(|found| found.view > history.get_view()) {
+            return false;
         }
         let mut obsolete = Vec::new();
         for tangle in &self.peers[relay.to_index()].inventory_content_tangles {
@@ -155,6 +163,7 @@ impl Replication {
         if !obsolete.is_empty() {
             self.outbox.get_batch(relay).discards.extend(obsolete);
         }
+        true
     }
 
     /// A listing's offer to a target stands for that of its copy too, which must then be repeated.
@@ -166,14 +175,14 @@ impl Replication {
         }
     }
 
-    /// Lists the stores of which this one has the posts of `tangle`.
+    /// Lists the sources of `intervals` of which this store has the posts of `tangle`.
     pub(super) fn list_copies(&self, mesh: &Mesh, tangle: &TangleId, intervals: &Intervals) -> Vec<SourceCopy> {
         let (state, local) = (self.tangles.find_state(tangle), mesh.fleet.get_store());
-        let mut homes = state.map(|state| state.homes.clone()).unwrap_or_default();
         // A home deletes no copy, and gets listings also while it is excluded.
-        let is_home = mesh.get_homes(&tangle.0, &mut homes).contains(&RelayId::LOCAL);
-        let mut copies = Vec::new();
-        for (&store, record) in self.sources.records.iter().filter(|_| self.sources.is_valid(mesh)) {
+        let is_home = mesh.list_homes(&tangle.0, state.map(|state| &state.homes)).contains(&RelayId::LOCAL);
+        let ((keys, stores), mut copies) = (intervals.list_sources(), Vec::new());
+        let records = stores.iter().filter_map(|store| self.sources.records.get_key_value(store));
+        for (&store, record) in records.filter(|_| self.sources.is_valid(mesh)) {
             let view = match is_home && record.roster_version == mesh.get_roster_version() {
                 true => Some(record.home_view),
                 false => record.full_view.filter(|&view| intervals.has_acted(local, view)),
@@ -181,7 +190,7 @@ impl Replication {
             copies.extend(view.map(|view| SourceCopy { store, view, complete_view: None }));
         }
         // Before a whole listing has arrived, it counts for each tangle whose posts have.
-        for relay in mesh.list_peers() {
+        for relay in keys.iter().filter_map(|key| mesh.find_listed_relay(key)) {
             let has_offer = state.and_then(|state| state.find_replica(relay)).is_some_and(Replica::has_inventory_offer);
             let listing = self.find_listing(mesh, relay).filter(|_| !has_offer);
             let listing = listing.filter(|listing| is_home || intervals.has_acted(local, listing.view));

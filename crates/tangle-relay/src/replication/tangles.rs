@@ -204,6 +204,11 @@ impl TangleTable {
         self.states.get(tangle)
     }
 
+    /// Returns the homes of `tangle`. It ranks the relays only for a tangle without a state.
+    pub fn list_homes(&self, mesh: &Mesh, tangle: &TangleId) -> RelaySet {
+        mesh.list_homes(&tangle.0, self.find_state(tangle).map(|state| &state.homes))
+    }
+
     pub fn find_state_mut(&mut self, tangle: &TangleId) -> Option<&mut TangleState> {
         self.states.get_mut(tangle)
     }

@@ -83,6 +83,10 @@ impl Replication {
             }
             self.update_targets(context, tangle);
             self.is_syncing(context.mesh, tangle);
+            let homes = self.tangles.list_homes(context.mesh, tangle);
+            if !context.mesh.list_acting_substitutes(&tangle.0, &homes).is_empty() {
+                self.listings.substituted_tangles.insert(*tangle);
+            }
         }
         let state = self.tangles.get_or_add_state(tangle);
         let mut relays = context.mesh.list_active(&tangle.0, &mut state.homes);
