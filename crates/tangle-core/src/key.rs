@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use curve25519_dalek::edwards::CompressedEdwardsY;
+use curve25519_dalek::edwards::{CompressedEdwardsY, EdwardsPoint};
 use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use sha2::{Digest, Sha512};
@@ -33,13 +33,16 @@ impl PublicKey {
     /// Returns whether this is a curve point that is not of small order. Under ZIP-215 anyone can
     /// sign for a small-order key, so such a key authenticates nothing.
     pub fn is_usable(&self) -> bool {
-        CompressedEdwardsY(self.0).decompress().is_some_and(|point| !point.is_small_order())
+        self.decompress_usable().is_some()
+    }
+
+    pub(crate) fn decompress_usable(&self) -> Option<EdwardsPoint> {
+        CompressedEdwardsY(self.0).decompress().filter(|point| !point.is_small_order())
     }
 
     /// Returns the X25519 public key of [`SecretKey::to_x25519`], or `None` if this key is not usable.
     pub fn to_x25519(&self) -> Option<[u8; 32]> {
-        let point = CompressedEdwardsY(self.0).decompress().filter(|point| !point.is_small_order())?;
-        Some(point.to_montgomery().to_bytes())
+        Some(self.decompress_usable()?.to_montgomery().to_bytes())
     }
 }
 

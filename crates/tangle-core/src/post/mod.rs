@@ -24,7 +24,7 @@ pub(crate) use header::write_kind_fields;
 pub use kind::{KeyLevel, Kind, Role};
 pub use parts::{COMMON_PART, ExtraParts, PartSlice, PartsRoot, PostParts, SliceId};
 pub use shape::FormatError;
-pub(crate) use sign::{build_post_message, check_granted_key};
+pub(crate) use sign::{build_consent_message, build_post_message, check_granted_key};
 pub use sign::{
     create_identity_root, derive_identity_id, sign_consent, sign_post, verify_consent, verify_post_signature,
 };

@@ -90,7 +90,7 @@ pub(crate) fn build_post_message(format: PostFormat, id: &PostId) -> [u8; POST_D
     message
 }
 
-fn build_consent_message(
+pub(crate) fn build_consent_message(
     identity: &IdentityId,
     issuing_key: &PublicKey,
     level: KeyLevel,

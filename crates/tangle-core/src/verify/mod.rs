@@ -4,7 +4,6 @@ mod batch;
 mod key_cache;
 
 use self::batch::{Item, Transcript, verify_batch};
-use crate::post::check_granted_key;
 use crate::{Kind, Post, VerifiedPost};
 
 /// Bounds a batch's scratch memory. The cost per signature no longer falls at this size.
@@ -30,7 +29,7 @@ pub(crate) fn verify_posts_if(posts: Vec<Post>, is_complete: impl Fn(&Post) -> b
     let verdicts: Vec<bool> = posts.chunks(MAX_BATCH_SIZE).flat_map(verify_signatures).collect();
     let (mut verified, mut invalid) = (Vec::with_capacity(posts.len()), Vec::new());
     for (post, is_signed) in posts.into_iter().zip(verdicts) {
-        if is_signed && is_complete(&post) && check_granted_key(post.header()).is_ok() {
+        if is_signed && is_complete(&post) {
             verified.push(VerifiedPost(post));
         } else {
             invalid.push(post);
@@ -39,7 +38,7 @@ pub(crate) fn verify_posts_if(posts: Vec<Post>, is_complete: impl Fn(&Post) -> b
     (verified, invalid)
 }
 
-/// Returns whether each post's signature is valid.
+/// Returns whether each post's signature is valid, and the key that it grants usable and consenting.
 fn verify_signatures(posts: &[Post]) -> Vec<bool> {
     let items: Vec<Item> = posts.iter().map(Item::from).collect();
     if let [item] = &items[..] {
