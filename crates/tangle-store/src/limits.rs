@@ -5,7 +5,7 @@ pub const FORMAT_VERSION: u32 = 5;
 /// The layout of the log's index. An index with another version is rebuilt when a store is opened.
 pub const INDEX_VERSION: u32 = 1;
 /// The layout of the rows of `put_rows`. Rows with another version are discarded when a store is opened.
-pub const ROW_VERSION: u32 = 5 + tangle_core::PAGE_FORMAT_VERSION;
+pub const ROW_VERSION: u32 = 6 + tangle_core::PAGE_FORMAT_VERSION;
 /// Signatures in one verification job.
 pub const MAX_BATCH_POSTS: usize = 1024;
 /// Missing ancestors in one ingest report.

@@ -104,7 +104,9 @@ impl StoreOptions {
 
     pub(crate) fn get_tree_options(&self, name: TreeName, layout_version: u32) -> TreeOptions {
         let absorbed_bytes = self.max_memtable_bytes as u64 / 16;
-        TreeOptions { name, layout_version, cache_bytes: self.index_cache_bytes, absorbed_bytes }
+        // Erasures and backups rely on the runs of the log's index being self-contained.
+        let min_retained_bytes = if name == TreeName::Rows { 8 * self.max_memtable_bytes as u64 } else { u64::MAX };
+        TreeOptions { name, layout_version, cache_bytes: self.index_cache_bytes, absorbed_bytes, min_retained_bytes }
     }
 }
 

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use tangle_core::append_serialized;
 
 use super::run::Run;
+use super::value_files::ValueFile;
 use crate::disk::{Disk, FileName, TreeName, read_if_intact};
 use crate::serialization::compute_checksum;
 
@@ -14,6 +15,9 @@ pub(super) struct Manifest {
     /// Belongs to the tree's owner.
     pub header: Vec<u8>,
     pub runs: Vec<Run>,
+    /// Follows the other fields unless it is empty.
+    #[serde(skip)]
+    pub value_files: Vec<ValueFile>,
 }
 
 impl Manifest {
@@ -21,7 +25,10 @@ impl Manifest {
     pub fn read_file(disk: &dyn Disk, tree: TreeName, layout_version: u32) -> io::Result<Option<Self>> {
         Ok(read_if_intact(disk, FileName::Manifest(tree), 0)?.and_then(|bytes| {
             let (contents, checksum) = bytes.split_last_chunk()?;
-            let (version, manifest): (u32, Self) = postcard::from_bytes(contents).ok()?;
+            let ((version, mut manifest), rest) = postcard::take_from_bytes::<(u32, Self)>(contents).ok()?;
+            if !rest.is_empty() {
+                manifest.value_files = postcard::from_bytes(rest).ok()?;
+            }
             (compute_checksum(contents) == *checksum && version == layout_version).then_some(manifest)
         }))
     }
@@ -29,6 +36,9 @@ impl Manifest {
     pub fn write_file(&self, disk: &dyn Disk, tree: TreeName, layout_version: u32) -> io::Result<()> {
         let mut bytes = Vec::new();
         append_serialized(&(layout_version, self), &mut bytes);
+        if !self.value_files.is_empty() {
+            append_serialized(&self.value_files, &mut bytes);
+        }
         bytes.extend(compute_checksum(&bytes));
         // The names of the runs must be durable first.
         disk.sync_directory()?;

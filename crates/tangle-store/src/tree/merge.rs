@@ -3,11 +3,13 @@
 use std::io;
 use std::sync::Arc;
 
+use super::TreeOptions;
 use super::manifest::Manifest;
 use super::memtable::Cell;
 use super::reader::{MergingCursor, Version};
 use super::run::{Run, RunReader};
 use super::space::{SpaceSet, split_key};
+use super::value_files::{InputFiles, ValueFile};
 use super::writer::RunWriter;
 use crate::disk::FileName;
 
@@ -21,13 +23,15 @@ pub(super) struct Merge {
     /// No older run exists, so tombstones are dropped.
     has_oldest_run: bool,
     pub live_spaces: Arc<SpaceSet>,
+    pub files: InputFiles,
     cursor: MergingCursor,
     writer: RunWriter,
 }
 
 impl Merge {
     pub fn new(inputs: Version, has_oldest_run: bool, live_spaces: Arc<SpaceSet>, writer: RunWriter) -> Self {
-        Self { cursor: MergingCursor::new(&inputs, &[]), inputs, has_oldest_run, live_spaces, writer }
+        let files = InputFiles::new(&inputs.runs, &inputs.value_files);
+        Self { cursor: MergingCursor::new(&inputs, &[]), files, inputs, has_oldest_run, live_spaces, writer }
     }
 
     pub fn is_flush(&self) -> bool {
@@ -39,7 +43,7 @@ impl Merge {
     }
 
     pub fn get_input_bytes(&self) -> u64 {
-        self.inputs.runs.iter().map(Run::get_byte_count).sum()
+        self.inputs.runs.iter().map(|run| self.inputs.measure_run(run)).sum()
     }
 
     /// Returns the new run after the last step. A flush has only one. `run_count` is that of the whole tree.
@@ -51,7 +55,7 @@ impl Merge {
             if cell.is_redundant() || !self.live_spaces.contains_any(&(space..=space)) {
                 continue;
             }
-            let value = cell.value.map(|value| reader.load_value(value, space)).transpose()?;
+            let value = cell.value.map(|value| self.files.resolve_value(reader, value, space)).transpose()?;
             self.writer.push_cell(&full_key, &Cell { value, is_fresh: cell.is_fresh });
             if self.writer.file.is_buffer_full() {
                 self.writer.file.sync_buffer(&*reader.disk.disk)?;
@@ -71,7 +75,7 @@ pub(crate) struct MergeTask {
     pub(super) reader: RunReader,
     /// The present runs, and the header to write with the new ones. No manifest is written with an empty header.
     pub(super) manifest: Manifest,
-    pub(super) layout_version: u32,
+    pub(super) options: TreeOptions,
 }
 
 pub(crate) struct MergeOutcome {
@@ -82,7 +86,7 @@ pub(crate) struct MergeOutcome {
 
 impl MergeTask {
     pub fn run(self) -> MergeOutcome {
-        let Self { mut merge, reader, mut manifest, layout_version } = self;
+        let Self { mut merge, reader, mut manifest, options } = self;
         let disk = &*reader.disk.disk;
         // Removing the output at once frees space on a full disk.
         let step = merge
@@ -92,8 +96,13 @@ impl MergeTask {
             let Some(run) = run else { return Ok(None) };
             let start = manifest.runs.iter().position(|run| merge.inputs.runs.contains(run)).unwrap_or(0);
             manifest.runs.splice(start..start + merge.inputs.runs.len(), [run]);
+            let (number, live_bytes) = (run.number, merge.writer.value_bytes);
+            let own_file = ValueFile { number, owner_run: number, byte_count: run.get_byte_count(), live_bytes };
+            manifest.value_files.retain(|file| merge.inputs.runs.iter().all(|run| run.number != file.owner_run));
+            manifest.value_files.extend(merge.files.list_retained_files(number));
+            manifest.value_files.extend((live_bytes >= options.min_retained_bytes).then_some(own_file));
             if !manifest.header.is_empty() {
-                manifest.write_file(disk, reader.tree, layout_version)?;
+                manifest.write_file(disk, reader.tree, options.layout_version)?;
             }
             Ok(Some(manifest))
         });

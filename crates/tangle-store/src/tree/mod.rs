@@ -15,6 +15,7 @@ mod run;
 mod space;
 #[cfg(test)]
 mod tests;
+mod value_files;
 mod writer;
 
 use std::collections::VecDeque;
@@ -34,6 +35,7 @@ pub(crate) use self::reader::{PinnedTree, TreeReader};
 use self::run::{Run, RunReader};
 use self::space::SpaceSet;
 pub(crate) use self::space::{DamagedRows, Space, build_key};
+use self::value_files::ValueFile;
 use self::writer::RunWriter;
 use crate::disk::{Disk, DiskReader, FileName, TreeName};
 
@@ -53,6 +55,8 @@ pub(crate) struct TreeOptions {
     pub cache_bytes: usize,
     /// A flush also rewrites the newest runs, up to this size in total.
     pub absorbed_bytes: u64,
+    /// Merges leave the values of a file in place if it has at least this many bytes of them.
+    pub min_retained_bytes: u64,
 }
 
 pub(crate) struct Tree {
@@ -88,19 +92,20 @@ impl Tree {
         let is_listed = files.contains(&FileName::Manifest(options.name));
         let manifest =
             if is_listed { Manifest::read_file(&*disk, options.name, options.layout_version)? } else { None };
-        let Manifest { header, runs } = manifest.unwrap_or_default();
+        let Manifest { header, runs, value_files } = manifest.unwrap_or_default();
+        let version = Version { memtables: Vec::new(), runs, value_files };
         let numbers = files.iter().filter_map(|name| match *name {
             FileName::Run(tree, number) if tree == options.name => Some(number),
             _ => None,
         });
-        let unlisted = numbers.clone().filter(|number| runs.iter().all(|run| run.number != *number));
+        let unlisted = numbers.clone().filter(|number| version.list_file_numbers().all(|listed| listed != *number));
         let orphans = unlisted.map(|number| FileName::Run(options.name, number)).collect();
-        let next_run = numbers.chain(runs.iter().map(|run| run.number)).max().unwrap_or(0) + 1;
-        Ok(Self { header, orphans, ..Self::new(disk, options, runs, next_run) })
+        let next_run = numbers.chain(version.list_file_numbers()).max().unwrap_or(0) + 1;
+        Ok(Self { header, orphans, ..Self::new(disk, options, version, next_run) })
     }
 
-    fn new(disk: Arc<dyn Disk>, options: TreeOptions, runs: Vec<Run>, next_run: u32) -> Self {
-        let version = Arc::new(Version { memtables: vec![Arc::default()], runs });
+    fn new(disk: Arc<dyn Disk>, options: TreeOptions, version: Version, next_run: u32) -> Self {
+        let version = Arc::new(Version { memtables: vec![Arc::default()], ..version });
         let cache = Some(Arc::new(BlockCache::new(options.cache_bytes)));
         let runs = RunReader {
             disk: DiskReader::new(disk),
@@ -142,7 +147,7 @@ impl Tree {
 
     /// Returns a reader of the present runs alone, which is valid until the next task has finished.
     pub fn create_flushed_reader(&self) -> TreeReader {
-        let version = Arc::new(Version { memtables: Vec::new(), runs: self.version.runs.clone() });
+        let version = Arc::new(Version { memtables: Vec::new(), ..Version::clone(&self.version) });
         TreeReader { runs: self.reader.runs.clone(), current: Arc::new(Mutex::new(version)) }
     }
 
@@ -153,7 +158,8 @@ impl Tree {
     }
 
     pub fn get_disk_bytes(&self) -> u64 {
-        self.version.runs.iter().map(Run::get_byte_count).sum()
+        let retained_sizes = self.version.iterate_retained_files().map(|file| file.byte_count);
+        self.version.runs.iter().map(Run::get_byte_count).chain(retained_sizes).sum()
     }
 
     /// Returns the memory of the rows that were put since the last freeze.
@@ -188,7 +194,8 @@ impl Tree {
     }
 
     fn has_much_garbage(&self) -> bool {
-        self.garbage_bytes > self.get_disk_bytes() / GARBAGE_DIVISOR
+        let reclaimable_bytes: u64 = self.version.iterate_retained_files().map(ValueFile::get_reclaimable_bytes).sum();
+        self.garbage_bytes + reclaimable_bytes > self.get_disk_bytes() / GARBAGE_DIVISOR
     }
 
     pub fn put_cell(&mut self, space: Space, key: &[u8], cell: Cell) {
@@ -198,8 +205,8 @@ impl Tree {
     /// Forgets all rows. No task may be in flight.
     pub fn clear_rows(&mut self) {
         self.abandon_merges(0);
-        self.orphans.extend(self.version.runs.iter().map(|run| FileName::Run(self.options.name, run.number)));
-        self.install_version(Version { memtables: vec![Arc::default()], runs: Vec::new() }, Vec::new());
+        self.orphans.extend(self.version.list_file_numbers().map(|number| FileName::Run(self.options.name, number)));
+        self.install_version(Version { memtables: vec![Arc::default()], ..Version::default() }, Vec::new());
     }
 
     /// Makes a crash before the next flush leave an empty tree. It needs no free space.
@@ -253,9 +260,9 @@ impl Tree {
         let live_spaces = self.flushed_spaces.clone()?;
         let max_bytes = max_bytes.min(self.max_merge_bytes);
         let is_full_merge_due = self.has_much_garbage() || self.is_full_merge_pending();
-        let reclaimed_bytes = (is_full_merge_due && !self.has_frozen_rows()).then(|| self.get_disk_bytes());
+        let full_count = (is_full_merge_due && !self.has_frozen_rows()).then_some(self.version.runs.len());
         let totals = (1..).zip(self.iterate_run_totals()).take_while(|(_, (_, total))| *total <= max_bytes);
-        let due = totals.filter(|(_, (bytes, total))| *total >= 2 * bytes || Some(*total) == reclaimed_bytes).last();
+        let due = totals.filter(|(count, (bytes, total))| *total >= 2 * bytes || Some(*count) == full_count).last();
         // The smaller merge goes first. Otherwise a large run would be rewritten for each small merge that waits below it.
         let waiting_bytes = self.merges.last().map_or(u64::MAX, Merge::get_input_bytes);
         let merge = match due.filter(|(_, (_, total))| *total < waiting_bytes) {
@@ -269,7 +276,7 @@ impl Tree {
     pub fn finish_task(&mut self, MergeOutcome { merge, result }: MergeOutcome) -> io::Result<()> {
         match result {
             Ok(None) => self.merges.push(merge),
-            Ok(Some(Manifest { header, runs })) => {
+            Ok(Some(Manifest { header, runs, value_files })) => {
                 let mut memtables = self.version.memtables.clone();
                 if merge.is_flush() {
                     memtables.truncate(memtables.len() - merge.inputs.memtables.len());
@@ -277,9 +284,10 @@ impl Tree {
                     self.flushed_spaces = Some(merge.live_spaces);
                 }
                 let mut obsolete = if header.is_empty() { Vec::new() } else { std::mem::take(&mut self.orphans) };
-                obsolete.extend(merge.inputs.runs.iter().map(|run| FileName::Run(self.options.name, run.number)));
+                obsolete
+                    .extend(merge.files.list_unused_numbers().map(|number| FileName::Run(self.options.name, number)));
                 self.header = header;
-                self.install_version(Version { memtables, runs }, obsolete);
+                self.install_version(Version { memtables, runs, value_files }, obsolete);
             }
             Err(error) => {
                 if error.kind() == io::ErrorKind::StorageFull && !merge.is_flush() {
@@ -321,8 +329,9 @@ impl Tree {
     fn iterate_run_totals(&self) -> impl Iterator<Item = (u64, u64)> {
         let first_busy_run = self.merges.last().map(|merge| &merge.inputs.runs[0]);
         self.version.runs.iter().take_while(move |run| Some(*run) != first_busy_run).scan(0, |total, run| {
-            *total += run.get_byte_count();
-            Some((run.get_byte_count(), *total))
+            let byte_count = self.version.measure_run(run);
+            *total += byte_count;
+            Some((byte_count, *total))
         })
     }
 
@@ -334,15 +343,17 @@ impl Tree {
         if has_oldest_run {
             self.garbage_bytes = 0;
         }
-        let inputs = Version { memtables, runs: self.version.runs[..run_count].to_vec() };
+        let Version { runs, value_files, .. } = &*self.version;
+        let inputs = Version { memtables, runs: runs[..run_count].to_vec(), value_files: value_files.clone() };
         self.next_run += 1;
         Merge::new(inputs, has_oldest_run, live_spaces, RunWriter::new(self.options.name, self.next_run - 1))
     }
 
     fn create_task(&self, merge: Merge, header: Vec<u8>) -> MergeTask {
         let reader = RunReader { cache: None, ..self.reader.runs.clone() };
-        let manifest = Manifest { header, runs: self.version.runs.clone() };
-        MergeTask { merge, reader, manifest, layout_version: self.options.layout_version }
+        let manifest =
+            Manifest { header, runs: self.version.runs.clone(), value_files: self.version.value_files.clone() };
+        MergeTask { merge, reader, manifest, options: self.options }
     }
 
     fn install_version(&mut self, version: Version, obsolete_files: Vec<FileName>) {

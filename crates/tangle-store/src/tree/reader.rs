@@ -13,6 +13,7 @@ use super::filter::KeyHash;
 use super::memtable::{Cell, Memtable};
 use super::run::{LazyValue, Run, RunCursor, RunReader};
 use super::space::{Space, SpaceSet, build_key, split_key};
+use super::value_files::ValueFile;
 use crate::disk::DiskReader;
 
 /// The parts of a tree, newest first. No file that a version needs is removed while the version is referenced.
@@ -20,6 +21,23 @@ use crate::disk::DiskReader;
 pub(super) struct Version {
     pub memtables: Vec<Arc<Memtable>>,
     pub runs: Vec<Run>,
+    pub value_files: Vec<ValueFile>,
+}
+
+impl Version {
+    pub fn list_file_numbers(&self) -> impl Iterator<Item = u32> + Clone {
+        self.runs.iter().map(|run| run.number).chain(self.iterate_retained_files().map(|file| file.number))
+    }
+
+    pub fn iterate_retained_files(&self) -> impl Iterator<Item = &ValueFile> + Clone {
+        self.value_files.iter().filter(|file| file.is_of_former_run())
+    }
+
+    /// Returns the size of `run` with the values that it has in retained files.
+    pub fn measure_run(&self, run: &Run) -> u64 {
+        let owned = self.iterate_retained_files().filter(|file| file.owner_run == run.number);
+        run.get_byte_count() + owned.map(|file| file.live_bytes).sum::<u64>()
+    }
 }
 
 /// A handle that reads a tree from any thread.
@@ -62,7 +80,7 @@ impl<'a> PinnedTree<'a> {
     pub fn without_runs(&self) -> Self {
         Self {
             runs: self.runs,
-            version: Arc::new(Version { memtables: self.version.memtables.clone(), runs: Vec::new() }),
+            version: Arc::new(Version { memtables: self.version.memtables.clone(), ..Version::default() }),
         }
     }
 

@@ -24,19 +24,19 @@ impl Tree {
     /// Returns an empty tree to take the place of this one. This one must start no task until `finish_successor`.
     pub fn create_successor(&mut self) -> Self {
         self.abandon_merges(0);
-        Self::new(self.reader.runs.disk.disk.clone(), self.options, Vec::new(), self.next_run)
+        Self::new(self.reader.runs.disk.disk.clone(), self.options, Version::default(), self.next_run)
     }
 
     /// Replaces the runs and the frozen rows with the runs of `successor` if it `is_complete`, or else discards those.
     pub fn finish_successor(&mut self, mut successor: Self, is_complete: bool) {
         self.next_run = successor.next_run;
         let discarded = if is_complete { &self.version } else { &successor.version };
-        self.orphans.extend(discarded.runs.iter().map(|run| FileName::Run(self.options.name, run.number)));
+        self.orphans.extend(discarded.list_file_numbers().map(|number| FileName::Run(self.options.name, number)));
         self.orphans.append(&mut successor.take_obsolete_files());
         self.orphans.append(&mut successor.orphans);
         if is_complete {
             let version =
-                Version { memtables: self.version.memtables[..1].to_vec(), runs: successor.version.runs.clone() };
+                Version { memtables: self.version.memtables[..1].to_vec(), ..Version::clone(&successor.version) };
             let obsolete_files = std::mem::take(&mut self.orphans);
             self.install_version(version, obsolete_files);
             (self.header, self.flushed_spaces) = (successor.header, Some(self.frozen_spaces.clone()));

@@ -17,9 +17,11 @@ use super::space::{DamagedRows, Space, SpaceSet, split_key};
 use crate::disk::{DiskReader, FileName, TreeName, is_data_loss};
 use crate::serialization::{compute_checksum, take_value};
 
-/// The flags in the first byte of a leaf's item. An item with neither kind of value is a tombstone.
+/// The flags in the first byte of a leaf's item. An item with no kind of value is a tombstone.
 pub(super) const HAS_INLINE_VALUE: u8 = 1;
 pub(super) const HAS_VALUE_POINTER: u8 = 2;
+/// The number of a [retained](super::value_files) file precedes the pointer.
+pub(super) const HAS_FOREIGN_POINTER: u8 = 3;
 pub(super) const IS_FRESH: u8 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -127,6 +129,10 @@ impl RunReader {
             HAS_INLINE_VALUE => Some(LazyValue::Loaded(leaf.share_slice(rest))),
             HAS_VALUE_POINTER => {
                 Some(LazyValue::Stored { run, pointer: take_value(&mut rest).ok_or_else(create_error)? })
+            }
+            HAS_FOREIGN_POINTER => {
+                let (run, pointer) = take_value(&mut rest).ok_or_else(create_error)?;
+                Some(LazyValue::Stored { run, pointer })
             }
             _ => None,
         };

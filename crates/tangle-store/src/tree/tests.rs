@@ -10,13 +10,23 @@ use super::*;
 use crate::MemoryDisk;
 
 const SPACE_COUNT: Space = 4;
-const OPTIONS: TreeOptions =
-    TreeOptions { name: TreeName::Rows, layout_version: 1, cache_bytes: 1 << 20, absorbed_bytes: 4096 };
+const OPTIONS: TreeOptions = TreeOptions {
+    name: TreeName::Rows,
+    layout_version: 1,
+    cache_bytes: 1 << 20,
+    absorbed_bytes: 4096,
+    min_retained_bytes: u64::MAX,
+};
 
 type Model = BTreeMap<(Space, RowKey), Bytes>;
 
 fn open_tree(disk: &Arc<MemoryDisk>) -> Tree {
-    let mut tree = Tree::open(disk.clone(), &disk.list_files().unwrap(), OPTIONS).unwrap();
+    open_retaining_tree(disk, u64::MAX)
+}
+
+fn open_retaining_tree(disk: &Arc<MemoryDisk>, min_retained_bytes: u64) -> Tree {
+    let options = TreeOptions { min_retained_bytes, ..OPTIONS };
+    let mut tree = Tree::open(disk.clone(), &disk.list_files().unwrap(), options).unwrap();
     (0..SPACE_COUNT).for_each(|space| tree.add_space(space));
     tree
 }
@@ -44,7 +54,8 @@ fn read_rows(tree: &PinnedTree) -> Model {
 
 #[test]
 fn a_tree_equals_its_model_and_a_crash_leaves_a_whole_flush() {
-    for seed in 0..12 {
+    for (seed, min_retained_bytes) in (0..12).map(|seed| (seed, u64::MAX)).chain((12..20).map(|seed| (seed, 50_000))) {
+        let open_tree = |disk: &_| open_retaining_tree(disk, min_retained_bytes);
         let (disk, mut rng) = (Arc::new(MemoryDisk::new()), ChaCha8Rng::seed_from_u64(seed));
         let (mut tree, mut model, mut possible_models) = (open_tree(&disk), Model::new(), vec![Model::new()]);
         for _ in 0..60 {
@@ -147,5 +158,61 @@ fn runs_stay_few_with_only_one_merge_task_for_each_flush() {
             flush_tree(&mut tree).and_then(|()| merge_runs(&mut tree, &disk, 1)).unwrap();
             assert!(tree.version.runs.len() <= 24, "{} runs after row {number}", tree.version.runs.len());
         }
+    }
+}
+
+/// Puts 100 values of 2 kB from key `first_key` on, flushes them and runs the due merges.
+fn write_batch(tree: &mut Tree, disk: &MemoryDisk, space: Space, first_key: u32) {
+    for key in first_key..first_key + 100 {
+        tree.put_cell(space, &key.to_be_bytes(), Cell::new(Some(Bytes::from(vec![key as u8; 2000]))));
+    }
+    flush_tree(tree).and_then(|()| merge_runs(tree, disk, usize::MAX)).unwrap();
+}
+
+fn measure_runs(disk: &MemoryDisk) -> u64 {
+    let runs = disk.list_files().unwrap().into_iter().filter(|name| matches!(name, FileName::Run(..)));
+    runs.map(|name| disk.get_length(name).unwrap()).sum()
+}
+
+#[test]
+fn a_merge_reads_many_values_at_once() {
+    let disk = Arc::new(MemoryDisk::new());
+    let mut tree = open_tree(&disk);
+    (0..2).for_each(|batch| write_batch(&mut tree, &disk, 1, 100 * batch));
+    assert_eq!(tree.version.runs.len(), 1);
+    assert!(disk.get_read_count() <= 8, "{} reads for 200 values", disk.get_read_count());
+}
+
+#[test]
+fn merges_retain_large_files_until_those_have_much_garbage() {
+    const BATCH_BYTES: u64 = 200_000;
+    let disk = Arc::new(MemoryDisk::new());
+    let mut tree = open_retaining_tree(&disk, BATCH_BYTES);
+    (0..32).for_each(|batch| write_batch(&mut tree, &disk, 1 + batch % 2, 100 * batch));
+    assert!(disk.get_length(FileName::Run(TreeName::Rows, 1)).is_ok() && tree.version.runs.len() <= 5);
+    assert!(measure_runs(&disk) < 34 * BATCH_BYTES);
+
+    tree = open_retaining_tree(&disk, BATCH_BYTES);
+    for _ in 0..4 {
+        // Each batch replaces half of the values of an earlier one.
+        (0..32).for_each(|batch| write_batch(&mut tree, &disk, 1 + batch % 2, 100 * batch + 50));
+        assert!(measure_runs(&disk) < 2 * 48 * BATCH_BYTES, "{} bytes", measure_runs(&disk));
+    }
+    tree.remove_space(2, tree.get_disk_bytes() / 2);
+    flush_tree(&mut tree).and_then(|()| merge_runs(&mut tree, &disk, usize::MAX)).unwrap();
+    let rows = read_rows(&tree.get_reader().pin_version());
+    assert_eq!(rows.len(), 2400);
+    assert!(rows.iter().all(|((_, key), value)| value[..] == [key[3]; 2000]));
+    assert_eq!(measure_runs(&disk), tree.get_disk_bytes());
+    assert!(tree.get_disk_bytes() < 32 * BATCH_BYTES, "{} bytes", tree.get_disk_bytes());
+}
+
+#[test]
+fn the_number_of_retained_files_is_bounded() {
+    let disk = Arc::new(MemoryDisk::new());
+    let mut tree = open_retaining_tree(&disk, 1);
+    for batch in 0..300 {
+        write_batch(&mut tree, &disk, 1, 100 * batch);
+        assert!(disk.list_files().unwrap().len() <= 130, "{} files", disk.list_files().unwrap().len());
     }
 }

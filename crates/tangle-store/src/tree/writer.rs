@@ -7,7 +7,7 @@ use tangle_core::append_serialized;
 use super::block::BlockBuilder;
 use super::filter::build_filter;
 use super::memtable::Cell;
-use super::run::{HAS_INLINE_VALUE, HAS_VALUE_POINTER, IS_FRESH, Pointer, Run};
+use super::run::{HAS_FOREIGN_POINTER, HAS_INLINE_VALUE, HAS_VALUE_POINTER, IS_FRESH, LazyValue, Pointer, Run};
 use crate::disk::{Disk, FileAppender, FileName, TreeName};
 use crate::serialization::compute_checksum;
 
@@ -17,27 +17,37 @@ const MAX_INLINE_VALUE_BYTES: usize = 128;
 pub(super) struct RunWriter {
     number: u32,
     pub file: FileAppender,
+    /// The size of the values between the leaves.
+    pub value_bytes: u64,
     /// The open block of each level, from the leaves upwards.
     levels: Vec<BlockBuilder>,
 }
 
 impl RunWriter {
     pub fn new(tree: TreeName, number: u32) -> Self {
-        Self { number, file: FileAppender::new(FileName::Run(tree, number)), levels: vec![BlockBuilder::default()] }
+        let file = FileAppender::new(FileName::Run(tree, number));
+        Self { number, file, value_bytes: 0, levels: vec![BlockBuilder::default()] }
     }
 
-    pub fn push_cell(&mut self, full_key: &[u8], cell: &Cell) {
+    pub fn push_cell(&mut self, full_key: &[u8], cell: &Cell<LazyValue>) {
         if self.levels[0].is_full() {
             self.close_block(0);
         }
         let fresh_flag = if cell.is_fresh { IS_FRESH } else { 0 };
         match &cell.value {
             None => self.levels[0].push_item(full_key, |output| output.push(fresh_flag)),
-            Some(value) if value.len() <= MAX_INLINE_VALUE_BYTES => self.levels[0].push_item(full_key, |output| {
-                output.push(fresh_flag | HAS_INLINE_VALUE);
-                output.extend_from_slice(value);
-            }),
-            Some(value) => {
+            Some(LazyValue::Loaded(value)) if value.len() <= MAX_INLINE_VALUE_BYTES => {
+                self.levels[0].push_item(full_key, |output| {
+                    output.push(fresh_flag | HAS_INLINE_VALUE);
+                    output.extend_from_slice(value);
+                })
+            }
+            Some(LazyValue::Stored { run, pointer }) => {
+                let contents = (fresh_flag | HAS_FOREIGN_POINTER, run, pointer);
+                self.levels[0].push_item(full_key, |output| append_serialized(&contents, output));
+            }
+            Some(LazyValue::Loaded(value)) => {
+                self.value_bytes += value.len() as u64;
                 let contents =
                     (fresh_flag | HAS_VALUE_POINTER, self.append_target(|output| output.extend_from_slice(value)));
                 self.levels[0].push_item(full_key, |output| append_serialized(&contents, output));
