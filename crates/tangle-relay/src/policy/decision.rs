@@ -19,6 +19,7 @@ pub(super) const LAYOUT: Layout = Layout {
     record_bytes: SIGNED_BYTES + 64,
     max_bucket_records: 1024,
     max_records: MAX_DECISIONS,
+    max_direct_bytes: usize::MAX,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -230,6 +230,7 @@ impl NetworkPolicy {
     pub fn handle_tick(&mut self, context: &mut Context) -> bool {
         self.continue_reads(context);
         self.sponsors.push_records(context, &std::mem::take(&mut self.unsent_records));
+        self.sponsors.table.handle_tick(context.engine.get_store_mut());
         self.decisions.start_pull(context);
         self.sponsors.start_pull(context);
         let peers = Vec::from_iter(context.mesh.list_peers().filter(|&id| context.mesh.get_connection(id).is_some()));

@@ -105,16 +105,16 @@ impl NetworkPolicy {
         let create_report = |prefix: IdPrefix| SponsorReport {
             prefix,
             identity: tangles.iter().copied().chain([identity]).find(|tangle| tangle.get_prefix() == prefix),
-            is_vouched: find_chain(store, prefix).is_some(),
+            is_vouched: find_chain(&self.sponsors.table, store, prefix).is_some(),
             is_vouched_by_operator: decision::is_vouched_by_operator(store, &prefix),
-            is_from_earlier_release: find_sponsor(store, &prefix) == Some(EARLIER_RELEASE),
+            is_from_earlier_release: find_sponsor(&self.sponsors.table, store, &prefix) == Some(EARLIER_RELEASE),
             is_blocked: decision::is_blocked(store, &prefix),
             byte_count: self.ledger.get_usage(store, Account::Sponsor(prefix))
                 + self.ledger.get_usage(store, Account::Stranger(prefix)),
         };
         let create_next = |report: &SponsorReport| {
             let is_last = report.is_vouched_by_operator || report.is_from_earlier_release;
-            find_sponsor(store, &report.prefix).filter(|_| !is_last).map(create_report)
+            find_sponsor(&self.sponsors.table, store, &report.prefix).filter(|_| !is_last).map(create_report)
         };
         std::iter::successors(Some(create_report(identity.get_prefix())), create_next)
             .take(MAX_SPONSOR_DEPTH + 1)

@@ -5,7 +5,7 @@ use tangle_core::IdPrefix;
 use tangle_store::Store;
 
 use super::decision::{is_blocked, is_vouched_by_operator};
-use super::table::Layout;
+use super::table::{Layout, Table};
 use crate::limits::{MAX_SPONSOR_DEPTH, MAX_SPONSORED_IDENTITIES};
 
 /// A record has the identity's prefix, a version and the sponsor's prefix.
@@ -16,6 +16,7 @@ pub(super) const LAYOUT: Layout = Layout {
     record_bytes: 17,
     max_bucket_records: 4096,
     max_records: MAX_SPONSORED_IDENTITIES,
+    max_direct_bytes: 128,
 };
 
 /// The sponsor of those whose identity logs an earlier release has stored. It wins over all others of its version.
@@ -25,13 +26,13 @@ pub(super) const EARLIER_RELEASE: IdPrefix = [u8::MAX; 8];
 pub(super) type Chain = SmallVec<[IdPrefix; 8]>;
 
 /// Returns the version and the sponsor.
-fn find_record(store: &Store, identity: &IdPrefix) -> Option<(u8, IdPrefix)> {
-    let record = LAYOUT.iterate_records(store, identity).next()?;
+fn find_record(table: &Table, store: &Store, identity: &IdPrefix) -> Option<(u8, IdPrefix)> {
+    let record = table.find_record(store, identity)?;
     Some((record[LAYOUT.key_bytes], *record.last_chunk()?))
 }
 
-pub(super) fn find_sponsor(store: &Store, identity: &IdPrefix) -> Option<IdPrefix> {
-    find_record(store, identity).map(|(_, sponsor)| sponsor)
+pub(super) fn find_sponsor(table: &Table, store: &Store, identity: &IdPrefix) -> Option<IdPrefix> {
+    find_record(table, store, identity).map(|(_, sponsor)| sponsor)
 }
 
 pub(super) fn create_record(identity: &IdPrefix, version: u8, sponsor: &IdPrefix) -> Vec<u8> {
@@ -39,20 +40,25 @@ pub(super) fn create_record(identity: &IdPrefix, version: u8, sponsor: &IdPrefix
 }
 
 /// Returns the record that replaces the sponsor of `identity`, unless its versions are used up.
-pub(super) fn create_next_record(store: &Store, identity: &IdPrefix, sponsor: &IdPrefix) -> Option<Vec<u8>> {
-    let version = find_record(store, identity).map_or(Some(0), |(version, _)| version.checked_add(1))?;
+pub(super) fn create_next_record(
+    table: &Table,
+    store: &Store,
+    identity: &IdPrefix,
+    sponsor: &IdPrefix,
+) -> Option<Vec<u8>> {
+    let version = find_record(table, store, identity).map_or(Some(0), |(version, _)| version.checked_add(1))?;
     Some(create_record(identity, version, sponsor))
 }
 
 /// Returns `None` if `identity` is not vouched for: its sponsors end, form a cycle, or include a blocked identity.
-pub(super) fn find_chain(store: &Store, mut identity: IdPrefix) -> Option<Chain> {
+pub(super) fn find_chain(table: &Table, store: &Store, mut identity: IdPrefix) -> Option<Chain> {
     let mut chain = Chain::new();
     while chain.len() <= MAX_SPONSOR_DEPTH && !is_blocked(store, &identity) {
         if identity == EARLIER_RELEASE || is_vouched_by_operator(store, &identity) {
             return Some(chain);
         }
         chain.push(identity);
-        identity = find_sponsor(store, &identity)?;
+        identity = find_sponsor(table, store, &identity)?;
     }
     None
 }

@@ -9,6 +9,7 @@ use tangle_sync::{Refusal, RefusalCode, Upload};
 use super::NetworkPolicy;
 use super::ledger::Account;
 use super::sponsors::{Chain, create_next_record, find_chain, find_sponsor};
+use super::table::Table;
 use crate::limits::{
     MAX_SPONSOR_DEPTH, NEW_TANGLE_COST_BYTES, POLICY_RETRY_DELAY, REVIEWED_FEEDS_PER_STEP, REVOCATION_RESERVE_FACTOR,
     RelayLimits, SPONSORSHIP_COST_BYTES,
@@ -38,7 +39,7 @@ impl NetworkPolicy {
 
     /// Returns the chain of `identity` if that has room for `byte_count` more bytes.
     fn find_chain_with_room(&self, store: &Store, identity: IdPrefix, byte_count: u64, limit: u64) -> Option<Chain> {
-        let chain = self.is_anybody_vouched().then(|| find_chain(store, identity))??;
+        let chain = self.is_anybody_vouched().then(|| find_chain(&self.sponsors.table, store, identity))??;
         self.ledger.has_room(store, iterate_accounts(&chain), byte_count, limit).then_some(chain)
     }
 
@@ -57,8 +58,10 @@ impl NetworkPolicy {
             chain.is_some_and(|chain| chain.len() < MAX_SPONSOR_DEPTH && !chain.contains(&member))
         };
         let sponsor = admins.iter().map(IdentityId::get_prefix).find(can_sponsor);
-        let sponsor = sponsor.filter(|sponsor| find_sponsor(store, &member) != Some(*sponsor));
-        if let Some(record) = sponsor.and_then(|sponsor| create_next_record(store, &member, &sponsor)) {
+        let sponsor = sponsor.filter(|sponsor| find_sponsor(&self.sponsors.table, store, &member) != Some(*sponsor));
+        if let Some(record) =
+            sponsor.and_then(|sponsor| create_next_record(&self.sponsors.table, store, &member, &sponsor))
+        {
             self.create_sponsor_records(store, limits, &record);
         }
     }
@@ -78,7 +81,7 @@ impl NetworkPolicy {
         let merged = self.sponsors.table.merge_records(store, records, |_| true);
         for &identity in merged.iter().filter_map(|record| record.first_chunk()) {
             // Every relay keeps the record in memory, so every relay charges for it.
-            let sponsors = find_chain(store, identity).unwrap_or_default();
+            let sponsors = find_chain(&self.sponsors.table, store, identity).unwrap_or_default();
             self.ledger.add_bytes(store, iterate_accounts(&sponsors).skip(1), SPONSORSHIP_COST_BYTES);
             self.handle_vouched(store, limits, identity);
         }
@@ -90,7 +93,7 @@ impl NetworkPolicy {
         let (byte_count, feeds) =
             (self.ledger.get_usage(store, Account::Stranger(identity)), self.granters.list_feeds(store, &identity));
         let has_work = byte_count > 0 || !feeds.is_empty() || self.refused_channels.contains_key(&identity);
-        if has_work && find_chain(store, identity).is_none() {
+        if has_work && find_chain(&self.sponsors.table, store, identity).is_none() {
             self.incomplete_chains.insert(identity);
             return;
         }
@@ -109,7 +112,8 @@ impl NetworkPolicy {
 
     /// Takes a committed grant of `admin` to `subjects`.
     pub fn handle_grant(&mut self, store: &mut Store, feed: &TangleId, admin: &IdentityId, subjects: &[IdentityId]) {
-        let is_vouched = |identity: &IdentityId| find_chain(store, identity.get_prefix()).is_some();
+        let is_vouched =
+            |identity: &IdentityId| find_chain(&self.sponsors.table, store, identity.get_prefix()).is_some();
         if subjects.iter().all(is_vouched) {
             return;
         }
@@ -118,14 +122,18 @@ impl NetworkPolicy {
         } else {
             let admin = admin.get_prefix();
             self.granters.add_feed(store, &admin, feed);
-            self.incomplete_chains.extend(find_sponsor(store, &admin).map(|_| admin));
+            self.incomplete_chains.extend(find_sponsor(&self.sponsors.table, store, &admin).map(|_| admin));
         }
     }
 
     /// Gives a sponsor to each member of the unreviewed feeds who is not vouched for, and whose admin is.
     pub(super) fn review_feeds(&mut self, store: &mut Store, limits: &RelayLimits) {
         for feed in Vec::from_iter(self.unreviewed_feeds.iter().take(REVIEWED_FEEDS_PER_STEP).copied()) {
-            let Poll::Ready(result) = store.try_read(|store| list_unvouched_members(store, &feed)) else { continue };
+            let Poll::Ready(result) =
+                store.try_read(|store| list_unvouched_members(&self.sponsors.table, store, &feed))
+            else {
+                continue;
+            };
             self.unreviewed_feeds.remove(&feed);
             // After a failed read, each member's next upload finds its sponsor.
             for (member, admins) in result.unwrap_or_default() {
@@ -179,7 +187,7 @@ impl NetworkPolicy {
         identity: &IdentityId,
         has_own_room: bool,
     ) -> Refusal {
-        let cause = if find_chain(store, identity.get_prefix()).is_some() {
+        let cause = if find_chain(&self.sponsors.table, store, identity.get_prefix()).is_some() {
             self.sponsor_refusal_count += 1;
             format!(
                 "this identity and the others that its sponsors have invited exceed their storage limit of {} bytes on this relay",
@@ -212,6 +220,7 @@ impl NetworkPolicy {
 
 /// Lists the members of `feed` that are not vouched for, each with its granters.
 fn list_unvouched_members(
+    sponsors: &Table,
     store: &mut Store,
     feed: &TangleId,
 ) -> Result<Vec<(IdentityId, Vec<IdentityId>)>, StoreError> {
@@ -219,6 +228,6 @@ fn list_unvouched_members(
         return Ok(Vec::new());
     }
     let members = store.read_graph(feed, Graph::list_members)?.into_iter().map(|member| member.identity);
-    let members = Vec::from_iter(members.filter(|member| find_chain(store, member.get_prefix()).is_none()));
+    let members = Vec::from_iter(members.filter(|member| find_chain(sponsors, store, member.get_prefix()).is_none()));
     store.read_graph(feed, |graph| members.iter().map(|member| (*member, list_granters(graph, member))).collect())
 }
