@@ -17,6 +17,7 @@ pub mod outage;
 pub mod reconnect;
 pub mod rotation;
 pub mod share;
+pub mod storm;
 pub mod transport;
 mod verification;
 
@@ -36,6 +37,8 @@ pub enum Benchmark {
     Mobile(reconnect::mobile::Args),
     /// Relays with their full share of the city's connections and tangles.
     Share(share::Args),
+    /// Reconnects at stated rates, also past the relays' capacity.
+    Storm(storm::Args),
     /// A relay's share of the city with full memberships and days of history.
     AgedRelay(aged::relay::Args),
     /// A device with a year of history, and a newcomer to its largest feed.
@@ -88,6 +91,7 @@ pub fn run(benchmark: Benchmark, output: Output) -> anyhow::Result<()> {
         Benchmark::Reconnect(args) => reconnect::proxied::run(args, output),
         Benchmark::Mobile(args) => reconnect::mobile::run(args, output),
         Benchmark::Share(args) => share::run(args, output),
+        Benchmark::Storm(args) => storm::run(args, output),
         Benchmark::Adversarial(args) => adversarial::run(args, output),
         Benchmark::Backlog(args) => backlog::run(args, output),
         Benchmark::NewDevice(args) => large::new_device::run(args, output),

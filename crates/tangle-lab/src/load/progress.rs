@@ -97,6 +97,8 @@ pub struct Counts {
     pub duplicate_count: u64,
     /// The channels that became current without a post that was saved before they opened.
     pub false_current_count: u64,
+    /// The connections that became current after a reconnect or a failover.
+    pub current_count: u64,
     /// The connections that ended against the schedule.
     pub disconnect_count: u64,
     pub reconciliation_count: u64,
@@ -114,6 +116,7 @@ impl Counts {
         self.incomplete_count += other.incomplete_count;
         self.duplicate_count += other.duplicate_count;
         self.false_current_count += other.false_current_count;
+        self.current_count += other.current_count;
         self.disconnect_count += other.disconnect_count;
         self.reconciliation_count += other.reconciliation_count;
         self.resync_count += other.resync_count;

@@ -253,6 +253,7 @@ impl Session {
     pub fn flush(&mut self, context: &mut Context) -> Option<Duration> {
         let (now, feeds) = (context.now.monotonic, &context.population.feeds);
         if self.stale_count == 0 {
+            context.recorder.progress.counts.current_count += u64::from(!self.pending_reconnects.is_empty());
             for (metric, offset) in std::mem::take(&mut self.pending_reconnects) {
                 context.recorder.record_latency(metric, offset, Some(now));
             }
