@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tangle_sync::{Engine, NetworkTime, Refusal, RefusalCode, Time, send_relay_message};
+use tangle_sync::{Engine, NetworkTime, Refusal, RefusalCode, Time, send_batched_relay_message, send_relay_message};
 
 use crate::io::RelayIo;
 use crate::mesh::Mesh;
@@ -35,7 +35,11 @@ impl Context<'_> {
     }
 
     pub fn send_repair_message(&mut self, relay: RelayId, message: RepairMessage) {
-        self.send_to_relay(relay, &RelayMessage::Repair(message));
+        let (is_batched, message) = (message.is_part_of_read(), RelayMessage::Repair(message));
+        match self.mesh.get_connection(relay).filter(|_| is_batched) {
+            Some(peer_connection) => send_batched_relay_message(self.io, peer_connection.id, &message),
+            None => self.send_to_relay(relay, &message),
+        }
     }
 
     /// Counts and logs a refusal.

@@ -5,6 +5,7 @@ use tangle_store::Job;
 use tangle_sync::{ConnectionId, Io, Keepalive};
 
 use crate::loopback::LoopbackQueue;
+use crate::read_batching::ReadBatcher;
 use crate::shard::ShardRouter;
 
 pub(crate) trait RelayIo: Io {
@@ -20,6 +21,7 @@ pub(crate) struct RoutingIo<'a> {
     pub driver: &'a mut dyn Io,
     pub loopback: &'a mut LoopbackQueue,
     pub shards: &'a mut ShardRouter,
+    pub read_batcher: &'a mut ReadBatcher,
 }
 
 impl RelayIo for RoutingIo<'_> {
@@ -53,6 +55,14 @@ impl Io for RoutingIo<'_> {
         match connection {
             ConnectionId::LOOPBACK => self.loopback.push_frame(parts),
             _ => self.driver.send_deferred(connection, parts),
+        }
+    }
+
+    /// Only for peer connections.
+    fn send_batched(&mut self, connection: ConnectionId, parts: &[&[u8]]) {
+        self.send_deferred(connection, parts);
+        if connection != ConnectionId::LOOPBACK {
+            self.read_batcher.add_connection(connection);
         }
     }
 

@@ -22,6 +22,7 @@ pub mod operator;
 mod options;
 mod placement;
 mod policy;
+mod read_batching;
 mod replication;
 mod revoked_keys;
 mod server;

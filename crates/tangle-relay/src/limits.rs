@@ -115,6 +115,8 @@ pub const MAX_DEVICE_FRAME_BYTES: usize = MAX_FRAME_BYTES - (32 << 10);
 /// A starting gateway waits at most this long for its peer connections before it routes devices.
 pub const GATEWAY_START_TIMEOUT: Duration = Duration::from_millis(500);
 pub const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(15);
+/// The writes on peer connections that devices' reads cause. Past it, each of 200 peers has a turn every 50 ms.
+pub const READ_WRITE_RATE: Rate = Rate::per_second(4000, 256);
 /// The bounds of the number of sessions that a gateway sets up concurrently.
 pub const MIN_CONCURRENT_SETUPS: usize = 64;
 pub const MAX_CONCURRENT_SETUPS: usize = 1024;
@@ -296,6 +298,10 @@ pub const TAKEOVER_TTL: Duration = Duration::from_secs(5);
 pub const MAX_COUNTED_COPY_LAG: Duration = Duration::from_millis(500);
 /// A home asks the other homes for their votes on a read if they have not come after this long.
 pub const VOTE_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// It asks a relay that has not answered its own last request again only after this long.
+pub const UNANSWERED_VOTE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The most votes that wait for the load of a checkpoint. The homes ask for the others again.
+pub const MAX_PARKED_VOTES: usize = 16_384;
 /// The most votes of one tick that wait for their reads, and of one tangle that wait for their posts.
 pub const MAX_EARLY_VOTES: usize = 65_536;
 pub const MAX_PENDING_VOTES: usize = 64;

@@ -149,6 +149,15 @@ pub trait Io {
         self.send(connection, parts);
     }
 
+    /// Starts a write if the connection has deferred frames.
+    fn write_deferred(&mut self, _connection: ConnectionId) {}
+
+    /// Like [`Io::send`], for a frame that opens or answers a device's channel on a connection between relays. A relay that
+    /// has more of those than its budget of writes defers them, until the connection's turn.
+    fn send_batched(&mut self, connection: ConnectionId, parts: &[&[u8]]) {
+        self.send(connection, parts);
+    }
+
     /// Returns the number of queued bytes that the operating system has not yet accepted.
     fn get_queued_bytes(&self, connection: ConnectionId) -> usize;
 

@@ -41,6 +41,10 @@ impl Io for HostIo<'_> {
         self.transport.defer_frame(connection, parts.concat().into());
     }
 
+    fn write_deferred(&mut self, connection: ConnectionId) {
+        self.transport.send_deferred_frames(connection);
+    }
+
     fn get_queued_bytes(&self, connection: ConnectionId) -> usize {
         self.transport.get_queued_bytes(connection)
     }

@@ -95,7 +95,8 @@ impl Sample {
             sample.max_rss_bytes = sample.max_rss_bytes.max(usage.rss_bytes);
             sample.event_loop_cpu_time += read_event_loop_cpu_time(&relay.process)?;
         }
-        sample.write_count = network.relays.iter().map(|relay| relay.read_metric("writes_total")).sum::<Result<_, _>>()?;
+        sample.write_count =
+            network.relays.iter().map(|relay| relay.read_metric("writes_total")).sum::<Result<_, _>>()?;
         Ok(sample)
     }
 

@@ -256,6 +256,10 @@ impl Io for Network {
         self.loop_counters.add_count(LoopCounter::LinkFramesSent, 1);
     }
 
+    fn write_deferred(&mut self, id: ConnectionId) {
+        self.schedule_tcp_write(id);
+    }
+
     fn send_urgent(&mut self, id: ConnectionId, parts: &[&[u8]]) {
         let get_queued_bytes =
             |network: &Self| network.connections.get(&id).map_or(0, |found| found.session.get_queued_bytes());

@@ -5,8 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use tangle_sync::limits::MIN_LINK_OFFER_BYTES;
 use tangle_sync::{
-    ChannelId, ChannelMessage, CloseReason, ConnectionId, DeferringIo, Features, Io, LinkOffer, Open, Reader, Refusal,
-    RefusalCode, send_channel_body, send_channel_message,
+    ChannelId, ChannelMessage, CloseReason, ConnectionId, DeferringIo, Features, LinkOffer, Open, Reader, Refusal,
+    RefusalCode, send_batched_channel_message, send_channel_body, send_channel_message,
 };
 
 use super::Gateway;
@@ -117,7 +117,7 @@ impl Gateway {
         let message =
             ChannelMessage::ProxiedOpen { reader, salt: session.salt, gateway_features: Features::SUPPORTED, open };
         self.send_urgency_changes(context);
-        send_channel_message(context.io, route.to_channel(), &message);
+        send_batched_channel_message(context.io, route.to_channel(), &message);
         self.setups.record_open(device.connection);
         Ok(route)
     }
@@ -239,11 +239,14 @@ impl Gateway {
         if let Some(reason) = reason {
             send_channel_message(context.io, route.device, &ChannelMessage::Close(reason));
         }
-        if tells_home {
+        let message = ChannelMessage::Close(CloseReason::Finished);
+        match route.delivery {
+            _ if !tells_home => {}
+            Delivery::Skipped => send_batched_channel_message(context.io, id.to_channel(), &message),
             // The home of a live route sends it nothing but broadcasts, unless the device has asked for more.
-            let io: &mut dyn Io =
-                if route.delivery == Delivery::Live { &mut DeferringIo(context.io) } else { context.io };
-            send_channel_message(io, id.to_channel(), &ChannelMessage::Close(CloseReason::Finished));
+            Delivery::Held | Delivery::Live => {
+                send_channel_message(&mut DeferringIo(context.io), id.to_channel(), &message)
+            }
         }
     }
 }

@@ -1,18 +1,27 @@
-//! Asking the other homes of a tangle to vote on each read, while the `Open` is on its way to the serving one.
+//! Asking another home of a tangle to vote on each read, while the `Open` is on its way to the serving one.
+//!
+//! One vote suffices if both homes are healthy. The serving home asks the others itself if that vote is late.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tangle_core::{PublicKey, TangleId};
 
 use crate::context::Context;
 use crate::limits::BATCH_TANGLES;
 use crate::mesh::Mesh;
-use crate::placement::RelayId;
+use crate::placement::{RelayId, RelaySet};
 use crate::replication::{Ballot, RepairMessage};
+
+/// The serving home, and the read.
+type Request = (PublicKey, TangleId, Ballot);
 
 #[derive(Default)]
 pub(super) struct VoteRequests {
-    requests: BTreeMap<RelayId, Vec<(PublicKey, TangleId, Ballot)>>,
+    requests: BTreeMap<RelayId, Vec<Request>>,
+    /// The requests that need any one of the paired relays.
+    unassigned: Vec<(Request, RelaySet)>,
+    /// The relays that have been sent an `Open` since the last flush.
+    servers: BTreeSet<RelayId>,
 }
 
 impl VoteRequests {
@@ -23,22 +32,36 @@ impl VoteRequests {
         (tangle, homes): (&TangleId, &[RelayId]),
         (server, channel_number): (RelayId, u64),
     ) {
-        let Some(peer_connection) = mesh.get_connection(server) else { return };
+        let Some(peer_connection) = mesh.get_connection(server).filter(|_| homes != [server]) else { return };
         let request = (mesh.get_key(server), *tangle, Ballot::Read(peer_connection.get_read_id(channel_number)));
+        self.servers.insert(server);
         let voters = || homes.iter().copied().filter(|&home| home != server);
-        let is_fast = |home| {
+        let is_healthy = |home| {
+            let health = mesh.get_health(home);
             mesh.is_available(home)
                 && mesh.is_included(home)
-                && mesh.get_health(home).is_caught_up
+                && health.is_caught_up
+                && health.fetched_roster_version == mesh.get_roster_version()
+                && health.slow_resource.is_none()
+                && !health.has_damage
                 && !mesh.is_avoided(home)
         };
-        let has_fast_voter = voters().any(is_fast);
-        for home in voters().filter(|&home| !has_fast_voter || !mesh.is_avoided(home)) {
+        let healthy_voters = RelaySet::from_iter(voters().filter(|&home| is_healthy(home)));
+        if !healthy_voters.is_empty() && homes.contains(&server) && is_healthy(server) {
+            return self.unassigned.push((request, healthy_voters));
+        }
+        for home in voters().filter(|&home| healthy_voters.is_empty() || !mesh.is_avoided(home)) {
             self.requests.entry(home).or_default().push(request);
         }
     }
 
     pub fn send_requests(&mut self, context: &mut Context) {
+        let servers = std::mem::take(&mut self.servers);
+        for (request, voters) in self.unassigned.drain(..) {
+            let needs_write = |voter: &RelayId| !servers.contains(voter) && !self.requests.contains_key(voter);
+            let voter = voters.into_iter().min_by_key(|voter| (*voter != RelayId::LOCAL, needs_write(voter)));
+            self.requests.entry(voter.expect("a request has a healthy voter")).or_default().push(request);
+        }
         for (home, requests) in std::mem::take(&mut self.requests) {
             for chunk in requests.chunks(BATCH_TANGLES) {
                 context.send_repair_message(home, RepairMessage::ForwardVotes(chunk.to_vec()));

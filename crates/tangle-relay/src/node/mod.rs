@@ -42,6 +42,7 @@ use crate::limits::{
 use crate::loopback::LoopbackQueue;
 use crate::mesh::Mesh;
 use crate::options::RelayOptions;
+use crate::read_batching::ReadBatcher;
 use crate::replication::{Replication, load_fleet_log};
 use crate::revoked_keys::{RevokedKeys, set_filter_complete};
 use crate::shard::{ShardDriver, ShardRouter};
@@ -62,6 +63,7 @@ pub struct RelayNode {
     counters: Counters,
     loopback: LoopbackQueue,
     shards: ShardRouter,
+    read_batcher: ReadBatcher,
 }
 
 /// The parts that act through a [`Context`].
@@ -157,14 +159,14 @@ impl RelayNode {
             write_retry_time: Duration::ZERO,
             scrub_time: Duration::ZERO,
         };
-        let (counters, loopback, shards) = Default::default();
+        let (counters, loopback, shards, read_batcher) = Default::default();
         let mut engine = Engine::new(store);
         if revocation_wait != RevocationWait::Ended {
             engine.start_withholding();
         } else {
             engine.get_store_mut().untrack_first_appends();
         }
-        Ok(Self { roles, mesh, engine, options, counters, loopback, shards })
+        Ok(Self { roles, mesh, engine, options, counters, loopback, shards, read_batcher })
     }
 
     /// Lets the devices' connections move to the shards of `driver`. Call it at most once.
@@ -298,7 +300,12 @@ impl RelayNode {
             now: Time { unix_ms: network_time.map_or(now.unix_ms, |time| time.get_time_ms(now)), ..now },
             wall_clock_ms: now.unix_ms,
             network_time,
-            io: &mut RoutingIo { driver, loopback: &mut self.loopback, shards: &mut self.shards },
+            io: &mut RoutingIo {
+                driver,
+                loopback: &mut self.loopback,
+                shards: &mut self.shards,
+                read_batcher: &mut self.read_batcher,
+            },
             mesh: &mut self.mesh,
             engine: &mut self.engine,
             options: &self.options,
@@ -352,6 +359,9 @@ impl Node for RelayNode {
                 roles.replication.run_background_work(context);
             });
         }
+        while let Some(connection) = self.read_batcher.pop_due_connection(now.monotonic) {
+            io.write_deferred(connection);
+        }
         self.shards.send_batches(now, io, self.options.limits.max_send_queue_bytes);
     }
 
@@ -363,6 +373,7 @@ impl Node for RelayNode {
             Some(self.mesh.fleet.get_next_timeout()),
             self.engine.get_next_timeout(),
             self.shards.get_next_timeout(),
+            self.read_batcher.get_next_timeout(),
             roles.gateway.get_next_timeout(),
             roles.replication.get_next_timeout(),
         ];

@@ -299,6 +299,7 @@ impl Replication {
                 self.count_pending_votes(context, tangle);
             }
             StoreEvent::Loaded { tangle } => {
+                self.send_parked_votes(context, tangle);
                 self.count_pending_votes(context, tangle);
                 if self.transfers.is_waiting(tangle) {
                     self.resolve_offers(context, tangle);

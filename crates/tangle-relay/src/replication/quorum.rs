@@ -1,8 +1,10 @@
 //! Quorum reads: a device is told `is_current` only once the votes of the acting stores satisfy the rule.
 //!
-//! The gateway asks the other homes to vote while it passes the `Open` on, so the votes arrive half a round trip after
-//! it, and the posts do not wait for them. A vote counts once its log is committed here, with the texts that the
+//! The gateway asks another home to vote while it passes the `Open` on, so the vote arrives half a round trip after
+//! that, and the posts do not wait for it. A vote counts once its log is committed here, with the texts that the
 //! voter has.
+
+use std::task::Poll;
 
 use tangle_core::{PublicKey, TangleId};
 use tangle_sync::{AcceptOptions, ChannelId, Features, Open, Reader, Readiness, Salt};
@@ -12,7 +14,7 @@ use super::inventory::has_prefix;
 use super::message::{Ballot, ChannelOffset, Currentness, Vote};
 use super::reads::{Read, StampedVote};
 use crate::context::Context;
-use crate::limits::{MAX_PENDING_VOTES, QUORUM_COUNT, SYNCING_TIMEOUT, VOTE_RETRY_DELAY};
+use crate::limits::{MAX_PENDING_VOTES, QUORUM_COUNT, SYNCING_TIMEOUT, UNANSWERED_VOTE_TIMEOUT, VOTE_RETRY_DELAY};
 use crate::placement::RelayId;
 
 impl Replication {
@@ -62,10 +64,10 @@ impl Replication {
 
     pub(super) fn send_vote(&mut self, context: &mut Context, server: RelayId, tangle: &TangleId, ballot: Ballot) {
         let store = context.engine.get_store_mut();
-        // The server asks again while the checkpoint is being loaded.
-        let std::task::Poll::Ready(Ok(checkpoint)) = store.try_read(|store| store.get_durable_checkpoint(tangle))
-        else {
-            return;
+        let checkpoint = match store.try_read(|store| store.get_durable_checkpoint(tangle)) {
+            Poll::Ready(Ok(checkpoint)) => checkpoint,
+            Poll::Ready(Err(_)) => return,
+            Poll::Pending => return self.reads.park_vote(tangle, server, ballot),
         };
         let intervals = self.get_intervals(context.mesh, tangle);
         let (mut stamp, _) = self.create_vote_stamp(context.mesh, tangle, &intervals);
@@ -87,8 +89,17 @@ impl Replication {
             .push((Vote { tangle: *tangle, ballot, count, digest, offset, currentness }, stamp));
     }
 
+    pub(super) fn send_parked_votes(&mut self, context: &mut Context, tangle: &TangleId) {
+        for (server, ballot) in self.reads.take_parked_votes(tangle) {
+            self.send_vote(context, server, tangle, ballot);
+        }
+    }
+
     pub(super) fn handle_vote(&mut self, context: &mut Context, voter: RelayId, mut vote: StampedVote) {
         let (tangle, ballot) = (vote.0.tangle, vote.0.ballot);
+        if let Some(reads) = self.reads.find_reads(&tangle) {
+            reads.unanswered_voters.retain(|other| *other != voter);
+        }
         if self.reads.list_channels(&tangle, ballot).is_empty() {
             return self.reads.keep_early_vote(voter, vote);
         }
@@ -225,17 +236,23 @@ impl Replication {
         );
         // The reads of a tangle that waits for an absent relay may last for hours.
         let is_overdue = now >= reads.request_time + if is_recent { VOTE_RETRY_DELAY } else { SYNCING_TIMEOUT / 2 };
+        if now >= reads.request_time + UNANSWERED_VOTE_TIMEOUT {
+            reads.unanswered_voters.clear();
+        }
         for &voter in voters.iter().filter(|&&voter| voter != RelayId::LOCAL && voters.len() >= QUORUM_COUNT) {
             let voter_view =
                 mesh.fleet.find_position(&mesh.get_key(voter)).map_or(0, |position| position.view.min(view));
+            // A further request would only lengthen the queue of a voter that is behind.
+            let is_unanswered = reads.unanswered_voters.contains(&voter);
             let is_due = |read: &Read| {
                 let has_changed = read.request_view != view || read.has_outdated_vote(voter, voter_view);
                 !read.has_final_vote(voter, view)
-                    && (has_changed || (is_overdue && now >= read.start_time + VOTE_RETRY_DELAY))
+                    && (has_changed || (is_overdue && !is_unanswered && now >= read.start_time + VOTE_RETRY_DELAY))
             };
             if reads.reads.values().any(is_due) {
                 self.outbox.get_batch(voter).vote_requests.push((*tangle, ballot));
                 reads.request_time = now;
+                reads.unanswered_voters.extend((!is_unanswered).then_some(voter));
             }
         }
         reads.reads.values_mut().for_each(|read| read.request_view = view);

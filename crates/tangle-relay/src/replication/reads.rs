@@ -10,8 +10,8 @@ use tangle_fleet::Stamp;
 use tangle_sync::{ChannelId, Readiness};
 
 use super::message::{Ballot, Vote};
-use crate::limits::{MAX_EARLY_VOTES, VOTE_RETRY_DELAY};
-use crate::placement::RelayId;
+use crate::limits::{MAX_EARLY_VOTES, MAX_PARKED_VOTES, VOTE_RETRY_DELAY};
+use crate::placement::{RelayId, RelaySet};
 
 pub(super) type StampedVote = (Vote, Stamp);
 
@@ -57,18 +57,23 @@ pub(super) struct TangleReads {
     pub pending_votes: Vec<(RelayId, StampedVote)>,
     /// When this relay last asked for votes.
     pub request_time: Duration,
+    /// The relays that have sent no vote since this relay asked them.
+    pub unanswered_voters: RelaySet,
     retry_time: Option<Duration>,
 }
 
 #[derive(Default)]
 pub(super) struct ReadTable {
-    tangles: BTreeMap<TangleId, TangleReads>,
+    tangles: HashMap<TangleId, TangleReads>,
     channels: HashMap<u64, ChannelId>,
     /// The votes that overtook their read, by its ID: those since the last tick, then those of the tick before.
     early_votes: [HashMap<u64, Vec<(RelayId, StampedVote)>>; 2],
     /// Ascending, since all timers have one delay.
     retry_timers: VecDeque<(Duration, TangleId)>,
     read_count: u64,
+    /// The votes that this relay gives once the tangle's checkpoint is loaded, each with its serving home.
+    parked_votes: HashMap<TangleId, Vec<(RelayId, Ballot)>>,
+    parked_vote_count: usize,
 }
 
 impl ReadTable {
@@ -119,7 +124,9 @@ impl ReadTable {
     }
 
     pub fn list_tangles(&self) -> Vec<TangleId> {
-        self.tangles.keys().copied().collect()
+        let mut tangles = Vec::from_iter(self.tangles.keys().copied());
+        tangles.sort_unstable();
+        tangles
     }
 
     /// Returns the ballot of all present reads.
@@ -149,7 +156,22 @@ impl ReadTable {
         }
     }
 
+    pub fn park_vote(&mut self, tangle: &TangleId, server: RelayId, ballot: Ballot) {
+        if self.parked_vote_count < MAX_PARKED_VOTES {
+            self.parked_vote_count += 1;
+            self.parked_votes.entry(*tangle).or_default().push((server, ballot));
+        }
+    }
+
+    pub fn take_parked_votes(&mut self, tangle: &TangleId) -> Vec<(RelayId, Ballot)> {
+        let votes = self.parked_votes.remove(tangle).unwrap_or_default();
+        self.parked_vote_count -= votes.len();
+        votes
+    }
+
+    /// Runs once a tick. It also drops the parked votes, for which their homes are about to ask again.
     pub fn expire_early_votes(&mut self) {
+        (self.parked_votes, self.parked_vote_count) = Default::default();
         self.early_votes[1] = std::mem::take(&mut self.early_votes[0]);
     }
 

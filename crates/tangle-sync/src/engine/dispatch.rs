@@ -13,7 +13,9 @@ use super::connections::Turn;
 use super::subscribers::BroadcastCache;
 use super::{Admission, ChannelError, Engine, EngineEvent};
 use crate::limits::SEND_QUEUE_BYTES;
-use crate::message::{ChannelId, ChannelMessage, CloseReason, Reader, send_channel_message};
+use crate::message::{
+    ChannelId, ChannelMessage, CloseReason, Reader, send_batched_channel_message, send_channel_message,
+};
 use crate::node::{ConnectionId, DeferringIo, Io, Time};
 
 impl Engine {
@@ -88,7 +90,7 @@ impl Engine {
             && self.subscribers.try_join_group(&tangle, id.connection, key)
         {
             channel.delivery = Delivery::Broadcast;
-            send_channel_message(io, id, &ChannelMessage::Live);
+            send_batched_channel_message(io, id, &ChannelMessage::Live);
         }
         if let Some(idle) = IdleChannel::take_from(channel) {
             channels.replace_with_idle(key, idle);

@@ -101,10 +101,23 @@ pub fn send_channel_message(io: &mut dyn Io, channel: ChannelId, message: &Chann
 /// Sends an encoded [`ChannelMessage`].
 #[inline]
 pub fn send_channel_body(io: &mut dyn Io, channel: ChannelId, body: &[u8]) {
+    io.send(channel.connection, &[encode_channel_header(channel, &mut [0; 11]), body]);
+}
+
+/// See [`Io::send_batched`].
+pub fn send_batched_channel_message(io: &mut dyn Io, channel: ChannelId, message: &ChannelMessage) {
+    io.send_batched(channel.connection, &[encode_channel_header(channel, &mut [0; 11]), &encode_value(message)]);
+}
+
+#[inline]
+fn encode_channel_header(channel: ChannelId, buffer: &mut [u8; 11]) -> &[u8] {
     let tag = if channel.is_opener { OPENER_TAG } else { ACCEPTOR_TAG };
-    let mut buffer = [0; 11];
-    let header = postcard::to_slice(&(tag, channel.number), &mut buffer).expect("a tag and a varint take 11 bytes");
-    io.send(channel.connection, &[header, body]);
+    postcard::to_slice(&(tag, channel.number), buffer).expect("a tag and a varint take 11 bytes")
+}
+
+/// See [`Io::send_batched`].
+pub fn send_batched_relay_message(io: &mut dyn Io, connection: ConnectionId, message: &impl Serialize) {
+    io.send_batched(connection, &[&[RELAY_TAG], &encode_value(message)]);
 }
 
 /// Sends a [`Frame::Relay`].

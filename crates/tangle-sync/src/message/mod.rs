@@ -20,8 +20,8 @@ pub use channel::{
 pub use control::{ControlMessage, Hello, HelloError, KeyStatus, decode_key_proof};
 pub use features::Features;
 pub use frame::{
-    ChannelId, Frame, FrameError, send_channel_body, send_channel_message, send_control_message, send_relay_message,
-    send_urgent_message,
+    ChannelId, Frame, FrameError, send_batched_channel_message, send_batched_relay_message, send_channel_body,
+    send_channel_message, send_control_message, send_relay_message, send_urgent_message,
 };
 pub(crate) use frame::{encode_value, send_broadcast};
 pub use mailbox::{MailboxId, MailboxRemoval, hash_mailbox_message};

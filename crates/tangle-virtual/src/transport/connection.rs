@@ -117,7 +117,7 @@ impl Transport {
         }
     }
 
-    fn send_deferred_frames(&mut self, id: ConnectionId) {
+    pub fn send_deferred_frames(&mut self, id: ConnectionId) {
         let frames = self.endpoints.get_mut(&id).map(|endpoint| std::mem::take(&mut endpoint.deferred_frames));
         frames.into_iter().flatten().for_each(|frame| self.send_frame(id, frame));
     }

@@ -39,7 +39,7 @@ use super::decoding::DecodingQueue;
 use super::readers::ReaderCache;
 use super::refill::Refills;
 use super::types::{EngineEvent, Readiness, StreamOffsets};
-use crate::message::{ChannelId, ChannelMessage, Features, Reader, send_channel_message};
+use crate::message::{ChannelId, ChannelMessage, Features, Reader, send_batched_channel_message, send_channel_message};
 use crate::node::Io;
 use crate::reconcile::ScanBudget;
 
@@ -204,7 +204,10 @@ impl Channel {
     }
 
     fn send_message(&self, context: &mut Context, message: &ChannelMessage) {
-        send_channel_message(context.io, self.id, message);
+        match self.delivery {
+            Delivery::Proxied => send_batched_channel_message(context.io, self.id, message),
+            Delivery::Direct | Delivery::Broadcast => send_channel_message(context.io, self.id, message),
+        }
     }
 
     fn record_progress(&self, context: &mut Context) {

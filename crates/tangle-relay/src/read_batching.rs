@@ -1,0 +1,71 @@
+//! A budget for the writes that devices' reads cause on peer connections.
+//!
+//! In a large fleet, each frame of a reconnect has another peer connection, and its write costs more than all its other
+//! work. Within the budget, a frame leaves at once. Past it, the connections take turns, so more reads make larger writes
+//! instead of more. Any other frame on a connection takes the waiting ones along.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use foldhash::HashSet;
+use tangle_sync::{ConnectionId, TokenBucket};
+
+use crate::limits::READ_WRITE_RATE;
+
+#[derive(Default)]
+pub(crate) struct ReadBatcher {
+    budget: TokenBucket,
+    /// The connections with deferred frames, in the order of their first ones.
+    queue: VecDeque<ConnectionId>,
+    queued: HashSet<ConnectionId>,
+}
+
+impl ReadBatcher {
+    pub fn add_connection(&mut self, connection: ConnectionId) {
+        if self.queued.insert(connection) {
+            self.queue.push_back(connection);
+        }
+    }
+
+    /// Returns the next connection to write, unless the budget is spent.
+    pub fn pop_due_connection(&mut self, now: Duration) -> Option<ConnectionId> {
+        let connection = self.queue.pop_front_if(|_| self.budget.take_tokens(1, READ_WRITE_RATE, now).is_ok())?;
+        self.queued.remove(&connection);
+        Some(connection)
+    }
+
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        (!self.queue.is_empty()).then(|| self.budget.get_ready_time(READ_WRITE_RATE))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PEER_COUNT: u64 = 199;
+
+    /// Spreads `frame_count` frames over a second and the peers. Returns the number of writes and the longest wait.
+    fn run_second(frame_count: u64) -> (u64, Duration) {
+        let (mut batcher, mut first_times) = (ReadBatcher::default(), [None; PEER_COUNT as usize]);
+        let (mut write_count, mut max_wait) = (0, Duration::ZERO);
+        for index in 0..frame_count {
+            let (now, peer) = (Duration::from_micros(1_000_000 + index * 1_000_000 / frame_count), index % PEER_COUNT);
+            first_times[peer as usize].get_or_insert(now);
+            batcher.add_connection(ConnectionId(peer));
+            while let Some(connection) = batcher.pop_due_connection(now) {
+                max_wait = max_wait.max(now - first_times[connection.0 as usize].take().unwrap());
+                write_count += 1;
+            }
+        }
+        (write_count, max_wait)
+    }
+
+    #[test]
+    fn frames_wait_only_past_the_budget_and_for_at_most_one_turn_of_all_peers() {
+        assert_eq!(run_second(1000), (1000, Duration::ZERO));
+        let (write_count, max_wait) = run_second(60_000);
+        assert!(write_count.abs_diff(READ_WRITE_RATE.token_count + READ_WRITE_RATE.burst_count) <= 1, "{write_count}");
+        assert!(max_wait <= READ_WRITE_RATE.get_refill_time(PEER_COUNT + 1), "{max_wait:?}");
+    }
+}
