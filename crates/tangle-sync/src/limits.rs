@@ -137,10 +137,12 @@ pub(crate) const FORMAT_RETRY_DELAY: Duration = Duration::from_secs(30);
 /// A `Fetch` is ignored while the channel has this many ranges queued.
 pub const MAX_FETCH_QUEUE_RANGES: usize = 4096;
 
-/// A home caches the readers of the feeds that have had at most the first number of members. It empties the cache when
-/// that has the size of the second number of identities, which is 32 MiB.
-pub const MAX_CACHED_READERS_PER_TANGLE: u32 = 32;
-pub const MAX_CACHED_READERS: usize = 1 << 20;
+/// A home empties its cache of one feed's readers past the first number of identities, and the whole cache at the size of
+/// the second, which is 32 MiB.
+pub const MAX_CACHED_READERS_PER_TANGLE: usize = 8192;
+pub const MAX_CACHED_READERS: usize = 2 << 20;
+/// A read check that misses that cache adds up to this many of the feed's members to it.
+pub const READER_SCAN_COUNT: u32 = 64;
 
 /// The capacity that an emptied queue keeps after a burst.
 pub const MAX_IDLE_QUEUE_CAPACITY: usize = 4096;

@@ -130,6 +130,11 @@ impl Authority {
         (0..self.members.len()).map(|index| self.subjects.get(*self.members.get(index)))
     }
 
+    /// Returns item `position` of [`Self::iterate_members`], without reading the earlier ones.
+    pub fn find_member_at(&self, position: u32) -> Option<&Subject> {
+        (position < self.members.len()).then(|| self.subjects.get(*self.members.get(position)))
+    }
+
     /// Iterates over the subjects that have ever been the owner or an admin.
     pub fn iterate_admins(&self) -> impl Iterator<Item = &Subject> {
         (0..self.admins.len()).map(|index| self.subjects.get(*self.admins.get(index)))

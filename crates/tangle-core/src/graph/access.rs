@@ -91,6 +91,36 @@ impl Graph {
         self.authority.iterate_members().size_hint().0 as u32
     }
 
+    /// Tells whether every key of `identity` above the `app` level has full read access to this feed, known or not. Only a
+    /// later revocation can end that.
+    pub fn is_readable_by_all_keys(&self, identity: &IdentityId) -> bool {
+        (self.is_public() || self.find_live_role_grant(identity).is_some()) && !self.has_revoked_key(identity)
+    }
+
+    /// Visits up to `max_count` of the identities that have ever had a role, from `first_position` in the order of their
+    /// first grants. Returns the members whose keys all have full read access, and the next position.
+    pub fn list_readers(&self, first_position: u32, max_count: u32) -> (Vec<IdentityId>, u32) {
+        let (authority, mut readers, mut position) = (&self.authority, Vec::new(), first_position);
+        while let Some(subject) = authority.find_member_at(position).filter(|_| position - first_position < max_count) {
+            let grants = authority.filter_grants(&subject.grants, self.history);
+            // Its first grant is not committed yet.
+            if grants.clone().next().is_none() {
+                break;
+            }
+            let identity = subject.get_identity();
+            if authority.find_live_grant(grants, self.history).is_some() && !self.has_revoked_key(&identity) {
+                readers.push(identity);
+            }
+            position += 1;
+        }
+        (readers, position)
+    }
+
+    fn has_revoked_key(&self, identity: &IdentityId) -> bool {
+        let is_revocation = |control| self.authority.is_revocation(control);
+        self.authority.has_key_revocation && self.list_identity_controls(identity).into_iter().any(is_revocation)
+    }
+
     /// Returns whether the key can add content to this feed, or posts to this identity log.
     /// A key that the log does not know is [`WriteStatus::NotGranted`] while its identity can write;
     /// it may have been added by a revoked key.

@@ -201,10 +201,10 @@ impl Engine {
         let _guard = tangle_store::Store::forbid_blocking();
         let inspect = |graph: &Graph| {
             let has_control_post = graph.iterate_control_posts(range.clone()).next().is_some();
-            self.readers.handle_commit(graph, range, has_control_post);
             (has_control_post, has_control_post.then(|| find_long_run(graph, range.clone())).flatten())
         };
         let (has_control_post, linked_identity) = self.store.read_graph(tangle, inspect).unwrap_or((true, None));
+        self.readers.handle_commit(&mut self.store, tangle, range, has_control_post);
         if let Some(identity) = linked_identity {
             self.end_broadcasts_to(io, tangle, identity);
         }

@@ -9,6 +9,7 @@ mod format_2;
 mod frame_size;
 mod inbox;
 mod parts;
+mod readers;
 mod reconciliation;
 mod support;
 mod transfer;

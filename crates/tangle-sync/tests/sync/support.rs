@@ -44,6 +44,25 @@ impl Person {
         Reader::Key(Arc::new(self.identity_log.get_principal(&self.key.public_key()).unwrap()))
     }
 
+    /// Adds a `standard` key, and returns its reader.
+    pub fn add_key(&mut self) -> Reader {
+        let (key, level) = (SecretKey::generate(&mut self.rng), KeyLevel::Standard);
+        let consent = sign_consent(&key, &self.get_identity(), &self.key.public_key(), level, &[]);
+        self.append_identity_post(Kind::AddKey { key: key.public_key(), level, scope: Vec::new(), consent });
+        Reader::Key(Arc::new(self.identity_log.get_principal(&key.public_key()).unwrap()))
+    }
+
+    /// The next post of this person in a feed links the revocation.
+    pub fn revoke_key(&mut self, reader: &Reader) {
+        let Reader::Key(principal) = reader else { panic!("{reader:?} is not a live key") };
+        self.append_identity_post(Kind::RevokeKey { keys: vec![principal.key] });
+    }
+
+    fn append_identity_post(&mut self, kind: Kind) {
+        let composition = self.create_composer().compose_identity_post(kind, Bytes::new()).unwrap();
+        self.identity_log.insert(composition.posts);
+    }
+
     pub fn create_feed(&mut self, end: &mut End) -> TangleId {
         self.create_feed_in_format(end, tangle_core::PostFormat::V1)
     }

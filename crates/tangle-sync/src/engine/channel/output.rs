@@ -206,12 +206,11 @@ impl Channel {
         {
             return Ok(ReadAccess::Full);
         }
-        Ok(context.store.read_graph(&self.tangle, |graph| {
-            if self.delivery == Delivery::Proxied {
-                context.readers.add_graph(graph);
-            }
-            get_read_access(graph, &self.reader)
-        })?)
+        let access = context.store.read_graph(&self.tangle, |graph| get_read_access(graph, &self.reader))?;
+        if let (Reader::Key(principal), Delivery::Proxied, ReadAccess::Full) = (&self.reader, self.delivery, &access) {
+            context.readers.record_miss(context.store, &self.tangle, &principal.identity);
+        }
+        Ok(access)
     }
 
     /// Withholds the unreadable entries at the front of the queue, and returns how many readable ones follow them.
