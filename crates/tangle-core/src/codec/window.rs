@@ -5,6 +5,11 @@ use std::hash::{BuildHasher, Hash};
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 
+/// A window is searched without a hash table until it has more entries. Most streams are one post or one page.
+const MAX_UNINDEXED_ENTRIES: u64 = 32;
+/// What the first entry of a window allocates.
+const INITIAL_BYTES: usize = 512;
+
 /// The last `CAPACITY` entries pushed. The newest one is at distance 1.
 pub(super) struct Window<T, const CAPACITY: usize> {
     entries: Vec<T>,
@@ -21,7 +26,12 @@ impl<T, const CAPACITY: usize> Window<T, CAPACITY> {
     pub fn push(&mut self, entry: T) {
         match self.entries.get_mut(self.next_slot) {
             Some(oldest) => *oldest = entry,
-            None => self.entries.push(entry),
+            None => {
+                if self.entries.is_empty() {
+                    self.entries.reserve_exact(INITIAL_BYTES / size_of::<T>());
+                }
+                self.entries.push(entry);
+            }
         }
         self.next_slot = (self.next_slot + 1) % CAPACITY;
     }
@@ -56,26 +66,40 @@ impl<T, const CAPACITY: usize> Default for IndexedWindow<T, CAPACITY> {
 
 impl<T: Hash + Eq, const CAPACITY: usize> IndexedWindow<T, CAPACITY> {
     pub fn push(&mut self, entry: T) {
-        let (new_slot, hash) = (self.window.next_slot, self.hasher.hash_one(Some(&entry)));
-        self.push_placeholder();
-        let Self { window, slots, hasher, .. } = self;
-        let get_entry = |slot: &u32| window.entries[*slot as usize].as_ref();
-        let rehash = |slot: &u32| hasher.hash_one(get_entry(slot));
-        slots.entry(hash, |slot| get_entry(slot) == Some(&entry), rehash).insert(new_slot as u32);
-        window.entries[new_slot] = Some(entry);
+        self.push_slot(Some(entry));
     }
 
     /// Advances the window by an entry that `find_distance` does not find.
     pub fn push_placeholder(&mut self) {
+        self.push_slot(None);
+    }
+
+    fn is_indexed(&self) -> bool {
+        self.push_count > MAX_UNINDEXED_ENTRIES.min(CAPACITY as u64 - 1)
+    }
+
+    fn push_slot(&mut self, entry: Option<T>) {
+        let (new_slot, was_indexed) = (self.window.next_slot, self.is_indexed());
         let Self { window, slots, hasher, .. } = self;
-        if let Some(Some(oldest)) = window.entries.get(window.next_slot)
-            && let Ok(stale) =
-                slots.find_entry(hasher.hash_one(Some(oldest)), |&slot| slot as usize == window.next_slot)
+        if let Some(Some(oldest)) = window.entries.get(new_slot)
+            && let Ok(stale) = slots.find_entry(hasher.hash_one(Some(oldest)), |&slot| slot as usize == new_slot)
         {
             stale.remove();
         }
-        window.push(None);
+        window.push(entry);
         self.push_count += 1;
+        if self.is_indexed() {
+            (if was_indexed { new_slot } else { 0 }..=new_slot).for_each(|slot| self.index_slot(slot as u32));
+        }
+    }
+
+    fn index_slot(&mut self, new_slot: u32) {
+        let Self { window, slots, hasher, .. } = self;
+        let get_entry = |slot: &u32| window.entries[*slot as usize].as_ref();
+        let get_hash = |slot: &u32| hasher.hash_one(get_entry(slot));
+        if let entry @ Some(_) = get_entry(&new_slot) {
+            slots.entry(get_hash(&new_slot), |slot| get_entry(slot) == entry, get_hash).insert(new_slot);
+        }
     }
 
     /// Returns the number of pushes before that of the entry at `distance`.
@@ -91,6 +115,9 @@ impl<T: Hash + Eq, const CAPACITY: usize> IndexedWindow<T, CAPACITY> {
     }
 
     pub fn find_distance(&self, entry: &T) -> Option<usize> {
+        if !self.is_indexed() {
+            return Some(self.window.entries.iter().rev().position(|other| other.as_ref() == Some(entry))? + 1);
+        }
         let is_equal = |slot: &u32| self.window.entries[*slot as usize].as_ref() == Some(entry);
         let slot = *self.slots.find(self.hasher.hash_one(Some(entry)), is_equal)? as usize;
         Some((self.window.next_slot + CAPACITY - 1 - slot) % CAPACITY + 1)

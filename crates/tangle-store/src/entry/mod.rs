@@ -18,6 +18,8 @@ use tangle_core::{
 pub(crate) use self::codec::{EntryDecoder, EntryEncoder};
 
 const SIGNATURE_BYTES: usize = 64;
+/// Holds most encoded control posts without their bodies.
+const CONTROL_HEADER_BYTES: usize = 448;
 
 /// The start of a referenced post's ID. If damage takes that post, this recognizes it when it arrives again.
 pub(crate) type Hint = [u8; 2];
@@ -82,7 +84,7 @@ pub(crate) fn get_hint(id: &PostId) -> Hint {
 pub(crate) fn encode_metadata(graph: &Graph, index: u32, post: &Post, output: &mut Vec<u8>) {
     let header = post.header();
     if header.kind.is_control() {
-        let mut encoded = Vec::new();
+        let mut encoded = Vec::with_capacity(CONTROL_HEADER_BYTES + post.body().bytes_or_empty().len());
         PostEncoder::new().encode(post, &mut encoded);
         return Entry::Control(&encoded).encode(index, output);
     }
