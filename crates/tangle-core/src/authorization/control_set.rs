@@ -11,28 +11,36 @@ use foldhash::fast::FixedState;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::paging::{PagedTable, Row, Table, get_allocated_bytes};
+use super::set_node::{FANOUT, Node, NodeRow};
+use crate::paging::{PagedTable, Table, get_allocated_bytes};
 
 /// The most entries of `Nodes::recent`: 64 KiB, which stays in the CPU's cache.
 const MAX_RECENT_COUNT: usize = 8192;
-const FANOUT: usize = 16;
 const HEIGHT_SHIFT: u32 = 29;
 /// The number of the leaf with every bit set. It has no row, so a recent history needs no old page.
 const FULL_LEAF: u32 = 1;
 const FIRST_STORED_NODE: u32 = 2;
 
-/// The words of a leaf, or the child node numbers of an inner node. Node 0 is all zeros.
-type Node = [u32; FANOUT];
 type NodeList = SmallVec<[u32; 16]>;
-
-impl Row for Node {
-    const PAGE_ROW_COUNT: u32 = 16;
-}
 
 /// A handle to a set in a [`SetArena`]: the least sufficient height, and the root's node number.
 /// Equal sets may have different handles, except for the empty set.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "u32", into = "u32")]
 pub(crate) struct ControlSet(pub u32);
+
+/// The stored form has the height in its low bits, which keeps its varint short.
+impl From<ControlSet> for u32 {
+    fn from(set: ControlSet) -> Self {
+        set.0.rotate_right(HEIGHT_SHIFT)
+    }
+}
+
+impl From<u32> for ControlSet {
+    fn from(stored: u32) -> Self {
+        Self(stored.rotate_left(HEIGHT_SHIFT))
+    }
+}
 
 impl ControlSet {
     pub const EMPTY: Self = Self(0);
@@ -77,7 +85,7 @@ pub(crate) struct SetArena {
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Nodes {
     /// Node `n` is at index `n - FIRST_STORED_NODE`.
-    nodes: Table<Node>,
+    nodes: Table<NodeRow>,
     /// A direct-mapped cache of (hash, node number) for the nodes that are not in pages. A miss only costs a duplicate node.
     #[serde(skip)]
     recent: Vec<(u32, u32)>,
@@ -179,7 +187,7 @@ impl Nodes {
         match node {
             0 => &[0; FANOUT],
             FULL_LEAF => &[u32::MAX; FANOUT],
-            _ => self.nodes.get(node - FIRST_STORED_NODE),
+            _ => &self.nodes.get(node - FIRST_STORED_NODE).0,
         }
     }
 
@@ -198,7 +206,7 @@ impl Nodes {
         if recent_tag == tag && are_equal(self.get(recent_number), &node) {
             return recent_number;
         }
-        let number = self.nodes.push(node) + FIRST_STORED_NODE;
+        let number = self.nodes.push(NodeRow(node)) + FIRST_STORED_NODE;
         assert!(number < 1 << HEIGHT_SHIFT, "the authorization states of one tangle exceed 32 GiB");
         self.recent[slot] = (tag, number);
         number

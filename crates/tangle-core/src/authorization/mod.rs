@@ -11,6 +11,7 @@ mod recording;
 mod rejection;
 mod rows;
 mod seen;
+mod set_node;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;

@@ -9,8 +9,10 @@ use smallvec::SmallVec;
 
 use super::ControlSet;
 use crate::paging::{Row, RowCodec, get_allocated_bytes};
+use crate::serialize::take_value;
 use crate::{
-    IdPrefix, IdentityId, KeyLevel, Post, PostEncoder, PostId, PublicKey, Role, TangleId, VerifiedPost, decode_posts,
+    IdPrefix, IdentityId, KeyLevel, Post, PostEncoder, PostId, PublicKey, Role, TangleId, VerifiedPost,
+    append_serialized, decode_posts,
 };
 
 /// The absence of a control, grant or log index.
@@ -21,10 +23,49 @@ pub(crate) fn get_present(index: u32) -> Option<u32> {
     (index != NONE).then_some(index)
 }
 
+/// Stores an index plus 1, so that [`NONE`] takes one byte.
+mod optional_index {
+    use std::cell::Cell;
+
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    pub trait Indexes: Serialize + for<'de> Deserialize<'de> {
+        fn map_indexes(&self, convert: impl Fn(u32) -> u32) -> Self;
+    }
+
+    impl Indexes for u32 {
+        fn map_indexes(&self, convert: impl Fn(u32) -> u32) -> Self {
+            convert(*self)
+        }
+    }
+
+    impl Indexes for Cell<u32> {
+        fn map_indexes(&self, convert: impl Fn(u32) -> u32) -> Self {
+            convert(self.get()).into()
+        }
+    }
+
+    impl Indexes for [u32; 2] {
+        fn map_indexes(&self, convert: impl Fn(u32) -> u32) -> Self {
+            self.map(convert)
+        }
+    }
+
+    pub fn serialize<S: Serializer>(indexes: &impl Indexes, serializer: S) -> Result<S::Ok, S::Error> {
+        indexes.map_indexes(|index| index.wrapping_add(1)).serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>, T: Indexes>(deserializer: D) -> Result<T, D::Error> {
+        Ok(T::deserialize(deserializer)?.map_indexes(|index| index.wrapping_sub(1)))
+    }
+}
+
 /// The grant indexes of a post's `key_proof` and `role_proof`, or [`NONE`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Proofs {
+    #[serde(with = "optional_index")]
     pub key_grant: u32,
+    #[serde(with = "optional_index")]
     pub role_grant: u32,
 }
 
@@ -42,10 +83,12 @@ pub(crate) struct Control {
     pub log_index: u32,
     pub proofs: Proofs,
     /// The control index of an identity post's root; [`NONE`] for a feed post.
+    #[serde(with = "optional_index")]
     pub identity_root: u32,
     /// An identity's posts in the log form a ring. This is the one before, and for the root the last.
     pub previous_identity_post: u32,
     /// The post's first grant, or [`NONE`].
+    #[serde(with = "optional_index")]
     pub(super) first_grant: u32,
     /// In a `revoke`, the rank of `kept_role`; otherwise 0.
     pub(super) kept_rank: u8,
@@ -65,6 +108,7 @@ impl Row for Control {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Cancellers {
     pub revocations: ControlSet,
+    #[serde(with = "optional_index")]
     pub examined_count: u32,
 }
 
@@ -74,6 +118,7 @@ pub(crate) struct Grant {
     pub control: u32,
     pub subject: u32,
     /// The grant that this one was issued under; [`NONE`] for a root's grant.
+    #[serde(with = "optional_index")]
     pub proof: u32,
     /// The discriminant of the [`KeyLevel`] or [`Role`].
     pub rank: u8,
@@ -81,8 +126,10 @@ pub(crate) struct Grant {
     pub(super) depth: u8,
     pub is_key: bool,
     /// For a key: the chains of its posts in the graph's own tangle and of its linked posts, or [`NONE`].
+    #[serde(with = "optional_index")]
     pub chain_indexes: [u32; 2],
     /// For a key: the role grant that its last post used. It saves a lookup.
+    #[serde(with = "optional_index")]
     pub(super) recent_role_grant: Cell<u32>,
     pub(super) cancellers: Cell<Cancellers>,
 }
@@ -102,7 +149,7 @@ impl Row for Grant {
 }
 
 /// A key of an identity log, or an identity in a feed. All lists are ascending.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub(crate) struct Subject {
     pub(super) name: (TangleId, [u8; 32]),
     pub grants: SmallVec<[u32; 4]>,
@@ -160,6 +207,39 @@ impl Subject {
     }
 }
 
+/// The two halves of a name each have a byte: 0 before the 32 bytes themselves, or else the position of an equal
+/// value among the last ones of the page. An identity is the tangle of all of its keys, and the name of a member.
+impl RowCodec for Subject {
+    fn encode_rows(rows: &[Self], output: &mut Vec<u8>) {
+        let mut values = Vec::with_capacity(2 * rows.len());
+        for Self { name, grants, details } in rows {
+            for value in [&name.0.0, &name.1] {
+                let position = values.iter().rev().position(|other| *other == value);
+                output.push(position.map_or(0, |position| position as u8 + 1));
+                if position.is_none() {
+                    output.extend_from_slice(value);
+                    values.push(value);
+                }
+            }
+            append_serialized(&(grants, details), output);
+        }
+    }
+
+    fn decode_rows(bytes: Bytes) -> Option<Vec<Self>> {
+        let (mut rows, input) = (Vec::with_capacity(Self::PAGE_ROW_COUNT as usize), &mut &bytes[..]);
+        let mut values: Vec<[u8; 32]> = Vec::with_capacity(2 * rows.capacity());
+        let mut take_half = |input: &mut &[u8]| match *input.split_off_first()? {
+            0 => Some(*values.push_mut(*input.split_off(..32)?.first_chunk()?)),
+            position => values.iter().nth_back(usize::from(position) - 1).copied(),
+        };
+        while !input.is_empty() {
+            let (name, (grants, details)) = ((PostId(take_half(input)?), take_half(input)?), take_value(input)?);
+            rows.push(Self { name, grants, details });
+        }
+        Some(rows)
+    }
+}
+
 impl Row for Subject {
     const PAGE_ROW_COUNT: u32 = 16;
 
@@ -177,6 +257,7 @@ impl Row for Subject {
 impl RowCodec for VerifiedPost {
     fn encode_rows(rows: &[Self], output: &mut Vec<u8>) {
         let mut encoder = PostEncoder::new();
+        output.reserve(rows.iter().map(Row::estimate_heap_bytes).sum());
         rows.iter().for_each(|post| encoder.encode(post, output));
     }
 

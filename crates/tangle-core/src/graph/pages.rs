@@ -14,7 +14,7 @@ use crate::paging::{PagedTable, Pager};
 use crate::{PageFault, PageKey, PageSource, TangleId, append_serialized};
 
 /// The version of the contents of pages. Pages of another version must be discarded, and rebuilt from the posts.
-pub const PAGE_FORMAT_VERSION: u32 = 3;
+pub const PAGE_FORMAT_VERSION: u32 = 4;
 
 /// The tables are numbered from 1.
 const SUMMARY_KEY: PageKey = PageKey { table: 0, number: 0 };

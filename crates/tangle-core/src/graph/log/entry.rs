@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 use super::OrderTimes;
 use crate::authorization::{ControlSet, NONE, ProofPrefixes, Proofs};
 use crate::paging::{Row, RowCodec};
+use crate::serialize::take_value;
 use crate::{PostId, append_serialized};
 
 /// The `key_proof` and `role_proof` of a `content` or `merge` post. With them, sending it reads no page of its author.
@@ -113,13 +114,6 @@ const FIRST_BASELINE: Baseline = Baseline {
     counters: [0; COUNTER_COUNT],
     first_edge: 0,
 };
-
-#[inline]
-fn take_value<'a, T: Deserialize<'a>>(input: &mut &'a [u8]) -> Option<T> {
-    let (value, rest) = postcard::take_from_bytes(input).ok()?;
-    *input = rest;
-    Some(value)
-}
 
 impl Entry {
     fn list_counters(&self) -> [u32; COUNTER_COUNT] {
