@@ -12,6 +12,7 @@ mod rebuild;
 pub(crate) mod recovery;
 mod replay;
 pub(crate) mod schema;
+mod values;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -22,6 +23,7 @@ use self::arrivals::ArrivalRun;
 use self::blob_listings::BlobListings;
 use self::change::{Change, Effect, NewEntries};
 use self::schema::*;
+use self::values::ValueMap;
 use crate::log::frame::LogPosition;
 use crate::log::record::{LogFile, TangleNumber};
 use crate::log::sequences::UNTRACKED;
@@ -31,7 +33,7 @@ use crate::tree::{Cell, GLOBAL_SPACE, Memtable, MergeOutcome, MergeTask, Tree, b
 pub(crate) struct Index {
     pub header: Header,
     pub tangles: BTreeMap<TangleNumber, IndexedTangle>,
-    pub values: BTreeMap<Vec<u8>, Vec<u8>>,
+    pub values: ValueMap,
     /// The size of all `Held` records.
     pub held_bytes: u64,
     pub tree: Tree,
@@ -59,7 +61,7 @@ impl Index {
             flushed_end: header.end,
             header,
             tangles: BTreeMap::new(),
-            values: BTreeMap::new(),
+            values: ValueMap::default(),
             held_bytes: 0,
             tree,
             blob_listings: BlobListings::default(),
@@ -81,7 +83,7 @@ impl Index {
             self.tree.add_space(get_space(number));
             self.tangles.insert(number, indexed);
         } else if let [VALUE_PREFIX, key @ ..] = key {
-            self.values.insert(key.to_vec(), value.to_vec());
+            self.values.insert(key, value.to_vec());
         }
         Ok(())
     }
@@ -135,9 +137,9 @@ impl Index {
                 }
                 self.has_new_values |= value.is_some() && !self.values.contains_key(&key);
                 match value {
-                    Some(value) => self.values.insert(key.clone(), value),
+                    Some(value) => self.values.insert(&key, value),
                     None => self.values.remove(&key),
-                };
+                }
                 self.dirty_values.insert(key);
             }
             Some(Effect::Blobs(tangle, table, blobs)) => {
@@ -290,7 +292,7 @@ impl Index {
     /// Iterates over the values with `prefix` that were written since the last freeze.
     pub fn iterate_unfrozen_values(&self, prefix: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
         let keys = self.dirty_values.iter().filter(move |key| key.starts_with(prefix));
-        keys.filter_map(|key| Some((key.as_slice(), self.values.get(key)?.as_slice())))
+        keys.filter_map(|key| Some((key.as_slice(), self.values.get(key)?)))
     }
 
     /// Returns whether a flush has started and not succeeded.
@@ -323,7 +325,7 @@ impl Index {
             .into_iter()
             .map(|tangle| (build_tangle_key(tangle), self.tangles.get(&tangle).map_or(Cell::new(None), encode_row)));
         let values = std::mem::take(&mut self.dirty_values).into_iter().map(|key| {
-            let cell = Cell::new(self.values.get(&key).map(|value| value.clone().into()));
+            let cell = Cell::new(self.values.get(&key).map(|value| value.to_vec().into()));
             ([VALUE_PREFIX].into_iter().chain(key).collect(), cell)
         });
         let cells = tangles.chain(values).map(|(key, cell)| (build_key(GLOBAL_SPACE, &key), cell));

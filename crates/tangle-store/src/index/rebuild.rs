@@ -69,7 +69,7 @@ impl Index {
     pub(super) fn rebuild_rows(&mut self, disk: &dyn Disk, max_memtable_bytes: usize) -> io::Result<()> {
         self.recent_arrivals.clear();
         self.dirty_tangles = self.tangles.keys().copied().collect();
-        self.dirty_values = self.values.keys().cloned().collect();
+        self.dirty_values = self.values.iterate_prefix(&[]).map(|(key, _)| key.to_vec()).collect();
         self.tangles.keys().for_each(|tangle| self.tree.add_space(get_space(*tangle)));
         let mut rebuild = Rebuild { index: self, max_memtable_bytes, live_bytes: BTreeMap::new() };
         // Segments come before packs, and old packs before new ones, so a merged record replaces its sources.

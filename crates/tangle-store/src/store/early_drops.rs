@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 use tangle_core::{PostId, TangleId};
 
 use super::Store;
-use super::values::list_with_prefix;
 use crate::Result;
 use crate::entry::{Entry, EntryDecoder};
 use crate::index::schema::{EARLY_DROP_PREFIX, Extent, Truncations};
@@ -105,6 +104,6 @@ impl Store {
 
     /// Tells whether the heads of a dropped tangle's records must stay.
     pub(super) fn has_early_drop(&self) -> bool {
-        list_with_prefix(&self.index.values, EARLY_DROP_PREFIX).next().is_some()
+        self.index.values.iterate_prefix(EARLY_DROP_PREFIX).next().is_some()
     }
 }

@@ -12,7 +12,7 @@ impl Store {
     pub fn get_value(&self, key: &[u8]) -> Option<&[u8]> {
         match self.commits.values.get(key) {
             Some((value, _)) => value.as_deref(),
-            None => self.index.values.get(key).map(Vec::as_slice),
+            None => self.index.values.get(key),
         }
     }
 
@@ -47,7 +47,7 @@ impl Store {
 
     /// Lists the keys that start with `prefix` and their latest values, in ascending order.
     pub fn list_values(&self, prefix: &[u8]) -> Vec<(&[u8], &[u8])> {
-        let durable = list_with_prefix(&self.index.values, prefix).map(|(key, value)| (key, Some(value.as_slice())));
+        let durable = self.index.values.iterate_prefix(prefix).map(|(key, value)| (key, Some(value)));
         let pending = list_with_prefix(&self.commits.values, prefix).map(|(key, (value, _))| (key, value.as_deref()));
         let mut latest: BTreeMap<_, _> = durable.collect();
         latest.extend(pending);

@@ -47,7 +47,7 @@ pub(super) fn get_erasure(state: &EntryState) -> Erasure {
 impl Index {
     pub(crate) fn list_durable_erasures(&self, tangle: TangleNumber) -> PendingErasures {
         let prefix = build_erasure_prefix(tangle);
-        list_with_prefix(&self.values, &prefix).filter_map(|(key, _)| Some(parse_erasure_key(key)?.1)).collect()
+        self.values.iterate_prefix(&prefix).filter_map(|(key, _)| Some(parse_erasure_key(key)?.1)).collect()
     }
 }
 
@@ -112,7 +112,7 @@ impl Store {
 
     /// Yields the erasures whose keys start with `prefix`, from their request until their completion is durable.
     fn iterate_erasures(&self, prefix: &[u8]) -> impl Iterator<Item = Erasure> {
-        let durable = list_with_prefix(&self.index.values, prefix).map(|(key, _)| key);
+        let durable = self.index.values.iterate_prefix(prefix).map(|(key, _)| key);
         let pending = list_with_prefix(&self.commits.values, prefix).map(|(key, _)| key);
         durable.chain(pending).filter_map(|key| Some(parse_erasure_key(key)?.1))
     }
@@ -137,7 +137,7 @@ impl Store {
 
     /// Zeroes the bytes of some durable erasures. It comes last, so that no rebuilt index can find another copy.
     pub(in crate::store) fn start_erasure(&mut self) -> Option<MaintenanceTask> {
-        let keys = list_with_prefix(&self.index.values, ERASURE_PREFIX).map(|(key, _)| key);
+        let keys = self.index.values.iterate_prefix(ERASURE_PREFIX).map(|(key, _)| key);
         let mut pending =
             keys.filter(|key| !self.commits.values.contains_key(*key)).filter_map(parse_erasure_key).peekable();
         let is_backing_off = self.maintenance.backoff_commit_count > 0;

@@ -168,7 +168,7 @@ impl Store {
     }
 
     fn iterate_late_runs(&self, after_sequence: u64) -> impl Iterator<Item = LateRun> {
-        let values = self.index.values.range((Bound::Excluded(build_run_key(after_sequence)), Bound::Unbounded));
+        let values = self.index.values.iterate_from(Bound::Excluded(&build_run_key(after_sequence)));
         values
             .take_while(|(key, _)| key.starts_with(LATE_ARRIVAL_PREFIX))
             .filter_map(|(_, value)| postcard::from_bytes(value).ok())
