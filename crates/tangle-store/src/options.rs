@@ -9,6 +9,9 @@ pub struct StoreOptions {
     pub max_graph_memory_bytes: usize,
     /// The part of that which cached pages may take. They fill any limit, unlike the graphs of feeds.
     pub max_graph_page_bytes: usize,
+    /// The part that the unwritten changes of large transfers may take. `None` leaves them all of it, which suits a
+    /// device, whose few feeds would only be written more often (journal/relay-store.md).
+    pub max_backlog_bytes: Option<usize>,
     /// A graph's changes are written to its pages after this many commits, which bounds what opening it replays.
     pub max_replayed_records: u32,
     /// A graph whose pages lack more entries than this is opened in a job.
@@ -54,6 +57,7 @@ impl StoreOptions {
         Self {
             max_graph_memory_bytes: 12 << 20,
             max_graph_page_bytes: 12 << 20,
+            max_backlog_bytes: None,
             max_replayed_records: 32,
             max_inline_page_reads: 256,
             max_inline_load_entries: 128,
@@ -78,6 +82,7 @@ impl StoreOptions {
         Self {
             max_graph_memory_bytes: 288 << 20,
             max_graph_page_bytes: 32 << 20,
+            max_backlog_bytes: Some(40 << 20),
             max_held_bytes: 2 << 30,
             tracks_arrivals: false,
             index_cache_bytes: 16 << 20,

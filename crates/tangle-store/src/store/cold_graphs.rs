@@ -3,11 +3,10 @@
 //! A graph is **cold** if it has got no content since it was opened, and was either replayed whole or got control
 //! posts. That describes a relay's many small and quiet tangles, which would otherwise fill any budget.
 
-use std::collections::BTreeMap;
-
-use tangle_core::{Graph, TangleId};
+use tangle_core::Graph;
 
 use super::Store;
+use super::graph_queue::{GraphQueue, QueuePosition};
 
 /// Bounds the time of one call.
 const MAX_VISITED_GRAPHS: usize = 8;
@@ -16,8 +15,7 @@ pub(super) struct Coldness {
     pub has_new_content: bool,
     /// The length of the log if the graph was opened from pages.
     opened_count: Option<u32>,
-    /// The key in `ColdGraphs::graphs`.
-    position: Option<u64>,
+    position: QueuePosition,
 }
 
 impl Coldness {
@@ -25,40 +23,32 @@ impl Coldness {
         Self {
             has_new_content: false,
             opened_count: (graph.get_stored_count() > 0).then(|| graph.len()),
-            position: None,
+            position: QueuePosition::default(),
         }
     }
 }
 
 #[derive(Default)]
 pub(super) struct ColdGraphs {
-    /// With their sizes, oldest first.
-    graphs: BTreeMap<u64, (TangleId, usize)>,
-    next_position: u64,
-    byte_count: usize,
+    graphs: GraphQueue,
     max_bytes: Option<usize>,
 }
 
 impl ColdGraphs {
     pub fn update_graph(&mut self, graph: &Graph, coldness: &mut Coldness, byte_count: usize) {
-        self.remove_graph(coldness);
-        let is_cold = !coldness.has_new_content && coldness.opened_count != Some(graph.len());
-        coldness.position = is_cold.then_some(self.next_position);
-        if is_cold {
-            self.graphs.insert(self.next_position, (graph.tangle(), byte_count));
-            self.next_position += 1;
-            self.byte_count += byte_count;
+        if !coldness.has_new_content && coldness.opened_count != Some(graph.len()) {
+            self.graphs.push_graph(&mut coldness.position, graph.tangle(), byte_count);
+        } else {
+            self.remove_graph(coldness);
         }
     }
 
-    pub fn remove_graph(&mut self, coldness: &Coldness) {
-        if let Some((_, byte_count)) = coldness.position.and_then(|position| self.graphs.remove(&position)) {
-            self.byte_count -= byte_count;
-        }
+    pub fn remove_graph(&mut self, coldness: &mut Coldness) {
+        self.graphs.remove_graph(&mut coldness.position);
     }
 
     fn has_excess(&self) -> bool {
-        self.max_bytes.is_some_and(|max_bytes| self.byte_count > max_bytes)
+        self.max_bytes.is_some_and(|max_bytes| self.graphs.get_byte_count() > max_bytes)
     }
 }
 
@@ -72,7 +62,7 @@ impl Store {
     pub(super) fn close_cold_graphs(&mut self) {
         for _ in 0..MAX_VISITED_GRAPHS.min(self.graph_cache.cold.graphs.len().saturating_sub(1)) {
             let cold = &self.graph_cache.cold;
-            let Some(&(tangle, byte_count)) = cold.graphs.values().next().filter(|_| cold.has_excess()) else { return };
+            let Some((tangle, byte_count)) = cold.graphs.get_oldest().filter(|_| cold.has_excess()) else { return };
             let is_idle = self.is_graph_idle(&tangle);
             let Some(loaded) = self.tangles.get_mut(&tangle).and_then(|state| state.loaded.as_mut()) else { return };
             // Opening it again would read all held posts.

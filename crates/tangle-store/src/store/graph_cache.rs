@@ -3,15 +3,14 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use bytes::Bytes;
-use tangle_core::{Graph, PageKey, TangleId, catch_page_fault};
+use tangle_core::{Graph, TangleId};
 
 use super::Store;
 use super::cold_graphs::{ColdGraphs, Coldness};
+use super::graph_queue::GraphQueue;
+use super::graph_writes::UnwrittenChanges;
 use super::held::StoredCounts;
-
-use super::page_source::{RowPages, create_row_key};
-use crate::limits::MAX_UNWRITTEN_GRAPH_BYTES;
+use super::page_source::RowPages;
 
 /// The most recently used graphs stay open whatever their size, so that many held posts are not read on every use.
 const MIN_OPEN_GRAPHS: usize = 4;
@@ -24,19 +23,14 @@ pub(super) const RETRY_TURN_COUNT: u64 = 32;
 const LOADS_PER_EVICTION: u32 = 4;
 /// Bounds the time of one turn.
 const MAX_CLOSED_GRAPHS_PER_TURN: usize = 8;
-/// Replaying fewer entries at the next opening costs less than writing their pages.
-const MIN_WRITTEN_ENTRIES: u32 = 2;
 
 pub(super) struct LoadedGraph {
     pub graph: Graph,
     pub pages: Arc<RowPages>,
     pub stored_counts: StoredCounts,
-    /// Whether the changes are due to be written, and wait for pages.
-    pub is_write_pending: bool,
+    pub changes: UnwrittenChanges,
     /// The first indexes of the latest calls of `read_payloads`.
     pub recent_read_starts: [Option<u32>; 16],
-    /// The commits with entries that are in no page. Each is a record that the next opening would have to read.
-    unwritten_commit_count: u32,
     last_use: u64,
     /// The reads since `resident_bytes` was measured.
     read_count: u32,
@@ -54,12 +48,11 @@ pub(super) struct LoadedGraph {
 impl LoadedGraph {
     pub fn new(graph: Graph, pages: Arc<RowPages>, stored_counts: StoredCounts) -> Self {
         Self {
-            unwritten_commit_count: graph.len() - graph.get_stored_count(),
+            changes: UnwrittenChanges::new(&graph),
             coldness: Coldness::new(&graph),
             graph,
             pages,
             stored_counts,
-            is_write_pending: false,
             recent_read_starts: Default::default(),
             last_use: 0,
             read_count: 0,
@@ -71,25 +64,12 @@ impl LoadedGraph {
             retry_turn: 0,
         }
     }
-
-    fn is_write_due(&self, max_replayed_records: u32) -> bool {
-        // The first write costs most, since it includes every table.
-        let factor = if self.graph.get_stored_count() == 0 { 2 } else { 1 };
-        let is_large = self.unwritten_commit_count >= factor * max_replayed_records
-            || self.graph.estimate_changed_bytes() >= MAX_UNWRITTEN_GRAPH_BYTES;
-        // Each write includes all heads, of which four are as large as an entry.
-        is_large && !self.is_write_pending && 4 * self.get_unwritten_count() as usize >= self.graph.get_head_count()
-    }
-
-    fn get_unwritten_count(&self) -> u32 {
-        self.graph.len() - self.graph.get_stored_count()
-    }
 }
 
 #[derive(Default)]
 pub(super) struct GraphCache {
     pub tangles: BTreeSet<TangleId>,
-
+    max_bytes: Option<usize>,
     resident_bytes: usize,
     page_bytes: usize,
     /// The graphs with cached pages, in the order in which the clock algorithm visits them.
@@ -99,10 +79,12 @@ pub(super) struct GraphCache {
     /// In the order in which they were opened. Some may have been closed since.
     identity_logs: VecDeque<TangleId>,
     pub cold: ColdGraphs,
+    /// The graphs with many unwritten changes, by their last appends.
+    pub backlogs: GraphQueue,
     /// The graphs that got posts in this turn.
     changed_tangles: BTreeSet<TangleId>,
     use_count: u64,
-    turn: u64,
+    pub turn: u64,
 }
 
 impl GraphCache {
@@ -125,7 +107,7 @@ impl GraphCache {
         if loaded.read_count >= READS_PER_MEASUREMENT { self.measure_graph(loaded) } else { self.measure_pages(loaded) }
     }
 
-    fn measure_graph(&mut self, loaded: &mut LoadedGraph) {
+    pub fn measure_graph(&mut self, loaded: &mut LoadedGraph) {
         self.measure_pages(loaded);
         self.resident_bytes -= loaded.resident_bytes;
         (loaded.resident_bytes, loaded.read_count) = (loaded.graph.estimate_memory_bytes() - loaded.page_bytes, 0);
@@ -146,7 +128,7 @@ impl GraphCache {
 
     /// Records that `loaded` got posts. With `starts_commit`, they are its first entries in the open commit.
     pub fn record_append(&mut self, loaded: &mut LoadedGraph, starts_commit: bool) {
-        loaded.unwritten_commit_count += u32::from(starts_commit);
+        loaded.changes.commit_count += u32::from(starts_commit);
         self.changed_tangles.insert(loaded.graph.tangle());
     }
 
@@ -170,6 +152,15 @@ impl GraphCache {
 }
 
 impl Store {
+    /// Lowers the memory of the open graphs below `max_graph_memory_bytes`, until the next call.
+    pub fn set_graph_budget(&mut self, max_bytes: usize) {
+        self.graph_cache.max_bytes = Some(max_bytes);
+    }
+
+    pub(super) fn get_graph_budget(&self) -> usize {
+        self.options.max_graph_memory_bytes.min(self.graph_cache.max_bytes.unwrap_or(usize::MAX))
+    }
+
     /// Ends a turn: the calls between two times that the owner took all jobs.
     pub(super) fn maintain_graphs(&mut self) {
         self.graph_cache.turn += 1;
@@ -178,49 +169,12 @@ impl Store {
         while let Some(tangle) = self.graph_cache.changed_tangles.pop_first() {
             let Some(loaded) = self.tangles.get_mut(&tangle).and_then(|state| state.loaded.as_mut()) else { continue };
             self.graph_cache.measure_graph(loaded);
-            if loaded.is_write_due(self.options.max_replayed_records) {
-                self.write_graph(&tangle, false);
-            }
+            self.write_graph_if_due(&tangle);
         }
+        self.write_backlogs();
         self.close_identity_logs();
         self.close_graphs();
         self.evict_pages();
-    }
-
-    /// Moves the changes of an open graph into its rows. Unless `may_wait`, that may have to follow a load.
-    pub(super) fn write_graph(&mut self, tangle: &TangleId, may_wait: bool) {
-        if !self.contains_tangle(tangle) || self.is_damaged(tangle) {
-            return;
-        }
-        let result = self.access_graph(tangle, may_wait, |graph| catch_page_fault(|| graph.take_changed_pages()));
-        // After an error, the changes stay in memory until the next write is due.
-        let is_pending = matches!(result, Ok(None)) && self.start_page_load(tangle).is_ok();
-        let Some(loaded) = self.tangles.get_mut(tangle).and_then(|state| state.loaded.as_mut()) else { return };
-        loaded.is_write_pending = is_pending;
-        if let Ok(Some(pages)) = result {
-            loaded.unwritten_commit_count = 0;
-            self.graph_cache.measure_graph(loaded);
-            let (source, entry_count) = (loaded.pages.clone(), loaded.graph.len());
-            self.put_pages(tangle, &source, entry_count, pages);
-        }
-    }
-
-    pub(super) fn put_pages(
-        &mut self,
-        tangle: &TangleId,
-        source: &RowPages,
-        entry_count: u32,
-        pages: Vec<(PageKey, Bytes)>,
-    ) {
-        self.put_rows(tangle, entry_count, pages.into_iter().map(|(key, page)| (create_row_key(key), Some(page))));
-        source.record_write(self.get_row_reader(tangle));
-    }
-
-    /// Tells whether a graph should be written before it is closed. A log below `min_length` is only ever replayed.
-    pub(super) fn is_worth_writing(&self, tangle: &TangleId, min_length: u32) -> bool {
-        self.get_loaded(tangle).is_some_and(|loaded| {
-            loaded.graph.len() >= min_length && loaded.get_unwritten_count() >= MIN_WRITTEN_ENTRIES
-        })
     }
 
     /// Writes the open graphs, so that the next start replays few entries.
@@ -266,7 +220,7 @@ impl Store {
     }
 
     fn close_identity_logs(&mut self) {
-        let max_count = (self.options.max_graph_memory_bytes / BUDGET_BYTES_PER_IDENTITY_LOG).max(MIN_OPEN_GRAPHS);
+        let max_count = (self.get_graph_budget() / BUDGET_BYTES_PER_IDENTITY_LOG).max(MIN_OPEN_GRAPHS);
         for _ in max_count..self.graph_cache.identity_logs.len().min(max_count + 8 * MAX_CLOSED_GRAPHS_PER_TURN) {
             let Some(tangle) = self.graph_cache.identity_logs.pop_front() else { return };
             if self.is_graph_open(&tangle) && !self.try_close_graph(&tangle) {
@@ -290,7 +244,7 @@ impl Store {
     }
 
     fn has_excess_graphs(&self) -> bool {
-        let budget = self.options.max_graph_memory_bytes;
+        let budget = self.get_graph_budget();
         self.graph_cache.resident_bytes > budget - self.graph_cache.page_bytes.min(budget / 2)
     }
 
@@ -306,7 +260,7 @@ impl Store {
             if self.is_worth_writing(&tangle, self.options.max_replayed_records / 4) {
                 self.write_graph(&tangle, false);
                 // Nearly all of its memory is evictable now, so it can stay open for another round.
-                if self.graph_cache.resident_bytes <= self.options.max_graph_memory_bytes {
+                if self.graph_cache.resident_bytes <= self.get_graph_budget() {
                     continue;
                 }
             }
@@ -317,7 +271,7 @@ impl Store {
     /// Evicts pages by the clock algorithm while they exceed the rest of the budget.
     fn evict_pages(&mut self) {
         for _ in 0..2 * self.graph_cache.clock.len() {
-            let has_excess = self.graph_cache.has_excess_pages(self.options.max_graph_memory_bytes)
+            let has_excess = self.graph_cache.has_excess_pages(self.get_graph_budget())
                 || self.graph_cache.page_bytes > self.options.max_graph_page_bytes;
             let Some(tangle) = self.graph_cache.clock.pop_front_if(|_| has_excess) else { return };
             let is_exempt = self.has_parked_operations(&tangle);
@@ -333,13 +287,14 @@ impl Store {
 
     pub(super) fn unload_graph(&mut self, tangle: &TangleId) {
         self.loads.cancel_opening(tangle);
-        let Some(loaded) = self.tangles.get_mut(tangle).and_then(|state| state.loaded.take()) else { return };
+        let Some(mut loaded) = self.tangles.get_mut(tangle).and_then(|state| state.loaded.take()) else { return };
         loaded.pages.close();
         let cache = &mut self.graph_cache;
         cache.resident_bytes -= loaded.resident_bytes;
         cache.page_bytes -= loaded.page_bytes;
         cache.tangles.remove(tangle);
-        cache.cold.remove_graph(&loaded.coldness);
+        cache.cold.remove_graph(&mut loaded.coldness);
+        cache.backlogs.remove_graph(&mut loaded.changes.backlog_position);
         if loaded.is_in_clock {
             cache.clock.retain(|other| other != tangle);
         }

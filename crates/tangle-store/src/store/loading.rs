@@ -372,11 +372,12 @@ impl Store {
 
     fn resume_parked_operations(&mut self, tangle: &TangleId) {
         self.notify_parked_callers(tangle);
+        let budget = self.get_graph_budget();
         if let Some(loaded) = self.tangles.get_mut(tangle).and_then(|state| state.loaded.as_mut()) {
             if !self.steps.is_retained(tangle) {
-                self.graph_cache.record_load(loaded, self.options.max_graph_memory_bytes);
+                self.graph_cache.record_load(loaded, budget);
             }
-            if loaded.is_write_pending {
+            if loaded.changes.is_write_pending {
                 self.write_graph(tangle, false);
             }
         }

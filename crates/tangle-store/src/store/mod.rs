@@ -11,6 +11,8 @@ mod first_appends;
 mod full_disk;
 mod graph_cache;
 mod graph_opening;
+mod graph_queue;
+mod graph_writes;
 mod graphs;
 mod held;
 mod ingest;

@@ -1,5 +1,6 @@
-//! The budget of graphs without new content.
+//! The budgets of all graphs, of those without new content, and of unwritten changes.
 
+use tangle_core::Graph;
 use tangle_store::{Store, StoreOptions};
 
 use crate::support::*;
@@ -15,4 +16,32 @@ fn only_graphs_without_new_content_are_closed_for_lack_of_spare_memory() {
     let open_flags: Vec<_> = feeds.iter().map(|feed| store.is_graph_open(&feed.id)).collect();
     assert_eq!(open_flags, [true, true, false, false, false, true]);
     assert_eq!(ingest_posts(&mut store, feeds[2].id, feeds[2].get_posts(..)).accepted_count, 1);
+}
+
+#[test]
+fn large_unwritten_changes_stay_within_their_budget_and_are_written_when_idle() {
+    const BUDGET_BYTES: usize = 300 << 10;
+    let options = StoreOptions { max_backlog_bytes: Some(BUDGET_BYTES), ..StoreOptions::for_relay() };
+    let mut store = Store::open(create_disk(), options).unwrap();
+    let feeds: Vec<_> = (0..5).map(|seed| Feed::new(seed, 600, 10)).collect();
+    let list_written = |store: &mut Store| {
+        let is_written = |graph: &Graph| graph.get_stored_count() == graph.len();
+        Vec::from_iter(feeds.iter().map(|feed| store.read_graph(&feed.id, is_written).unwrap()))
+    };
+    feeds.iter().for_each(|feed| _ = ingest_posts(&mut store, feed.id, feed.get_posts(..)));
+    assert_eq!(list_written(&mut store), [true, true, true, false, false]);
+    (0..100).for_each(|_| _ = store.run_until_idle().unwrap());
+    assert_eq!(list_written(&mut store), [true; 5]);
+}
+
+#[test]
+fn the_owner_can_lower_the_budget_of_all_graphs() {
+    let mut store = Store::open(create_disk(), StoreOptions::for_relay()).unwrap();
+    for feed in (0..40).map(|seed| Feed::new(seed, 1, 10)) {
+        ingest_posts(&mut store, feed.id, feed.get_posts(..));
+    }
+    let budget = store.get_statistics().graph_memory_bytes / 2;
+    store.set_graph_budget(budget);
+    (0..10).for_each(|_| _ = store.run_until_idle().unwrap());
+    assert!((budget / 2..=budget).contains(&store.get_statistics().graph_memory_bytes));
 }
