@@ -388,7 +388,8 @@ impl FleetLog {
             self.lead_group(now);
             self.send_report();
             self.is_observed = self.is_store_observed();
-            self.has_unrecorded_run &= !self.is_observed;
+            // A store that has just started may be included only in its own, outdated view.
+            self.has_unrecorded_run &= !self.is_observed || self.is_learning();
         }
     }
 }
