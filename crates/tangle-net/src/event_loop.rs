@@ -200,7 +200,7 @@ impl<N: Node> EventLoop<N> {
     }
 
     fn poll_sockets(&mut self, poll_events: &mut Events, mut timeout: Option<Duration>) -> io::Result<()> {
-        let start_time = self.now.monotonic;
+        let (start_time, max_idle_time) = (self.now.monotonic, timeout.unwrap_or(Duration::MAX));
         // The whole ready list is read before any timer runs, or unseen input would count as silence.
         loop {
             match self.poll.poll(poll_events, timeout) {
@@ -220,6 +220,8 @@ impl<N: Node> EventLoop<N> {
             }
             timeout = Some(Duration::ZERO);
         }
+        // A thread that wakes after its timeout has waited for a core.
+        self.network.idle_time += (self.now.monotonic - start_time).min(max_idle_time);
         let is_busy = self.load.record_wait(start_time, self.now.monotonic);
         self.network.jobs.start_iteration(is_busy);
         self.network.handshakes.is_loop_busy = is_busy;

@@ -73,6 +73,10 @@ impl Io for RoutingIo<'_> {
         }
     }
 
+    fn get_idle_time(&self) -> Option<std::time::Duration> {
+        self.driver.get_idle_time()
+    }
+
     fn set_keepalive(&mut self, connection: ConnectionId, keepalive: Keepalive) {
         self.shards.set_keepalive(self.driver, connection, keepalive);
     }

@@ -1,5 +1,6 @@
 //! The bounds of a relay: those that an operator may configure, and the fixed ones.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -269,6 +270,8 @@ pub const ROSTER_SERIES_LENGTH: u64 = 1024;
 pub const MAX_FORMER_PLACEMENTS: usize = 8;
 /// After a start, no other relay counts as absent for this long, so that a fleet can start in any order.
 pub const STARTUP_COPY_DELAY: Duration = Duration::from_secs(9);
+/// A relay that times out this soon after it has returned from a timeout gets that time too.
+pub const LATE_RELAY_MEMORY: Duration = Duration::from_secs(60);
 /// How long the receipts of two acting stores wait for one of those to become complete, which takes a round trip after
 /// a new view unless a source is unreachable.
 pub const INCOMPLETE_SAVE_DELAY: Duration = Duration::from_secs(1);
@@ -357,6 +360,19 @@ pub const HANDOFF_RATE: Rate = Rate::per_second(400, 800);
 pub const ISOLATED_COST_FACTOR: u64 = 10;
 /// The most tangles that a scan visits, and the most that are offered, between two polls of the sockets.
 pub const BATCH_TANGLES: usize = 1024;
+/// While devices have traffic, such a batch has one tangle for each such idle time before it, and at least the minimum.
+pub const IDLE_TIME_PER_TANGLE: Duration = Duration::from_micros(2);
+pub const BUSY_BATCH_TANGLES: usize = 64;
+/// The bounds of the bytes that background channels then move in each direction for each second of the event loop's
+/// idle time. Between them, the rate leaves the loop this share of idle time. A byte takes an unstarved relay about 100 ns.
+pub const BACKGROUND_BYTES_PER_IDLE_SECOND: RangeInclusive<f64> = 2e6..=64e6;
+pub const TARGET_IDLE_SHARE: f64 = 0.25;
+/// What they also move in each second, so that they progress on a saturated loop.
+pub const MIN_BACKGROUND_BYTES_PER_SECOND: u64 = 64 << 10;
+/// The period at which a relay wakes while a background transfer waits for those bytes.
+pub const BACKGROUND_GRANT_INTERVAL: Duration = Duration::from_millis(2);
+/// What the start of a background transfer costs for each post that it lacks, up to its first window.
+pub const ESTIMATED_POST_BYTES: u64 = 512;
 /// The least time between the starts of two scans, for each tangle that the first visited and each that it had
 /// reconciled. It bounds their share of a core.
 pub const SCAN_INTERVAL_PER_TANGLE: Duration = Duration::from_micros(3);

@@ -21,6 +21,13 @@ pub const STREAM_CHUNK_BYTES: usize = 64 << 10;
 /// The posts of each priority after which a relay's channels wait for its next poll. From a cold cache, they take 50 ms.
 pub const SEND_BUDGET_POSTS: u64 = 1024;
 
+/// The most unused bytes that the background channels keep for each direction. They take a relay about 6 ms.
+pub const BACKGROUND_BURST_BYTES: i64 = 64 << 10;
+/// The largest window of a background channel while those are paced. Its peer may send all of that at once.
+pub const BACKGROUND_WINDOW_BYTES: u64 = 64 << 10;
+/// What the start of a background channel, and each of its turns, costs beyond its bytes.
+pub const BACKGROUND_TURN_BYTES: u64 = 1 << 10;
+
 /// Returns the size of a channel's next chunk after `previous_bytes`. An interrupted connection loses its incomplete
 /// chunk, which is thus at most a ninth of what it moved, and the receiver sees progress at any rate.
 pub fn get_chunk_bytes(previous_bytes: u64) -> u64 {

@@ -171,6 +171,11 @@ pub trait Io {
         LinkOffsets::default()
     }
 
+    /// Returns the total time for which the node's thread has had nothing to do, or `None` if work takes no time.
+    fn get_idle_time(&self) -> Option<Duration> {
+        None
+    }
+
     fn set_keepalive(&mut self, connection: ConnectionId, keepalive: Keepalive);
 
     /// Names a connection between two relays, whose traffic the driver counts separately.

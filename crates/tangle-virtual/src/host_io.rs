@@ -18,6 +18,7 @@ pub(crate) struct HostIo<'a> {
     pub responder: &'a mut Responder,
     pub jobs: &'a mut BTreeMap<u64, (Duration, Job)>,
     pub job_count: &'a mut u64,
+    pub idle_time: Option<Duration>,
 }
 
 impl Io for HostIo<'_> {
@@ -47,6 +48,10 @@ impl Io for HostIo<'_> {
 
     fn get_queued_bytes(&self, connection: ConnectionId) -> usize {
         self.transport.get_queued_bytes(connection)
+    }
+
+    fn get_idle_time(&self) -> Option<Duration> {
+        self.idle_time
     }
 
     fn set_keepalive(&mut self, connection: ConnectionId, keepalive: Keepalive) {

@@ -7,6 +7,7 @@
 mod discovery;
 mod host_io;
 mod options;
+mod processor;
 mod schedule;
 mod trace;
 mod transport;
@@ -21,6 +22,8 @@ use tangle_sync::{Event, Io, Node, Time};
 
 use host_io::HostIo;
 pub use options::{NetworkOptions, START_UNIX_MS};
+use processor::Processor;
+pub use processor::{DutyCycle, WorkCost};
 use schedule::Action;
 use transport::Transport;
 
@@ -83,23 +86,9 @@ struct Conditions {
     clock_offset_ms: i64,
     disk_delay: Duration,
     duty_cycle: Option<DutyCycle>,
+    /// `None` if work takes no time.
+    processor: Option<Processor>,
     is_discovery_enabled: bool,
-}
-
-/// The CPU share of a starved node: it runs only during the first `run_time` of each `period`.
-#[derive(Clone, Copy, Debug)]
-pub struct DutyCycle {
-    pub run_time: Duration,
-    /// Must be below the keepalive timeouts, since the node's heartbeats count as delivered.
-    pub period: Duration,
-}
-
-impl DutyCycle {
-    /// Returns the start of the next period, unless the node runs at `now`.
-    fn find_resume_time(self, now: Duration) -> Option<Duration> {
-        let phase = Duration::from_nanos((now.as_nanos() % self.period.as_nanos()) as u64);
-        (phase >= self.run_time).then(|| now - phase + self.period)
-    }
 }
 
 pub struct Network {
@@ -217,6 +206,11 @@ impl Network {
         self.hosts[host.0].conditions.duty_cycle = duty_cycle;
     }
 
+    /// Makes the frames of the host's node take time, in which it handles nothing else. With `None` they take none.
+    pub fn set_work_cost(&mut self, host: HostId, cost: Option<WorkCost>) {
+        self.hosts[host.0].conditions.processor = cost.map(|cost| Processor::new(cost, self.get_elapsed()));
+    }
+
     /// Returns the virtual time at which `host` dialled its oldest established connection to `address`.
     pub fn get_connection_start(&self, host: HostId, address: &str) -> Option<Duration> {
         self.transport.get_connection_start(host, address)
@@ -297,6 +291,11 @@ impl Network {
         self.trace.update(&self.get_elapsed().as_nanos().to_le_bytes()).update(&host.0.to_le_bytes());
         if let Event::Frame { frame, .. } = &event {
             self.trace.update(frame);
+            let now = self.get_elapsed();
+            if let Some(processor) = &mut self.hosts[host.0].conditions.processor {
+                processor.start_work(now);
+                processor.charge_frames(1, frame.len() as u64);
+            }
         }
         self.enter_node(host, |node, now, io| {
             tracing::trace!("{}", trace::describe_event(&event));
@@ -311,8 +310,9 @@ impl Network {
     pub fn run_step(&mut self, deadline: Duration) -> Option<HostId> {
         let (host, time, action) = self.transport.schedule.pop_due(deadline)?;
         self.step_count += 1;
-        let duty_cycle = self.hosts[host.0].conditions.duty_cycle;
-        match (action, duty_cycle.and_then(|cycle| cycle.find_resume_time(self.get_elapsed()))) {
+        let (Conditions { duty_cycle, processor, .. }, now) = (self.hosts[host.0].conditions, self.get_elapsed());
+        let free_time = processor.map(|processor| processor.free_time).filter(|time| *time > now);
+        match (action, duty_cycle.and_then(|cycle| cycle.find_resume_time(now)).or(free_time)) {
             (Action::Flush, _) if self.hosts[host.0].flush_time != Some(time) => {}
             (Action::Flush, Some(resume_time)) => {
                 self.hosts[host.0].flush_time = None;
@@ -375,9 +375,17 @@ impl Network {
         let now = self.get_time(host);
         let _span =
             tracing::error_span!("host", address = self.transport.get_address(host), time = ?now.monotonic).entered();
-        let Host { node, jobs, responder, .. } = &mut self.hosts[host.0];
-        let mut io = HostIo { host, transport: &mut self.transport, responder, jobs, job_count: &mut self.job_count };
-        Some(call(node.as_deref_mut()?, now, &mut io))
+        let Host { node, jobs, responder, conditions: Conditions { processor, .. }, .. } = &mut self.hosts[host.0];
+        processor.iter_mut().for_each(|processor| processor.start_work(now.monotonic));
+        let Traffic { frame_count, frame_bytes, .. } = self.transport.traffic;
+        let (transport, idle_time) = (&mut self.transport, processor.map(|processor| processor.idle_time));
+        let mut io = HostIo { host, transport, responder, jobs, job_count: &mut self.job_count, idle_time };
+        let result = call(node.as_deref_mut()?, now, &mut io);
+        if let Some(processor) = processor {
+            let traffic = &self.transport.traffic;
+            processor.charge_frames(traffic.frame_count - frame_count, traffic.frame_bytes - frame_bytes);
+        }
+        Some(result)
     }
 }
 

@@ -52,6 +52,8 @@ pub(crate) struct NetworkSettings {
 pub(crate) struct Network {
     /// The monotonic time of the present step of the event loop.
     pub now: Duration,
+    /// See [`Io::get_idle_time`].
+    pub idle_time: Duration,
     /// Whether small writes are coalesced.
     pub is_coalescing: bool,
     /// The events that the node has not yet handled.
@@ -96,6 +98,7 @@ impl Network {
     ) -> Self {
         Self {
             now: Duration::ZERO,
+            idle_time: Duration::ZERO,
             is_coalescing: false,
             events: VecDeque::new(),
             loop_counters: LocalLoopCounters::default(),
@@ -271,6 +274,10 @@ impl Io for Network {
 
     fn get_queued_bytes(&self, id: ConnectionId) -> usize {
         self.connections.get(&id).map_or(0, |connection| connection.get_queued_bytes())
+    }
+
+    fn get_idle_time(&self) -> Option<Duration> {
+        Some(self.idle_time)
     }
 
     fn get_traffic(&self, id: ConnectionId) -> (u64, u64) {

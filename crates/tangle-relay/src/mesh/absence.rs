@@ -40,7 +40,7 @@ impl Absence {
         (self.start_time, self.period_start_time) = (Some(now + STARTUP_COPY_DELAY), now);
     }
 
-    /// Gives a relay that shuts down cleanly the time for a restart.
+    /// Gives a relay that shuts down cleanly, or is only late, the time to return.
     pub fn expect_restart(&mut self, now: Duration) {
         self.expected_return_time = now + STARTUP_COPY_DELAY;
     }

@@ -9,10 +9,11 @@ use tangle_sync::{ConnectionId, ConnectionInfo, DisconnectReason, Features, Io, 
 use super::absence::AbsenceStage;
 use super::duplicates::Verdict;
 use super::{Attempt, Mesh, MeshEvent, Peer, PeerConnection};
-use crate::limits::{MAX_DIAL_DELAY, MIN_CONCURRENT_DIALS, MIN_DIAL_DELAY, SECONDARY_DIAL_DELAY};
+use crate::limits::{LATE_RELAY_MEMORY, MAX_DIAL_DELAY, MIN_CONCURRENT_DIALS, MIN_DIAL_DELAY, SECONDARY_DIAL_DELAY};
 use crate::message::{Health, RelayMessage};
 use crate::options::RelayOptions;
 use crate::placement::RelayId;
+use crate::slowness::SlowResource;
 use crate::status::DuplicateRelay;
 
 impl Peer {
@@ -220,6 +221,7 @@ impl Mesh {
         (peer.health, peer.failure_count) = (health, 0);
         if peer.is_silent {
             peer.rejoin_time = Some(now + get_attempt_timeout(options));
+            peer.late_expiry_time = now + LATE_RELAY_MEMORY;
         }
         (peer.is_resolved, peer.is_silent) = (true, false);
         if let Some(attempt) = peer.attempt.take().map(Attempt::get_connection) {
@@ -267,6 +269,7 @@ impl Mesh {
     /// Handles the end of a peer connection or an attempt. Other connections are ignored.
     pub fn handle_closed(&mut self, now: Duration, connection: ConnectionId, reason: &DisconnectReason) {
         let Some(relay) = self.connections.remove(&connection) else { return };
+        let is_local_late = self.get_health(RelayId::LOCAL).slow_resource == Some(SlowResource::Cpu);
         let is_local_key_lower = self.get_key(RelayId::LOCAL) < self.get_key(relay);
         let peer = &mut self.peers[relay.to_index()];
         let is_timeout = *reason == DisconnectReason::TimedOut;
@@ -295,6 +298,11 @@ impl Mesh {
         } else {
             tracing::info!(relay = %peer.key, address = peer.address, %reason, "peer connection lost");
             peer.peer_connection = None;
+            // A relay that is short of CPU loses connections, and is back within seconds.
+            let is_peer_late = peer.health.slow_resource == Some(SlowResource::Cpu) || now < peer.late_expiry_time;
+            if is_local_late || (is_timeout && is_peer_late) {
+                peer.absence.expect_restart(now);
+            }
             self.events.push_back(MeshEvent::Disconnected(relay, connection));
         }
         peer.is_silent |= is_timeout;

@@ -99,6 +99,8 @@ struct Peer {
     duplicates: DuplicateDetector,
     /// The time until which the relay, which was silent, replaces no other substitute.
     rejoin_time: Option<Duration>,
+    /// The time until which the relay, which was silent, is expected to return from a further timeout.
+    late_expiry_time: Duration,
 }
 
 pub(crate) struct Mesh {
@@ -149,6 +151,7 @@ impl Peer {
             latency: PeerLatency::default(),
             duplicates: DuplicateDetector::default(),
             rejoin_time: None,
+            late_expiry_time: Duration::ZERO,
         }
     }
 }

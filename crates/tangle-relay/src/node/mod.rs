@@ -356,7 +356,7 @@ impl Node for RelayNode {
             }
             self.run_roles(now, io, |roles, context| {
                 roles.gateway.send_broadcasts(context);
-                roles.replication.run_background_work(context);
+                roles.replication.run_background_work(context, roles.monitor.has_traffic(now.monotonic));
             });
         }
         while let Some(connection) = self.read_batcher.pop_due_connection(now.monotonic) {
@@ -375,7 +375,7 @@ impl Node for RelayNode {
             self.shards.get_next_timeout(),
             self.read_batcher.get_next_timeout(),
             roles.gateway.get_next_timeout(),
-            roles.replication.get_next_timeout(),
+            roles.replication.get_next_timeout(&self.engine),
         ];
         timeouts.into_iter().flatten().min().max(roles.call_time)
     }

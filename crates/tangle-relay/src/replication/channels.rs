@@ -1,6 +1,7 @@
 //! Replica channels: at most one for each tangle and pair of relays.
 
 use tangle_core::TangleId;
+use tangle_sync::limits::{BACKGROUND_WINDOW_BYTES, OPEN_WINDOW_BUDGET_BYTES};
 use tangle_sync::{
     AcceptOptions, Access, ChannelId, ChannelMessage, CloseReason, Engine, Open, OpenOptions, Reader, Readiness,
     SyncStatus, send_channel_message,
@@ -25,22 +26,30 @@ impl Replication {
         tangle: &TangleId,
         first_unconfirmed_index: Option<u32>,
     ) {
-        let state = self.tangles.get_or_add_state(tangle);
-        let mut relays = context.mesh.list_active(&tangle.0, &mut state.homes);
-        relays.retain(|relay| *relay != RelayId::LOCAL && state.get_channel(*relay).is_none());
-        for relay in relays {
-            self.open_channel(context, tangle, relay, first_unconfirmed_index);
+        let relays = context.mesh.list_active(&tangle.0, &mut self.tangles.get_or_add_state(tangle).homes);
+        for relay in relays.into_iter().filter(|&relay| relay != RelayId::LOCAL) {
+            let is_new = self.tangles.get_or_add_state(tangle).get_channel(relay).is_none()
+                && self.open_channel(context, tangle, relay, first_unconfirmed_index).is_some();
+            let is_spare = self.is_spare_channel(context, tangle, relay);
+            if is_new || !is_spare {
+                self.set_background(context, (tangle, relay), is_spare);
+            }
         }
     }
 
     /// A gateway that asks this relay for a receipt sees it as active. The relay that has the post may not.
     pub fn prepare_receipt(&mut self, context: &mut Context, tangle: &TangleId) {
-        let mut homes = self.tangles.find_state(tangle).map(|state| state.homes.clone()).unwrap_or_default();
         if context.mesh.is_available(RelayId::LOCAL)
-            && !context.mesh.get_homes(&tangle.0, &mut homes).contains(&RelayId::LOCAL)
+            && !self.tangles.list_homes(context.mesh, tangle).contains(&RelayId::LOCAL)
         {
             self.open_active_channels(context, tangle, None);
             self.schedule.mark_due(tangle);
+        }
+        let replicas = self.tangles.find_state(tangle).into_iter().flat_map(|state| &state.peers);
+        for relay in replicas.map(|replica| replica.relay) {
+            if !self.is_spare_channel(context, tangle, relay) {
+                self.set_background(context, (tangle, relay), false);
+            }
         }
     }
 
@@ -92,7 +101,10 @@ impl Replication {
             salt: peer_connection.salt,
             is_blinded: false,
             first_unconfirmed_index,
-            batch_size: MAX_BACKGROUND_TRANSFERS,
+            batch_size: match self.pacer.is_pacing() && self.transfers.is_running_in_background(tangle) {
+                true => (OPEN_WINDOW_BUDGET_BYTES / BACKGROUND_WINDOW_BYTES) as usize,
+                false => MAX_BACKGROUND_TRANSFERS,
+            },
             has_hint: false,
             always_sends_synced: true,
             readiness: self.get_replica_readiness(context, tangle),

@@ -76,10 +76,10 @@ impl Replication {
         }
     }
 
-    /// Sends one batch to each relay whose offers are due.
-    pub(super) fn send_offers(&mut self, context: &mut Context) {
+    /// Sends one batch to each relay whose offers are due, and four times `batch_size` offers in all.
+    pub(super) fn send_offers(&mut self, context: &mut Context, batch_size: usize) {
         let now = context.now.monotonic;
-        let mut budget = 4 * BATCH_TANGLES;
+        let mut budget = 4 * batch_size;
         let due_queues: Vec<_> = self.outbox.offer_queues.extract_if(.., |_, queue| queue.send_time <= now).collect();
         for (relay, mut queue) in due_queues {
             let Some(peer_connection) = context.mesh.get_connection(relay) else { continue };

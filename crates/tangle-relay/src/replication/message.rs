@@ -69,6 +69,12 @@ pub(crate) enum RepairMessage {
     LongAbsences(Vec<PublicKey>),
     /// The sender has dropped these offers of a listing, since it no longer acts for their tangles.
     Discarded(Vec<TangleId>),
+    /// Whether no device waits for a replica channel, which the sender has opened if `is_opener`.
+    Pace {
+        is_opener: bool,
+        channel_number: u64,
+        is_background: bool,
+    },
     #[serde(other)]
     Unknown,
 }

@@ -8,6 +8,7 @@
 //! From those, `currentness` stamps votes and receipts by the rule of [`tangle_fleet`]. A device's read needs a `quorum`
 //! of votes. A relay catches up in an `epoch`, and the `history` of its `disk` shows a rollback.
 
+mod background;
 mod channels;
 mod content;
 mod currentness;
@@ -20,6 +21,7 @@ mod legacy;
 mod listings;
 mod message;
 mod outbox;
+mod pacing;
 mod peers;
 mod quorum;
 mod reads;
@@ -41,7 +43,7 @@ use std::time::Duration;
 
 use tangle_core::{IdentityId, TangleId};
 use tangle_store::{Source, Store, StoreEvent, SubmissionId};
-use tangle_sync::{ConnectionId, Readiness};
+use tangle_sync::{ChannelId, ConnectionId, Readiness};
 
 pub use self::disk::mark_run_as_unrecorded;
 pub(crate) use self::disk::{
@@ -55,6 +57,7 @@ use self::listings::Listings;
 use self::message::Currentness;
 pub(crate) use self::message::{Ballot, RepairMessage};
 use self::outbox::Outbox;
+use self::pacing::Pacer;
 use self::peers::PeerState;
 use self::reads::ReadTable;
 use self::retained::{RetainedCopies, RetainedMessage};
@@ -62,10 +65,10 @@ use self::scan::{Scan, Scope};
 use self::schedule::Schedule;
 use self::sources::{CopiedSources, Listing};
 use self::tangles::{LocalCopy, TangleTable};
-use self::transfers::{TransferKind, Transfers};
+use self::transfers::Transfers;
 use crate::context::Context;
 use crate::home::HOME_SOURCE;
-use crate::limits::{BATCH_TANGLES, ISOLATED_COST_FACTOR, MAX_OFFER_HEADS};
+use crate::limits::MAX_OFFER_HEADS;
 use crate::mesh::Mesh;
 use crate::placement::RelayId;
 
@@ -90,6 +93,7 @@ pub(crate) struct Replication {
     scan: Scan,
     schedule: Schedule,
     transfers: Transfers,
+    pacer: Pacer,
     outbox: Outbox,
     /// Watched identity logs that have left [`Readiness::Syncing`].
     caught_up_identities: Vec<IdentityId>,
@@ -120,6 +124,7 @@ impl Replication {
             scan: Scan::default(),
             schedule: Schedule::default(),
             transfers: Transfers::default(),
+            pacer: Pacer::default(),
             outbox: Outbox::default(),
             caught_up_identities: Vec::new(),
             anti_entropy_time: Duration::ZERO,
@@ -239,6 +244,12 @@ impl Replication {
             RepairMessage::Handoff(tangle) => self.handle_handoff(context, relay, &tangle),
             RepairMessage::Retain(tangle) => self.handle_retain(relay, &tangle),
             RepairMessage::Discarded(tangles) => self.handle_discards(context, relay, &tangles),
+            RepairMessage::Pace { is_opener, channel_number, is_background } => {
+                if let Some(found) = context.mesh.get_connection(relay) {
+                    let channel = ChannelId { connection: found.id, is_opener: !is_opener, number: channel_number };
+                    context.engine.set_background(channel, is_background);
+                }
+            }
             RepairMessage::Release(tangles) => tangles.iter().for_each(|tangle| self.handle_release(relay, tangle)),
             RepairMessage::ForwardVotes(requests) => {
                 requests.iter().for_each(|(key, tangle, ballot)| self.forward_vote(context, key, tangle, *ballot));
@@ -350,51 +361,9 @@ impl Replication {
         self.history.save_reports(store, |_| true);
     }
 
-    /// Does one slice of the background work. The node calls it once between two polls of the sockets.
-    pub fn run_background_work(&mut self, context: &mut Context) {
-        let now = context.now.monotonic;
-        for _ in 0..BATCH_TANGLES {
-            let Some(tangle) = self.reads.pop_retry(now) else { break };
-            self.retry_reads(context, &tangle);
-        }
-        if now >= self.anti_entropy_time {
-            self.anti_entropy_time = now + context.options.anti_entropy_interval;
-            self.scan.request_scan(Scope::AntiEntropy);
-            self.retained.start_recheck();
-        }
-        self.advance_scan(context);
-        self.queue_listings(context);
-        self.send_offers(context);
-        self.retained.send_due_offers(context, &self.tangles);
-        if self.transfers.get_next_timeout().is_some_and(|time| time <= now) {
-            let is_partitioned = self.epoch.is_isolated || context.mesh.is_healing();
-            let cost_factor = if is_partitioned { ISOLATED_COST_FACTOR } else { 1 };
-            while let Some((tangle, kind)) = self.transfers.start_next(now, cost_factor) {
-                context.counters.repair_count += u64::from(kind != TransferKind::Handoff);
-                self.schedule.mark_due(&tangle);
-            }
-        }
-        for _ in 0..BATCH_TANGLES {
-            let Some(tangle) = self.schedule.pop_tangle(now) else { break };
-            self.reconcile_replicas(context, &tangle);
-        }
-    }
-
     pub fn flush(&mut self, context: &mut Context) {
         self.retained.collect_changes(context, &self.tangles);
         self.outbox.send_batches(context);
         self.update_progress(context);
-    }
-
-    /// Returns when the background work must run next; [`Duration::ZERO`] if at once.
-    pub fn get_next_timeout(&self) -> Option<Duration> {
-        let timeouts = [
-            self.schedule.get_next_timeout(),
-            self.scan.get_next_timeout(),
-            self.transfers.get_next_timeout(),
-            self.reads.get_next_timeout(),
-            self.retained.get_next_timeout(),
-        ];
-        self.outbox.offer_queues.values().map(|queue| queue.send_time).chain(timeouts.into_iter().flatten()).min()
     }
 }

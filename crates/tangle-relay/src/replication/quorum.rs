@@ -111,6 +111,7 @@ impl Replication {
         if self.reads.list_channels(&tangle, ballot).is_empty() {
             return;
         }
+        self.set_background(context, (&tangle, voter), false);
         // The first transfer of a channel that is opened now includes the voter's log.
         if let Some(channel) = self.open_channel(context, &tangle, voter, None) {
             vote.0.offset = Some(ChannelOffset { is_opener: false, channel_number: channel.number, sent_bytes: 0 });

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tangle_core::TangleId;
 use tangle_sync::Readiness;
+use tangle_sync::limits::BACKGROUND_WINDOW_BYTES;
 
 use super::Replication;
 use super::content::ContentFetch;
@@ -12,10 +13,11 @@ use super::tangles::{ChangeFetch, Direction, LocalCopy, Replica, TangleState};
 use super::transfers::TransferKind;
 use crate::context::Context;
 use crate::limits::{
-    HANDOFF_DELAY, REPLICA_IDLE_TIMEOUT, REPLICA_RETRY_DELAY, SMALL_COPY_DELAY, SYNCING_TIMEOUT, TICK_INTERVAL,
+    ESTIMATED_POST_BYTES, HANDOFF_DELAY, REPLICA_IDLE_TIMEOUT, REPLICA_RETRY_DELAY, SMALL_COPY_DELAY, SYNCING_TIMEOUT,
+    TICK_INTERVAL,
 };
 use crate::mesh::{CopyReason, Mesh};
-use crate::placement::RelayId;
+use crate::placement::{RelayId, RelaySet};
 
 /// What a tangle needs channels for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,6 +74,8 @@ impl Replication {
             (peer.is_fallback_source(context.mesh), peer.failure_time, has_disk_fault, !homes.contains(&peer.relay))
         };
         let source = sources.min_by_key(get_rank).map(|peer| peer.relay);
+        let open_relays =
+            RelaySet::from_iter(state.peers.iter().filter(|peer| peer.channel.is_some()).map(|peer| peer.relay));
         match (need, source) {
             (Need::Serving, Some(relay)) => _ = self.open_channel(context, tangle, relay, None),
             (Need::Serving, None) if state.peers.iter().all(|peer| peer.offer.is_none()) => {
@@ -85,6 +89,7 @@ impl Replication {
             }
             _ => {}
         }
+        self.pace_channels(context, tangle, need == Need::Serving, &open_relays);
         self.schedule_next_reconciliation(context, tangle, need, is_deferred);
     }
 
@@ -211,6 +216,12 @@ impl TangleState {
             && !mesh.list_targets(&tangle.0, &mut self.homes, || false).relays.contains(&RelayId::LOCAL)
     }
 
+    /// Estimates the bytes that a source of the open offers sends before this relay has granted more.
+    pub fn estimate_first_window(&self, stored_count: u32) -> u64 {
+        let offered_count = self.peers.iter().filter_map(|peer| Some(peer.offer.as_ref()?.count)).max().unwrap_or(0);
+        (u64::from(offered_count.saturating_sub(stored_count)) * ESTIMATED_POST_BYTES).min(BACKGROUND_WINDOW_BYTES)
+    }
+
     /// Returns the kind and the size of the transfer that the open offers call for.
     fn classify_repair(&mut self, mesh: &Mesh, tangle: &TangleId, stored_count: u32) -> (TransferKind, u64) {
         let homes = mesh.get_homes(&tangle.0, &mut self.homes);
@@ -226,7 +237,8 @@ impl TangleState {
         match self.peers.iter().any(is_home_inventory) {
             true if homes.iter().all(|&home| mesh.is_available(home)) => (TransferKind::InventoryRepair, 0),
             true => (TransferKind::SingleCopyRepair, 0),
-            false => (TransferKind::Repair, 0),
+            false if homes.contains(&RelayId::LOCAL) => (TransferKind::Repair, 0),
+            false => (TransferKind::SubstituteRepair, 0),
         }
     }
 }

@@ -105,7 +105,7 @@ impl Scan {
 }
 
 impl Replication {
-    pub(super) fn advance_scan(&mut self, context: &mut Context) {
+    pub(super) fn advance_scan(&mut self, context: &mut Context, batch_size: usize) {
         let now = context.now.monotonic;
         if self.scan.running.is_none()
             && let Some(scope) = self.scan.scope.take_if(|_| now >= self.scan.earliest_start_time)
@@ -113,7 +113,7 @@ impl Replication {
             self.start_scan(context, scope);
         }
         let Some(mut running) = self.scan.running.take() else { return };
-        let remaining_count = running.unvisited_tangles.len().saturating_sub(BATCH_TANGLES);
+        let remaining_count = running.unvisited_tangles.len().saturating_sub(batch_size);
         for tangle in running.unvisited_tangles.split_off(remaining_count) {
             context.counters.scanned_tangle_count += 1;
             self.visit_tangle(context, &running, &tangle);

@@ -53,7 +53,12 @@ impl Schedule {
         self.timers.extend(time.map(|time| (time, *tangle)));
     }
 
-    pub fn pop_tangle(&mut self, now: Duration) -> Option<TangleId> {
+    pub fn has_background_tangles(&self) -> bool {
+        !self.background_tangles.is_empty()
+    }
+
+    /// Takes a background tangle only while `background_count` is positive, and then decrements that.
+    pub fn pop_tangle(&mut self, now: Duration, background_count: &mut usize) -> Option<TangleId> {
         while let Some(&(time, tangle)) = self.timers.first()
             && time <= now
         {
@@ -63,7 +68,10 @@ impl Schedule {
         if self.timer_times.capacity() > MAX_IDLE_QUEUE_CAPACITY.max(4 * self.timer_times.len()) {
             self.timer_times.shrink_to_fit();
         }
-        self.due_tangles.pop_first().or_else(|| self.background_tangles.pop_first())
+        self.due_tangles.pop_first().or_else(|| {
+            *background_count = background_count.checked_sub(1)?;
+            self.background_tangles.pop_first()
+        })
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {

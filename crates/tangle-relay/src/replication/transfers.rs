@@ -3,7 +3,7 @@
 //! A partition makes substitutes of most relays for most tangles. Copying all of those at full speed saturates both
 //! sides, and after healing each copy must be handed off again. What is still queued then costs nothing.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -26,16 +26,24 @@ pub(super) enum TransferKind {
     SingleCopyRepair,
     /// A home fetches what another home's inventory offers. The other offers mostly repeat that.
     InventoryRepair,
+    /// A home fetches new posts, or content that it has lost.
     Repair,
+    /// A substitute does so.
+    SubstituteRepair,
     Copy(CopyReason),
     Handoff,
 }
 
 impl TransferKind {
+    /// Tells whether the transfer waits for the idle time of both relays.
+    pub fn is_background(self) -> bool {
+        self != Self::Repair
+    }
+
     /// Returns the rate limit, and what a transfer of `byte_count` bytes costs against it.
     fn get_rate_and_cost(self, byte_count: u64) -> Option<(Rate, u64)> {
         Some(match self {
-            Self::SingleCopyRepair | Self::InventoryRepair | Self::Repair => return None,
+            Self::SingleCopyRepair | Self::InventoryRepair | Self::Repair | Self::SubstituteRepair => return None,
             // One large tangle must not hold up the others that have a single copy.
             Self::Copy(CopyReason::SingleCopy) => {
                 (SINGLE_COPY_RATE, byte_count.min(SINGLE_COPY_RATE.burst_count) + TRANSFER_COST_BYTES)
@@ -46,8 +54,10 @@ impl TransferKind {
         })
     }
 
-    fn get_slot_count(self) -> usize {
-        if self <= Self::Copy(CopyReason::SingleCopy) { MAX_BACKGROUND_TRANSFERS } else { MAX_PACED_TRANSFERS }
+    fn can_start(self, running_count: usize, has_budget: bool) -> bool {
+        let slot_count =
+            if self <= Self::Copy(CopyReason::SingleCopy) { MAX_BACKGROUND_TRANSFERS } else { MAX_PACED_TRANSFERS };
+        running_count < slot_count && (has_budget || !self.is_background())
     }
 }
 
@@ -60,7 +70,7 @@ struct Queue {
 
 #[derive(Default)]
 pub(super) struct Transfers {
-    running: BTreeSet<TangleId>,
+    running: BTreeMap<TangleId, TransferKind>,
     queues: BTreeMap<TransferKind, Queue>,
     /// The queue and the arrival number of each waiting tangle.
     positions: HashMap<TangleId, (TransferKind, u64)>,
@@ -69,7 +79,11 @@ pub(super) struct Transfers {
 
 impl Transfers {
     pub fn is_running(&self, tangle: &TangleId) -> bool {
-        self.running.contains(tangle)
+        self.running.contains_key(tangle)
+    }
+
+    pub fn is_running_in_background(&self, tangle: &TangleId) -> bool {
+        self.running.get(tangle).is_some_and(|kind| kind.is_background())
     }
 
     pub fn is_waiting(&self, tangle: &TangleId) -> bool {
@@ -96,28 +110,35 @@ impl Transfers {
     }
 
     /// Gives a slot to the next tangle that may have one. A paced copy costs `cost_factor` times its size.
-    pub fn start_next(&mut self, now: Duration, cost_factor: u64) -> Option<(TangleId, TransferKind)> {
-        for (&kind, queue) in self.queues.iter_mut().filter(|(kind, _)| self.running.len() < kind.get_slot_count()) {
+    /// A background transfer also needs `has_budget`.
+    pub fn start_next(
+        &mut self,
+        now: Duration,
+        cost_factor: u64,
+        has_budget: bool,
+    ) -> Option<(TangleId, TransferKind)> {
+        let running_count = self.running.len();
+        for (&kind, queue) in self.queues.iter_mut().filter(|(kind, _)| kind.can_start(running_count, has_budget)) {
             let Some(entry) = queue.tangles.first_entry() else { continue };
             let cost_factor = if kind == TransferKind::Handoff { 1 } else { cost_factor };
             let limit = kind.get_rate_and_cost(entry.get().1);
             if limit.is_none_or(|(rate, cost)| queue.bucket.take_tokens(cost * cost_factor, rate, now).is_ok()) {
                 let (tangle, _) = entry.remove();
                 self.positions.remove(&tangle);
-                self.running.insert(tangle);
+                self.running.insert(tangle, kind);
                 return Some((tangle, kind));
             }
         }
         None
     }
 
-    pub fn get_next_timeout(&self) -> Option<Duration> {
+    pub fn get_next_timeout(&self, has_budget: bool) -> Option<Duration> {
         let waiting = self.queues.iter().filter(|(_, queue)| !queue.tangles.is_empty());
         let get_start_time = |(kind, queue): (&TransferKind, &Queue)| {
             kind.get_rate_and_cost(0)
                 .map_or(Duration::ZERO, |(rate, _)| queue.bucket.get_ready_time(rate) + BATCH_DELAY)
         };
-        waiting.filter(|(kind, _)| self.running.len() < kind.get_slot_count()).map(get_start_time).min()
+        waiting.filter(|(kind, _)| kind.can_start(self.running.len(), has_budget)).map(get_start_time).min()
     }
 }
 
@@ -132,7 +153,7 @@ mod tests {
         for tangle in &tangles[..2] {
             assert!(!transfers.request_slot(tangle, TransferKind::Copy(CopyReason::LongAbsence), byte_count));
         }
-        let start_next = |transfers: &mut Transfers, now| transfers.start_next(now, 1).map(|(tangle, _)| tangle);
+        let start_next = |transfers: &mut Transfers, now| transfers.start_next(now, 1, true).map(|(tangle, _)| tangle);
         assert_eq!(start_next(&mut transfers, now), Some(tangles[0]));
         transfers.request_slot(&tangles[2], TransferKind::Copy(CopyReason::SingleCopy), byte_count);
         assert_eq!(start_next(&mut transfers, now), Some(tangles[2]));

@@ -1,6 +1,7 @@
 //! Fleets of relays on a virtual network, for the rules that need exact timing or long periods.
 
 mod authentication;
+mod background_copies;
 mod churn;
 mod connections;
 mod content;

@@ -127,6 +127,7 @@ impl Engine {
         self.connections.remove_channel(id, key);
         self.subscribers.remove_channel(&tangle, id.connection, key);
         self.parked_channels.remove(&(tangle, key));
+        self.background.remove_channel(key);
         self.finished_fetches.extend(self.watched_fetches.remove(&key).then_some(tangle));
         Some((id, tangle))
     }
@@ -292,15 +293,24 @@ impl Engine {
                     self.close_tangle(io, &tangle, error.into());
                 }
                 if let Some((key, priority_index)) = channel {
-                    let mut post_count = 0;
+                    let is_paced = priority_index == Priority::Bulk as usize && self.background.contains(key);
+                    if is_paced && !self.background.output.request_turn(key) {
+                        continue;
+                    }
+                    let (mut post_count, mut byte_count) = (0, 0);
                     self.run_channel(io, key, |channel, context| {
                         channel.is_scheduled = false;
                         let previous_count = context.connection.statistics.posts_sent;
+                        let previous_bytes = channel.count_moved_bytes();
                         let result = channel.take_turn(context);
+                        byte_count = channel.count_moved_bytes() - previous_bytes;
                         post_count = context.connection.statistics.posts_sent - previous_count;
                         result
                     });
                     self.send_budget.record_turn(priority_index, post_count);
+                    if is_paced {
+                        self.background.output.charge_turn(byte_count);
+                    }
                     is_first_turn = false;
                 }
             }

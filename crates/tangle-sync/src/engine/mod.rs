@@ -3,6 +3,7 @@
 //! A `channel` holds the protocol. The other modules hold what channels share: `connections`, `subscribers`, `decoding`,
 //! `readers` and `refill`. `dispatch` connects them to each other and to the store.
 
+mod background;
 mod channel;
 mod connections;
 mod decoding;
@@ -69,6 +70,7 @@ pub struct Engine {
     unreadable_tangles: BTreeSet<TangleId>,
     scan_budget: ScanBudget,
     send_budget: SendBudget,
+    background: background::BackgroundChannels,
     /// Channels that may owe an `Ack` or a request for bodies.
     flow_control_channels: BTreeSet<ChannelKey>,
     /// Channels that wait for the store to load a part of their tangle, and the tangles whose loads have ended.
@@ -97,6 +99,7 @@ impl Engine {
             unreadable_tangles: BTreeSet::new(),
             scan_budget: ScanBudget::default(),
             send_budget: SendBudget::default(),
+            background: Default::default(),
             flow_control_channels: BTreeSet::new(),
             parked_channels: BTreeSet::new(),
             loaded_tangles: Vec::new(),
@@ -241,13 +244,14 @@ impl Engine {
         self.scan_budget.set_time(now.monotonic);
         self.decoding.live_rates.set_time(now.monotonic);
         self.store.expire_load_errors(now.monotonic);
+        self.admit_background_channels();
         loop {
             self.handle_store_events(io);
             self.advance_refills(now, io);
             self.store.advance_retention(now.monotonic);
             self.send_ready(io);
             for key in std::mem::take(&mut self.flow_control_channels) {
-                self.run_channel(io, key, |channel, context| channel.update_flow_control(context, now.monotonic));
+                self.update_flow_control(io, key, now.monotonic);
             }
             self.flow_control_channels.clear();
             while let Some(job) = self.store.poll_job() {
@@ -278,6 +282,7 @@ impl Engine {
             .get_next_timeout()
             .into_iter()
             .chain(self.send_budget.has_waiting_connection().then_some(Duration::ZERO))
+            .chain(self.background.has_due_channel().then_some(Duration::ZERO))
             .chain(self.refills.get_next_timeout())
             .chain(self.store.get_retention_timeout())
             .chain(self.store.get_load_error_timeout())

@@ -45,12 +45,15 @@ impl Features {
     /// The peer reads post format 2. Only an end that compares an empty log sets it, in its `Open` or in `Features`, since any
     /// other has the feed's root. A gateway need not have it.
     pub const POST_FORMAT_2: Self = Self(1 << 39);
+    /// A relay paces the replica channels that the other end calls background. It is set in `PeerHello` alone.
+    pub const BACKGROUND_CHANNELS: Self = Self(1 << 44);
     /// The features of this release.
     pub const SUPPORTED: Self =
         Self::REFERENCES.union(Self::HEADERS_FIRST).union(Self::RESTORED_PARTS).union(Self::FINAL_HEADS);
     /// The features of a peer connection between relays of this release.
     pub const SUPPORTED_BY_RELAYS: Self = Self::SUPPORTED
         .union(Self::AUTHOR_FEEDS)
+        .union(Self::BACKGROUND_CHANNELS)
         .union(Self::DIAL_CHECKS)
         .union(Self::NETWORK_POLICY)
         .union(Self::MAILBOX_CONFIRMATIONS)

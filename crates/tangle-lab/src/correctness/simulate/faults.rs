@@ -57,6 +57,7 @@ impl World {
             self.machines[host.0].repair_disk();
             self.network.set_disk_delay(host, Duration::ZERO);
             self.network.set_duty_cycle(host, None);
+            self.network.set_work_cost(host, None);
             self.network.set_paused(host, false);
             if self.round.dishonest_hosts.contains(&host) {
                 self.stop_machine(host, Stop::Kill);

@@ -10,8 +10,9 @@ use super::{ChannelKey, Delivery};
 use crate::engine::connections::Connection;
 use crate::engine::window::NetworkWindow;
 use crate::limits::{
-    INITIAL_UPLOAD_WINDOW_BYTES, MAX_DEVICE_UNCOMMITTED_BYTES, MAX_UNCOMMITTED_BYTES, MAX_WINDOW_BUDGET_BYTES,
-    MIN_WINDOW_BYTES, STREAM_CHUNK_BYTES, TRANSFER_WINDOW_BUDGET_BYTES, UNCOMMITTED_BYTES_PER_WORKER,
+    BACKGROUND_WINDOW_BYTES, INITIAL_UPLOAD_WINDOW_BYTES, MAX_DEVICE_UNCOMMITTED_BYTES, MAX_UNCOMMITTED_BYTES,
+    MAX_WINDOW_BUDGET_BYTES, MIN_WINDOW_BYTES, STREAM_CHUNK_BYTES, TRANSFER_WINDOW_BUDGET_BYTES,
+    UNCOMMITTED_BYTES_PER_WORKER,
 };
 use crate::message::{ChannelId, ChannelMessage, Violation};
 
@@ -45,6 +46,8 @@ pub(super) struct ReceiveCredit {
     pub is_update_due: bool,
     /// Whether every commit is acknowledged even if this end is the opener.
     pub has_commit_acks: bool,
+    /// Whether the window is at most [`BACKGROUND_WINDOW_BYTES`].
+    pub is_paced: bool,
     stream: Option<Box<StreamCredit>>,
 }
 
@@ -142,6 +145,7 @@ impl ReceiveCredit {
         };
         let network_bytes =
             (if has_own_window { window.size_bytes } else { get_share(window.size_bytes) }).max(MIN_WINDOW_BYTES);
+        let network_bytes = if self.is_paced { network_bytes.min(BACKGROUND_WINDOW_BYTES) } else { network_bytes };
         let memory_bytes = get_share(budget_bytes).clamp(MIN_WINDOW_BYTES, network_bytes + get_share(pipeline_bytes));
         let (network_limit, memory_limit) = (self.received_bytes + network_bytes, self.committed_bytes + memory_bytes);
         window.is_store_limited |= memory_limit < network_limit;

@@ -169,6 +169,24 @@ impl Channel {
         self.receiver.is_in_stream && !self.is_refusing_uploads() || !self.receiver.submitted.is_empty()
     }
 
+    /// Tells whether the peer waits for this end's window or requests before it sends more.
+    pub fn is_receiving_backlog(&self) -> bool {
+        self.receiver.is_in_stream || self.is_fetching_bodies()
+    }
+
+    /// Returns the bytes of the chunks that it has sent, and of the bodies and parts that it has moved apart from those.
+    pub fn count_moved_bytes(&self) -> u64 {
+        self.sender.credit.sent_bytes + self.bodies.content_bytes
+    }
+
+    pub fn set_paced_window(&mut self, is_paced: bool) {
+        self.receiver.credit.is_paced = is_paced;
+    }
+
+    pub fn get_receive_limit(&self) -> u64 {
+        self.receiver.credit.limit_bytes
+    }
+
     pub fn is_refusing_uploads(&self) -> bool {
         self.receiver.state == receiver::ReceiveState::Refusing
     }

@@ -8,7 +8,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use tangle_core::Role;
 use tangle_device::DeviceNode;
-use tangle_virtual::{DutyCycle, HostId};
+use tangle_virtual::{DutyCycle, HostId, WorkCost};
 
 use super::{Workload, reconnects};
 use crate::correctness::simulate::faults::DAY;
@@ -34,6 +34,15 @@ pub const SLOW_RELAYS: Workload = Workload {
     ..Workload::DEFAULT
 };
 
+/// The relay's copies then wait for its idle time, in both directions.
+pub const BUSY_RELAYS: Workload = Workload {
+    name: "busy-relays",
+    probability: 0.2,
+    faults: &[(40, |world| degrade_host(world, Machine::is_awake_relay, charge_for_work).map(drop))],
+    after_convergence: |world| save_with_degraded_relay(world, charge_for_work),
+    ..Workload::DEFAULT
+};
+
 pub const NARROW_LINKS: Workload = Workload {
     name: "narrow-links",
     probability: 0.1,
@@ -55,6 +64,12 @@ fn degrade_host(
 fn stall_disk(world: &mut World, host: HostId) {
     world.record_action("stalled_disk", host, ());
     world.network.set_disk_delay(host, 1000 * DAY);
+}
+
+fn charge_for_work(world: &mut World, host: HostId) {
+    let byte_time = Duration::from_nanos(world.rng.random_range(100..=2000));
+    world.record_action("busy_relay", host, byte_time);
+    world.network.set_work_cost(host, Some(WorkCost { frame_time: 100 * byte_time, byte_time }));
 }
 
 fn slow_down_relay(world: &mut World, host: HostId) {

@@ -56,6 +56,7 @@ const WORKLOADS: &[&Workload] = &[
     &cascades::WORKLOAD,
     &changes::WORKLOAD,
     &clocks::WORKLOAD,
+    &degradation::BUSY_RELAYS,
     &degradation::NARROW_LINKS,
     &degradation::SLOW_RELAYS,
     &degradation::STALLED_DISKS,

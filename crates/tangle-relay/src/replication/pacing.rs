@@ -1,0 +1,147 @@
+//! How much background work the relay does: it gets most of the event loop's idle time, and a small share of all time.
+//!
+//! The idle time shrinks at once with the devices' work. The bytes that it buys follow the measured idle share, since
+//! their cost depends on the feeds and on the machine. Both ends of a copy apply this.
+
+use std::time::Duration;
+
+use tangle_core::TangleId;
+use tangle_sync::{ChannelId, Features};
+
+use super::Replication;
+use super::message::RepairMessage;
+use crate::context::Context;
+use crate::limits::{
+    BACKGROUND_BYTES_PER_IDLE_SECOND, BACKGROUND_GRANT_INTERVAL, BATCH_TANGLES, BUSY_BATCH_TANGLES,
+    IDLE_TIME_PER_TANGLE, MIN_BACKGROUND_BYTES_PER_SECOND, QUORUM_COUNT, TARGET_IDLE_SHARE, TICK_INTERVAL,
+};
+use crate::placement::RelayId;
+
+#[derive(Clone, Copy)]
+struct Sample {
+    time: Duration,
+    /// The loop's total.
+    idle_time: Duration,
+}
+
+pub(super) struct Pacer {
+    /// `None` while nothing is paced.
+    last_grant: Option<Sample>,
+    /// The start of the period whose idle share adjusts `bytes_per_idle_second` next.
+    period_start: Option<Sample>,
+    bytes_per_idle_second: f64,
+    /// The idle time that no batch of tangles has used.
+    unused_idle_time: Duration,
+}
+
+impl Default for Pacer {
+    fn default() -> Self {
+        let bytes_per_idle_second = *BACKGROUND_BYTES_PER_IDLE_SECOND.end();
+        Self { last_grant: None, period_start: None, bytes_per_idle_second, unused_idle_time: Duration::ZERO }
+    }
+}
+
+impl Pacer {
+    /// Runs once between two polls of the sockets. A relay without `has_traffic` of devices paces nothing.
+    pub fn grant_budget(&mut self, context: &mut Context, has_traffic: bool) {
+        let idle_time = context.io.get_idle_time().filter(|_| has_traffic);
+        let sample = idle_time.map(|idle_time| Sample { time: context.now.monotonic, idle_time });
+        let previous = std::mem::replace(&mut self.last_grant, sample);
+        let Some((previous, sample)) = previous.zip(sample) else {
+            self.period_start = sample;
+            return context.engine.grant_background_bytes(None);
+        };
+        if let Some(start) = self.period_start.filter(|start| sample.time >= start.time + TICK_INTERVAL) {
+            let idle_share =
+                sample.idle_time.saturating_sub(start.idle_time).div_duration_f64(sample.time - start.time);
+            let (min_rate, max_rate) = BACKGROUND_BYTES_PER_IDLE_SECOND.into_inner();
+            let rate = self.bytes_per_idle_second * (idle_share / TARGET_IDLE_SHARE).clamp(0.25, 1.5);
+            (self.bytes_per_idle_second, self.period_start) = (rate.clamp(min_rate, max_rate), Some(sample));
+        }
+        let idle_time = sample.idle_time.saturating_sub(previous.idle_time);
+        self.unused_idle_time = (self.unused_idle_time + idle_time).min(IDLE_TIME_PER_TANGLE * BATCH_TANGLES as u32);
+        let byte_count = idle_time.as_secs_f64() * self.bytes_per_idle_second
+            + (sample.time - previous.time).as_secs_f64() * MIN_BACKGROUND_BYTES_PER_SECOND as f64;
+        context.engine.grant_background_bytes(Some(byte_count.ceil() as u64));
+    }
+
+    /// Returns how many tangles a scan, the offers and the background reconciliations may each take before the next poll.
+    pub fn take_batch_size(&mut self, has_work: bool) -> usize {
+        if !self.is_pacing() {
+            return BATCH_TANGLES;
+        }
+        let idle_time = if has_work { std::mem::take(&mut self.unused_idle_time) } else { self.unused_idle_time };
+        ((idle_time.as_nanos() / IDLE_TIME_PER_TANGLE.as_nanos()) as usize).max(BUSY_BATCH_TANGLES)
+    }
+
+    pub fn is_pacing(&self) -> bool {
+        self.last_grant.is_some()
+    }
+
+    pub fn get_next_grant_time(&self) -> Duration {
+        self.last_grant.map_or(Duration::ZERO, |sample| sample.time + BACKGROUND_GRANT_INTERVAL)
+    }
+}
+
+impl Replication {
+    /// Sets whether the backlogs of the channel to `relay` wait for idle time, at both ends.
+    pub(super) fn set_background(
+        &self,
+        context: &mut Context,
+        (tangle, relay): (&TangleId, RelayId),
+        is_background: bool,
+    ) {
+        let channel = self.tangles.find_state(tangle).and_then(|state| state.get_channel(relay));
+        let Some(channel) = channel.filter(|&channel| context.engine.set_background(channel, is_background)) else {
+            return;
+        };
+        if context
+            .mesh
+            .get_connection(relay)
+            .is_some_and(|found| found.features.contains(Features::BACKGROUND_CHANNELS))
+        {
+            let ChannelId { is_opener, number, .. } = channel;
+            context
+                .send_repair_message(relay, RepairMessage::Pace { is_opener, channel_number: number, is_background });
+        }
+    }
+
+    /// Follows a reconciliation, before which `tangle` had channels to `open_relays`. If it `is_served`, devices wait for it.
+    pub(super) fn pace_channels(
+        &self,
+        context: &mut Context,
+        tangle: &TangleId,
+        is_served: bool,
+        open_relays: &[RelayId],
+    ) {
+        let replicas = self.tangles.find_state(tangle).into_iter().flat_map(|state| &state.peers);
+        for replica in replicas.filter(|replica| replica.channel.is_some()) {
+            let is_background = match is_served {
+                true => {
+                    replica.offer.is_none()
+                        && self.tangles.list_homes(context.mesh, tangle).contains(&RelayId::LOCAL)
+                        && self.is_spare_channel(context, tangle, replica.relay)
+                }
+                false => self.transfers.is_running_in_background(tangle),
+            };
+            // The other end may have taken an open channel out of the background.
+            let may_change = if is_background { !open_relays.contains(&replica.relay) } else { is_served };
+            if may_change {
+                self.set_background(context, (tangle, replica.relay), is_background);
+            }
+        }
+    }
+
+    /// Tells whether a save of `tangle` can count without the channel to `relay`, since one of its ends is a substitute
+    /// that does not act while two acting relays are available.
+    pub(super) fn is_spare_channel(&self, context: &Context, tangle: &TangleId, relay: RelayId) -> bool {
+        let (mesh, ends) = (&*context.mesh, [RelayId::LOCAL, relay]);
+        let homes = self.tangles.list_homes(mesh, tangle);
+        if ends.iter().all(|end| homes.contains(end)) {
+            return false;
+        }
+        let acting = mesh.list_acting_with_homes(&tangle.0, &homes);
+        ends.iter().any(|end| !homes.contains(end) && !acting.contains(end))
+            && acting.iter().filter(|&&found| mesh.is_available(found)).count() >= QUORUM_COUNT
+    }
+}

@@ -1,0 +1,112 @@
+//! Copies to substitutes yield to devices, on relays whose work takes time.
+
+use std::time::Duration;
+
+use tangle_core::TangleId;
+use tangle_virtual::{HostId, NetworkOptions, WorkCost};
+
+use crate::fleet::Fleet;
+
+/// About what a relay needs for the posts of a feed that is not in memory.
+const WORK_COST: WorkCost = WorkCost { frame_time: Duration::from_micros(10), byte_time: Duration::from_nanos(200) };
+const LOST_RELAYS: [usize; 2] = [0, 1];
+const RELAY_COUNT: usize = 6;
+const LARGE_FEED_COUNT: usize = 12;
+const POST_BYTES: usize = 8 << 10;
+const FEED_POST_COUNT: usize = 256;
+
+struct Scenario {
+    fleet: Fleet,
+    author: HostId,
+    /// Both of [`LOST_RELAYS`] are their homes.
+    large_feeds: Vec<TangleId>,
+    /// Neither is a home of these.
+    small_feeds: Vec<TangleId>,
+}
+
+impl Scenario {
+    /// Runs until [`LOST_RELAYS`] are killed. The other relays then have the cost of `get_cost`.
+    fn start(get_cost: impl Fn(usize) -> WorkCost) -> Self {
+        let latency = Duration::from_millis(4)..=Duration::from_millis(6);
+        let mut fleet = Fleet::create_with(RELAY_COUNT, 1, NetworkOptions { latency, ..NetworkOptions::default() });
+        fleet.start_relays();
+        let (author, feeds) = fleet.start_author(100);
+        let select_feeds = |lost_count| {
+            let count_lost =
+                |feed| fleet.rank_relays(feed)[..3].iter().filter(|index| LOST_RELAYS.contains(index)).count();
+            Vec::from_iter(feeds.iter().filter(|feed| count_lost(feed) == lost_count).copied().take(LARGE_FEED_COUNT))
+        };
+        let (large_feeds, small_feeds) = (select_feeds(2), select_feeds(0));
+        assert_eq!(large_feeds.len(), LARGE_FEED_COUNT);
+        for &feed in &large_feeds {
+            (0..FEED_POST_COUNT).for_each(|_| _ = fleet.publish_post(author, feed, POST_BYTES));
+            fleet.wait_until_saved(author);
+        }
+        let followers = Vec::from_iter((0..16).map(|_| fleet.start_follower(&small_feeds)));
+        followers.iter().for_each(|&follower| fleet.wait_until_device_is_current(follower));
+        (0..RELAY_COUNT).for_each(|index| fleet.network.set_work_cost(fleet.hosts[index], Some(get_cost(index))));
+        let mut scenario = Self { fleet, author, large_feeds, small_feeds };
+        for index in LOST_RELAYS {
+            scenario.fleet.kill_relay(index);
+            scenario.fleet.network.run_for(Duration::from_millis(400));
+        }
+        scenario
+    }
+
+    /// Returns the time from a post to its save.
+    fn save_post(&mut self, feed: TangleId) -> Duration {
+        let start_time = self.fleet.network.get_elapsed();
+        self.fleet.publish_post(self.author, feed, 100);
+        self.fleet.wait_until_saved(self.author);
+        self.fleet.network.get_elapsed() - start_time
+    }
+
+    fn has_three_copies(&mut self) -> bool {
+        self.large_feeds.iter().all(|feed| {
+            let counts = (LOST_RELAYS.len()..RELAY_COUNT).map(|index| self.fleet.get_post_count(index, feed));
+            counts.filter(|&count| count as usize > FEED_POST_COUNT).count() >= 3
+        })
+    }
+
+    /// Saves posts in the small feeds until the large ones have three copies. Returns the duration and the slowest save.
+    fn save_until_copied(&mut self) -> (Duration, Duration) {
+        let (start_time, mut max_save_time) = (self.fleet.network.get_elapsed(), Duration::ZERO);
+        for feed in self.small_feeds.clone().into_iter().cycle().take(2000) {
+            if self.has_three_copies() {
+                return (self.fleet.network.get_elapsed() - start_time, max_save_time);
+            }
+            max_save_time = max_save_time.max(self.save_post(feed));
+            self.fleet.network.run_for(Duration::from_millis(50));
+        }
+        panic!("the large feeds lack copies after 2,000 saves");
+    }
+}
+
+#[test]
+fn copies_of_large_feeds_use_the_idle_time_and_delay_no_save() {
+    let (duration, max_save_time) = Scenario::start(|_| WORK_COST).save_until_copied();
+    println!("the copies took {duration:?}, and the slowest save {max_save_time:?}");
+    assert!(max_save_time <= Duration::from_millis(200) && duration <= Duration::from_secs(15));
+}
+
+#[test]
+fn copies_from_and_to_starved_relays_progress_and_leave_time_for_saves() {
+    let starved = WorkCost { frame_time: 8 * WORK_COST.frame_time, byte_time: 8 * WORK_COST.byte_time };
+    let (duration, max_save_time) =
+        Scenario::start(|index| if index < 4 { starved } else { WORK_COST }).save_until_copied();
+    println!("the copies took {duration:?}, and the slowest save {max_save_time:?}");
+    assert!(max_save_time <= Duration::from_millis(1500) && duration <= Duration::from_secs(100));
+}
+
+#[test]
+fn a_save_that_needs_a_copy_overtakes_the_other_copies() {
+    let mut scenario = Scenario::start(|_| WORK_COST);
+    for feed in scenario.small_feeds.clone() {
+        scenario.save_post(feed);
+        scenario.fleet.network.run_for(Duration::from_millis(50));
+    }
+    let save_times =
+        Vec::from_iter(scenario.large_feeds.clone().into_iter().take(3).map(|feed| scenario.save_post(feed)));
+    println!("the saves took {save_times:?}");
+    assert!(save_times.iter().all(|time| *time <= Duration::from_millis(1500)));
+}
