@@ -59,8 +59,9 @@ pub(super) struct Gateway {
     /// The relays that each new dialer avoids, and until when.
     slow_relays: Vec<(usize, Duration)>,
     next_move_time: Duration,
-    /// The gateways in a row that were replaced for lack of progress.
+    /// The gateways in a row that were replaced for lack of progress after their `Welcome`, and before it.
     replacement_count: u32,
+    unanswered_count: u32,
 }
 
 impl Gateway {
@@ -77,6 +78,7 @@ impl Gateway {
             slow_relays,
             next_move_time,
             replacement_count,
+            unanswered_count: 0,
         }
     }
 
@@ -104,11 +106,14 @@ impl Gateway {
         let Some(link) = self.link.as_mut().filter(|link| link.is_established) else {
             return self.dial_relay(context);
         };
-        let timeout = if link.is_welcomed { STALL_TIMEOUT } else { WELCOME_TIMEOUT };
+        let (timeout, count) = match link.is_welcomed {
+            true => (STALL_TIMEOUT, self.replacement_count),
+            false => (WELCOME_TIMEOUT, self.unanswered_count),
+        };
         if !is_waiting || context.keeps_gateway() {
             (link.stall_time, self.replacement_count) = (None, 0);
         } else if link.stall_time.is_none() {
-            let timeout = timeout * (1 << self.replacement_count.min(MAX_STALL_DOUBLINGS));
+            let timeout = timeout * (1 << count.min(MAX_STALL_DOUBLINGS));
             let timeout = timeout.mul_f64(context.rng.random_range(1.0..1.5)) + link.timeouts.get_stall_extension();
             link.stall_time = Some(now + timeout);
         }
@@ -186,7 +191,8 @@ impl Gateway {
             }
             previous => {
                 if let Some(link) = previous {
-                    self.replacement_count += u32::from(link.is_stalled(context));
+                    let count = if link.is_welcomed { &mut self.replacement_count } else { &mut self.unanswered_count };
+                    *count += u32::from(link.is_stalled(context));
                     context.io.close(link.connection);
                     context.forget_connection(link.connection);
                 }
@@ -228,7 +234,15 @@ impl Gateway {
     pub fn handle_welcome(&mut self) {
         if let Some(link) = &mut self.link {
             (link.is_welcomed, link.stall_time, link.refusal) = (true, None, None);
-            self.relay_index = link.relay_index;
+            (self.relay_index, self.unanswered_count) = (link.relay_index, 0);
+        }
+    }
+
+    pub fn handle_queued(&mut self) {
+        if let Some(link) = self.link.as_mut().filter(|link| !link.is_welcomed)
+            && self.unanswered_count < MAX_STALL_DOUBLINGS
+        {
+            (self.unanswered_count, link.stall_time) = (MAX_STALL_DOUBLINGS, None);
         }
     }
 

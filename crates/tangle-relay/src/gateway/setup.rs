@@ -1,12 +1,12 @@
 //! Limiting the sessions whose authentication and channels await the homes, so that those finish under overload.
 //!
-//! Further sessions wait before they cost any home anything. A refused device would dial its next relay at once, while
-//! one that waits does so after a timeout that doubles each time.
+//! Further sessions wait before they cost any home anything. A refused device would dial its next relay at once, and so
+//! would one without an answer after 0.75 s. So a gateway whose setups finish tells its waiting devices to stay.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use tangle_sync::{ConnectionId, RefusalCode, Salt};
+use tangle_sync::{ConnectionId, ControlMessage, RefusalCode, Salt, send_control_message};
 
 use super::Gateway;
 use crate::context::Context;
@@ -16,6 +16,8 @@ use crate::limits::{
 };
 
 const MIN_ANSWER_TIMEOUT: Duration = Duration::from_millis(100);
+/// The first tick after this wait announces it, which is before the device's first timeout.
+const ANNOUNCED_WAIT: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 struct Setup {
@@ -41,6 +43,8 @@ pub(super) struct SetupLimiter {
     arrival_order: BTreeSet<(Duration, ConnectionId)>,
     /// When the last [`MAX_CONCURRENT_SETUPS`] setups finished, ascending.
     finish_times: VecDeque<Duration>,
+    /// The sessions that arrived before this time have been told that they are queued.
+    announced_arrival_time: Duration,
 }
 
 impl SetupLimiter {
@@ -101,8 +105,22 @@ impl SetupLimiter {
 
     /// By Little's law, this limit makes a setup take [`TARGET_SETUP_TIME`] when the homes are saturated.
     fn has_capacity(&self, now: Duration) -> bool {
-        let outdated_count = self.finish_times.partition_point(|time| *time + TARGET_SETUP_TIME < now);
-        self.running.len() < MIN_CONCURRENT_SETUPS.max(self.finish_times.len() - outdated_count)
+        self.running.len() < MIN_CONCURRENT_SETUPS.max(self.count_recent_finishes(now))
+    }
+
+    fn count_recent_finishes(&self, now: Duration) -> usize {
+        self.finish_times.len() - self.finish_times.partition_point(|time| *time + TARGET_SETUP_TIME < now)
+    }
+
+    /// Returns each waiting session once, and none while no setup finishes: the gateway may be cut off from the homes.
+    fn take_unannounced_sessions(&mut self, now: Duration) -> Vec<ConnectionId> {
+        if self.count_recent_finishes(now) == 0 {
+            return Vec::new();
+        }
+        let end_time = now.saturating_sub(ANNOUNCED_WAIT);
+        let start_time = std::mem::replace(&mut self.announced_arrival_time, end_time);
+        let sessions = self.arrival_order.iter().rev().take_while(|(time, _)| *time >= start_time);
+        sessions.filter(|(time, _)| *time < end_time).map(|(_, connection)| *connection).collect()
     }
 
     /// Starts the newest waiting session, whose device is the least likely to give up before the setup ends.
@@ -135,6 +153,9 @@ impl Gateway {
         for (connection, retry_after) in self.setups.handle_tick(context.now.monotonic) {
             let reason = "too many devices are connecting at once";
             self.refuse_session(context, connection, RefusalCode::Overloaded, reason, retry_after);
+        }
+        for connection in self.setups.take_unannounced_sessions(context.now.monotonic) {
+            send_control_message(context.io, connection, &ControlMessage::Queued);
         }
     }
 }

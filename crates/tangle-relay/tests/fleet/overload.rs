@@ -126,6 +126,21 @@ fn a_burst_of_reconnects_reaches_the_homes_in_bounded_batches() {
 }
 
 #[test]
+fn queued_devices_stay_at_a_gateway_whose_setups_finish() {
+    let mut fleet = start_fleet(6);
+    let (devices, _) = start_offline_devices(&mut fleet, 400);
+    fleet.network.heal_links();
+    for &host in &fleet.hosts[1..] {
+        fleet.network.set_extra_delay(host, Duration::from_millis(150));
+    }
+    let initial_count = fleet.get_status(0).connection_count;
+    devices.iter().for_each(|&device| fleet.set_online(device, true));
+    fleet.network.run_for(Duration::from_secs(4));
+    devices.iter().for_each(|&device| fleet.wait_until_device_is_current(device));
+    assert_eq!(fleet.get_status(0).connection_count - initial_count, 400);
+}
+
+#[test]
 fn no_session_is_refused_because_its_feeds_cannot_become_current() {
     let mut fleet = start_fleet(6);
     let (devices, feeds) = start_offline_devices(&mut fleet, 300);

@@ -82,6 +82,8 @@ pub enum ControlMessage {
     /// The device moves to one of them, or answers `RelaysUnreachable`.
     ProbeRelays(Vec<PublicKey>),
     RelaysUnreachable,
+    /// Before `Welcome`, from a gateway that is setting up other sessions. The device waits for its longest timeout.
+    Queued,
     /// Reported as [`Frame::Unknown`](super::Frame::Unknown).
     #[serde(other)]
     Unknown,

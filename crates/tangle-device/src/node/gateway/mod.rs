@@ -337,7 +337,11 @@ impl Gateway {
                     self.close_session(context, now, "the relays' time must be measured on a new connection");
                 }
             }
-            ControlMessage::Clock(_) => {}
+            // Each further relay would spend a handshake on this device, and queue it too.
+            ControlMessage::Queued if session.key_status.is_none() && self.unanswered_count < MAX_STALL_DOUBLINGS => {
+                (self.unanswered_count, session.wait) = (MAX_STALL_DOUBLINGS, Wait::None);
+            }
+            ControlMessage::Clock(_) | ControlMessage::Queued => {}
             ControlMessage::ProbeRelays(keys) => self.start_relay_probes(now, io, &keys),
             ControlMessage::AwaitingRevocations(is_awaiting) => {
                 session.is_awaiting_revocations = is_awaiting;

@@ -51,6 +51,7 @@ impl Session {
                 self.gateway.handle_welcome();
                 self.was_welcomed = true;
             }
+            ControlMessage::Queued => self.gateway.handle_queued(),
             ControlMessage::Refused(refusal) => {
                 tracing::debug!(%refusal, "the relay refused a request");
                 context.recorder.progress.counts.refusal_count += 1;
