@@ -94,7 +94,6 @@ pub(super) struct Client {
     /// The sessions that have yet to start their first connection, and those that have yet to complete it.
     unstarted_sessions: VecDeque<usize>,
     starting_sessions: BTreeSet<usize>,
-    next_start_time: Duration,
     /// The actions that are not yet due, in order, each with its time and session.
     pub schedule: VecDeque<(Duration, usize, Action)>,
     /// The sessions that the next flush visits.
@@ -136,7 +135,6 @@ impl Client {
             timer_times: vec![None; sessions.len()],
             schedule: schedule.into(),
             starting_sessions: BTreeSet::new(),
-            next_start_time: Duration::ZERO,
             changed_sessions: BTreeSet::new(),
             timers: BTreeSet::new(),
             entry_count: 0,
@@ -210,10 +208,8 @@ impl Node for Client {
 
     fn flush(&mut self, now: Time, io: &mut dyn Io) {
         while self.can_start_session()
-            && self.next_start_time <= now.monotonic
             && let Some(index) = self.unstarted_sessions.pop_front()
         {
-            self.next_start_time = now.monotonic + self.options.start_interval;
             self.call_session((now, io), index, Session::start);
             self.starting_sessions.insert(index);
             self.changed_sessions.insert(index);
@@ -234,7 +230,7 @@ impl Node for Client {
     fn get_next_timeout(&self) -> Option<Duration> {
         let action_time =
             self.recorder.start_time.zip(self.schedule.front()).map(|(start, (offset, ..))| start + *offset);
-        let start_time = self.can_start_session().then_some(self.next_start_time);
+        let start_time = self.can_start_session().then_some(Duration::ZERO);
         [action_time, start_time, self.timers.first().map(|(time, _)| *time)].into_iter().flatten().min()
     }
 }

@@ -34,8 +34,6 @@ pub struct LoadOptions {
     pub cores: Vec<usize>,
     /// The most uploads of one session that await receipts. With `usize::MAX` the load is open-loop.
     pub max_unsaved_count: usize,
-    /// The least time between two first connections of one thread.
-    pub start_interval: Duration,
     /// Whether the sessions upload their feeds' posts from before the load, and then disconnect.
     pub is_setup: bool,
     /// Whether a session leaves its relay only if that is silent or closes, so that a benchmark decides each relay's
@@ -59,7 +57,7 @@ impl LoadOptions {
     }
 
     pub fn from_relays(relays: Vec<RelayAddress>, thread_count: usize) -> Self {
-        let (network_directory, cores, start_interval, is_setup, timeline) = Default::default();
+        let (network_directory, cores, is_setup, timeline) = Default::default();
         let (max_unsaved_count, keeps_gateway, timeout) = (usize::MAX, true, WAIT_TIMEOUT);
         Self {
             relays,
@@ -67,7 +65,6 @@ impl LoadOptions {
             thread_count,
             cores,
             max_unsaved_count,
-            start_interval,
             is_setup,
             keeps_gateway,
             timeline,

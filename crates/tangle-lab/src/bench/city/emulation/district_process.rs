@@ -27,9 +27,6 @@ fn run_step<Input: DeserializeOwned, Output: Serialize, T>(
     result.map(|(_, value)| value)
 }
 
-/// Ten times the city's peak of reconnects. A storm of connections belongs to the fault `carrier`, which measures it.
-const FIRST_CONNECTIONS_PER_RELAY_S: f64 = 50.0;
-
 pub fn run_district() -> Result<()> {
     let assignment: Assignment = read_line(&mut std::io::stdin().lock())?;
     let (mut result, setup_start) = (EmulationResult::default(), Instant::now());
@@ -50,13 +47,9 @@ pub fn run_district() -> Result<()> {
     })?;
     let load = run_step(|()| {
         let (start, timeline) = (Instant::now(), Some(Timeline::new(assignment.healing_times_s.iter().copied())));
-        let city = &assignment.city;
-        let thread_count = f64::from(city.district_count) * THREAD_COUNT as f64;
-        let start_interval =
-            Duration::from_secs_f64(thread_count / (city.relay_count as f64 * FIRST_CONNECTIONS_PER_RELAY_S));
         let load = Load::connect(
             &population,
-            &LoadOptions { timeline, start_interval, keeps_gateway: false, ..create_options(THREAD_COUNT) },
+            &LoadOptions { timeline, keeps_gateway: false, ..create_options(THREAD_COUNT) },
             sessions,
         )?;
         record_time(2, start);
