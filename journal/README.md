@@ -78,6 +78,7 @@ code of its time; [docs/](../docs) describes the present. [bugs/](bugs) has one 
 - [How a command reaches the device](command-sessions.md)
 - [A device in a browser](browser-device.md)
 - [Sharing read markers](read-state.md)
+- [Annotations, purges and approvals](annotations.md)
 - [One identity across apps](app-sign-in.md)
 - [Search](search.md)
 

@@ -206,6 +206,7 @@ impl<Ticket: Into<Option<String>>> From<tangle_device::FeedInvite<Ticket>> for I
             max_use_count: invite.max_use_count,
             expires_at: invite.expires_ms,
             is_withdrawn: invite.is_withdrawn,
+            needs_approval: invite.needs_approval,
             unconfirmed_identities: invite.unconfirmed_identities.iter().map(ToString::to_string).collect(),
             state: match invite.state {
                 tangle_device::InviteState::Open => InviteState::Open,
@@ -232,6 +233,7 @@ impl From<tangle_device::JoinStatus> for Join {
             detail: reason.map(|reason| reason.to_string()),
             cause: reason.map(|reason| tangle_device::Error::from(reason).get_cause().to_owned()),
             is_downloading: join.is_downloading,
+            awaits_approval: join.awaits_approval,
             relay_error: join.relay_error,
             relay_refusal: join.relay_refusal,
         }

@@ -47,6 +47,7 @@ const FILES: &[(&str, &str)] = include_files![
     "js/messages-en.js",
     "js/messages-zh.js",
     "js/metadata.js",
+    "js/moderation.js",
     "js/outbox.js",
     "js/post.js",
     "js/read-marker.js",

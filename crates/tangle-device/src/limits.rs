@@ -28,6 +28,8 @@ pub const MAX_OPEN_INVITES: usize = 128;
 pub const MAX_INVITE_USES: u32 = 2000;
 /// The cancelled requests that an admin's device remembers for one invite. It discards further cancellations.
 pub const MAX_JOIN_CANCELLATIONS: usize = 2000;
+/// The requests for one invite that a device stores until an admin decides them.
+pub const MAX_JOIN_APPLICATIONS: usize = 2000;
 /// The open requests to join, cancellations and leaves that a device remembers of each of the person's keys.
 pub const MAX_JOIN_INTENTS_PER_KEY: usize = 1024;
 /// The most bytes of requests to join that wait for this device's answer. Further ones stay in their mailboxes.

@@ -216,12 +216,19 @@ pub struct InviteOptions {
     pub role: Role,
     pub lifetime: Duration,
     pub max_use_count: u32,
+    /// Whether each request waits for an admin's decision.
+    pub needs_approval: bool,
 }
 
 impl Default for InviteOptions {
     /// Admits one writer within a week.
     fn default() -> Self {
-        Self { role: Role::Writer, lifetime: Duration::from_secs(7 * 24 * 3600), max_use_count: 1 }
+        Self {
+            role: Role::Writer,
+            lifetime: Duration::from_secs(7 * 24 * 3600),
+            max_use_count: 1,
+            needs_approval: false,
+        }
     }
 }
 
@@ -240,6 +247,8 @@ pub struct FeedInvite<Ticket = String> {
     /// The people that it has admitted. Only admins' devices of earlier releases can exceed `max_use_count`.
     pub use_count: u32,
     pub is_withdrawn: bool,
+    #[serde(default)]
+    pub needs_approval: bool,
     pub state: InviteState,
     /// The identities that unsigned requests of version 0.1 name. Each gets the role only by an admin's own grant.
     #[serde(default)]
@@ -283,11 +292,27 @@ pub struct JoinStatus {
     /// Whether a pending request waits for the feed's download, at whose end a grant would be.
     #[serde(default)]
     pub is_downloading: bool,
+    /// Whether an admin's device has the pending request, and waits for an admin's decision.
+    #[serde(default)]
+    pub awaits_approval: bool,
     /// Why no relay is reachable, if that holds up a pending request.
     pub relay_error: Option<String>,
     /// Why the relays decline to serve this device, if that holds up a pending request.
     #[serde(default)]
     pub relay_refusal: Option<String>,
+}
+
+/// Another person's request to join, which waits for an admin's decision.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct JoinApplication {
+    pub identity: IdentityId,
+    /// The name that the person has chosen, with a prefix of their identity.
+    pub name: String,
+    /// The ID of the invite.
+    pub invite: String,
+    pub role: Role,
+    /// When this device first received it.
+    pub received_ms: u64,
 }
 
 /// The result of an export.

@@ -30,6 +30,7 @@ pub async fn create_invite(
         role: request.role.map_or(defaults.role, Into::into),
         lifetime: request.expires_in_s.map_or(defaults.lifetime, Duration::from_secs),
         max_use_count: request.max_use_count.unwrap_or(defaults.max_use_count),
+        needs_approval: request.needs_approval.unwrap_or(defaults.needs_approval),
     };
     Ok(Json(caller.device.invite_to_feed(caller.resolve_feed(&feed).await?, options).await?.into()))
 }

@@ -1,6 +1,7 @@
 //! A feed's members and their roles.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use axum::Json;
 use axum::http::StatusCode;
@@ -40,7 +41,8 @@ pub async fn grant_role(
 ) -> ApiResult<Json<RoleChangeResponse>> {
     let feed = caller.resolve_feed(&feed).await?;
     let contacts = parse_contacts(caller.resolve_people(feed, request.identities).await?).await?;
-    change_roles(&caller, feed, AccessChange::Grant { feed, contacts, role: request.role.into() }).await
+    let report = change_access(&caller, AccessChange::Grant { feed, contacts, role: request.role.into() }).await?;
+    describe_change(&caller, feed, &report).await
 }
 
 /// Removes members, and reports those that they had added. When online, it returns once the reachable homes have that.
@@ -58,7 +60,20 @@ pub async fn revoke_members(
 ) -> ApiResult<Json<RoleChangeResponse>> {
     let feed = caller.resolve_feed(&feed).await?;
     let identities = resolve_identities(&caller, feed, Some(request.identities)).await?;
-    change_roles(&caller, feed, AccessChange::Remove { feed, identities, is_cascading: request.cascade }).await
+    if request.remove_posts {
+        caller.device.call(move |node, _| node.check_admin(feed)).await?;
+    }
+    let change = AccessChange::Remove { feed, identities: identities.clone(), is_cascading: request.cascade };
+    let report = change_access(&caller, change).await?;
+    let mut response = describe_change(&caller, feed, &report).await?;
+    if request.remove_posts {
+        // A cascade only demotes a member who has another role.
+        let members = BTreeSet::from_iter(caller.device.list_members(feed).await?.iter().map(|member| member.identity));
+        let subjects = identities.into_iter().chain(report.removed_members.iter().map(|member| member.identity));
+        let subjects = Vec::from_iter(&BTreeSet::from_iter(subjects) - &members);
+        response.removed_post_count = caller.device.purge_posts(feed, subjects).await?;
+    }
+    Ok(response)
 }
 
 /// Lists the people who lost their role through a revoked key or admin.
@@ -133,19 +148,23 @@ pub(super) async fn change_access(caller: &Caller, change: AccessChange) -> ApiR
     caller.device.change_access(change).await?.ok_or_else(|| ApiError::invalid_input("the request names nobody"))
 }
 
-async fn change_roles(caller: &Caller, feed: TangleId, change: AccessChange) -> ApiResult<Json<RoleChangeResponse>> {
-    let report = change_access(caller, change).await?;
+async fn describe_change(
+    caller: &Caller,
+    feed: TangleId,
+    report: &AccessReport,
+) -> ApiResult<Json<RoleChangeResponse>> {
     Ok(Json(RoleChangeResponse {
         id: report.id.to_string(),
         added_members: describe_memberships(caller, feed, &report.added_members).await?,
         removed_identities: list_identities(feed, &report.removed_members),
         is_confirmed: report.is_confirmed,
         unreachable_homes: report.unreachable_homes.iter().cloned().collect(),
+        removed_post_count: 0,
     }))
 }
 
 /// Returns no identities for `None`. An empty list is refused, since it would then mean everyone.
-async fn resolve_identities(
+pub(super) async fn resolve_identities(
     caller: &Caller,
     feed: TangleId,
     people: Option<Vec<String>>,

@@ -11,6 +11,7 @@ mod feeds;
 mod invites;
 pub(crate) mod login;
 mod members;
+mod moderation;
 mod posts;
 mod search;
 mod status;
@@ -70,6 +71,13 @@ pub(crate) fn create_device_routes() -> OpenApiRouter<ApiState> {
         .routes(routes!(members::list_lapsed_members))
         .routes(routes!(members::restore_members))
         .routes(routes!(members::dismiss_warnings))
+        .routes(routes!(moderation::list_join_requests))
+        .routes(routes!(moderation::decide_join_requests))
+        .routes(routes!(moderation::report_post))
+        .routes(routes!(moderation::list_reports))
+        .routes(routes!(moderation::dismiss_report))
+        .routes(routes!(moderation::list_removed_members))
+        .routes(routes!(moderation::reinstate_member))
         .routes(routes!(posts::set_visibility))
         .routes(routes!(posts::remove_post))
         .routes(routes!(changes::list_revoked_changes))

@@ -76,7 +76,8 @@ pub async fn list_posts(
     let feed = caller.resolve_feed(&feed).await?;
     let cursor = parse_cursor(&query)?;
     let limit = query.limit.unwrap_or(DEFAULT_PAGE_POST_COUNT) as usize;
-    let read_page = move |node: &mut DeviceNode| node.list_posts(feed, cursor, limit);
+    let omits_purged = query.omit_purged.unwrap_or(false);
+    let read_page = move |node: &mut DeviceNode| node.list_filtered_posts(feed, cursor, limit, omits_purged);
     let mut page = caller.device.read_committed(read_page).await?;
     if caller.device.fetch_evicted_texts(&page.posts).await? {
         page = caller.device.read_committed(read_page).await?;

@@ -129,6 +129,9 @@ pub struct RevocationRequest {
     /// Also revokes the members that these identities added, directly or transitively.
     #[serde(default)]
     pub cascade: bool,
+    /// Also removes all posts of the removed members, including those that arrive later.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub remove_posts: bool,
 }
 
 /// The response of `POST /v1/feeds/{feed}/grants` and `POST /v1/feeds/{feed}/revocations`.
@@ -145,4 +148,7 @@ pub struct RoleChangeResponse {
     /// The addresses of the homes that were unreachable at the confirmation. They serve the members until they catch up.
     #[serde(default)]
     pub unreachable_homes: Vec<String>,
+    /// The posts that `remove_posts` has removed so far.
+    #[serde(default)]
+    pub removed_post_count: u64,
 }

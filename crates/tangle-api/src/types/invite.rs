@@ -20,6 +20,9 @@ pub struct CreateInviteRequest {
     #[serde(default)]
     #[schema(maximum = 31_622_400)]
     pub expires_in_s: Option<u64>,
+    /// Makes each request wait for an admin's decision. The default is false.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub needs_approval: Option<bool>,
 }
 
 /// An invite to a feed. `DELETE /v1/feeds/{feed}/invites/{id}` withdraws it and returns 204.
@@ -38,6 +41,8 @@ pub struct Invite {
     /// Unix milliseconds.
     pub expires_at: u64,
     pub is_withdrawn: bool,
+    #[serde(default)]
+    pub needs_approval: bool,
     pub state: InviteState,
     /// The identities that unsigned requests of version 0.1 name. Each gets the role only by an admin's own grant.
     #[serde(default)]
@@ -85,6 +90,9 @@ pub struct Join {
     /// Whether a pending request waits for the feed's download, at whose end a grant would be.
     #[serde(default)]
     pub is_downloading: bool,
+    /// Whether an admin's device has the pending request, and waits for an admin's decision.
+    #[serde(default)]
+    pub awaits_approval: bool,
     /// Why no relay is reachable, if that holds up a pending request.
     pub relay_error: Option<String>,
     /// Why the relays decline to serve this device, if that holds up a pending request.

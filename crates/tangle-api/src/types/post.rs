@@ -172,6 +172,9 @@ pub struct PostPageQuery {
     pub after: Option<String>,
     /// Returns the posts that precede this post ID, or with `end` the newest posts.
     pub before: Option<String>,
+    /// Skips the removed posts of other people who have no role, such as a spammer's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub omit_purged: Option<bool>,
 }
 
 /// The response of `GET /v1/feeds/{feed}/posts`.

@@ -147,6 +147,11 @@ export const chineseErrors = {
   invite_issuer_revoked: () => "邀请人已不是管理员，或发出邀请的设备已被撤销。请向管理员索取新的邀请。",
   invite_predates_removal: () => "这个邀请早于你被移除或降级。请向管理员索取新的邀请。",
   join_key_not_allowed: () => "此设备已被撤销或只有应用权限，不能加入频道。请使用你的其他设备。",
+  join_declined: () => "管理员拒绝了你的申请。",
+  unknown_join_request: () => "这个加入申请已被处理。请刷新页面。",
+  not_a_report: () => "找不到这条举报。请刷新页面。",
+  reason_too_large: () => "原因太长。请缩短后重试。",
+  member_not_removed: () => "此人没有被管理员移除。请刷新页面。",
   invite_unavailable: () => "目前能联系到的管理员设备都无法使用这个邀请。请求仍然有效，也可以索取新的邀请。",
   join_cancelled: () => "管理员答复之前，你已退出该频道。如需加入，请再次输入邀请码。",
 };

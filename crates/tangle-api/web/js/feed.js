@@ -8,12 +8,14 @@ import { html, renderButton, renderIfChanged } from "./dom.js";
 import { messages } from "./i18n.js";
 import { openInvites } from "./invites.js";
 import { isAdmin, openMembers } from "./members.js";
+import { refreshModerationBar } from "./moderation.js";
 import { ReadMarker } from "./read-marker.js";
 import { requestRefresh } from "./refresh.js";
 import { Timeline } from "./timeline.js";
 
 export class FeedPane {
   #header = html("header", { class: "row" });
+  #moderationBar = html("div", { class: "row bar", hidden: true });
   #composer;
   #timeline;
   #readMarker;
@@ -34,6 +36,7 @@ export class FeedPane {
     this.#timeline.element.addEventListener("scroll", () => this.#recordVisiblePosts() && requestRefresh());
     this.elements = [
       this.#header,
+      this.#moderationBar,
       this.#readMarker.element,
       this.#timeline.element,
       html("div", { class: "newest-anchor" }, this.#timeline.newestButton),
@@ -57,7 +60,8 @@ export class FeedPane {
   /** @type {(feed: Feed, status: Status) => Promise<number>} Returns the number of posts that stay unread. */
   async refresh(feed, status) {
     const role = status.is_revoked ? null : feed.role;
-    const rights = { identity: status.identity, canWrite: role !== null && role !== "reader", canHide: isAdmin(role) };
+    const [isMember, canWrite] = [role !== null, role !== null && role !== "reader"];
+    const rights = { identity: status.identity, isMember, canWrite, canHide: isAdmin(role) };
     const subtitle = [
       messages.postCount(feed.post_count),
       feed.backlog_count > 0 && messages.backlogCount(feed.backlog_count),
@@ -79,6 +83,7 @@ export class FeedPane {
       isAdmin(role) && renderButton(messages.invite, () => openInvites(feed)),
     ]);
     this.#composer.setEnabled(rights.canWrite);
+    await refreshModerationBar(this.#moderationBar, feed.id, isAdmin(role) && status.level !== "app");
     await this.#timeline.refresh(rights);
 
     this.#recordVisiblePosts();

@@ -18,11 +18,13 @@ export function openInvites(feed) {
   const role = html("select", { autofocus: true }, ...renderRoleOptions("writer"));
   const useCount = html("input", { type: "number", min: 1, value: 1, required: true });
   const lifetimeDays = html("input", { type: "number", min: 1, value: 7, required: true });
+  const needsApproval = html("input", { type: "checkbox" });
   const createInvite = async () => {
     const request = {
       role: role.value,
       max_use_count: useCount.valueAsNumber,
       expires_in_s: lifetimeDays.valueAsNumber * SECONDS_PER_DAY,
+      needs_approval: needsApproval.checked,
     };
     await showInvite((await callApi("POST", path, request)).ticket);
   };
@@ -48,6 +50,7 @@ export function openInvites(feed) {
       renderField(messages.useCount, useCount),
       renderField(messages.lifetimeDays, lifetimeDays),
     ),
+    html("label", { class: "row" }, needsApproval, messages.needsApproval),
   );
 }
 
@@ -74,6 +77,7 @@ function renderInvite(path, invite) {
     { class: "grow" },
     messages.levels[invite.role],
     html("p", { class: "muted" }, summary),
+    invite.needs_approval && html("p", { class: "muted" }, messages.needsApproval),
   );
   const attributes = { class: "row entry", "data-key": invite.id };
   if (!isOpen(invite))
@@ -93,7 +97,8 @@ function renderInvite(path, invite) {
 export function renderJoinBanner(join) {
   const name = isolateText(join.feed_name);
   if (join.state === "pending") {
-    const progress = join.is_downloading ? messages.joinDownloading(name) : messages.joinPending(name);
+    const wait = join.awaits_approval ? messages.joinAwaitsApproval(name) : messages.joinPending(name);
+    const progress = join.is_downloading ? messages.joinDownloading(name) : wait;
     const text = join.relay_error ? messages.joinUnreachable(name, join.relay_error) : progress;
     return html("p", { class: "banner" }, text);
   }

@@ -5,6 +5,7 @@ import { callApi } from "./api.js";
 import { confirmAction, openDialog, renderLiveSection, runAction } from "./dialog.js";
 import { html, renderAvatar, renderButton } from "./dom.js";
 import { language, messages } from "./i18n.js";
+import { openRemovalForm, renderRemovedMembersButton } from "./moderation.js";
 import { requestRefresh } from "./refresh.js";
 
 const MAX_SHOWN_MEMBERS = 50;
@@ -70,6 +71,7 @@ export function openMembers(feed, ownIdentity) {
         members.length > 0 && html("h3", {}, messages.lapsedMembers),
         ...members.map((member) => renderLapsedMember(path, member)),
       ]),
+    isAdmin(feed.role) && renderRemovedMembersButton(path),
     feed.role &&
       feed.role !== "owner" &&
       renderButton(messages.leave, () => confirmAction(messages.leave, messages.leaveWarning, leaveFeed), "danger"),
@@ -115,7 +117,6 @@ function renderRoleControls(path, member) {
       select.value = member.role;
       throw error;
     });
-  const removeMember = () => callApi("POST", `${path}/revocations`, { identities });
   /** @type {HTMLSelectElement} */
   const select = html(
     "select",
@@ -124,13 +125,5 @@ function renderRoleControls(path, member) {
   );
   const saveButton = renderButton(messages.save, () => runAction(grantRole), "primary");
   saveButton.hidden = true;
-  return [
-    select,
-    saveButton,
-    renderButton(
-      messages.remove,
-      () => confirmAction(messages.remove, messages.removeWarning(member.name), removeMember),
-      "danger",
-    ),
-  ];
+  return [select, saveButton, renderButton(messages.remove, () => openRemovalForm(path, member, false), "danger")];
 }

@@ -219,7 +219,7 @@ export const english = {
   /** @type {(name: string) => string} */
   roleOf: (name) => `Role of ${name}`,
   /** @type {(name: string) => string} */
-  removeWarning: (name) => `${name} will lose access. Their posts stay.`,
+  removeWarning: (name) => `${name} will lose access. Their posts stay, unless you remove them too.`,
   leaveWarning: "You give up your role, and need an invite to return.",
   lapsedMembers: "Lost their role through a revoked device or admin",
   restore: "Restore",
@@ -304,6 +304,40 @@ export const english = {
   revocationPending: "The device still works until the relays have the revocation. Keep this device online.",
   revocationConfirmed: "The relays now have the revocation.",
   postNotices: "Do not wait",
+  moderation: "Moderation",
+  openModeration: "Review",
+  /** @type {(requestCount: number, reportCount: number) => string} */
+  moderationSummary: (requestCount, reportCount) =>
+    [requestCount > 0 && `Requests to join: ${requestCount}`, reportCount > 0 && `Reports: ${reportCount}`]
+      .filter(Boolean)
+      .join(" · "),
+  nothingToReview: "Nothing waits for a decision.",
+  needsApproval: "An admin approves each person",
+  /** @type {(name: string) => string} */
+  joinAwaitsApproval: (name) => `An admin of ${name} has to approve your request.`,
+  joinRequests: "Requests to join",
+  approve: "Approve",
+  decline: "Decline",
+  declineAll: "Decline all",
+  /** @type {(count: number) => string} */
+  declineAllWarning: (count) => `These ${count} people cannot use this invite again.`,
+  report: "Report",
+  reports: "Reports",
+  reason: "Reason (optional)",
+  reportInstructions: "Only this feed's admins can read which post you report, and why. They see your name.",
+  /** @type {(name: string) => string} */
+  reportedBy: (name) => `Reported by ${name}.`,
+  dismissReport: "Dismiss report",
+  removeAuthor: "Remove author",
+  removeAllPosts: "Also remove all of their posts. You can undo this for 7 days.",
+  removedMembers: "Removed people",
+  noRemovedMembers: "Nobody has been removed.",
+  reinstate: "Undo removal",
+  /** @type {(name: string, role: string) => string} */
+  reinstateWarning: (name, role) =>
+    `${name} gets the role ${role}, and the posts that were removed with them come back.`,
+  /** @type {(count: number) => string} */
+  missingPosts: (count) => `Posts that stay removed, because no reachable relay or device has a copy: ${count}.`,
   verdicts: {
     valid: "Valid: the author's device and role were in force in everything that this post builds on.",
     held: "Held: an earlier post has not arrived.",

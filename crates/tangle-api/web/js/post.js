@@ -9,10 +9,11 @@ import { html, renderAvatar, renderButton } from "./dom.js";
 import { formatTime, messages } from "./i18n.js";
 import { openInspector } from "./inspector.js";
 import { renderLinks } from "./links.js";
+import { openReportForm } from "./moderation.js";
 
 const QUOTE_LENGTH = 200;
 
-/** @typedef {{identity: string, canWrite: boolean, canHide: boolean}} Rights */
+/** @typedef {{identity: string, isMember: boolean, canWrite: boolean, canHide: boolean}} Rights */
 /** @typedef {{startReply(post: Post): void, startEdit(post: Post): void, showPost(id: string): Promise<void>}} PostActions */
 
 /** @param {Post} post */
@@ -98,6 +99,11 @@ function renderActions(post, rights, actions) {
     rights.canHide && !isOwn && !isDeleted && !isRemoved && renderButton(messages.removePost, confirmRemoval, "quiet"),
     (isDeleted ? isOwn : isRemoved && rights.canHide) &&
       renderButton(messages.restorePost, () => runAction(restorePost), "quiet"),
+    rights.isMember &&
+      !rights.canHide &&
+      !isOwn &&
+      !getPlaceholder(post) &&
+      renderButton(messages.report, () => openReportForm(post), "quiet"),
     renderButton(messages.inspect, () => runAction(() => openInspector(post.id)), "quiet"),
   ];
 }

@@ -124,7 +124,7 @@ export class Timeline {
 
   /** @type {(query: string) => Promise<PostPage>} */
   #fetchPage(query) {
-    return callApi("GET", `/feeds/${this.#feedId}/posts?${query}`);
+    return callApi("GET", `/feeds/${this.#feedId}/posts?omit_purged=true&${query}`);
   }
 
   /** @param {string} id A reply can name any ID, and an unknown one fails here instead of in every refresh. */

@@ -85,6 +85,21 @@ export interface LapsedMember extends Member {
   is_granted_by_revoked_key: boolean;
 }
 
+export interface RemovedMember extends Member {
+  removed_at: number;
+}
+
+export interface JoinRequest extends Member {
+  received_at: number;
+}
+
+export interface Report {
+  id: string;
+  reporter: { identity: string; name: string };
+  reason: string;
+  post: Post;
+}
+
 export interface Invite {
   id: string;
   ticket: string | null;
@@ -92,6 +107,7 @@ export interface Invite {
   use_count: number;
   max_use_count: number;
   expires_at: number;
+  needs_approval: boolean;
   state: "open" | "expired" | "used_up" | "issuer_revoked" | "withdrawn";
 }
 
@@ -102,6 +118,7 @@ export interface Join {
   detail: string | null;
   cause: string | null;
   is_downloading: boolean;
+  awaits_approval: boolean;
   relay_error: string | null;
 }
 

@@ -140,6 +140,16 @@ impl Graph {
         key_grants.flat_map(|grant| self.iterate_own_chain(grant, 0))
     }
 
+    /// Lists the `content` posts of `identity` from entry `first_index` on, ascending. It visits no other posts.
+    pub fn list_content_by(&self, identity: &IdentityId, first_index: u32) -> Vec<u32> {
+        let controls = self.list_identity_controls(identity).into_iter();
+        let key_grants = controls.filter_map(|control| self.authority.get_key_grant(control));
+        let posts = key_grants.flat_map(|grant| self.iterate_own_chain(grant, first_index));
+        let mut indexes = Vec::from_iter(posts.filter(|&index| self.is_content(index)));
+        indexes.sort_unstable();
+        indexes
+    }
+
     /// Returns the number of `content` posts among the entries `range` that `identity` did not write. It visits only
     /// the posts of that identity from the start of `range` on.
     pub fn count_content_by_others(&self, identity: &IdentityId, range: Range<u32>) -> u32 {

@@ -56,5 +56,7 @@ define_error! {
         Cancelled => (Conflict, "join_cancelled"),
         #[error("no admin's device that is reachable can use this invite now; the request stays valid, or ask for a new invite")]
         Unavailable => (Conflict, "invite_unavailable"),
+        #[error("an admin has declined the request")]
+        Declined => (Conflict, "join_declined"),
     }
 }

@@ -14,6 +14,7 @@ mod contact;
 mod disk;
 mod feed;
 mod invite;
+mod moderation;
 mod network;
 mod peer;
 mod phrase;
@@ -30,6 +31,7 @@ pub use self::definition::{ErrorKind, ErrorParameters};
 pub use self::disk::DiskError;
 pub use self::feed::FeedError;
 pub use self::invite::{InviteError, JoinRefusal};
+pub use self::moderation::ModerationError;
 pub use self::network::NetworkError;
 pub use self::peer::PeerError;
 pub use self::phrase::PhraseError;
@@ -79,6 +81,7 @@ combine_errors! {
     App(AppError),
     Invite(InviteError),
     Join(JoinRefusal),
+    Moderation(ModerationError),
     View(ViewError),
     Archive(ArchiveError),
     Attachment(AttachmentError),

@@ -10,6 +10,7 @@ mod directory;
 mod driver;
 mod feeds;
 mod keys;
+mod moderation;
 mod pending_identity;
 mod platform;
 #[cfg(unix)]

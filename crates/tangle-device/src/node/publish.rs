@@ -174,6 +174,12 @@ impl DeviceNode {
         Ok(feed)
     }
 
+    /// Returns the secret of `app_key`, or `None` for the device's key. It fails if a relay has reported that one as revoked.
+    pub(crate) fn select_signer(&self, app_key: Option<PublicKey>) -> Result<Option<SecretKey>> {
+        self.check_key_status()?;
+        app_key.map(|key| self.apps.get_secret_key(&key)).transpose()
+    }
+
     fn check_key_status(&self) -> Result<()> {
         // The gateway reports a revocation a round trip before the identity log proves or refutes it.
         if self.gateway.get_key_status() == Some(KeyStatus::Revoked) && !self.is_tangle_synced(&self.get_identity()) {

@@ -176,6 +176,8 @@ impl DeviceNode {
             concealed_counts: Default::default(),
             announced: crate::view::AnnouncedMessages::load(context.get_store_mut()),
             search: crate::view::SearchIndex::load(context.get_store()),
+            purges: crate::view::Purges::load(context.get_store()),
+            report_targets: Default::default(),
             shown_erasures: Default::default(),
             view: Default::default(),
             context,

@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 use tangle_core::{Change, ChangeOutcome, IdentityId, Kind, PostId, TangleId};
 use tangle_store::{RowKey, StoreError};
 
+use super::annotations::IndexState;
 use super::limits::{MAX_CACHED_OUTCOME_COUNT, READ_CHUNK_POST_COUNT};
 use super::reader::FeedReader;
 use crate::Result;
@@ -26,6 +27,9 @@ pub(super) enum Table {
     Names,
     /// By the hash of each of a name's skeletons.
     Namesakes,
+    AnnotationProgress,
+    /// By their subjects.
+    Annotations,
 }
 
 impl Table {
@@ -41,6 +45,7 @@ pub(crate) struct OutcomeCache {
     version: Option<(TangleId, u32, PostId)>,
     /// By the message's log index.
     outcomes: BTreeMap<u32, ChangeOutcome>,
+    pub(super) annotation_state: IndexState,
 }
 
 impl FeedReader<'_> {
@@ -104,7 +109,9 @@ impl FeedReader<'_> {
             self.read_graph(|graph| Some((graph.tangle(), graph.len(), graph.get_id(graph.len().checked_sub(1)?))))?;
         self.entry_count = version.map_or(0, |(_, entry_count, _)| entry_count);
         if self.cache.version != version {
-            *self.cache = OutcomeCache { version, outcomes: BTreeMap::new() };
+            *self.cache = OutcomeCache { version, ..OutcomeCache::default() };
+        } else if self.cache.annotation_state == IndexState::Partial {
+            self.cache.annotation_state = IndexState::Unknown;
         }
         let mut scanned_count = self.get_row(Table::ScannedCount, &[INDEX_VERSION])?.unwrap_or(0);
         let mut named_identities = BTreeSet::new();

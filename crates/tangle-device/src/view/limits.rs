@@ -38,3 +38,20 @@ pub const MAX_SHOWN_ERASURE_COUNT: usize = 16_384;
 pub(super) const MAX_LAST_POST_CANDIDATES: usize = 64;
 /// The size of a search query, in bytes of UTF-8.
 pub const MAX_QUERY_BYTES: usize = 256;
+/// The keys to which one report is sealed.
+pub const MAX_SEALED_RECIPIENTS: usize = 256;
+/// One read stops retrying the annotations without a body or a key after this many failures in a row.
+pub(super) const MAX_UNREADABLE_RETRY_COUNT: usize = 512;
+/// The UTF-8 bytes of a report's reason.
+pub const MAX_REASON_BYTES: usize = 1000;
+/// The open reports that a list has, and those of them by one person.
+pub const MAX_LISTED_REPORTS: usize = 200;
+pub const MAX_LISTED_REPORTS_PER_PERSON: usize = 20;
+/// The reports whose targets are kept in memory.
+pub(super) const MAX_CACHED_REPORT_COUNT: usize = 16_384;
+/// The removals that a purge signs for one commit.
+pub(super) const PURGE_BATCH_POST_COUNT: usize = 512;
+/// How long a device goes on removing the posts of a purged member that arrive late.
+pub const PURGE_LIFETIME: std::time::Duration = std::time::Duration::from_hours(30 * 24);
+/// The purged posts that one page skips. It shows further ones as removed.
+pub const MAX_SKIPPED_POST_COUNT: usize = 50_000;

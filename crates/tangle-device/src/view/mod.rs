@@ -3,6 +3,7 @@
 //! Only durable posts are shown. The operations are methods of [`DeviceNode`]; run them with
 //! [`Device::call`](crate::Device::call), or follow new messages with a [`PostStream`].
 
+mod annotations;
 mod announced;
 mod attachments;
 mod cursor;
@@ -12,6 +13,7 @@ mod explain;
 mod index;
 pub mod limits;
 mod lookup;
+mod moderation;
 mod names;
 mod overview;
 mod page;
@@ -30,6 +32,7 @@ mod write;
 pub use attachments::AttachmentId;
 pub use cursor::{EventCursor, InvalidEventCursor};
 pub use lookup::{find_key, matches_prefix, normalize_name, select_unique_match};
+pub use moderation::{PurgeProgress, RemovedMember, Report};
 pub use overview::FeedOverview;
 pub use search::{Search, SearchCursor, SearchLimits, SearchPage};
 pub use stream::PostStream;
@@ -40,6 +43,7 @@ pub use write::encode_message;
 pub(crate) use self::announced::AnnouncedMessages;
 pub(crate) use self::deferred::DeferredEvents;
 pub(crate) use self::index::OutcomeCache;
+pub(crate) use self::moderation::{Purges, ReportTargets};
 use self::reader::FeedReader;
 pub(crate) use self::search::SearchIndex;
 pub(crate) use self::shown_erasures::ShownErasures;

@@ -2,7 +2,8 @@
 
 use tangle_core::{Graph, Order, PageFilter, TangleId};
 
-use super::limits::{MAX_PAGE_POST_COUNT, MAX_PAGE_TEXT_BYTES, READ_CHUNK_POST_COUNT};
+use super::limits::{MAX_PAGE_POST_COUNT, MAX_PAGE_TEXT_BYTES, MAX_SKIPPED_POST_COUNT, READ_CHUNK_POST_COUNT};
+use super::reader::FeedReader;
 use super::{Page, PageCursor};
 use crate::error::ViewError;
 use crate::{DeviceNode, Result};
@@ -10,6 +11,17 @@ use crate::{DeviceNode, Result};
 impl DeviceNode {
     /// Lists up to `limit` messages of `feed` from `cursor`.
     pub fn list_posts(&mut self, feed: TangleId, cursor: PageCursor, limit: usize) -> Result<Page> {
+        self.list_filtered_posts(feed, cursor, limit, false)
+    }
+
+    /// With `omits_purged`, the page skips the removed posts of other people who have no role.
+    pub fn list_filtered_posts(
+        &mut self,
+        feed: TangleId,
+        cursor: PageCursor,
+        limit: usize,
+        omits_purged: bool,
+    ) -> Result<Page> {
         if !(1..=MAX_PAGE_POST_COUNT).contains(&limit) {
             return Err(ViewError::InvalidPageSize { post_count: limit, limit: MAX_PAGE_POST_COUNT }.into());
         }
@@ -19,8 +31,9 @@ impl DeviceNode {
             return Ok(Page { posts: Vec::new(), has_more: false, sequence, last_arrived_id: None });
         }
         let horizon = self.context.clock.get_horizon();
-        let indexes = self.read_feed(feed, |reader| {
-            reader.read_graph(|graph| list_page_indexes(graph, cursor, horizon, limit + 1))?
+        let indexes = self.read_feed(feed, |reader| match omits_purged {
+            true => list_unpurged_indexes(reader, cursor, horizon, limit + 1),
+            false => reader.read_graph(|graph| list_page_indexes(graph, cursor, horizon, limit + 1))?,
         })?;
         self.fetch_missing_bodies(&feed, &indexes[..limit.min(indexes.len())])?;
         let page = self.read_feed(feed, |reader| {
@@ -85,4 +98,29 @@ fn list_page_indexes(graph: &Graph, cursor: PageCursor, horizon: Order, count: u
         PageCursor::Before(None) => graph.iterate_newest_posts(horizon, PageFilter::Content).take(count).collect(),
         PageCursor::Before(_) => graph.list_page_before(start, count, PageFilter::Content).into_iter().rev().collect(),
     })
+}
+
+/// Like [`list_page_indexes`], without the first [`MAX_SKIPPED_POST_COUNT`] purged posts.
+fn list_unpurged_indexes(
+    reader: &mut FeedReader,
+    mut cursor: PageCursor,
+    horizon: Order,
+    count: usize,
+) -> Result<Vec<u32>> {
+    let (mut indexes, mut skipped_count) = (Vec::new(), 0);
+    while indexes.len() < count {
+        let read_count = count - indexes.len() + skipped_count;
+        let candidates = reader.read_graph(|graph| list_page_indexes(graph, cursor, horizon, read_count))??;
+        for &index in &candidates {
+            match skipped_count < MAX_SKIPPED_POST_COUNT && indexes.len() < count && reader.is_purged(index)? {
+                true => skipped_count += 1,
+                false => indexes.push(index),
+            }
+        }
+        let Some(&last_index) = candidates.get(read_count - 1) else { break };
+        let id = Some(reader.read_graph(|graph| graph.get_id(last_index))?);
+        cursor = if let PageCursor::After(_) = cursor { PageCursor::After(id) } else { PageCursor::Before(id) };
+    }
+    indexes.truncate(count);
+    Ok(indexes)
 }

@@ -22,6 +22,7 @@ mod grace_periods;
 mod invites;
 mod keys;
 mod long_identity_log;
+mod moderation;
 mod outages;
 mod outbox;
 mod overlay;

@@ -13,8 +13,12 @@ use crate::peers::{announce_to_each_other, start_offline_members};
 use crate::restores::{change_post, get_post};
 use crate::support::{TIMEOUT, World};
 
-const INVITE_OPTIONS: InviteOptions =
-    InviteOptions { max_use_count: 1, lifetime: std::time::Duration::from_secs(600), role: Role::Writer };
+const INVITE_OPTIONS: InviteOptions = InviteOptions {
+    max_use_count: 1,
+    lifetime: std::time::Duration::from_secs(600),
+    role: Role::Writer,
+    needs_approval: false,
+};
 
 #[test]
 fn a_direct_sync_delivers_the_key_notice_of_an_unfollowed_feed() {

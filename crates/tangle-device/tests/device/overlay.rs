@@ -258,7 +258,12 @@ fn a_device_at_its_connection_limit_still_syncs_admits_and_pairs() {
     world.wait_for_post_count(members[1], feed, 1);
     world.network.run_for(TIMEOUT);
 
-    let options = InviteOptions { max_use_count: 1, lifetime: Duration::from_secs(600), role: Role::Writer };
+    let options = InviteOptions {
+        max_use_count: 1,
+        lifetime: Duration::from_secs(600),
+        role: Role::Writer,
+        needs_approval: false,
+    };
     let ticket = world.call(owner, |node, now| node.invite_to_feed(now, feed, options)).unwrap().ticket;
     let (newcomer, _) = world.add_person_with(None);
     world.call(newcomer, |node, now| node.start_join(now, &ticket)).unwrap();

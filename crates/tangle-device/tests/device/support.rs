@@ -205,6 +205,24 @@ impl World {
         self.call(host, |node, now| node.create_feed(now, "feed", false)).unwrap()
     }
 
+    /// Starts `COUNT` people, of whom the first owns a new feed of `format` and the others write in it.
+    pub fn start_with_feed<const COUNT: usize>(format: tangle_core::PostFormat) -> (Self, TangleId, [HostId; COUNT]) {
+        let mut world = Self::start();
+        let hosts = [(); COUNT].map(|()| world.add_person());
+        let feed = world.call(hosts[0], |node, now| node.create_feed_in_format(now, "feed", false, format)).unwrap();
+        hosts[1..].iter().for_each(|&member| world.add_member(hosts[0], feed, member, Role::Writer));
+        world.network.run_for(TIMEOUT);
+        (world, feed, hosts)
+    }
+
+    /// Publishes a message, and runs until the online devices have it.
+    pub fn send_text(&mut self, host: HostId, feed: TangleId, text: &str) -> PostId {
+        let bodies = vec![tangle_device::body::Body::from_text(text).encode()];
+        let ids = self.call(host, |node, now| node.publish(now, feed, PublishRequest { bodies, ..Default::default() }));
+        self.network.run_for(Duration::from_secs(1));
+        ids.unwrap()[0]
+    }
+
     pub fn add_member(&mut self, admin: HostId, feed: TangleId, member: HostId, role: Role) {
         let contact = self.get_status(member).contact.parse().unwrap();
         self.call(admin, |node, now| node.grant_role(now, feed, vec![contact], role)).unwrap();

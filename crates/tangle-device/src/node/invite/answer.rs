@@ -12,6 +12,7 @@ use tangle_store::{BarrierId, Store};
 use tangle_sync::{Time, hash_mailbox_message};
 
 use super::Connectivity;
+use super::approvals::Approvals;
 use super::batch::answer_batch;
 use super::body::{InviteId, MAX_REQUESTS_PER_GRANT};
 use super::confirmations::Confirmations;
@@ -85,10 +86,12 @@ pub(super) struct Answerer {
     pub is_disabled: bool,
     pub late_grants: LateGrants,
     pub confirmations: Confirmations,
+    pub approvals: Approvals,
 }
 
 pub(super) fn get_standby_delay(record: &InviteRecord, key: &PublicKey) -> Duration {
-    if record.issuer_key == *key {
+    // Only the device on which an admin approves a request grants it.
+    if record.issuer_key == *key || record.declined_tags.is_some() {
         return Duration::ZERO;
     }
     let rank = record
@@ -111,10 +114,15 @@ fn has_open_reservation(record: &InviteRecord, key: &PublicKey) -> bool {
 
 impl Answerer {
     /// Each open invite in which `key` has a reservation gets a turn, which releases that unless a request needs it.
-    pub fn new(late_grants: LateGrants, ledger: &Ledger, key: &PublicKey) -> Self {
-        let records = ledger.iterate_records().filter(|(_, record)| has_open_reservation(record, key));
+    pub fn new(context: &Context, late_grants: LateGrants, ledger: &Ledger) -> Self {
+        let records = ledger.iterate_records().filter(|(_, record)| has_open_reservation(record, &context.key));
         let queues = records.map(|(id, _)| (id, Queue { has_reservation: true, ..Queue::default() })).collect();
-        Self { queues, late_grants, ..Self::default() }
+        let mut answerer =
+            Self { queues, late_grants, approvals: Approvals::load(context.get_store()), ..Self::default() };
+        for (id, message) in answerer.approvals.list_approved_requests() {
+            answerer.add_request(Time::default(), id, Route::Gateway, &message);
+        }
+        answerer
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
@@ -190,7 +198,7 @@ impl Answerer {
                     is_finished &=
                         self.advance_waiting_requests(context, now, (ledger, id), mailboxes, state, &mut queue);
                 } else {
-                    let outputs = (&mut *mailboxes, &mut self.late_grants);
+                    let outputs = (&mut *mailboxes, &mut self.late_grants, &mut self.approvals);
                     let answer = |context: &mut _| {
                         answer_batch(context, now, connectivity, ledger, outputs, (id, state), &requests)
                     };

@@ -68,6 +68,7 @@ pub(super) struct Attempt {
     /// Whether a notice that the invite is used up has arrived since `answer`.
     has_used_up_notice: bool,
     is_unavailable: bool,
+    pub awaits_approval: bool,
 }
 
 impl Attempt {
@@ -92,6 +93,7 @@ impl Attempt {
             answer: None,
             has_used_up_notice: false,
             is_unavailable: false,
+            awaits_approval: false,
         }
     }
 
@@ -111,10 +113,14 @@ impl Attempt {
         let compute_tag = || NoticeSecret::from_ticket(ticket).compute_identity_tag(&context.identity.id);
         let is_notice = *mailbox != reply_key.public_key().0;
         match Answer::open_message(&ticket.answer_key, key, message) {
-            None => self.is_unavailable |= !is_notice && is_admins_reply(&ticket.offer.feed, reply_key, message),
+            None => {
+                self.is_unavailable |=
+                    !is_notice && !self.awaits_approval && is_admins_reply(&ticket.offer.feed, reply_key, message)
+            }
             Some(Answer::Refused { exempt, .. }) if exempt.contains(&compute_tag()) => {}
             Some(Answer::Refused { reason: JoinRefusal::UsedUp, .. }) if is_notice => self.has_used_up_notice = true,
             Some(Answer::Refused { reason: JoinRefusal::Unavailable, .. }) => self.is_unavailable = true,
+            Some(Answer::AwaitingApproval) => (self.awaits_approval, self.is_unavailable) = (true, false),
             Some(Answer::Outdated { departures }) => self.add_departures(departures),
             answer => (self.answer, self.has_used_up_notice, self.is_unavailable) = (answer, false, false),
         }
@@ -205,7 +211,10 @@ impl Attempt {
         };
         let request = request.seal_message(ticket, &context.secret_key).map(|message| (ticket.answer_key.0, message));
         // The first interval is longer than any standby delay.
-        let needs_probe = self.probe_time <= Some(now.monotonic) && self.answer.is_none() && !self.is_unavailable;
+        let needs_probe = self.probe_time <= Some(now.monotonic)
+            && self.answer.is_none()
+            && !self.is_unavailable
+            && !self.awaits_approval;
         let probe = needs_probe.then(|| create_probe(ticket, reply_key.public_key()));
         for (mailbox, message) in request.into_iter().chain(probe) {
             let message = ControlMessage::MailboxPut { mailbox, message };

@@ -6,6 +6,7 @@ use tangle_core::{Graph, IdentityId, KeyLevel, KeyProof, PostId, PublicKey, Veri
 use tangle_sync::{ControlMessage, MailboxRemoval, Time};
 
 use super::answer::{Dependency, QueuedRequest};
+use super::approvals::{Application, Approvals};
 use super::body::{GrantCause, InviteBody, InviteId, RequestTag};
 use super::late_grants::LateGrants;
 use super::ledger::Ledger;
@@ -28,6 +29,7 @@ struct VerifiedRequest {
     /// All that the request and this device have of the identity log, ancestors first.
     identity_posts: Vec<VerifiedPost>,
     is_live_device: bool,
+    name: Option<String>,
 }
 
 /// Returns, by their indexes in `requests`, the requests that must wait. All others
@@ -37,7 +39,7 @@ pub(super) fn answer_batch(
     now: Time,
     connectivity: &Connectivity,
     ledger: &mut Ledger,
-    (mailboxes, late_grants): (&mut Mailboxes, &mut LateGrants),
+    (mailboxes, late_grants, approvals): (&mut Mailboxes, &mut LateGrants, &mut Approvals),
     (id, mut use_state): (InviteId, UseState),
     requests: &[QueuedRequest],
 ) -> Result<BTreeMap<usize, Dependency>> {
@@ -50,11 +52,13 @@ pub(super) fn answer_batch(
     }
     let previous_share = use_state.share;
     let (mut admitted, mut answers, mut hashes) = (BTreeMap::new(), Vec::new(), Vec::new());
+    let (mut applications, mut ended_applications) = (Vec::new(), Vec::new());
     for (index, queued) in requests.iter().enumerate() {
         let verified = verify_request(context, record, &keys, &queued.message)?;
-        if let Some(VerifiedRequest { reply_key, .. }) = verified
+        if let Some(VerifiedRequest { reply_key, identity, .. }) = verified
             && record.cancelled_keys.contains(&reply_key)
         {
+            ended_applications.push((identity, reply_key));
             // A revoked device may have sent the cancellation, and its leave never reaches the requester.
             answers.push((queued.route, reply_key, JoinRefusal::Cancelled.into()));
         } else if let Some(verified) = verified {
@@ -62,7 +66,11 @@ pub(super) fn answer_batch(
             let lacks_role = |graph: &Graph| graph.get_role(&verified.identity) < Some(record.terms.role);
             let is_looked_up = matches!(queued.dependency, Some(Dependency::IdentityLog(_) | Dependency::Use(_)))
                 || !connectivity.gateway.is_relay_expected();
-            if !is_looked_up && context.get_store_mut().read_uncommitted_graph(&record.feed, lacks_role)? {
+            let is_approved = record.declined_tags.is_none() || approvals.is_approved(&(id, verified.identity));
+            if is_approved
+                && !is_looked_up
+                && context.get_store_mut().read_uncommitted_graph(&record.feed, lacks_role)?
+            {
                 dependencies.insert(index, Dependency::IdentityLog(verified.identity));
                 continue;
             }
@@ -74,13 +82,23 @@ pub(super) fn answer_batch(
                 dependencies.insert(index, Dependency::Departure(departure));
                 continue;
             }
-            let (identity, reply_key) = (verified.identity, verified.reply_key);
-            let Some(answer) = decide_request(context, now, record, verified, &mut use_state, &mut admitted)? else {
+            let (identity, reply_key, name) = (verified.identity, verified.reply_key, verified.name.clone());
+            let Some(answer) =
+                decide_request(context, now, record, (verified, is_approved), &mut use_state, &mut admitted)?
+            else {
                 let tag = compute_person_tag(&id, &identity);
                 let request = WaitingRequest { identity, tag, reply_key, refusal_time: None, is_refused: false };
                 dependencies.insert(index, Dependency::Use(request));
                 continue;
             };
+            if answer == Answer::AwaitingApproval {
+                let (key, name, message) = ((id, identity), name.unwrap_or_default(), queued.message.clone());
+                let received_ms = context.clock.get_time_ms(now);
+                applications
+                    .push((queued.route, Application { key, name, reply_key, message, received_ms, is_approved }));
+                continue;
+            }
+            ended_applications.push((identity, reply_key));
             answers.push((queued.route, reply_key, answer));
         }
         hashes.push(queued.hash);
@@ -106,6 +124,16 @@ pub(super) fn answer_batch(
         }
         // The grant is stored, so a parked read must not repeat the batch. Each later decision refreshes the record too.
         tangle_store::Store::try_step(context, |context| ledger.refresh_record(context, id).map(drop)).transpose()?;
+    }
+    for (route, application) in applications {
+        let reply_key = application.reply_key;
+        // The relays keep the answer, and a direct connection does not.
+        if approvals.add_application(context, application) || route != Route::Gateway {
+            answers.push((route, reply_key, Answer::AwaitingApproval));
+        }
+    }
+    for (identity, reply_key) in ended_applications {
+        approvals.end_application(context, &(id, identity), &reply_key);
     }
     // Through the relays, the grant itself tells of an acceptance.
     answers.retain(|(route, _, answer)| (*route, answer) != (Route::Gateway, &Answer::Accepted));
@@ -137,7 +165,8 @@ fn verify_request(
     let level = proof.authenticate(Some(&log)).map(|principal| principal.level);
     let is_live_device = matches!(level, Ok(KeyLevel::Standard | KeyLevel::Manage));
     let (tag, departures, reply_key) = (request.compute_tag(), request.departures, request.reply_key);
-    Ok(Some(VerifiedRequest { departures, reply_key, tag, identity, identity_posts, is_live_device }))
+    let name = record.declined_tags.as_ref().and_then(|_| crate::profile::get_display_name(&log, &identity));
+    Ok(Some(VerifiedRequest { departures, reply_key, tag, identity, identity_posts, is_live_device, name }))
 }
 
 /// Returns the log of `identity` that `presented_posts` and the stored posts form, and its posts in order.
@@ -163,7 +192,7 @@ fn decide_request(
     context: &mut Context,
     now: Time,
     record: &InviteRecord,
-    verified: VerifiedRequest,
+    (verified, is_approved): (VerifiedRequest, bool),
     use_state: &mut UseState,
     admitted: &mut BTreeMap<IdentityId, (PublicKey, RequestTag, Vec<VerifiedPost>)>,
 ) -> Result<Option<Answer>> {
@@ -174,6 +203,7 @@ fn decide_request(
         is_live_device,
         reply_key,
         tag: request_tag,
+        ..
     } = verified;
     let (role, is_excluded, departures) = context.get_store_mut().read_uncommitted_graph(&record.feed, |graph| {
         (graph.get_role(&identity), is_excluded(graph, record, &identity), list_departures(graph, &identity))
@@ -186,11 +216,13 @@ fn decide_request(
         InviteState::Withdrawn => JoinRefusal::Withdrawn,
         InviteState::IssuerRevoked => JoinRefusal::IssuerRevoked,
         _ if is_excluded => JoinRefusal::Removed,
+        _ if record.is_declined(&identity) => JoinRefusal::Declined,
         _ if decision == UseDecision::UsedUp => JoinRefusal::UsedUp,
         _ if context.clock.get_time_ms(now) >= record.terms.expires_ms => JoinRefusal::Expired,
         _ if !departures.iter().all(|post| named_departures.contains(post)) => {
             return Ok(Some(Answer::Outdated { departures }));
         }
+        _ if !is_approved => return Ok(Some(Answer::AwaitingApproval)),
         _ if decision != UseDecision::Admit => return Ok(None),
         _ => {
             if !has_use {

@@ -14,6 +14,8 @@ const USE_TYPE: u8 = 19;
 const RESERVATION_TYPE: u8 = 20;
 const RELEASE_TYPE: u8 = 21;
 const SHARE_TYPE: u8 = 22;
+const APPROVAL_ANNOUNCEMENT_TYPE: u8 = 23;
+const DECLINE_TYPE: u8 = 24;
 /// As many as fit the clear body of a release.
 pub(super) const TAGS_PER_POST: usize = 15;
 /// As many as fit a clear body.
@@ -97,6 +99,10 @@ pub(super) enum InviteBody {
     Release(InviteId, PostId, Vec<PersonTag>),
     /// In a `merge` post of the issuing device: it ends the hold, and admits at most this many further people unreserved.
     Share(InviteId, u32),
+    /// In a `merge` post: a held invite whose requests need an approval. Earlier releases skip it, and so admit nobody.
+    ApprovalAnnouncement(Announcement),
+    /// In a `merge` post: an admin declines the requests of these people.
+    Decline(InviteId, Vec<PersonTag>),
 }
 
 impl InviteBody {
@@ -104,6 +110,8 @@ impl InviteBody {
         let (body_type, data) = match self {
             Self::Announcement(terms, false) => (ANNOUNCEMENT_TYPE, encode_record(terms)),
             Self::Announcement(terms, true) => (ANNOUNCEMENT_TYPE, encode_record(&(terms, true))),
+            Self::ApprovalAnnouncement(terms) => (APPROVAL_ANNOUNCEMENT_TYPE, encode_record(terms)),
+            Self::Decline(invite, tags) => (DECLINE_TYPE, encode_record(&(invite, tags))),
             Self::Reservation(invite, tags) => (RESERVATION_TYPE, encode_record(&(invite, tags))),
             Self::Release(invite, post, tags) => (RELEASE_TYPE, encode_record(&(invite, post, tags))),
             Self::Share(invite, count) => (SHARE_TYPE, encode_record(&(invite, count))),
@@ -120,6 +128,8 @@ impl InviteBody {
         let result = match body_type {
             ANNOUNCEMENT_TYPE => postcard::take_from_bytes(data)
                 .map(|(terms, remainder)| Self::Announcement(terms, remainder.first() == Some(&1))),
+            APPROVAL_ANNOUNCEMENT_TYPE => postcard::from_bytes(data).map(Self::ApprovalAnnouncement),
+            DECLINE_TYPE => postcard::from_bytes(data).map(|(invite, tags)| Self::Decline(invite, tags)),
             RESERVATION_TYPE => postcard::from_bytes(data).map(|(invite, tags)| Self::Reservation(invite, tags)),
             RELEASE_TYPE => postcard::from_bytes(data).map(|(invite, post, tags)| Self::Release(invite, post, tags)),
             SHARE_TYPE => postcard::from_bytes(data).map(|(invite, count)| Self::Share(invite, count)),

@@ -61,12 +61,13 @@ impl Joins {
     }
 
     pub(super) fn get_status(&self, feed: &TangleId) -> Option<JoinStatus> {
-        let Attempt { join, state, .. } = self.attempts.get(feed)?;
+        let Attempt { join, state, awaits_approval, .. } = self.attempts.get(feed)?;
         Some(JoinStatus {
             feed: *feed,
             feed_name: join.ticket.offer.feed_name.clone(),
             state: *state,
             is_downloading: false,
+            awaits_approval: *awaits_approval && *state == JoinState::Pending,
             relay_error: None,
             relay_refusal: None,
         })

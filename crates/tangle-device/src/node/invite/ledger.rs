@@ -7,7 +7,7 @@ use tangle_core::{Graph, KeyLevel, Kind, PostId, PublicKey, Role, TangleId};
 use tangle_store::Store;
 use tangle_sync::{MailboxId, Time};
 
-use super::body::{InviteBody, InviteId};
+use super::body::{InviteBody, InviteId, PersonTag};
 use super::message::open_cancellation;
 use super::policy::is_author_revoked;
 use super::probes::derive_probe_key;
@@ -22,6 +22,8 @@ use crate::{InviteState, Result};
 const RECORDS: Table<InviteRecord> = Table::new("feed-invite/1/");
 /// By invite. The records of earlier releases have no entry.
 const RESERVATIONS: Table<Reservations> = Table::new("invite-reservations/1/");
+/// By invite, for those that need approvals.
+const DECLINED_TAGS: Table<BTreeSet<PersonTag>> = Table::new("invite-declines/1/");
 /// By feed: the first entry that may be an invite's post and has not been applied.
 const UNREAD_INDEXES: Table<u32> = Table::new("feed-invite-unread/1/");
 const MAX_UNOPENED_ENVELOPES: usize = 64;
@@ -69,6 +71,7 @@ impl Ledger {
                 RESERVATIONS.put(store, &id, &reservations);
                 reservations
             });
+            record.declined_tags = DECLINED_TAGS.get(store, &id);
             ledger.records.insert(id, record);
             ledger.index_record(id);
         }
@@ -140,6 +143,7 @@ impl Ledger {
         for (id, record) in self.records.extract_if(.., |_, record| is_obsolete(record)) {
             RECORDS.delete(store, &id);
             RESERVATIONS.delete(store, &id);
+            DECLINED_TAGS.delete(store, &id);
             self.ids_by_feed.remove(&(record.feed, id));
         }
         self.ids_by_mailbox.retain(|_, id| self.records.contains_key(id));
@@ -147,7 +151,10 @@ impl Ledger {
 
     /// Posts the announcement of `record`, and stores it.
     pub fn announce_invite(&mut self, context: &mut Context, now: Time, mut record: InviteRecord) -> Result<()> {
-        let body = InviteBody::Announcement(record.terms.clone(), record.reservations.has_hold).encode();
+        let body = match record.declined_tags {
+            None => InviteBody::Announcement(record.terms.clone(), record.reservations.has_hold).encode(),
+            Some(_) => InviteBody::ApprovalAnnouncement(record.terms.clone()).encode(),
+        };
         let ids = context.sign_posts(now, record.feed, None, |composer, graph| {
             composer.compose_feed_post(graph, Kind::Merge, body)
         })?;
@@ -260,10 +267,15 @@ impl Ledger {
     fn apply_post(&mut self, context: &mut Context, feed: TangleId, index: u32, body: InviteBody) -> Result<()> {
         let store = context.get_store_mut();
         let (post, author) = store.read_graph(&feed, |graph| (graph.get_id(index), graph.get_author(index)))?;
+        let (body, declined_tags) = match body {
+            InviteBody::ApprovalAnnouncement(terms) => (InviteBody::Announcement(terms, true), Some(BTreeSet::new())),
+            body => (body, None),
+        };
         match body {
             InviteBody::Announcement(terms, has_hold) if terms.role < Role::Owner => {
                 let id = terms.compute_id(&feed, &author.1);
-                let record = self.records.entry(id).or_insert_with(|| InviteRecord::new(feed, author, terms));
+                let create_record = || InviteRecord { declined_tags, ..InviteRecord::new(feed, author, terms) };
+                let record = self.records.entry(id).or_insert_with(create_record);
                 if record.post.is_none() || has_hold && !record.reservations.has_hold {
                     record.post.get_or_insert(post);
                     record.reservations.has_hold |= has_hold;
@@ -274,6 +286,7 @@ impl Ledger {
             | InviteBody::Withdrawal(id)
             | InviteBody::Reservation(id, _)
             | InviteBody::Release(id, ..)
+            | InviteBody::Decline(id, _)
             | InviteBody::Share(id, _) => {
                 let Some(announcement) = self.records.get(&id).and_then(|record| record.post) else { return Ok(()) };
                 // An admin or key that was revoked before the invite cannot affect it by a backdated post.
@@ -290,7 +303,7 @@ impl Ledger {
                     self.apply_body(context, body, Some(post), author.1);
                 }
             }
-            InviteBody::Announcement(..) | InviteBody::Use(_) => {}
+            InviteBody::Announcement(..) | InviteBody::ApprovalAnnouncement(_) | InviteBody::Use(_) => {}
         }
         Ok(())
     }
@@ -310,6 +323,9 @@ impl Ledger {
                     record.reservations.apply_share(count);
                 }
             }),
+            InviteBody::Decline(id, tags) => self.update_record(context, id, |record| {
+                record.declined_tags.iter_mut().for_each(|declined| declined.extend(&tags));
+            }),
             InviteBody::Withdrawal(id) => {
                 self.update_record(context, id, |record| record.advance_state(InviteState::Withdrawn));
             }
@@ -323,13 +339,16 @@ impl Ledger {
                 }
                 self.save_record(context, id);
             }
-            InviteBody::Announcement(..) | InviteBody::Use(_) => {}
+            InviteBody::Announcement(..) | InviteBody::ApprovalAnnouncement(_) | InviteBody::Use(_) => {}
         }
     }
 
     fn save_record(&mut self, context: &mut Context, id: InviteId) {
         RECORDS.put(context.get_store_mut(), &id, &self.records[&id]);
         RESERVATIONS.put(context.get_store_mut(), &id, &self.records[&id].reservations);
+        if let Some(tags) = &self.records[&id].declined_tags {
+            DECLINED_TAGS.put(context.get_store_mut(), &id, tags);
+        }
         self.index_record(id);
         self.has_changed = true;
         context.record_change();

@@ -193,11 +193,17 @@ pub(super) enum Answer {
     Refused { reason: JoinRefusal, exempt: Vec<[u8; 8]> },
     /// The request must name these departures.
     Outdated { departures: Vec<PostId> },
+    /// An admin's device has the request, and waits for an admin's decision. Earlier releases ignore it.
+    AwaitingApproval,
 }
 
 impl From<JoinRefusal> for Answer {
     fn from(reason: JoinRefusal) -> Self {
-        Self::Refused { reason, exempt: Vec::new() }
+        match reason {
+            // Earlier releases cannot decode this reason. They take it for a withdrawal, which also ends the request.
+            JoinRefusal::Declined => Self::Refused { reason: JoinRefusal::Withdrawn, exempt: vec![[0; 8]] },
+            reason => Self::Refused { reason, exempt: Vec::new() },
+        }
     }
 }
 
@@ -210,6 +216,9 @@ impl Answer {
     pub fn open_message(answer_key: &PublicKey, recipient: &SecretKey, envelope: &[u8]) -> Option<Self> {
         let (signature, answer): (Signature, Self) = open_value(ANSWER_DOMAIN, recipient, envelope)?;
         let signed_bytes = encode_record(&(ANSWER_DOMAIN, recipient.public_key(), &answer));
+        let is_declined = answer == JoinRefusal::Declined.into();
+        let answer =
+            if is_declined { Self::Refused { reason: JoinRefusal::Declined, exempt: Vec::new() } } else { answer };
         answer_key.verify(&signed_bytes, &signature).then_some(answer)
     }
 }

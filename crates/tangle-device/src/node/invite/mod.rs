@@ -6,7 +6,7 @@
 //! `pairing` answers device invites, and `pairing_request` uses them. `app_request` gets one to an app.
 //!
 //! Feed invites are posts of their feed: `ledger` reads them, `sharing` gives their
-//! keys to the admins, and `answer` and `batch` handle requests.
+//! keys to the admins, and `answer` and `batch` handle requests. `approvals` keeps those that wait for an admin.
 //! `reservations` is the rule for spending uses, which `waiting` and `confirmations` carry out.
 //! `probes` answers without an invite's keys, and `late_grants` reports the grants that are uploaded late.
 //!
@@ -17,6 +17,7 @@
 
 mod answer;
 mod app_request;
+mod approvals;
 mod attempt;
 mod batch;
 mod body;
@@ -141,7 +142,7 @@ impl Invites {
         ledger.iterate_records().for_each(|(_, record)| sharing.schedule_feed(record.feed, false));
         Self {
             device_invites: DeviceInvites::load(context.get_store()),
-            answerer: Answerer::new(LateGrants::load(context.get_store()), &ledger, &context.key),
+            answerer: Answerer::new(context, LateGrants::load(context.get_store()), &ledger),
             ledger,
             sharing,
             joins: Joins::load(context.get_store()),
@@ -386,5 +387,6 @@ impl Invites {
         let is_obsolete = |expires_ms: u64| clock.has_passed(now, expires_ms.saturating_add(RETENTION_MS));
         self.ledger.delete_records(engine.get_store_mut(), |record| is_obsolete(record.terms.expires_ms));
         self.device_invites.delete_records(engine.get_store_mut(), is_obsolete);
+        self.answerer.approvals.delete_applications(engine.get_store_mut(), |id| self.ledger.get_record(id).is_none());
     }
 }

@@ -47,7 +47,8 @@ impl DeviceNode {
         let offer = FeedOffer { rendezvous, feed, feed_name, role: options.role };
         let ticket = FeedTicket { offer, answer_key: answer_key.public_key() };
         let text = ticket.encode();
-        let record = InviteRecord::from_ticket(&self.context, ticket, answer_key, options.max_use_count);
+        let mut record = InviteRecord::from_ticket(&self.context, ticket, answer_key, options.max_use_count);
+        record.declined_tags = options.needs_approval.then(Default::default);
         let invite = record.describe_invite(now_ms, text);
         self.invites.ledger.announce_invite(&mut self.context, now, record)?;
         self.invites.sharing.schedule_feed(feed, true);
@@ -211,7 +212,7 @@ impl DeviceNode {
 }
 
 fn check_options(options: &InviteOptions) -> Result<(), InviteError> {
-    let InviteOptions { role, lifetime, max_use_count } = *options;
+    let InviteOptions { role, lifetime, max_use_count, .. } = *options;
     if !(1..=MAX_INVITE_USES).contains(&max_use_count) {
         return Err(InviteError::InvalidUseCount { max_use_count, limit: MAX_INVITE_USES });
     }

@@ -44,10 +44,13 @@ pub(super) struct InviteRecord {
     #[serde(skip)]
     pub scanned_count: u32,
     #[serde(skip)]
-    admitted_tags: BTreeSet<PersonTag>,
+    pub admitted_tags: BTreeSet<PersonTag>,
     /// The ledger stores them in a table of their own.
     #[serde(skip)]
     pub reservations: Reservations,
+    /// Present if the invite needs approvals: the people whom an admin has declined. It has a table of its own too.
+    #[serde(skip)]
+    pub declined_tags: Option<BTreeSet<PersonTag>>,
     /// Whether this device was an admin's without `keys` when it last shared the feed's keys.
     #[serde(skip)]
     pub answers_probes: bool,
@@ -82,6 +85,7 @@ impl InviteRecord {
             scanned_count: 0,
             admitted_tags: BTreeSet::new(),
             reservations: Reservations::default(),
+            declined_tags: None,
             answers_probes: false,
             cancelled_keys: BTreeSet::new(),
             unconfirmed_identities: BTreeSet::new(),
@@ -112,6 +116,10 @@ impl InviteRecord {
     pub fn format_short_id(&self) -> String {
         let padded_id = std::array::from_fn(|index| self.terms.short_id.get(index).copied().unwrap_or(0));
         format!("{:.SHORT_ID_LENGTH$}", PostId(padded_id))
+    }
+
+    pub fn is_declined(&self, identity: &IdentityId) -> bool {
+        self.declined_tags.as_ref().is_some_and(|tags| tags.contains(&compute_person_tag(&self.compute_id(), identity)))
     }
 
     pub fn count_uses(&self) -> u32 {
@@ -208,6 +216,7 @@ impl InviteRecord {
             max_use_count: self.terms.max_use_count,
             use_count: self.count_uses(),
             is_withdrawn: self.state == InviteState::Withdrawn,
+            needs_approval: self.declined_tags.is_some(),
             state: self.get_state(now_ms),
             unconfirmed_identities: Vec::new(),
         }

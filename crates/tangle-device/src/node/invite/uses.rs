@@ -59,7 +59,9 @@ pub(in crate::node) fn index_invited_grants(store: &mut Store, feed: TangleId) -
     for batch in candidates.chunks(BATCH_SIZE) {
         let bodies = store.read_bodies(&feed, &Vec::from_iter(batch.iter().map(|(index, _)| *index)))?;
         for ((index, key), body) in batch.iter().zip(bodies) {
-            if let Some(InviteBody::Announcement(terms, _)) = InviteBody::decode(&body) {
+            if let Some(InviteBody::Announcement(terms, _) | InviteBody::ApprovalAnnouncement(terms)) =
+                InviteBody::decode(&body)
+            {
                 announcements.entry(terms.compute_id(&feed, key)).or_insert(*index);
             }
         }

@@ -183,7 +183,12 @@ fn expire_other_devices_request() -> (World, HostId, TangleId, HostId) {
     let phone = world.add_person();
     let laptop = add_synced_device(&mut world, phone);
     let tickets = [LIFETIME, 3 * LIFETIME].map(|lifetime| {
-        issue_invite_with(&mut world, owner, feed, InviteOptions { max_use_count: 1, lifetime, role: Role::Writer })
+        issue_invite_with(
+            &mut world,
+            owner,
+            feed,
+            InviteOptions { max_use_count: 1, lifetime, role: Role::Writer, needs_approval: false },
+        )
     });
     world.set_online(owner, false);
     for (host, ticket) in [phone, laptop].into_iter().zip(tickets) {
@@ -255,7 +260,8 @@ fn the_refusal_of_a_repeated_request_does_not_unfollow() {
         let (mut world, owner, feed, phone, ticket) = start_pending_join();
         let laptop = add_synced_device(&mut world, phone);
         if has_other_request {
-            let options = InviteOptions { max_use_count: 1, lifetime: 3 * LIFETIME, role: Role::Writer };
+            let options =
+                InviteOptions { max_use_count: 1, lifetime: 3 * LIFETIME, role: Role::Writer, needs_approval: false };
             let other_ticket = issue_invite_with(&mut world, owner, feed, options);
             assert_eq!(use_invite(&mut world, laptop, &other_ticket), Ok(JoinState::Pending));
         }
@@ -404,7 +410,7 @@ fn a_standard_device_that_lacks_the_feed_cannot_end_a_role_by_leaving() {
 fn a_standard_device_cannot_end_a_role_whose_request_was_replaced_or_whose_device_is_lost() {
     for is_replaced in [true, false] {
         let (mut world, owner, feed) = start_feed();
-        let options = InviteOptions { max_use_count: 1, lifetime: LIFETIME, role: Role::Admin };
+        let options = InviteOptions { max_use_count: 1, lifetime: LIFETIME, role: Role::Admin, needs_approval: false };
         let withdrawn_ticket = issue_invite_with(&mut world, owner, feed, options);
         world.call(owner, |node, now| node.withdraw_feed_invite(now, feed, &withdrawn_ticket)).unwrap();
         let (ticket, phone) = (issue_invite(&mut world, owner, feed, 1), world.add_person());

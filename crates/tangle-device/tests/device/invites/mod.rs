@@ -1,6 +1,7 @@
 //! Feed invites.
 
 mod admins;
+mod approvals;
 mod cascade_records;
 mod cascades;
 mod clocks;
@@ -40,7 +41,12 @@ fn issue_invite_with(world: &mut World, host: HostId, feed: TangleId, options: I
 }
 
 fn issue_invite(world: &mut World, host: HostId, feed: TangleId, max_use_count: u32) -> String {
-    issue_invite_with(world, host, feed, InviteOptions { max_use_count, lifetime: LIFETIME, role: Role::Writer })
+    issue_invite_with(
+        world,
+        host,
+        feed,
+        InviteOptions { max_use_count, lifetime: LIFETIME, role: Role::Writer, needs_approval: false },
+    )
 }
 
 /// Returns the state of the join once the admins have had time to answer.

@@ -11,6 +11,7 @@ mod deletions;
 mod durability;
 mod graph;
 pub mod history;
+mod observations;
 mod publishes;
 mod reading;
 pub mod record;
@@ -63,6 +64,7 @@ pub fn check_history(history: &History, report: &mut Report) -> Result<()> {
     access::check_reads(history, &shown, report);
     apps::check_apps(history, report);
     reading::check_read_states(history, report);
+    observations::check_observations(history, report);
     admission::check_invites(history, report);
     admission::check_joins(history, report);
     admission::check_removals_past_quota(history, report);

@@ -144,6 +144,17 @@ pub enum Operation {
         unread_count: u64,
         is_muted: bool,
     },
+    /// A call has returned, after which every device must come to report `value` for `subject`.
+    Expectation {
+        subject: String,
+        value: serde_json::Value,
+    },
+    /// What a device reports for `subject`, at the latest 10 s after healing.
+    Observation {
+        promise: super::Promise,
+        subject: String,
+        value: serde_json::Value,
+    },
     /// The device created a feed invite or a device invite.
     Invite {
         invite: String,

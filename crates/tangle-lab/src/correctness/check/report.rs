@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashSet};
 
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::record::Record;
 use crate::output::Output;
@@ -13,7 +13,7 @@ const MAX_LISTED_VIOLATIONS_PER_PROMISE: usize = 5;
 const MAX_LISTED_IDS: usize = 3;
 
 /// The checks, as `docs/promises.md` names them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize, Serialize, ValueEnum)]
 #[serde(rename_all = "snake_case")]
 pub enum Promise {
     SavedPostsSurvive,
@@ -49,6 +49,7 @@ pub enum Promise {
     Encryption,
     SavedFilesSurvive,
     ReadStateIsShared,
+    ModerationApplies,
 }
 
 #[derive(Debug, Serialize)]

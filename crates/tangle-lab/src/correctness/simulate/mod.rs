@@ -200,6 +200,23 @@ mod tests {
         }
     }
 
+    #[test]
+    fn the_features_keep_their_promises() {
+        for workload in workloads::FEATURE_WORKLOADS {
+            let (names, mut report) = (["encryption", "two-homes", workload.name].map(String::from), Report::default());
+            for (seed, format) in (0..4).zip([PostFormat::V1, PostFormat::V2].into_iter().cycle()) {
+                let result = simulate_in_format(seed, Some(&names), format);
+                report.add_result(seed, result.inspect_err(|error| print_failure(seed, Some(&names), error)), false);
+            }
+            assert_eq!(report.failed_seeds, [0; 0]);
+            assert!(
+                report.counts.contains_key(&*format!("checked_{}", workload.name)),
+                "{} checks nothing",
+                workload.name
+            );
+        }
+    }
+
     /// An expected failure: a limit in docs/relays.md, for an absence and a lost store within one exclusion.
     #[test]
     #[should_panic(expected = "a feed is not current until the absent relay starts")]

@@ -33,6 +33,9 @@ pub struct InviteArgs {
     /// How long the code works, such as `30min`, `12h` or `2days`
     #[arg(long, value_name = "DURATION", default_value = "7days", value_parser = humantime::parse_duration)]
     expires: Duration,
+    /// Make each request wait for `tangle feed approve`
+    #[arg(long)]
+    needs_approval: bool,
 }
 
 /// Join a feed with an invite; without an identity, use `tangle init --name NAME --join TICKET`
@@ -47,13 +50,15 @@ pub async fn create_invite(session: &Session, args: InviteArgs) -> anyhow::Resul
         role: Some(args.role),
         max_use_count: Some(args.uses),
         expires_in_s: Some(args.expires.as_secs()),
+        needs_approval: args.needs_approval.then_some(true),
     };
     let invite: Invite = session.client.post(&format!("{}/invites", get_feed_path(&args.feed)), &request).await?;
     let instructions = format!(
-        "This code admits {} until {}.\n\
+        "This code admits {} until {}{}.\n\
          A newcomer runs `tangle init --name NAME --join TICKET`; others run `tangle feed join TICKET`.",
         format_count(invite.max_use_count.into(), &format_variant(invite.role)),
-        format_time(invite.expires_at)
+        format_time(invite.expires_at),
+        if invite.needs_approval { ", each after an admin's approval" } else { "" }
     );
     print_ticket(session, &invite, invite.ticket.as_deref().unwrap_or_default(), &instructions).await
 }
@@ -110,7 +115,7 @@ pub async fn join_feed(session: &Session, ticket: &str) -> anyhow::Result<Join> 
     };
     if session.get_status().await?.network.is_some() {
         let wait = session.get_relay_wait();
-        wait.wait_until(ANSWER_TIMEOUT, async |_| Ok(update_join().await?.state != JoinState::Pending)).await?;
+        wait.wait_until(ANSWER_TIMEOUT, async |_| Ok(is_answered(&update_join().await?))).await?;
         // The grant arrives after the posts before it. A daemon goes on after the command.
         if session.device.is_some() {
             wait.wait_until(Duration::MAX, async |_| Ok(!update_join().await?.is_downloading)).await?;
@@ -118,7 +123,7 @@ pub async fn join_feed(session: &Session, ticket: &str) -> anyhow::Result<Join> 
     } else {
         // Without relays, the request goes straight to the inviting device.
         let deadline = Instant::now() + ANSWER_TIMEOUT;
-        while update_join().await?.state == JoinState::Pending && Instant::now() < deadline {
+        while !is_answered(&update_join().await?) && Instant::now() < deadline {
             tokio::time::sleep(ANSWER_POLL_INTERVAL).await;
         }
     }
@@ -136,6 +141,10 @@ pub async fn join_feed(session: &Session, ticket: &str) -> anyhow::Result<Join> 
     Ok(join)
 }
 
+fn is_answered(join: &Join) -> bool {
+    join.state != JoinState::Pending || join.awaits_approval
+}
+
 pub fn format_join(join: &Join) -> String {
     let name = escape_line(&join.feed_name);
     match join.state {
@@ -149,6 +158,9 @@ pub fn format_join(join: &Join) -> String {
             }
             (None, None) if join.is_downloading => {
                 format!("Asked to join {name}. Its posts are downloading, and a role follows them once it is granted.")
+            }
+            (None, None) if join.awaits_approval => {
+                format!("Asked to join {name}. An admin has to approve the request.")
             }
             (None, None) => format!("Asked to join {name}. You become a member when an admin's device is next online."),
             (None, Some(error)) => format!(

@@ -22,7 +22,7 @@ pub struct GrantArgs {
     role: Role,
 }
 
-/// Remove members; what they have posted stays
+/// Remove members; what they have posted stays, unless you pass --remove-posts
 #[derive(clap::Args)]
 pub struct RevokeArgs {
     feed: String,
@@ -32,6 +32,9 @@ pub struct RevokeArgs {
     /// Also remove the members that they added, directly or not
     #[arg(long)]
     cascade: bool,
+    /// Also remove all of their posts; `tangle feed reinstate` undoes both
+    #[arg(long)]
+    remove_posts: bool,
 }
 
 pub fn format_members(members: &[Member]) -> String {
@@ -59,14 +62,17 @@ pub async fn grant_role(session: &Session, args: GrantArgs) -> anyhow::Result<()
 }
 
 pub async fn revoke_members(session: &Session, args: RevokeArgs) -> anyhow::Result<()> {
-    let request = RevocationRequest { identities: args.people, cascade: args.cascade };
+    let request = RevocationRequest { identities: args.people, cascade: args.cascade, remove_posts: args.remove_posts };
     let change: RoleChangeResponse =
         session.client.post(&format!("{}/revocations", get_feed_path(&args.feed)), &request).await?;
     let (members, feed) = (format_count(request.identities.len() as u64, "member"), escape_line(&args.feed));
-    let summary = match change.is_confirmed {
+    let mut summary = match change.is_confirmed {
         true => format!("Removed {members} from {feed}.{}", format_unreachable_homes(&change.unreachable_homes)),
         false => format!("Signed the removal of {members} from {feed}. It is not in effect at the relays yet."),
     };
+    if args.remove_posts {
+        summary += &format!(" Removed {}.", format_count(change.removed_post_count, "post"));
+    }
     print_change(session, &args.feed, &change, summary).await?;
     print_revoked_changes(session, Some(("feed", &args.feed))).await?;
     check_cascade(args.cascade, change.added_members.len() - change.removed_identities.len())

@@ -2,6 +2,7 @@
 
 mod invites;
 mod members;
+pub mod moderation;
 mod reading;
 mod restore;
 
@@ -104,6 +105,16 @@ enum Command {
         invite: String,
     },
     Join(invites::JoinArgs),
+    /// List the requests to join that wait for an admin's approval
+    Requests {
+        feed: String,
+    },
+    /// Approve requests to join
+    Approve(moderation::DecisionArgs),
+    /// Decline requests to join
+    Decline(moderation::DecisionArgs),
+    Reports(moderation::ReportsArgs),
+    Reinstate(moderation::ReinstateArgs),
 }
 
 pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
@@ -132,6 +143,11 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
         Command::Invites { feed } => invites::list_invites(session, &feed).await,
         Command::Withdraw { feed, invite } => invites::withdraw_invite(session, &feed, &invite).await,
         Command::Join(args) => invites::run_join(session, args).await,
+        Command::Requests { feed } => moderation::list_requests(session, &feed).await,
+        Command::Approve(args) => moderation::decide_requests(session, args, true).await,
+        Command::Decline(args) => moderation::decide_requests(session, args, false).await,
+        Command::Reports(args) => moderation::list_reports(session, args).await,
+        Command::Reinstate(args) => moderation::reinstate_member(session, args).await,
     };
     let result = run_synced(&start_context, async |session| {
         if let Some(device) = session.device.as_ref().filter(|_| is_reviewing_invites) {

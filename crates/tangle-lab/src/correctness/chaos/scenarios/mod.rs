@@ -3,6 +3,7 @@
 //! A script asserts nothing. It records, and the checker decides.
 
 mod access;
+mod community;
 mod credentials;
 mod device_storage;
 mod reading;
@@ -53,6 +54,7 @@ pub enum ScenarioName {
     ReadMarkers,
     Block,
     AppRequest,
+    Moderation,
 }
 
 pub fn run_scenario(name: ScenarioName, harness: &Harness, seed: u64, history_path: &Path) -> Result<()> {
@@ -81,6 +83,7 @@ pub fn run_scenario(name: ScenarioName, harness: &Harness, seed: u64, history_pa
         ScenarioName::Restore => relay_storage::run_restore,
         ScenarioName::ReadMarkers => reading::run_read_markers,
         ScenarioName::AppRequest => credentials::run_app_request,
+        ScenarioName::Moderation => community::run_moderation,
     };
     let network = harness.start_network(RELAY_COUNT)?;
     let followers = (0..FOLLOWER_COUNT).map(|index| harness.create_device(&format!("follower-{index}")));

@@ -20,6 +20,7 @@ mod invites;
 mod local_network;
 mod long_history;
 mod maintenance;
+mod moderation;
 mod names;
 mod pairing;
 mod policy;
@@ -89,6 +90,12 @@ const WORKLOADS: &[&Workload] = &[
     &unreadable_relays::WORKLOAD,
 ];
 
+/// Each seed from [`FIRST_FEATURE_SEED`] on has at most one of these. They take no random draw, so lower seeds keep their traces.
+pub const FEATURE_WORKLOADS: &[&Workload] = &[&moderation::WORKLOAD];
+const FIRST_FEATURE_SEED: u64 = 1000;
+/// One in this many of those seeds has each of them.
+const FEATURE_SEED_PERIOD: u64 = 10;
+
 pub type Hook = fn(&mut World) -> Result<()>;
 
 pub struct Workload {
@@ -143,6 +150,7 @@ pub struct WorkloadState {
     files: files::State,
     identity_flood: identity_flood::State,
     invites: invites::State,
+    moderation: moderation::State,
     names: names::State,
     read_markers: read_markers::State,
     policy: policy::State,
@@ -154,7 +162,7 @@ pub struct WorkloadState {
 }
 
 pub fn create_name_parser() -> PossibleValuesParser {
-    PossibleValuesParser::new(WORKLOADS.iter().map(|workload| workload.name))
+    PossibleValuesParser::new(WORKLOADS.iter().chain(FEATURE_WORKLOADS).map(|workload| workload.name))
 }
 
 /// Iterates over the names of the workloads that a seed can draw.
@@ -164,12 +172,17 @@ pub fn iterate_random_names() -> impl Iterator<Item = &'static str> {
 }
 
 /// Returns the workloads with `names`, or else random ones.
-pub fn select_workloads(names: Option<&[String]>, rng: &mut impl Rng) -> Vec<&'static Workload> {
+pub fn select_workloads(seed: u64, names: Option<&[String]>, rng: &mut impl Rng) -> Vec<&'static Workload> {
     let is_selected = |workload: &&Workload| match names {
         Some(names) => names.iter().any(|name| name == workload.name),
         None => rng.random_bool(workload.probability),
     };
-    let workloads: Vec<_> = WORKLOADS.iter().copied().filter(is_selected).collect();
+    let mut workloads: Vec<_> = WORKLOADS.iter().copied().filter(is_selected).collect();
+    let features = FEATURE_WORKLOADS.iter().zip(0..).filter(|(workload, index)| match names {
+        Some(names) => names.iter().any(|name| name == workload.name),
+        None => seed >= FIRST_FEATURE_SEED && seed % FEATURE_SEED_PERIOD == *index,
+    });
+    workloads.extend(features.map(|(workload, _)| *workload));
     tracing::info!("workloads: {:?}", workloads.iter().map(|workload| workload.name).collect::<Vec<_>>());
     workloads
 }

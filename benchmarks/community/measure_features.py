@@ -1,0 +1,64 @@
+"""Times the feature that the argument names, with 10 and with 5,000 items, on the build in CARGO_TARGET_DIR/release."""
+
+import sys
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+sys.path.insert(0, str(Path(__file__).parents[2] / "tests/cases/lib"))
+from harness import Device, Network, wait_for_convergence, wait_until  # noqa: E402
+
+
+def time_call(label: str, call: Callable[[], Any]) -> Any:
+    start_time = time.monotonic()
+    result = call()
+    print(f"{label}: {(time.monotonic() - start_time) * 1000:.0f} ms", flush=True)
+    return result
+
+
+def create_feed(network: Network, post_format: int) -> tuple[str, list[Device]]:
+    devices = [network.create_person(name) for name in ("Owner", "Author", "Member")]
+    feed = devices[0].call("POST", "/feeds", {"name": "Garden", "format": post_format})["id"]
+    devices[0].add_members(feed, devices[1:])
+    return feed, devices
+
+
+def measure_purge(network: Network, post_format: int, post_count: int) -> None:
+    feed, devices = create_feed(network, post_format)
+    (owner, spammer, member), path, label = devices, f"/feeds/{feed}", f"format {post_format}, {post_count} posts"
+    spammer.publish_backlog(feed, post_count)
+    wait_for_convergence(feed, devices, 120)
+    request = {"identities": ["Author"], "remove_posts": True}
+    change = time_call(f"{label}, purge", lambda: owner.call("POST", f"{path}/revocations", request))
+    assert change["removed_post_count"] == post_count, change
+    time_call(f"{label}, until a member has it", lambda: wait_for_convergence(feed, [owner, member], 120))
+    for name in "first", "second":
+        page = time_call(
+            f"{label}, {name} page", lambda: member.call("GET", f"{path}/posts?before=end&omit_purged=true")
+        )
+        assert page["posts"] == [], page
+    result = time_call(f"{label}, undo", lambda: owner.call("POST", f"{path}/reinstatements", {"identity": "Author"}))
+    assert result == {"restored_post_count": post_count, "missing_post_count": 0}, result
+    wait_until(lambda: member.call("GET", f"{path}/posts?limit=1")["posts"][0]["state"] == "original", "the texts", 120)
+
+
+def measure_reports(network: Network, post_format: int, report_count: int) -> None:
+    feed, devices = create_feed(network, post_format)
+    (owner, author, member), label = devices, f"format {post_format}, {report_count} reports"
+    post = author.publish_post(feed, "text")
+    wait_for_convergence(feed, devices)
+    time_call(f"{label}, all", lambda: [member.call("POST", f"/posts/{post}/reports", {}) for _ in range(report_count)])
+    wait_for_convergence(feed, devices, 120)
+    for name in "first", "second":
+        reports = time_call(f"{label}, {name} list", lambda: owner.call("GET", f"/feeds/{feed}/reports"))["reports"]
+        assert len(reports) == min(report_count, 20), reports
+
+
+MEASUREMENTS = {"purge": measure_purge, "reports": measure_reports}
+
+if __name__ == "__main__":
+    for post_format in 1, 2:
+        for count in 10, 5000:
+            with Network(3) as network:
+                MEASUREMENTS[sys.argv[1]](network, post_format, count)

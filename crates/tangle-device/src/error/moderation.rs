@@ -1,0 +1,15 @@
+use tangle_core::{IdentityId, PostId};
+
+define_error! {
+    /// A failure to decide on a request to join, a report or a removal.
+    pub enum ModerationError {
+        #[error("this device has no request to join from {identity} that waits for an approval")]
+        UnknownJoinRequest { identity: IdentityId } => (NotFound, "unknown_join_request"),
+        #[error("post {id} is not a report")]
+        NotReport { id: PostId } => (NotFound, "not_a_report"),
+        #[error("reason has {byte_count} bytes; the limit is {limit}")]
+        ReasonTooLarge { byte_count: usize, limit: usize } => (TooLarge, "reason_too_large"),
+        #[error("no admin has removed {identity} from this feed")]
+        NotRemoved { identity: IdentityId } => (Conflict, "member_not_removed"),
+    }
+}

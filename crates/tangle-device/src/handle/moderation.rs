@@ -1,0 +1,52 @@
+//! Purges, their reversal, and decisions on requests to join.
+
+use std::time::Duration;
+
+use tangle_core::{IdentityId, TangleId};
+
+use super::{Device, check_writes};
+use crate::view::UndoReport;
+use crate::{AccessChange, Contact, DeviceNode, JoinApplication, Result};
+
+/// How long a call waits for the requests to join that the device has received. It covers the lookup of an identity log.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(6);
+
+impl Device {
+    /// Removes all posts of `identities`, who must have lost their roles, and returns the number once that is on disk.
+    /// The device goes on to remove those that arrive later.
+    pub async fn purge_posts(&self, feed: TangleId, identities: Vec<IdentityId>) -> Result<u64> {
+        let subjects = identities.clone();
+        self.call_and_commit(move |node, now| node.start_purge(now, feed, &subjects)).await?;
+        let count_removals = move |node: &mut DeviceNode| {
+            let progress = node.get_purge_progress(feed, &identities);
+            check_writes(node).map(|()| progress.is_complete.then_some(progress.removed_count))
+        };
+        let removed_count = self.0.driver.wait_for(count_removals).await?;
+        self.call_and_commit(move |_, _| Ok(removed_count)).await
+    }
+
+    /// Undoes the removal of `identity`: restores the posts that were removed with it or later, and grants its role again.
+    pub async fn reinstate_member(&self, feed: TangleId, identity: IdentityId) -> Result<UndoReport> {
+        let (role, removals) = self.call_and_commit(move |node, _| node.prepare_reinstatement(feed, identity)).await?;
+        let report = if removals.is_empty() { UndoReport::default() } else { self.undo_changes(removals).await? };
+        let contacts = vec![Contact { identity, posts: Vec::new() }];
+        self.change_access(AccessChange::Grant { feed, contacts, role }).await.map(|_| report)
+    }
+
+    /// Lists the requests to join `feed` that wait for an admin's decision, the oldest first.
+    pub async fn list_join_applications(&self, feed: TangleId) -> Result<Vec<JoinApplication>> {
+        self.call(move |node, now| node.list_join_applications(now, feed)).await
+    }
+
+    /// Approves or declines the requests of `identities`, and waits briefly for the grants.
+    pub async fn decide_joins(&self, feed: TangleId, identities: Vec<IdentityId>, is_approved: bool) -> Result<()> {
+        self.call_and_commit(move |node, now| node.decide_joins(now, feed, &identities, is_approved)).await?;
+        self.wait_until_joins_answered().await
+    }
+
+    /// Waits briefly until the device has handled the requests to join that it has received.
+    pub async fn wait_until_joins_answered(&self) -> Result<()> {
+        self.wait_until(ANSWER_TIMEOUT, |node| Ok((!node.is_answering_invites()).then_some(()))).await?;
+        self.call_and_commit(|_, _| Ok(())).await
+    }
+}

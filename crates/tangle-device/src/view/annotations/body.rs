@@ -1,0 +1,51 @@
+//! The bodies of annotations. `docs/format.md` specifies them.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tangle_core::PostId;
+
+use super::sealed::SealedValue;
+use crate::node::values::encode_record;
+
+/// The post with a feed's name starts with a random salt, so one byte would not tell the two apart.
+const PREFIX: &[u8] = b"\x09note";
+
+/// It is stored and sent by its index, so new variants go last.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Annotation {
+    /// A message's ID and a reason, sealed to the feed's admins.
+    Report(SealedValue),
+    /// Closes the annotation with this ID.
+    Dismissal(PostId),
+}
+
+impl Annotation {
+    pub fn encode(&self) -> Bytes {
+        [PREFIX, &encode_record(self)].concat().into()
+    }
+
+    /// Returns `None` for any other body, and for a variant of a later release.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        postcard::from_bytes(bytes.strip_prefix(PREFIX)?).ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_variant_has_pinned_bytes() {
+        let id = PostId([7; 32]);
+        let sealed = SealedValue { envelopes: vec![(Some([1; 4]), "e".into())], ciphertext: "c".into() };
+        let cases: &[(Annotation, &[&[u8]])] = &[
+            (Annotation::Report(sealed.clone()), &[&[0, 1, 1], &[1; 4], b"\x01e\x01c"]),
+            (Annotation::Dismissal(id), &[&[1], &id.0]),
+        ];
+        for (annotation, fields) in cases {
+            assert_eq!(annotation.encode(), [PREFIX, &fields.concat()].concat());
+            assert_eq!(Annotation::decode(&annotation.encode()).as_ref(), Some(annotation));
+        }
+        assert_eq!(Annotation::decode(b"\x09note\x7f"), None);
+    }
+}

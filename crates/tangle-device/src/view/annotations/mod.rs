@@ -1,0 +1,164 @@
+//! Annotations: `merge` posts that say something about a feed, a message or a person, and are no messages themselves.
+//!
+//! They are encrypted like messages. Their index is in the feed's rows, and each read first extends it to the end of the log.
+
+mod body;
+mod sealed;
+
+use serde::{Deserialize, Serialize};
+use tangle_core::{Kind, PostId, PublicKey, RequiredAncestors, TangleId};
+use tangle_sync::Time;
+
+pub(crate) use self::body::Annotation;
+pub(crate) use self::sealed::{SealedValue, list_person_keys};
+use super::index::Table;
+use super::limits::{MAX_UNREADABLE_RETRY_COUNT, READ_CHUNK_POST_COUNT};
+use super::reader::FeedReader;
+use crate::{DeviceNode, Plaintext, Result};
+
+/// The key of the progress row. A release that indexes further variants takes a new one.
+const INDEX_VERSION: u8 = 1;
+
+/// What the annotations in one range of the index are about.
+#[derive(Clone, Copy)]
+pub(super) enum Subject {
+    Reports,
+    Dismissals(PostId),
+}
+
+impl Subject {
+    fn build_prefix(self) -> Vec<u8> {
+        match self {
+            Self::Reports => vec![0],
+            Self::Dismissals(id) => [&[1], &id.0[..]].concat(),
+        }
+    }
+}
+
+/// An annotation in the index.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Entry {
+    /// Its log index.
+    pub index: u32,
+    /// Absent for a sealed value, which is read from its post.
+    pub annotation: Option<Annotation>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Progress {
+    scanned_count: u32,
+    /// The `merge` posts whose bodies or keys have not arrived, ascending.
+    unreadable_indexes: Vec<u32>,
+}
+
+/// How far the index was extended for the present state of a feed.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum IndexState {
+    #[default]
+    Unknown,
+    /// Some posts are unreadable, and the next read tries them again.
+    Partial,
+    Complete,
+}
+
+impl FeedReader<'_> {
+    /// Lists the annotations of `subject`, whether or not their signers had the right.
+    pub(super) fn list_annotations(&mut self, subject: Subject) -> Result<Vec<Entry>> {
+        self.index_annotations()?;
+        self.scan_rows(Table::Annotations, &subject.build_prefix())
+    }
+
+    /// Returns the annotation of the `merge` post at `index`, if it has one and is readable.
+    pub(super) fn read_annotation(&mut self, index: u32) -> Result<Option<Annotation>> {
+        let post = self.read_posts(&[index])?.remove(0);
+        let plaintext = self.context.decrypt_body(&post, post.body().bytes_or_empty().clone())?;
+        Ok(plaintext.into_bytes().and_then(|bytes| Annotation::decode(&bytes)))
+    }
+
+    /// Each step can be repeated, so one that is parked or lost in a crash leaves the rows usable.
+    fn index_annotations(&mut self) -> Result<()> {
+        if self.cache.annotation_state != IndexState::Unknown {
+            return Ok(());
+        }
+        let mut progress: Progress = self.get_row(Table::AnnotationProgress, &[INDEX_VERSION])?.unwrap_or_default();
+        // Bodies arrive newest first, so the retries end where many in a row have failed.
+        let (mut end, mut failure_count) = (progress.unreadable_indexes.len(), 0);
+        while end > 0 && failure_count < MAX_UNREADABLE_RETRY_COUNT {
+            let range = end.saturating_sub(READ_CHUNK_POST_COUNT)..end;
+            let remaining = self.index_merges(&progress.unreadable_indexes[range.clone()])?;
+            end = range.start;
+            if remaining.len() == range.len() {
+                failure_count += range.len();
+            } else {
+                failure_count = 0;
+                progress.unreadable_indexes.splice(range, remaining);
+                self.put_row(Table::AnnotationProgress, &[INDEX_VERSION], Some(&progress));
+            }
+        }
+        loop {
+            let (merges, last_index) = self.read_graph(|graph| {
+                let indexes = graph.iterate_non_content_indexes(progress.scanned_count.min(graph.len())..graph.len());
+                let indexes = Vec::from_iter(indexes.take(READ_CHUNK_POST_COUNT));
+                (
+                    Vec::from_iter(indexes.iter().copied().filter(|&index| !graph.is_control(index))),
+                    indexes.last().copied(),
+                )
+            })?;
+            let Some(last_index) = last_index else { break };
+            progress.unreadable_indexes.extend(self.index_merges(&merges)?);
+            progress.scanned_count = last_index + 1;
+            self.put_row(Table::AnnotationProgress, &[INDEX_VERSION], Some(&progress));
+        }
+        self.cache.annotation_state =
+            if progress.unreadable_indexes.is_empty() { IndexState::Complete } else { IndexState::Partial };
+        Ok(())
+    }
+
+    /// Returns those of the `merge` posts at `indexes` that are unreadable so far.
+    fn index_merges(&mut self, indexes: &[u32]) -> Result<Vec<u32>> {
+        let mut unreadable_indexes = Vec::new();
+        for (post, &index) in self.read_posts(indexes)?.iter().zip(indexes) {
+            match post.body().bytes().map(|body| self.context.decrypt_body(post, body.clone())).transpose()? {
+                None | Some(Plaintext::AwaitingKey) => unreadable_indexes.push(index),
+                Some(plaintext) => {
+                    if let Some(annotation) = plaintext.into_bytes().and_then(|bytes| Annotation::decode(&bytes)) {
+                        self.insert_annotation(index, annotation)?;
+                    }
+                }
+            }
+        }
+        Ok(unreadable_indexes)
+    }
+
+    fn insert_annotation(&mut self, index: u32, annotation: Annotation) -> Result<()> {
+        let subject = match annotation {
+            Annotation::Report(_) => Subject::Reports,
+            Annotation::Dismissal(id) => Subject::Dismissals(id),
+        };
+        let key = [&subject.build_prefix()[..], &index.to_be_bytes()].concat();
+        self.put_row(Table::Annotations, &key, Some(&Entry { index, annotation: None }));
+        Ok(())
+    }
+}
+
+impl DeviceNode {
+    /// Signs `annotations` with `app_key` or else the device's key. In post format 1 they follow the entries `parents`.
+    pub(super) fn publish_annotations(
+        &mut self,
+        now: Time,
+        feed: TangleId,
+        (annotations, parents): (&[Annotation], &[u32]),
+        app_key: Option<PublicKey>,
+    ) -> Result<Vec<PostId>> {
+        let signer = self.select_signer(app_key)?;
+        let mut bodies = Vec::from_iter(annotations.iter().map(Annotation::encode));
+        let epoch = self.context.encrypt_bodies(now, feed, signer.as_ref(), &Kind::Merge, &mut bodies)?;
+        let required = RequiredAncestors { epochs: epoch.as_slice(), parents, ..Default::default() };
+        let drafts = bodies.into_iter().map(|body| (Kind::Merge, body)).collect();
+        let result = self.context.sign_posts(now, feed, signer.as_ref(), |composer, graph| {
+            composer.compose_sequence(graph, drafts, required)
+        });
+        self.propagate_changes(now);
+        result
+    }
+}

@@ -1,0 +1,232 @@
+//! A purge removes every post of a former member, also those that arrive later.
+//!
+//! It signs an ordinary removal for each post, so that relays and devices of any release erase them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tangle_core::{ChangeKind, ChangedValue, Graph, IdentityId, PostId, Role, TangleId};
+use tangle_store::{BarrierId, Store};
+use tangle_sync::Time;
+
+use crate::error::{ModerationError, log_failure};
+use crate::limits::READ_RETRY_INTERVAL;
+use crate::node::values::{Table, encode_record};
+use crate::view::ChangeDraft;
+use crate::view::limits::{PURGE_BATCH_POST_COUNT, PURGE_LIFETIME};
+use crate::view::reader::FeedReader;
+use crate::{DeviceNode, Result};
+
+const RECORDS: Table<Record> = Table::new("purge/1/");
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Record {
+    feed: TangleId,
+    identity: IdentityId,
+    /// The post that ended the role. A later grant ends the purge.
+    revocation: PostId,
+    end_ms: u64,
+    /// The length of the log prefix in which no post is left to remove.
+    checked_count: u32,
+}
+
+impl Record {
+    fn compute_name(&self) -> [u8; 32] {
+        blake3::hash(&encode_record(&(self.feed, self.identity))).into()
+    }
+}
+
+struct Purge {
+    record: Record,
+    /// The person's posts that are yet to be examined, ascending, and the length of the log when they were listed.
+    backlog: Option<(Vec<u32>, u32)>,
+    removed_count: u64,
+}
+
+/// How far the purges of some people have come in this run.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PurgeProgress {
+    pub removed_count: u64,
+    /// Whether a removal has been signed for every post that this device has.
+    pub is_complete: bool,
+}
+
+pub(crate) struct Purges {
+    purges: BTreeMap<(TangleId, IdentityId), Purge>,
+    /// The commit of the previous batch.
+    barrier: Option<BarrierId>,
+    retry_time: Option<Duration>,
+}
+
+impl Purge {
+    fn new(record: Record) -> Self {
+        Self { record, backlog: None, removed_count: 0 }
+    }
+
+    fn is_due(&self, store: &Store) -> bool {
+        store.get_committed_log(&self.record.feed).len() > self.record.checked_count
+    }
+
+    /// Returns the removals of the next posts, the newest first, and how many of the backlog remain after those.
+    /// Returns `None` once the purge has ended.
+    fn draft_batch(&mut self, reader: &mut FeedReader) -> Result<Option<(Vec<ChangeDraft>, usize)>> {
+        let (Record { feed, identity, revocation, checked_count, .. }, admin) =
+            (self.record, reader.context.identity.id);
+        let revocation_index = reader.context.get_store_mut().read_uncommitted_graph(&feed, |graph| {
+            let index = find_removal(graph, &identity).filter(|&index| graph.get_id(index) == revocation);
+            index.filter(|_| graph.get_role(&admin) >= Some(Role::Admin))
+        })?;
+        let Some(revocation_index) = revocation_index.filter(|_| reader.context.identity.is_live_device()) else {
+            return Ok(None);
+        };
+        let (indexes, _) = match &mut self.backlog {
+            Some(backlog) => backlog,
+            backlog => backlog
+                .insert(reader.read_graph(|graph| (graph.list_content_by(&identity, checked_count), graph.len()))?),
+        };
+        let (remaining_count, mut drafts) = (indexes.len().saturating_sub(PURGE_BATCH_POST_COUNT), Vec::new());
+        for &index in indexes[remaining_count..].iter().rev() {
+            let is_decided = match reader.get_outcome(index)?.get_winner(ChangedValue::Visibility) {
+                None => false,
+                // An admin who has restored the post since the revocation has overruled the purge.
+                Some(change) => {
+                    change.kind == ChangeKind::Remove
+                        || revocation_index < reader.entry_count
+                            && reader.read_graph(|graph| {
+                                graph.compare_display_order(change.index, revocation_index).is_gt()
+                            })?
+                }
+            };
+            // A deleted post is removed too, or its author could restore it after a new grant.
+            if !is_decided {
+                drafts.push(reader.draft_change(index, ChangeKind::Remove, String::new())?);
+            }
+        }
+        Ok(Some((drafts, remaining_count)))
+    }
+
+    fn finish_batch(&mut self, store: &mut Store, remaining_count: usize) {
+        self.backlog.iter_mut().for_each(|(indexes, _)| indexes.truncate(remaining_count));
+        if let Some((_, entry_count)) = self.backlog.take_if(|_| remaining_count == 0) {
+            // Storing every step would add a write to each of the feed's commits.
+            let is_stored = entry_count / CHECKPOINT_INTERVAL != self.record.checked_count / CHECKPOINT_INTERVAL;
+            self.record.checked_count = entry_count;
+            if is_stored {
+                RECORDS.put(store, &self.record.compute_name(), &self.record);
+            }
+        }
+    }
+}
+
+/// About the entries that a restart checks again.
+const CHECKPOINT_INTERVAL: u32 = 1024;
+
+/// Returns the revocation that has left `identity` without a role.
+pub(super) fn find_removal(graph: &Graph, identity: &IdentityId) -> Option<u32> {
+    graph.get_role(identity).is_none().then(|| graph.find_role_revocation(identity))?
+}
+
+impl Purges {
+    pub fn load(store: &Store) -> Self {
+        let records = RECORDS.list(store).into_iter();
+        let purges = records.map(|(_, record)| ((record.feed, record.identity), Purge::new(record))).collect();
+        Self { purges, barrier: None, retry_time: None }
+    }
+
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        self.retry_time
+    }
+
+    /// Forgets the log indexes of `feed`, which has lost entries.
+    pub fn handle_renumbering(&mut self, store: &mut Store, feed: TangleId) {
+        for purge in self.purges.values_mut().filter(|purge| purge.record.feed == feed) {
+            (purge.backlog, purge.record.checked_count) = (None, 0);
+            RECORDS.put(store, &purge.record.compute_name(), &purge.record);
+        }
+    }
+
+    pub fn end_purge(&mut self, store: &mut Store, feed: TangleId, identity: IdentityId) {
+        if let Some(purge) = self.purges.remove(&(feed, identity)) {
+            RECORDS.delete(store, &purge.record.compute_name());
+        }
+    }
+
+    /// Signs the next batch once the previous one is on disk, so that reads and other writes go on in between.
+    pub fn flush(node: &mut DeviceNode, now: Time) {
+        let state = &mut node.purges;
+        state.retry_time.take_if(|time| *time <= now.monotonic);
+        state.barrier.take_if(|barrier| node.context.is_barrier_reached(*barrier));
+        if state.purges.is_empty() || state.retry_time.is_some() || state.barrier.is_some() {
+            return;
+        }
+        let store = node.context.get_store();
+        let due_keys =
+            Vec::from_iter(state.purges.iter().filter(|(_, purge)| purge.is_due(store)).map(|(key, _)| *key));
+        for key in due_keys {
+            let Some(mut purge) = node.purges.purges.remove(&key) else { continue };
+            // The flush after the load repeats a parked step.
+            let result = Store::try_step(node, |node| advance_purge(node, now, &mut purge));
+            let has_backlog = purge.backlog.is_some();
+            node.purges.purges.insert(key, purge);
+            match result.map(|result| log_failure("remove the posts of a former member", result)) {
+                None => {}
+                Some(None) => node.purges.retry_time = Some(now.monotonic + READ_RETRY_INTERVAL),
+                Some(Some(None)) => node.purges.end_purge(node.context.get_store_mut(), key.0, key.1),
+                Some(Some(Some(0))) if !has_backlog => continue,
+                Some(Some(Some(_))) => {
+                    node.purges.barrier = Some(node.context.request_barrier());
+                    return;
+                }
+            }
+            node.context.record_change();
+        }
+    }
+}
+
+/// Returns the number of signed removals, or `None` once the purge has ended.
+fn advance_purge(node: &mut DeviceNode, now: Time, purge: &mut Purge) -> Result<Option<usize>> {
+    let feed = purge.record.feed;
+    if node.context.clock.has_passed(now, purge.record.end_ms) {
+        return Ok(None);
+    }
+    let Some((drafts, remaining_count)) = node.read_feed(feed, |reader| purge.draft_batch(reader))? else {
+        return Ok(None);
+    };
+    let post_count = drafts.len();
+    if post_count > 0 {
+        node.publish_changes(now, vec![(feed, drafts)], None)?;
+    }
+    purge.removed_count += post_count as u64;
+    purge.finish_batch(node.get_store_mut(), remaining_count);
+    node.context.record_change();
+    Ok(Some(post_count))
+}
+
+impl DeviceNode {
+    /// Starts to remove all posts of `identities`, who must have lost their roles in `feed`. It continues across restarts.
+    pub fn start_purge(&mut self, now: Time, feed: TangleId, identities: &[IdentityId]) -> Result<()> {
+        self.check_admin(feed)?;
+        let end_ms = self.context.clock.get_time_ms(now).saturating_add(PURGE_LIFETIME.as_millis() as u64);
+        let records = self.get_store_mut().read_uncommitted_graph(&feed, |graph| {
+            let create_record = |&identity: &IdentityId| {
+                let index = find_removal(graph, &identity).ok_or(ModerationError::NotRemoved { identity })?;
+                Ok(Record { feed, identity, revocation: graph.get_id(index), end_ms, checked_count: 0 })
+            };
+            identities.iter().map(create_record).collect::<Result<Vec<_>>>()
+        })??;
+        for record in records {
+            RECORDS.put(self.get_store_mut(), &record.compute_name(), &record);
+            self.purges.purges.insert((feed, record.identity), Purge::new(record));
+        }
+        Ok(())
+    }
+
+    pub fn get_purge_progress(&self, feed: TangleId, identities: &[IdentityId]) -> PurgeProgress {
+        let purges = identities.iter().filter_map(|identity| self.purges.purges.get(&(feed, *identity)));
+        purges.fold(PurgeProgress { removed_count: 0, is_complete: true }, |progress, purge| PurgeProgress {
+            removed_count: progress.removed_count + purge.removed_count,
+            is_complete: progress.is_complete && purge.backlog.is_none() && purge.record.checked_count > 0,
+        })
+    }
+}

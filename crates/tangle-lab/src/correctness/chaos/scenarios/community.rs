@@ -1,0 +1,114 @@
+//! What members and admins do beside posting, across crashes of their devices and losses of the relays.
+
+use std::time::Instant;
+
+use anyhow::Result;
+use serde_json::{Value, json};
+
+use super::{CONVERGENCE_LIMIT, STEP_TIMEOUT, Scenario, User};
+use crate::correctness::check::Promise;
+use crate::correctness::check::record::Operation;
+
+const POLL_INTERVAL: std::time::Duration = std::time::Duration::from_millis(100);
+const SPAM_POST_COUNT: usize = 1000;
+
+impl User {
+    fn call(&self, method: &str, path: &str, body: Value) -> Result<Value> {
+        Ok(self.device.api.call(method, &format!("/v1{path}"), body)?)
+    }
+
+    /// Returns `field` of each element of the list `name` at `path`.
+    fn list_field(&self, path: &str, name: &str, field: &str) -> Result<Value> {
+        let response = self.call("GET", path, Value::Null)?;
+        Ok(response[name].as_array().into_iter().flatten().map(|element| element[field].clone()).collect())
+    }
+}
+
+impl Scenario {
+    /// Creates a feed in which all `members` write. The history has none of its posts.
+    fn create_unrecorded_feed(&self, owner: &User, members: &[&User]) -> Result<String> {
+        let feed = owner.device.api.create_feed("community", false)?;
+        for member in members {
+            let grant = json!({ "identities": [member.device.api.get_status()?.contact], "role": "writer" });
+            owner.call("POST", &format!("/feeds/{feed}/grants"), grant)?;
+            member.device.api.follow_feed(&feed)?;
+        }
+        let devices = Vec::from_iter([owner].iter().chain(members).map(|user| &user.device));
+        self.fleet.harness.wait_until_converged(&feed, &devices, STEP_TIMEOUT)?;
+        Ok(feed)
+    }
+
+    /// Replaces the disk of one relay, and starts the killed one.
+    fn wipe_and_heal_relays(&mut self) -> Result<()> {
+        self.wipe_relay(1)?;
+        Ok(self.fleet.network.relays[..2].iter_mut().try_for_each(|relay| relay.start().map(drop))?)
+    }
+
+    /// Records `expected`, and what `read` gives for each of `users` once it is that or the limit on convergence has passed.
+    fn observe_value(
+        &self,
+        (promise, subject): (Promise, &str),
+        expected: Value,
+        users: &[&User],
+        read: impl Fn(&User) -> Result<Value>,
+    ) {
+        let deadline = Instant::now() + CONVERGENCE_LIMIT;
+        self.recorder.record_instant("", Operation::Expectation { subject: subject.into(), value: expected.clone() });
+        for user in users {
+            let value = loop {
+                let value = read(user).unwrap_or_else(|error| error.to_string().into());
+                if value == expected || Instant::now() >= deadline {
+                    break value;
+                }
+                std::thread::sleep(POLL_INTERVAL);
+            };
+            user.client.record_instant(Operation::Observation { promise, subject: subject.into(), value });
+        }
+    }
+}
+
+/// An owner purges a spammer and approves a newcomer while offline, and is killed. The spammer goes on posting meanwhile.
+pub fn run_moderation(scenario: &mut Scenario) -> Result<()> {
+    let subject = |name| (Promise::ModerationApplies, name);
+    let mut owner = scenario.start_person("owner")?;
+    let (spammer, member, newcomer) =
+        (scenario.start_person("spammer")?, scenario.start_person("member")?, scenario.start_person("newcomer")?);
+    let feed = scenario.create_unrecorded_feed(&owner, &[&spammer, &member])?;
+    let path = format!("/feeds/{feed}");
+    let invite = owner.call("POST", &format!("{path}/invites"), json!({ "needs_approval": true }))?;
+    newcomer.call("POST", "/joins", json!({ "ticket": invite["ticket"] }))?;
+    let spam_ids = spammer.device.api.publish_batch(&feed, &vec!["spam".to_owned(); SPAM_POST_COUNT - 1])?;
+    scenario.fleet.harness.wait_until_converged(
+        &feed,
+        &[&owner.device, &spammer.device, &member.device],
+        STEP_TIMEOUT,
+    )?;
+    member.call("POST", &format!("/posts/{}/reports", spam_ids[0]), json!({ "reason": "spam" }))?;
+    let list_reasons = |user: &User| user.list_field(&format!("{path}/reports"), "reports", "reason");
+    scenario.observe_value(subject("reports"), json!(["spam"]), &[&owner], list_reasons);
+    let list_requests = |user: &User| user.list_field(&format!("{path}/join-requests"), "requests", "identity");
+    scenario.observe_value(subject("requests"), json!([newcomer.get_identity()]), &[&owner], list_requests);
+
+    owner.restart_with(&["--offline"])?;
+    spammer.call("POST", &format!("{path}/posts?wait=saved"), json!({ "text": "late spam" }))?;
+    scenario.wait_until_replicated(&[&spammer, &member])?;
+    scenario.kill_relays([0]);
+    let revocation = json!({ "identities": [spammer.get_identity()], "remove_posts": true });
+    owner.call("POST", &format!("{path}/revocations"), revocation)?;
+    let decision = json!({ "identities": [newcomer.get_identity()], "is_approved": true });
+    owner.call("POST", &format!("{path}/join-decisions"), decision)?;
+    scenario.wipe_and_heal_relays()?;
+    owner.restart_with(&[])?;
+    let count_posts = |user: &User, state: &str| {
+        let states = user.list_field(&format!("{path}/posts?limit=1000"), "posts", "state")?;
+        Ok(states.as_array().into_iter().flatten().filter(|other| *other == state).count().into())
+    };
+    let readers = [&owner, &member, &newcomer];
+    scenario
+        .observe_value(subject("removed posts"), SPAM_POST_COUNT.into(), &readers, |user| count_posts(user, "removed"));
+    scenario.observe_value(subject("reports"), json!([]), &[&owner], list_reasons);
+    owner.call("POST", &format!("{path}/reinstatements"), json!({ "identity": spammer.get_identity() }))?;
+    scenario
+        .observe_value(subject("shown posts"), SPAM_POST_COUNT.into(), &readers, |user| count_posts(user, "original"));
+    scenario.wait_until_replicated(&[&owner])
+}
