@@ -153,6 +153,10 @@ impl ApiClient {
         self.call::<Value>("PUT", "/v1/network", json!({ "is_online": is_online })).map(drop)
     }
 
+    pub fn set_background(&self, is_background: bool) -> Result<()> {
+        self.call::<Value>("PUT", "/v1/network", json!({ "is_online": true, "is_background": is_background })).map(drop)
+    }
+
     /// Syncs directly with the device behind `peer`.
     pub fn sync_with(&self, peer: &ApiClient) -> Result<SyncReport> {
         self.call("POST", "/v1/sync", json!({ "peer": peer.get_status()?.peer_ticket }))

@@ -3,6 +3,7 @@
 //! A script asserts nothing. It records, and the checker decides.
 
 mod access;
+mod background;
 mod community;
 mod credentials;
 mod device_storage;
@@ -52,6 +53,7 @@ pub enum ScenarioName {
     SlowRelay,
     Restore,
     ReadMarkers,
+    Background,
     Block,
     AppRequest,
     Moderation,
@@ -81,11 +83,13 @@ pub fn run_scenario(name: ScenarioName, harness: &Harness, seed: u64, history_pa
         ScenarioName::Unfollow => relay_storage::run_unfollow,
         ScenarioName::SlowRelay => relay_storage::run_slow_relay,
         ScenarioName::Restore => relay_storage::run_restore,
+        ScenarioName::Background => background::run_background,
         ScenarioName::ReadMarkers => reading::run_read_markers,
         ScenarioName::AppRequest => credentials::run_app_request,
         ScenarioName::Moderation => community::run_moderation,
     };
-    let network = harness.start_network(RELAY_COUNT)?;
+    let network =
+        harness.start_network(if name == ScenarioName::Background { background::RELAY_COUNT } else { RELAY_COUNT })?;
     let followers = (0..FOLLOWER_COUNT).map(|index| harness.create_device(&format!("follower-{index}")));
     let mut scenario = Scenario {
         followers: Followers::create(followers.collect(), &network)?,

@@ -10,6 +10,7 @@ use tangle_device::DeviceNode;
 use tangle_virtual::{HostId, Stop};
 
 use super::Workload;
+use super::background::{return_to_foreground, toggle_background};
 use crate::correctness::reference::History;
 use crate::correctness::simulate::actions::Weighted;
 use crate::correctness::simulate::convergence::CONVERGENCE_TIMEOUT;
@@ -84,18 +85,8 @@ fn enable_discovery(world: &mut World) -> Result<()> {
     Ok(())
 }
 
-fn toggle_background(world: &mut World) -> Result<()> {
-    let Some(host) = world.choose_host(Machine::is_awake_device) else { return Ok(()) };
-    let is_background = !world.network.get_node::<DeviceNode>(host).get_status().is_background;
-    world.record_action("set_background", host, is_background);
-    world.network.call_node(host, |node: &mut DeviceNode, now, _| node.set_background(now, is_background));
-    Ok(())
-}
-
 fn leave_background(world: &mut World) -> Result<()> {
-    for host in world.list_hosts(Machine::is_awake_device) {
-        world.network.call_node(host, |node: &mut DeviceNode, now, _| node.set_background(now, false));
-    }
+    return_to_foreground(world)?;
     enable_discovery(world)
 }
 

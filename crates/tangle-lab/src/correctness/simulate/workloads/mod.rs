@@ -4,6 +4,7 @@
 mod absent_relays;
 mod app_keys;
 mod app_requests;
+mod background;
 mod cascades;
 mod changes;
 mod clocks;
@@ -49,6 +50,8 @@ use super::world::World;
 const WORKLOADS: &[&Workload] = &[
     // It comes first, because other checks decrypt with what it records.
     &encryption::CHECKS,
+    // Its devices return to the foreground before the other workloads act on converged peers.
+    &background::WORKLOAD,
     // It publishes before `quotas` lowers a limit, and restores before `erasure` ends the retention periods.
     &restores::WORKLOAD,
     &absent_relays::WORKLOAD,
