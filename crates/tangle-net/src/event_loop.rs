@@ -12,9 +12,8 @@ use tangle_sync::{ConnectionId, Event, Node, Time};
 use crate::LoopCounter;
 use crate::clock::{get_monotonic_time, get_time};
 use crate::handle::{Notification, Request};
-use crate::limits::{
-    ACCEPT_BATCH_COUNT, ACCEPT_RETRY_DELAY, LOAD_WINDOW, LONG_ITERATION_TIME, MIN_PHASE_BUDGET, SHUTDOWN_TIMEOUT,
-};
+use crate::limits::{ACCEPT_BATCH_COUNT, ACCEPT_RETRY_DELAY, LONG_ITERATION_TIME, MIN_PHASE_BUDGET, SHUTDOWN_TIMEOUT};
+use crate::load::{LoadMeter, WakeUpLimiter};
 use crate::network::{FinishedJob, Network, ReadQueue};
 use crate::runtime_waiter::RuntimeWaiter;
 
@@ -31,11 +30,14 @@ pub(crate) struct EventLoop<N> {
     listener: Option<TcpListener>,
     requests: Receiver<Request<N>>,
     notifications: Receiver<Notification>,
+    /// The notification that has ended a pause.
+    received_notification: Option<Notification>,
     now: Time,
     /// The end of the last phase that was counted, and of the last wait.
     phase_end_time: Duration,
     wait_end_time: Duration,
     load: LoadMeter,
+    pub wake_up_limiter: Option<WakeUpLimiter>,
     /// The time of the next `accept`, while the listener may have pending connections.
     accept_time: Option<Duration>,
     has_pending_requests: bool,
@@ -61,10 +63,12 @@ impl<N: Node> EventLoop<N> {
             listener,
             requests,
             notifications,
+            received_notification: None,
             now: Time::default(),
             phase_end_time: get_monotonic_time(),
             wait_end_time: get_monotonic_time(),
             load: LoadMeter::default(),
+            wake_up_limiter: None,
             accept_time: None,
             has_pending_requests: false,
             bulk_results: VecDeque::new(),
@@ -129,7 +133,8 @@ impl<N: Node> EventLoop<N> {
             self.deliver_events();
         }
         self.count_phase(LoopCounter::FlushTime, get_monotonic_time());
-        while let Ok(notification) = self.notifications.try_recv() {
+        while let Some(notification) = self.received_notification.take().or_else(|| self.notifications.try_recv().ok())
+        {
             match notification {
                 Notification::JobDone(job) if job.is_bulk() => self.bulk_results.push_back(job),
                 notification => self.handle_notification(notification),
@@ -199,8 +204,24 @@ impl<N: Node> EventLoop<N> {
         [self.node.get_next_timeout(), self.network.get_next_timeout(), self.accept_time].into_iter().flatten().min()
     }
 
+    /// Sleeps while the limiter lets input accumulate, but not past `timeout` or a notification. Returns the time for
+    /// which the poll may still wait.
+    fn pause_input(&mut self, timeout: Option<Duration>) -> Option<Duration> {
+        let Some(limiter) = &mut self.wake_up_limiter else { return timeout };
+        let delay = limiter.get_poll_time(self.now.monotonic) - self.now.monotonic;
+        if delay.is_zero() || timeout.is_some_and(|time| time.is_zero()) {
+            return timeout;
+        }
+        self.received_notification = self.notifications.recv_timeout(delay.min(timeout.unwrap_or(delay))).ok();
+        match self.received_notification {
+            Some(_) => Some(Duration::ZERO),
+            None => timeout.map(|time| time.saturating_sub(get_monotonic_time() - self.now.monotonic)),
+        }
+    }
+
     fn poll_sockets(&mut self, poll_events: &mut Events, mut timeout: Option<Duration>) -> io::Result<()> {
         let (start_time, max_idle_time) = (self.now.monotonic, timeout.unwrap_or(Duration::MAX));
+        timeout = self.pause_input(timeout);
         // The whole ready list is read before any timer runs, or unseen input would count as silence.
         loop {
             match self.poll.poll(poll_events, timeout) {
@@ -222,6 +243,7 @@ impl<N: Node> EventLoop<N> {
         }
         // A thread that wakes after its timeout has waited for a core.
         self.network.idle_time += (self.now.monotonic - start_time).min(max_idle_time);
+        self.wake_up_limiter.iter_mut().for_each(|limiter| limiter.record_wake_up(self.now.monotonic));
         let is_busy = self.load.record_wait(start_time, self.now.monotonic);
         self.network.jobs.start_iteration(is_busy);
         self.network.handshakes.is_loop_busy = is_busy;
@@ -321,41 +343,5 @@ impl<N: Node> EventLoop<N> {
                 Err(_) => return,
             }
         }
-    }
-}
-
-/// Measures the share of time that the loop spends outside `poll`.
-#[derive(Default)]
-struct LoadMeter {
-    window_start_time: Duration,
-    wait_time: Duration,
-    is_busy: bool,
-}
-
-impl LoadMeter {
-    /// Records one wait, and returns whether the loop is busy.
-    fn record_wait(&mut self, start_time: Duration, end_time: Duration) -> bool {
-        self.wait_time += end_time - start_time;
-        let window = end_time - self.window_start_time;
-        if window >= LOAD_WINDOW {
-            *self =
-                Self { window_start_time: end_time, wait_time: Duration::ZERO, is_busy: self.wait_time < window / 2 };
-        }
-        self.is_busy
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn loop_is_busy_only_while_it_works_most_of_the_time() {
-        let mut meter = LoadMeter::default();
-        let mut record_wait = |start, end| meter.record_wait(Duration::from_millis(start), Duration::from_millis(end));
-        assert!(!record_wait(10, 20));
-        assert!(record_wait(55, 60));
-        assert!(record_wait(61, 62));
-        assert!(!record_wait(63, 1000));
     }
 }

@@ -26,6 +26,8 @@ mod handle;
 pub mod limits;
 #[cfg(unix)]
 mod listener;
+#[cfg(unix)]
+mod load;
 mod loop_counters;
 #[cfg(unix)]
 mod network;

@@ -93,8 +93,8 @@ pub const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
 pub const DEFAULT_KEEPALIVE: Keepalive =
     Keepalive { interval: Duration::from_secs(10), timeout: Duration::from_secs(30) };
 
-/// A heartbeat may be sent this fraction of its interval early.
-pub const HEARTBEAT_SLOT_COUNT: u64 = 128;
+/// A heartbeat may be sent this fraction of its interval early, and at most [`WRITE_SLOT`](tangle_sync::limits::WRITE_SLOT).
+pub const HEARTBEAT_SLOT_COUNT: u32 = 8;
 
 /// The most bytes read from one connection before every other readable connection has had a read.
 pub const READ_CHUNK_BYTES: usize = 64 << 10;
@@ -122,6 +122,9 @@ pub const COALESCING_TARGET: Duration = Duration::from_millis(5);
 
 /// A send queue of this size is never delayed.
 pub const COALESCING_BYTES: usize = 16 << 10;
+
+/// The rate above which a loop with [`limits_wake_ups`](crate::TransportOptions::limits_wake_ups) lets input accumulate.
+pub const WAKE_UP_RATE: Rate = Rate::per_second(500, 16);
 
 /// An iteration that works for longer is counted as long.
 pub const LONG_ITERATION_TIME: Duration = Duration::from_millis(100);

@@ -31,6 +31,9 @@ pub struct TransportOptions {
     /// The limit for each IPv4 address or IPv6 /64 prefix. Loopback addresses are exempt.
     pub max_connections_per_address: usize,
     pub handshake_timeout: Duration,
+    /// Lets input accumulate while it would wake the loop more often than [`limits::WAKE_UP_RATE`]. That saves a server
+    /// CPU time. It is off for a device, which is rarely that busy and would gain only latency (journal/wake-ups.md).
+    pub limits_wake_ups: bool,
     /// The version that the handshake presents and requires.
     pub protocol_version: u32,
     /// Runs on the event-loop thread when that ends, by shutdown or by a panic.
@@ -50,6 +53,7 @@ impl TransportOptions {
             max_connections: limits::MAX_CONNECTIONS,
             max_connections_per_address: limits::MAX_CONNECTIONS_PER_ADDRESS,
             handshake_timeout: limits::HANDSHAKE_TIMEOUT,
+            limits_wake_ups: false,
             protocol_version: PROTOCOL_VERSION,
             on_exit: None,
         }

@@ -138,7 +138,8 @@ impl Transport {
         if let Some(socket) = udp_socket {
             network.listen_on_udp(socket)?;
         }
-        let event_loop = EventLoop::new(node, poll, network, listener, requests, notifications);
+        let mut event_loop = EventLoop::new(node, poll, network, listener, requests, notifications);
+        event_loop.wake_up_limiter = options.limits_wake_ups.then(Default::default);
         let handle = NodeHandle { requests: request_sender, listen_address, counters };
         Ok((handle, event_loop, ExitGuard(options.on_exit)))
     }

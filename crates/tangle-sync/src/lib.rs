@@ -32,7 +32,7 @@ pub use message::{
 };
 pub use node::{
     ConnectionId, ConnectionInfo, DeferringIo, DetachedConnection, DisconnectReason, Event, Io, Keepalive, LinkOffsets,
-    Node, Salt, Time,
+    Node, Salt, Time, round_down_time,
 };
 pub use split_mix::mix_bits;
 pub use token_bucket::{Rate, TokenBucket};

@@ -177,7 +177,9 @@ pub const BACKGROUND_GATEWAY_KEEPALIVE: Keepalive =
     Keepalive { interval: Duration::from_secs(105), timeout: Duration::from_secs(630) };
 /// The longest time for which a deferred frame waits. It is the interval of the heartbeats between relays.
 pub const MAX_SEND_DEFERRAL: Duration = Duration::from_millis(500);
-/// The least time between two deliveries of live posts to a device in the background.
+/// Heartbeats and the batches for devices in the background leave at multiples of this time, so that they share wake-ups.
+pub const WRITE_SLOT: Duration = Duration::from_millis(125);
+/// The time between two deliveries of live posts to a device in the background, and the longest for which a post waits.
 pub const BACKGROUND_DELIVERY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// A reconciliation message may have this size, plus [`MAX_RECONCILE_BYTES_PER_POST`] for each post of its receiver.

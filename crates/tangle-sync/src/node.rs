@@ -19,6 +19,12 @@ pub struct Time {
     pub unix_ms: u64,
 }
 
+/// Returns the last multiple of `slot` that is not after `time`.
+pub fn round_down_time(time: Duration, slot: Duration) -> Duration {
+    let time_us = time.as_micros() as u64;
+    Duration::from_micros(time_us - time_us % (slot.as_micros() as u64).max(1))
+}
+
 /// Names a connection. A driver never reuses a value and never assigns [`ConnectionId::LOOPBACK`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);

@@ -135,7 +135,7 @@ pub struct DeliveryProblem {
 #[serde(deny_unknown_fields)]
 pub struct NetworkRequest {
     pub is_online: bool,
-    /// Lets the radio sleep: live posts arrive at most every 5 s, and a dead relay is noticed within 120 s. It is
+    /// Lets the radio sleep: live posts arrive in batches within 5 s, and a dead relay is noticed within 120 s. It is
     /// false after a start, and stays as it is if absent.
     #[serde(default)]
     pub is_background: Option<bool>,

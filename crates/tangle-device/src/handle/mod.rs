@@ -257,7 +257,7 @@ impl Device {
         .await
     }
 
-    /// In the background the device sends few packets, gets live posts at most every 5 s, and may take 120 s to notice
+    /// In the background the device sends few packets, gets live posts within 5 s, and may take 120 s to notice
     /// a dead relay. After the return to the foreground it is current again in one round trip.
     pub async fn set_background(&self, is_background: bool) -> Result<()> {
         self.call(move |node, now| {

@@ -98,3 +98,27 @@ fn homes_defer_only_the_posts_of_devices_that_get_batches() {
     world.publish(writer, feeds[0], 1).unwrap();
     assert!(world.wait_for_post_count(reader, feeds[0], 6) < 4 * ROUND_TRIP);
 }
+
+#[test]
+fn the_wait_at_a_home_counts_towards_the_5_s() {
+    let mut world = World::start_with_relays(12);
+    let [writer, others @ ..] = [(); 5].map(|()| world.add_person());
+    world.network.run_for(SECOND);
+    let reader = others.into_iter().find(|&host| world.find_gateway(host) != world.find_gateway(writer)).unwrap();
+    let feeds = [(); 4].map(|()| world.create_feed(writer));
+    feeds.iter().for_each(|&feed| world.add_member(writer, feed, reader, Role::Reader));
+    world.network.run_for(10 * SECOND);
+    world.call(reader, |node, now| node.set_background(now, true));
+    let mut post_counts = [0; 4];
+    // The second post leaves its home just after the first, and so just misses the first one's delivery.
+    for (first, second) in [(0, 1), (1, 2), (2, 3), (3, 0), (0, 1)] {
+        world.network.run_for(6 * SECOND);
+        world.publish(writer, feeds[first], 1).unwrap();
+        world.network.run_for(ROUND_TRIP / 2);
+        world.publish(writer, feeds[second], 1).unwrap();
+        [first, second].into_iter().for_each(|index| post_counts[index] += 1);
+        let durations =
+            [first, second].map(|index| world.wait_for_post_count(reader, feeds[index], post_counts[index]));
+        assert!(durations.iter().sum::<Duration>() < 5 * SECOND + 3 * ROUND_TRIP, "{durations:?}");
+    }
+}

@@ -3,7 +3,8 @@
 
 use std::time::Duration;
 
-use tangle_sync::{ConnectionId, DisconnectReason, Event, Io};
+use tangle_sync::limits::WRITE_SLOT;
+use tangle_sync::{ConnectionId, DisconnectReason, Event, Io, round_down_time};
 
 use super::Network;
 use crate::connection::{Connection, Phase};
@@ -100,7 +101,8 @@ fn get_heartbeat_time(connection: &Connection) -> Duration {
     if connection.quic.is_some() && !connection.is_inbound {
         interval = interval.min(MAX_QUIC_KEEPALIVE_INTERVAL);
     }
-    let time_us = connection.last_write_time.saturating_add(interval).as_micros() as u64;
-    let slot_us = (interval.as_micros() as u64 / HEARTBEAT_SLOT_COUNT).max(1);
-    Duration::from_micros(time_us - time_us % slot_us)
+    round_down_time(
+        connection.last_write_time.saturating_add(interval),
+        (interval / HEARTBEAT_SLOT_COUNT).min(WRITE_SLOT),
+    )
 }

@@ -74,6 +74,7 @@ impl RelayServer {
         let transport = Transport::bind(TransportOptions {
             listen_address: Some(config.get_listen_address()),
             accepts_quic: true,
+            limits_wake_ups: true,
             max_connections: config.limits.max_connections.saturating_add(CONNECTION_HEADROOM),
             max_connections_per_address: config.limits.max_connections_per_address.saturating_add(CONNECTION_HEADROOM),
             on_exit: Some(Box::new(move || drop(exit_sender))),

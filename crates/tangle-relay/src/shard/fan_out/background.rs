@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use tangle_sync::ConnectionId;
-use tangle_sync::limits::BACKGROUND_DELIVERY_INTERVAL;
+use tangle_sync::limits::{BACKGROUND_DELIVERY_INTERVAL, MAX_SEND_DEFERRAL, WRITE_SLOT};
+use tangle_sync::{ConnectionId, round_down_time};
 
 #[derive(Default)]
 pub(super) struct BackgroundPacer {
@@ -37,10 +37,13 @@ impl BackgroundPacer {
     pub fn start_delivery(&mut self, now: Duration, connection: ConnectionId) -> bool {
         let Some(time) = self.delivery_times.get_mut(&connection) else { return true };
         if *time > now {
+            // The post may have waited at its home already, which counts towards the interval.
+            let deadline = round_down_time(now + BACKGROUND_DELIVERY_INTERVAL - MAX_SEND_DEFERRAL, WRITE_SLOT);
+            *time = deadline.min(*time);
             self.deferred.insert((*time, connection));
             return false;
         }
-        *time = now + BACKGROUND_DELIVERY_INTERVAL;
+        *time = round_down_time(now + BACKGROUND_DELIVERY_INTERVAL, WRITE_SLOT);
         true
     }
 

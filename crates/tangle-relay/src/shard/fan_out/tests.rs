@@ -123,3 +123,18 @@ fn a_moved_connection_keeps_its_waiting_posts_in_order() {
     run_turns(&mut destination, &mut io, Duration::ZERO);
     assert_eq!(io.sent, [(0, 1), (0, 2), (0, 3), (0, 4)]);
 }
+
+#[test]
+fn batches_for_background_devices_share_one_wake_up() {
+    let (mut fan_out, mut io) = (FanOut::default(), RecordingIo::default());
+    for (now_ms, connection) in [(1010, 0), (1090, 1), (3000, 0), (4000, 1)] {
+        if now_ms < 2000 {
+            fan_out.set_background(ConnectionId(connection), true);
+        }
+        fan_out.push_broadcast(list_channels(connection..connection + 1, 0), &[1], false);
+        run_turns(&mut fan_out, &mut io, Duration::from_millis(now_ms));
+    }
+    assert_eq!((io.sent.len(), fan_out.get_next_timeout()), (2, Some(Duration::from_secs(6))));
+    fan_out.run_turn(Duration::from_secs(6), &mut io);
+    assert_eq!(io.sent.len(), 4);
+}
