@@ -61,6 +61,8 @@ pub(crate) struct Connection {
     pub unsent_bytes: Vec<u8>,
     pub write_state: WriteState,
     pub is_read_scheduled: bool,
+    /// True at an inbound connection until its first read.
+    pub awaits_admission: bool,
     /// The peer closed or reset the stream. No further readiness event follows, so reads continue to its end.
     pub is_read_closed: bool,
     /// A write got the error of a reset, so the reads end as after an orderly close.
@@ -97,6 +99,7 @@ impl Connection {
             unsent_bytes: Vec::new(),
             write_state: WriteState::Idle,
             is_read_scheduled: false,
+            awaits_admission: false,
             is_read_closed: false,
             is_reset: false,
             is_drained_event_due: false,

@@ -143,7 +143,11 @@ impl<N: Node> EventLoop<N> {
         self.count_phase(LoopCounter::ResultTime, get_monotonic_time());
         self.read_connections(ReadQueue::Established, budget);
         self.accept_connections();
-        self.read_connections(ReadQueue::Handshaking, budget);
+        // The handshakes that have started go first, so that an overloaded loop finishes all that it starts.
+        if self.read_connections(ReadQueue::Handshaking, budget) {
+            self.admit_arrivals(budget);
+        }
+        self.network.refuse_expired_arrivals();
         self.count_phase(LoopCounter::InputTime, get_monotonic_time());
         self.run_requests(budget);
     }
@@ -271,17 +275,29 @@ impl<N: Node> EventLoop<N> {
 
     /// Gives each connection in `queue` one read, until `budget` is spent. If a backlog's results wait, it reads until
     /// the sockets are empty, since one read for each of those would leave live posts queued in a socket.
-    fn read_connections(&mut self, queue: ReadQueue, budget: Duration) {
+    /// Returns false if the budget did not suffice.
+    fn read_connections(&mut self, queue: ReadQueue, budget: Duration) -> bool {
         let mut end_time = None;
         let max_count =
             if self.bulk_results.is_empty() { self.network.count_scheduled_reads(queue) } else { usize::MAX };
         for _ in 0..max_count {
             let now = self.update_time();
             if now > *end_time.get_or_insert(now + budget) || self.network.count_scheduled_reads(queue) == 0 {
-                break;
+                return self.network.count_scheduled_reads(queue) == 0;
             }
             self.network.read_next(queue);
             self.deliver_events();
+        }
+        true
+    }
+
+    fn admit_arrivals(&mut self, budget: Duration) {
+        let end_time = self.now.monotonic + budget;
+        while self.network.admit_arrival() {
+            self.deliver_events();
+            if self.update_time() > end_time {
+                break;
+            }
         }
     }
 

@@ -135,8 +135,18 @@ pub const LOAD_WINDOW: Duration = Duration::from_millis(50);
 /// After a disk job that took longer, commits leave the event-loop thread until one is faster again.
 pub const MAX_INLINE_COMMIT_TIME: Duration = Duration::from_millis(50);
 
-/// The most handshakes that await other threads. The event loop runs further ones itself.
-pub const MAX_POOLED_HANDSHAKES: usize = 1024;
+/// The most handshakes that await other threads. No further one starts, and the event loop continues the others itself.
+pub const MAX_POOLED_HANDSHAKES: usize = 32;
+
+/// The most inbound connections that wait for the start of their handshakes, and for how long. The oldest are refused.
+pub const MAX_WAITING_ARRIVALS: usize = 4096;
+pub const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// While one of them has waited for this long, no connection starts on QUIC.
+pub const ARRIVAL_BACKLOG_TIME: Duration = Duration::from_millis(20);
+
+/// The handshakes that start while the node has paused them, so that other relays and the operator still connect.
+pub const PAUSED_HANDSHAKE_RATE: Rate = Rate::per_second(50, 8);
 
 /// The most connections accepted in one loop iteration.
 pub const ACCEPT_BATCH_COUNT: usize = 256;

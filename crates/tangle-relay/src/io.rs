@@ -102,6 +102,10 @@ impl Io for RoutingIo<'_> {
         self.shards.close_connection(self.driver, connection, true);
     }
 
+    fn set_handshakes_paused(&mut self, is_paused: bool) {
+        self.driver.set_handshakes_paused(is_paused);
+    }
+
     fn spawn_job(&mut self, job: Job) {
         self.driver.spawn_job(job);
     }

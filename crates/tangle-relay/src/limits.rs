@@ -125,6 +125,8 @@ pub const MIN_CONCURRENT_SETUPS: usize = 64;
 pub const MAX_CONCURRENT_SETUPS: usize = 1024;
 /// Between those bounds, the limit is the number of setups that have finished within this time.
 pub const TARGET_SETUP_TIME: Duration = Duration::from_millis(500);
+/// While this many sessions wait for their setups, the transport starts few handshakes.
+pub const MAX_QUEUED_SETUPS: usize = 16;
 /// An unfinished setup stops counting against the limit after this long.
 pub const SETUP_TIMEOUT: Duration = Duration::from_secs(2);
 /// A session that has waited for one to two times this long is refused. It exceeds the timeout of a peer connection.

@@ -203,6 +203,9 @@ pub trait Io {
         self.close(connection);
     }
 
+    /// While paused, the driver starts few handshakes of inbound connections. The others wait, and are then refused.
+    fn set_handshakes_paused(&mut self, _is_paused: bool) {}
+
     /// Stops or resumes the announcements and queries that cause [`Event::Discovered`].
     fn set_discovery_paused(&mut self, _is_paused: bool) {}
 

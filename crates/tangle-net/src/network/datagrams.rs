@@ -189,6 +189,8 @@ impl Network {
             (remote_address.ip().to_canonical(), incoming.remote_address_validated());
         let endpoint = self.quic.endpoints.get_mut(&LISTENER_ID)?;
         let is_admitted = endpoint.list_connections().len() < MAX_QUIC_CONNECTIONS
+            // The client of a late answer repeats its first flight on TCP, which would cost a second handshake.
+            && !self.arrivals.has_backlog(self.now)
             && (is_address_validated
                 || self.quic.unvalidated_bucket.take_tokens(1, UNVALIDATED_QUIC_RATE, self.now).is_ok())
             && self.limiter.try_acquire(remote_ip);
@@ -202,7 +204,7 @@ impl Network {
         let session = Session::new(self.settings.session_config.clone(), Role::Server { is_address_validated }).ok()?;
         let mut connection = Connection::new(session, self.now + self.settings.handshake_timeout);
         (connection.is_inbound, connection.remote_ip, connection.handshake_start_time) = (true, remote_ip, self.now);
-        connection.quic = Some(QuicPath::new(stream, remote_address, true));
+        (connection.quic, connection.awaits_admission) = (Some(QuicPath::new(stream, remote_address, true)), true);
         self.insert_connection(id, connection);
         self.counters.quic_start_count.fetch_add(1, Ordering::Relaxed);
         Some(id)

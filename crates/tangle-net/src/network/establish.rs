@@ -89,26 +89,29 @@ impl Network {
         self.arm_timer(id);
     }
 
-    pub fn accept_connection(&mut self, mut socket: TcpStream, remote_address: SocketAddr) {
+    pub(super) fn refuse_socket(&self, mut socket: TcpStream, remote_ip: IpAddr) {
+        let refused_count = self.counters.refused_count.fetch_add(1, Ordering::Relaxed) + 1;
+        if refused_count.is_power_of_two() {
+            tracing::warn!(%remote_ip, refused_count, "refused a connection at a limit of connections or handshakes");
+        }
+        let written_bytes = socket.write(&REFUSAL_PREAMBLE).unwrap_or(0);
+        self.counters.bytes_sent.fetch_add(written_bytes as u64, Ordering::Relaxed);
+    }
+
+    pub fn accept_connection(&mut self, socket: TcpStream, remote_address: SocketAddr) {
         let remote_ip = remote_address.ip().to_canonical();
         if !self.settings.accepts_remote_ipv6 && matches!(remote_ip, IpAddr::V6(ip) if !is_on_link(ip)) {
             return tracing::debug!(%remote_ip, "refused an IPv6 connection from another network");
         }
         if !self.limiter.try_acquire(remote_ip) {
-            let refused_count = self.counters.refused_count.fetch_add(1, Ordering::Relaxed) + 1;
-            if refused_count.is_power_of_two() {
-                tracing::warn!(%remote_ip, refused_count, "refused a connection at a connection limit");
-            }
-            let written_bytes = socket.write(&REFUSAL_PREAMBLE).unwrap_or(0);
-            self.counters.bytes_sent.fetch_add(written_bytes as u64, Ordering::Relaxed);
-            return;
+            return self.refuse_socket(socket, remote_ip);
         }
         let id = self.allocate_id();
         let result = Session::new(self.settings.session_config.clone(), Role::Server { is_address_validated: true })
             .and_then(|session| {
                 let deadline = self.now + self.settings.handshake_timeout;
                 let mut connection = Connection::new(session, deadline);
-                connection.is_inbound = true;
+                (connection.is_inbound, connection.awaits_admission) = (true, true);
                 (connection.remote_ip, connection.handshake_start_time) = (remote_ip, self.now);
                 connection.socket = Some(register_socket(socket, id, &self.registry).map_err(describe_failure)?);
                 Ok(connection)

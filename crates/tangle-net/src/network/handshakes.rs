@@ -45,10 +45,13 @@ impl HandshakePool {
         self.running.contains(&id)
     }
 
+    pub fn is_full(&self) -> bool {
+        self.running.len() >= MAX_POOLED_HANDSHAKES
+    }
+
     /// Returns whether the pool has taken `session`, which then returns in a [`Notification::Decoded`].
     pub fn try_start(&mut self, id: ConnectionId, session: &mut Session, input: &[u8]) -> bool {
-        let Some(pool) = self.pool.as_ref().filter(|_| self.is_loop_busy && self.running.len() < MAX_POOLED_HANDSHAKES)
-        else {
+        let Some(pool) = self.pool.as_ref().filter(|_| self.is_loop_busy && !self.is_full()) else {
             return false;
         };
         self.running.insert(id);

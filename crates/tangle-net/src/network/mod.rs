@@ -1,5 +1,6 @@
 //! The table of connections, which implements [`Io`] and produces the node's events.
 
+mod arrivals;
 mod datagrams;
 mod establish;
 mod fast_start;
@@ -21,6 +22,7 @@ use tangle_store::Job;
 use tangle_sync::limits::{MAX_SEND_DEFERRAL, SEND_QUEUE_BYTES};
 use tangle_sync::{ConnectionId, DetachedConnection, DisconnectReason, Event, Io, Keepalive, LinkOffsets};
 
+use self::arrivals::Arrivals;
 pub(crate) use self::datagrams::QuicSettings;
 use self::datagrams::QuicSockets;
 pub(crate) use self::fast_start::QuicPath;
@@ -79,6 +81,7 @@ pub(crate) struct Network {
     timers: BTreeMap<Duration, Vec<ConnectionId>>,
     /// Readable connections in round-robin order, indexed by [`ReadQueue`].
     read_queues: [VecDeque<ConnectionId>; 2],
+    arrivals: Arrivals,
     scheduled_writes: Vec<ConnectionId>,
     /// Connections in [`WriteState::Delayed`] with their write times, ascending.
     delayed_writes: VecDeque<(Duration, ConnectionId)>,
@@ -118,6 +121,7 @@ impl Network {
             version_mismatch_count: 0,
             timers: BTreeMap::new(),
             read_queues: Default::default(),
+            arrivals: Arrivals::default(),
             scheduled_writes: Vec::new(),
             delayed_writes: VecDeque::new(),
             read_buffer: vec![0; READ_CHUNK_BYTES].into(),
@@ -132,8 +136,9 @@ impl Network {
         if has_reads || self.quic.has_work() || !self.events.is_empty() || !self.scheduled_writes.is_empty() {
             return Some(Duration::ZERO);
         }
+        let arrival_time = self.arrivals.get_start_time().filter(|_| !self.handshakes.is_full());
         let timer_time = self.timers.keys().next().copied();
-        timer_time.into_iter().chain(self.delayed_writes.front().map(|(time, _)| *time)).min()
+        timer_time.into_iter().chain(arrival_time).chain(self.delayed_writes.front().map(|(time, _)| *time)).min()
     }
 
     pub fn publish_loop_counters(&mut self) {
@@ -329,6 +334,10 @@ impl Io for Network {
             let _ = socket2::SockRef::from(socket).set_linger(Some(Duration::ZERO));
         }
         self.remove_connection(id);
+    }
+
+    fn set_handshakes_paused(&mut self, is_paused: bool) {
+        self.arrivals.is_paused = is_paused;
     }
 
     fn set_discovery_paused(&mut self, is_paused: bool) {

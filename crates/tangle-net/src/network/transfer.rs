@@ -66,6 +66,9 @@ impl Network {
     pub(super) fn schedule_read(&mut self, id: ConnectionId) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         if !std::mem::replace(&mut connection.is_read_scheduled, true) {
+            if connection.awaits_admission {
+                return self.add_arrival(id);
+            }
             let is_handshaking = connection.phase == Phase::Handshaking;
             let queue = if is_handshaking { ReadQueue::Handshaking } else { ReadQueue::Established };
             self.read_queues[queue as usize].push_back(id);
@@ -101,6 +104,10 @@ impl Network {
     /// Makes one read on the first connection of `queue`, and moves it to the end if it may have more input.
     pub fn read_next(&mut self, queue: ReadQueue) {
         let Some(id) = self.read_queues[queue as usize].pop_front() else { return };
+        self.read_connection(id);
+    }
+
+    pub(super) fn read_connection(&mut self, id: ConnectionId) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         connection.is_read_scheduled = false;
         if self.handshakes.is_running(id) {

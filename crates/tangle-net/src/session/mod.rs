@@ -32,6 +32,14 @@ const PREAMBLE_MAGIC: [u8; 4] = *b"TNGL";
 /// What a listener at a connection limit sends instead of its preamble.
 pub(crate) const REFUSAL_PREAMBLE: [u8; PREAMBLE_BYTES] = *b"TNGLFULL";
 
+/// The preamble and the header of the first record.
+pub(crate) const JOIN_PREFIX_BYTES: usize = PREAMBLE_BYTES + 2;
+
+/// Tells whether a stream that starts with `prefix` joins another connection.
+pub(crate) fn is_join_message(prefix: &[u8; JOIN_PREFIX_BYTES]) -> bool {
+    prefix.starts_with(&PREAMBLE_MAGIC) && matches!(parse_record(&prefix[PREAMBLE_BYTES..]), Ok((RecordKind::Join, _)))
+}
+
 pub(crate) fn describe_failure(cause: impl Display) -> DisconnectReason {
     DisconnectReason::Failed(cause.to_string())
 }

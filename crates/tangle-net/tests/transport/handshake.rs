@@ -139,3 +139,33 @@ fn a_busy_server_completes_handshakes_and_keeps_their_first_frames() {
         assert_eq!(frames, [&b"1"[..], b"2"]);
     }
 }
+
+#[test]
+fn a_listener_that_pauses_its_handshakes_keeps_its_connections_and_serves_the_waiting_ones_afterwards() {
+    const CLIENT_COUNT: usize = 400;
+    let (client, server) = (Peer::start(), Peer::start());
+    let (established, _) = client.connect_to(&server);
+    server.run_on_loop(|io| io.set_handshakes_paused(true));
+    let (address, start) = (server.address.clone(), std::time::Instant::now());
+    client.run_on_loop(move |io| (0..CLIENT_COUNT).for_each(|_| _ = io.connect(&address, None)));
+    client.send_frame(established, b"hello");
+    let mut connected_count = 0;
+    while !matches!(server.receive_event(), Event::Frame { .. }) {
+        connected_count += 1;
+    }
+    (0..10).for_each(|_| _ = server.expect_connected());
+    server.run_on_loop(|_| ());
+    connected_count += 10 + server.events.try_iter().count();
+    let rate = tangle_net::limits::PAUSED_HANDSHAKE_RATE;
+    assert!(
+        rate.get_refill_time(connected_count as u64 - rate.burst_count - 1) <= start.elapsed(),
+        "{connected_count}"
+    );
+
+    server.run_on_loop(|io| io.set_handshakes_paused(false));
+    let count_refusals = || server.handle.get_counters().get_refused_count() as usize;
+    while connected_count + count_refusals() < CLIENT_COUNT {
+        assert!(start.elapsed() < TIMEOUT, "only {connected_count} handshakes have finished");
+        connected_count += usize::from(server.events.recv_timeout(TIMEOUT / 1000).is_ok());
+    }
+}

@@ -11,8 +11,8 @@ use tangle_sync::{ConnectionId, ControlMessage, RefusalCode, Salt, send_control_
 use super::Gateway;
 use crate::context::Context;
 use crate::limits::{
-    MAX_CONCURRENT_SETUPS, MIN_CONCURRENT_SETUPS, OVERLOAD_RETRY_DELAY, SETUP_QUEUE_TIMEOUT, SETUP_TIMEOUT,
-    TARGET_SETUP_TIME,
+    MAX_CONCURRENT_SETUPS, MAX_QUEUED_SETUPS, MIN_CONCURRENT_SETUPS, OVERLOAD_RETRY_DELAY, SETUP_QUEUE_TIMEOUT,
+    SETUP_TIMEOUT, TARGET_SETUP_TIME,
 };
 
 const MIN_ANSWER_TIMEOUT: Duration = Duration::from_millis(100);
@@ -147,6 +147,7 @@ impl Gateway {
         while let Some(connection) = self.setups.start_next_setup(context.now.monotonic) {
             self.reroute_session(context, connection, &BTreeSet::new());
         }
+        context.io.set_handshakes_paused(self.setups.queued.len() >= MAX_QUEUED_SETUPS);
     }
 
     pub(super) fn expire_setups(&mut self, context: &mut Context) {
