@@ -120,6 +120,16 @@ pub const GATEWAY_START_TIMEOUT: Duration = Duration::from_millis(500);
 pub const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(15);
 /// The writes on peer connections that devices' reads cause. Past it, each of 200 peers has a turn every 50 ms.
 pub const READ_WRITE_RATE: Rate = Rate::per_second(4000, 256);
+/// A home has at most about this many unread `Open`s from all gateways, each of which has an equal share, or the minimum.
+pub const MAX_UNREAD_OPENS: usize = 8192;
+pub const MIN_OPEN_WINDOW: usize = 32;
+/// An `Open` without an answer counts as read after this long.
+pub const OPEN_WINDOW_TIMEOUT: Duration = Duration::from_secs(1);
+/// The most `Open`s that wait at a gateway for those shares, at about 200 bytes each. Further channels are refused.
+pub const MAX_WAITING_OPENS: usize = 128 << 10;
+/// A device's first answers wait for those of its other channels, for up to this long and up to this size.
+pub const ANSWER_BATCH_DELAY: Duration = Duration::from_millis(25);
+pub const ANSWER_BATCH_BYTES: usize = 8 << 10;
 /// The bounds of the number of sessions that a gateway sets up concurrently.
 pub const MIN_CONCURRENT_SETUPS: usize = 64;
 pub const MAX_CONCURRENT_SETUPS: usize = 1024;

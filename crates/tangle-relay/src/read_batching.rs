@@ -8,12 +8,14 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use foldhash::HashSet;
-use tangle_sync::{ConnectionId, TokenBucket};
+use tangle_sync::{ConnectionId, Rate, TokenBucket};
 
 use crate::limits::READ_WRITE_RATE;
 
 #[derive(Default)]
 pub(crate) struct ReadBatcher {
+    /// Replaces [`READ_WRITE_RATE`].
+    pub rate_override: Option<Rate>,
     budget: TokenBucket,
     /// The connections with deferred frames, in the order of their first ones.
     queue: VecDeque<ConnectionId>,
@@ -29,13 +31,18 @@ impl ReadBatcher {
 
     /// Returns the next connection to write, unless the budget is spent.
     pub fn pop_due_connection(&mut self, now: Duration) -> Option<ConnectionId> {
-        let connection = self.queue.pop_front_if(|_| self.budget.take_tokens(1, READ_WRITE_RATE, now).is_ok())?;
+        let rate = self.get_rate();
+        let connection = self.queue.pop_front_if(|_| self.budget.take_tokens(1, rate, now).is_ok())?;
         self.queued.remove(&connection);
         Some(connection)
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
-        (!self.queue.is_empty()).then(|| self.budget.get_ready_time(READ_WRITE_RATE))
+        (!self.queue.is_empty()).then(|| self.budget.get_ready_time(self.get_rate()))
+    }
+
+    fn get_rate(&self) -> Rate {
+        self.rate_override.unwrap_or(READ_WRITE_RATE)
     }
 }
 

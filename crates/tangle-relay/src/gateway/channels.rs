@@ -12,7 +12,7 @@ use tangle_sync::{
 use super::Gateway;
 use super::delivery::is_over_budget;
 use super::rate_limit::Traffic;
-use super::routes::{Delivery, Route, RouteId};
+use super::routes::{Delivery, Holding, Route, RouteId};
 use crate::context::Context;
 use crate::limits::{
     MAX_PEER_QUEUE_BYTES, OVERLOAD_RETRY_DELAY, POLICY_RETRY_DELAY, REQUEST_COST_BYTES,
@@ -25,9 +25,13 @@ const UNKNOWN_KEY_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 impl Gateway {
     pub(super) fn forward_to_home(&mut self, context: &mut Context, device: ChannelId, body: &[u8]) {
-        let Some(session) = self.sessions.get(&device.connection) else { return };
         let route = self.routes.find_device_route(device);
-        match (ChannelMessage::decode(body), route) {
+        let message = ChannelMessage::decode(body);
+        if let Some(route) = route.filter(|_| !matches!(message, Ok(ChannelMessage::Close(_)))) {
+            self.send_waiting_open(context, route);
+        }
+        let Some(session) = self.sessions.get(&device.connection) else { return };
+        match (message, route) {
             (Ok(ChannelMessage::Open(open)), None) => {
                 let result = match session.reader.clone() {
                     Some(reader) => self.open_route(context, device, open, body.len(), reader),
@@ -104,21 +108,23 @@ impl Gateway {
         }
         let allocate_number = |peer_connection| context.engine.allocate_channel(peer_connection).number;
         let route = self.routes.add_route(context.mesh, (device, session.pace), open.tangle, allocate_number);
-        if let Err(refusal) = check_peer_queue(context, route.peer_connection) {
+        if let Err(refusal) =
+            check_peer_queue(context, route.peer_connection).and_then(|()| self.open_windows.check_capacity(context))
+        {
             self.routes.remove_route(route);
             return Err(refusal);
         }
-        if let Some((server, homes)) = self.routes.find_relays(context.mesh, &open.tangle) {
-            self.vote_requests.add_read(context.mesh, (&open.tangle, homes), (server, route.number));
+        // The local home's answers share one write anyway.
+        if route.peer_connection != ConnectionId::LOOPBACK || session.presumed_reader.is_some() {
+            self.routes.get_route(route).into_iter().for_each(|route| route.holding = Holding::AwaitingSynced);
+            session.held_answers.unsynced_count += 1;
         }
         if open.features.contains(Features::REVOCATION_UPLOAD) && reader.may_revoke() {
             self.routes.get_route(route).into_iter().for_each(|route| route.traffic = Traffic::RevocationUpload);
         }
-        let message =
-            ChannelMessage::ProxiedOpen { reader, salt: session.salt, gateway_features: Features::SUPPORTED, open };
-        self.send_urgency_changes(context);
-        send_batched_channel_message(context.io, route.to_channel(), &message);
+        let salt = session.salt;
         self.setups.record_open(device.connection);
+        self.submit_open(context, (route, device.connection), open, (reader, salt));
         Ok(route)
     }
 
@@ -174,14 +180,19 @@ impl Gateway {
     pub fn forward_to_device(&mut self, context: &mut Context, channel: ChannelId, body: &Bytes) -> bool {
         let id = RouteId { peer_connection: channel.connection, number: channel.number };
         let Some(route) = self.routes.get_route(id) else { return false };
-        let Route { device, is_speculative, .. } = *route;
+        let Route { device, holding, .. } = *route;
         if !std::mem::replace(&mut route.is_answered, true) {
             self.setups.record_answer(context.now.monotonic, device.connection);
+            self.open_windows.record_answer(id);
         }
-        if is_speculative {
-            self.hold_message(context, id, body);
-            return true;
+        match holding {
+            Holding::None => self.deliver_message(context, id, device, body),
+            Holding::AwaitingSynced | Holding::Synced => self.hold_message(context, id, body),
         }
+        true
+    }
+
+    pub(super) fn deliver_message(&mut self, context: &mut Context, id: RouteId, device: ChannelId, body: &Bytes) {
         context.io.get_shards().watch_send_queue(device.connection);
         match ChannelMessage::decode(body) {
             Ok(ChannelMessage::Live) => self.routes.set_delivery(id, Delivery::Live),
@@ -208,7 +219,6 @@ impl Gateway {
                 send_channel_body(context.io, device, body);
             }
         }
-        true
     }
 
     /// Makes the devices repeat the uploads that this relay has refused, as their gateway or as a home.
@@ -233,6 +243,13 @@ impl Gateway {
         tells_home: bool,
     ) {
         let Some(route) = self.routes.remove_route(id) else { return };
+        let is_known_to_home = route.is_answered || !self.open_windows.cancel_open(id);
+        if route.holding == Holding::AwaitingSynced
+            && let Some(session) = self.sessions.get_mut(&route.device.connection)
+        {
+            session.held_answers.unsynced_count -= 1;
+            self.schedule_release(context.now.monotonic, route.device.connection);
+        }
         if !route.is_answered {
             self.setups.record_answer(context.now.monotonic, route.device.connection);
         }
@@ -241,7 +258,7 @@ impl Gateway {
         }
         let message = ChannelMessage::Close(CloseReason::Finished);
         match route.delivery {
-            _ if !tells_home => {}
+            _ if !tells_home || !is_known_to_home => {}
             Delivery::Skipped => send_batched_channel_message(context.io, id.to_channel(), &message),
             // The home of a live route sends it nothing but broadcasts, unless the device has asked for more.
             Delivery::Held | Delivery::Live => {

@@ -6,6 +6,8 @@
 
 mod channels;
 mod delivery;
+mod held_answers;
+mod open_windows;
 mod rate_limit;
 mod relay_probes;
 mod requests;
@@ -26,6 +28,8 @@ use foldhash::HashMap;
 use tangle_core::SignedRoster;
 use tangle_sync::{ConnectionId, ControlMessage, Frame, RefusalCode};
 
+use self::held_answers::ReleaseSchedule;
+use self::open_windows::OpenWindows;
 use self::rate_limit::RateLimiter;
 pub(crate) use self::rate_limit::get_limited_address;
 use self::rerouting::FleetChanges;
@@ -47,6 +51,8 @@ pub(crate) struct Gateway {
     /// The connections of closed sessions, until the node takes them.
     closed_connections: Vec<ConnectionId>,
     routes: RouteTable,
+    open_windows: OpenWindows,
+    release_schedule: ReleaseSchedule,
     /// When each session with batched posts is checked for a quiet period, ascending.
     quiet_timers: VecDeque<(Duration, ConnectionId)>,
     vote_requests: VoteRequests,
@@ -83,7 +89,7 @@ impl Gateway {
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
-        self.start_timeout
+        self.start_timeout.or(self.release_schedule.get_next_timeout())
     }
 
     /// Makes sessions wait until the peer connections are up, as after a start.
@@ -141,6 +147,8 @@ impl Gateway {
         }
         self.reroute_sessions(context);
         self.start_queued_setups(context);
+        self.send_admitted_opens(context);
+        self.release_due_answers(context);
         self.send_urgency_changes(context);
         self.vote_requests.send_requests(context);
         self.release_receipts(context);
@@ -150,6 +158,7 @@ impl Gateway {
     pub fn handle_tick(&mut self, context: &mut Context) {
         self.expire_pending_sessions(context);
         self.expire_setups(context);
+        self.open_windows.handle_tick();
         self.run_quiet_timers(context);
         self.update_shedding(context);
         self.send_paced_rosters(context);

@@ -27,6 +27,7 @@ impl Gateway {
         for route in self.routes.list_routes_on(peer_connection) {
             self.close_route(context, route, Some(CloseReason::Resync), false);
         }
+        self.open_windows.remove_connection(peer_connection);
     }
 
     pub fn handle_relay_change(&mut self, relay: RelayId) {

@@ -37,8 +37,7 @@ pub(super) struct Route {
     pub traffic: Traffic,
     /// The `Posts` data that went to the home, modulo 2^32.
     pub uploaded_bytes: u32,
-    /// Whether the device's authentication is outstanding, so that it may be sent nothing from the home.
-    pub is_speculative: bool,
+    pub holding: Holding,
     /// Whether the home has sent anything on it.
     pub is_answered: bool,
     pub delivery: Delivery,
@@ -50,12 +49,21 @@ pub(super) struct Route {
     follower_index: u32,
 }
 
+/// Whether the gateway holds the home's messages of one route.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Holding {
+    AwaitingSynced,
+    /// Until the next release.
+    Synced,
+    None,
+}
+
 /// What happens to a broadcast for one route.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Delivery {
     /// The home has not yet said that broadcasts apply.
     Skipped,
-    /// They apply, but the route is speculative.
+    /// They apply, but the route's messages are held.
     Held,
     Live,
 }
@@ -155,7 +163,7 @@ impl RouteTable {
             is_refusing: false,
             traffic: Traffic::Upload,
             uploaded_bytes: 0,
-            is_speculative: false,
+            holding: Holding::None,
             is_answered: false,
             delivery: Delivery::Skipped,
             pace: Pace::Batched,

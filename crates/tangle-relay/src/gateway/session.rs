@@ -12,9 +12,10 @@ use tangle_sync::{
 };
 
 use super::Gateway;
+use super::held_answers::HeldAnswers;
 use super::rate_limit::{SessionReserve, Traffic};
 use super::relay_probes::RelayProbes;
-use super::speculation::Speculation;
+use super::speculation::presume_reader;
 use super::urgency::Pace;
 use crate::context::Context;
 use crate::limits::{
@@ -46,9 +47,11 @@ pub(super) struct Session {
     pub reader: Option<Reader>,
     /// The frames, with their lengths, that arrived before the first authentication; `None` after it.
     deferred_frames: Option<Vec<(Frame, usize)>>,
-    pub speculation: Option<Speculation>,
-    /// The size of the deferred frames and of the speculation's held messages.
-    pub deferred_bytes: usize,
+    /// The reader of the channels that have been opened ahead of that authentication.
+    pub presumed_reader: Option<Reader>,
+    pub held_answers: HeldAnswers,
+    /// The size of the deferred frames and of the key proof.
+    deferred_bytes: usize,
     /// The relays that were asked for receipts since the last `ReceiptsOutdated`.
     pub receipt_relays: BTreeSet<RelayId>,
     /// `None` if the device answers no `ProbeRelays`.
@@ -98,7 +101,8 @@ impl Gateway {
             authenticator: None,
             reader: None,
             deferred_frames: Some(Vec::new()),
-            speculation: None,
+            presumed_reader: None,
+            held_answers: HeldAnswers::default(),
             deferred_bytes: proof_bytes,
             receipt_relays: BTreeSet::new(),
             relay_probes: features.contains(Features::RELAY_PROBES).then(RelayProbes::default),
@@ -212,7 +216,7 @@ impl Gateway {
             session.mailboxes.values_mut().for_each(|relays| relays.retain(|relay| *relay != previous));
             session.watch_mailboxes(context, connection);
         } else if relay != RelayId::LOCAL && session.deferred_frames.as_ref().is_some_and(Vec::is_empty) {
-            session.speculation = Speculation::from_key_proof(identity, session.key, &session.key_proof);
+            session.presumed_reader = presume_reader(identity, session.key, &session.key_proof);
         }
         let request = SessionRequest::Authenticate { identity, key: session.key, key_proof: session.key_proof.clone() };
         send_request(context, relay, connection, request);
@@ -226,7 +230,7 @@ impl Gateway {
         frame: Frame,
         length: usize,
     ) -> Option<Frame> {
-        if self.sessions.get(&connection)?.speculation.is_some() && self.open_speculatively(context, &frame) {
+        if self.sessions.get(&connection)?.presumed_reader.is_some() && self.open_speculatively(context, &frame) {
             return None;
         }
         let session = self.sessions.get_mut(&connection)?;
@@ -304,6 +308,7 @@ impl Gateway {
             (_, Some(Reader::RevokedKey { .. })) => KeyStatus::Revoked,
             (None, None) => KeyStatus::Unknown,
         };
+        let was_presumed = session.presumed_reader.take().is_some_and(|presumed| Some(presumed) == reader);
         session.reader = reader;
         // The copy releases the transport's read buffer.
         let is_retained = session.key_proof.len() <= MAX_RETAINED_PROOF_BYTES;
@@ -316,10 +321,11 @@ impl Gateway {
             connection,
             &ControlMessage::Welcome { status, features: Features::SUPPORTED.union(Features::AUTHOR_FEEDS) },
         );
-        let routes = self.routes.list_device_routes(connection);
-        if !self.confirm_speculation(context, connection) {
+        if !was_presumed {
+            let routes = self.routes.list_device_routes(connection);
             routes.into_iter().for_each(|route| self.close_route(context, route, Some(CloseReason::Resync), true));
         }
+        self.schedule_release(context.now.monotonic, connection);
         for (frame, length) in deferred_frames {
             self.handle_device_frame(context, connection, frame, length);
         }
@@ -391,7 +397,7 @@ impl Gateway {
         self.closed_connections.push(connection);
         self.pending_sessions.remove(&connection);
         self.setups.remove_session(connection);
-        self.pending_bytes -= session.deferred_bytes;
+        self.pending_bytes -= session.deferred_bytes + session.held_answers.byte_count;
         for route in self.routes.list_device_routes(connection).into_iter().rev() {
             self.close_route(context, route, None, true);
         }

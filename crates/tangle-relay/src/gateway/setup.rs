@@ -25,13 +25,17 @@ struct Setup {
     /// When the setup finishes without its channels' answers; `None` before the authentication.
     answer_deadline: Option<Duration>,
     open_count: usize,
+    /// The `Open`s that have left for their homes.
+    sent_count: usize,
     answer_count: usize,
 }
 
 impl Setup {
     /// Half of the channels suffice, so that slow or absent homes of the others limit nobody.
     fn is_finished(&self, now: Duration) -> bool {
-        self.answer_deadline.is_some_and(|deadline| now >= deadline || 2 * self.answer_count >= self.open_count)
+        let get_count =
+            |deadline| if now >= deadline { self.sent_count.max(self.answer_count) } else { self.answer_count };
+        self.answer_deadline.is_some_and(|deadline| 2 * get_count(deadline) >= self.open_count)
     }
 }
 
@@ -71,6 +75,10 @@ impl SetupLimiter {
 
     pub fn record_open(&mut self, connection: ConnectionId) {
         self.running.get_mut(&connection).into_iter().for_each(|setup| setup.open_count += 1);
+    }
+
+    pub fn record_sent_open(&mut self, connection: ConnectionId) {
+        self.running.get_mut(&connection).into_iter().for_each(|setup| setup.sent_count += 1);
     }
 
     /// Records the first message from a channel's home, or the channel's end without one.

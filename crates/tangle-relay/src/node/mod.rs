@@ -174,6 +174,14 @@ impl RelayNode {
         self.shards.set_driver(Box::new(driver));
     }
 
+    /// Makes a few devices reach the limits on reads that otherwise take thousands, for tests and simulations.
+    #[must_use]
+    pub fn with_minimal_read_limits(mut self) -> Self {
+        self.read_batcher.rate_override = Some(tangle_sync::Rate::per_second(200, 1));
+        self.roles.gateway.override_open_window(2);
+        self
+    }
+
     /// Calls `recorder` with the present roster version, and with each later one before the relay uses that roster.
     pub(crate) fn set_roster_recorder(&mut self, recorder: impl Fn(u64) + Send + 'static) {
         recorder(self.mesh.get_roster_version());

@@ -15,6 +15,7 @@ mod lost_stores;
 mod mailboxes;
 mod overload;
 mod policy;
+mod read_cost;
 mod reads;
 mod removal;
 mod repair;

@@ -210,9 +210,10 @@ impl World {
             machine.run_id = record_run(&mut store, &machine.run_id, id, is_first_start);
             // As in the relay's process, the node repeats a failed commit.
             let _ = store.run_until_idle();
-            let seed = self.rng.random();
+            let seed: u64 = self.rng.random();
             let mut node = RelayNode::new(secret_key, roster, self.relay_options.clone(), store, seed)?;
             node.set_shard_driver(SimulatedShards::new(!seed));
+            let node = if seed.is_multiple_of(4) { node.with_minimal_read_limits() } else { node };
             self.network.start_node(host, key, node);
         } else {
             let node = DeviceNode::open(store, secret_key, self.draw_node_options(host))?;
