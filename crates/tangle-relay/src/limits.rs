@@ -118,8 +118,12 @@ pub const MAX_DEVICE_FRAME_BYTES: usize = MAX_FRAME_BYTES - (32 << 10);
 /// A starting gateway waits at most this long for its peer connections before it routes devices.
 pub const GATEWAY_START_TIMEOUT: Duration = Duration::from_millis(500);
 pub const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(15);
-/// The writes on peer connections that devices' reads cause. Past it, each of 200 peers has a turn every 50 ms.
-pub const READ_WRITE_RATE: Rate = Rate::per_second(4000, 256);
+/// Devices' reads cause at most this many writes a second for each relay of the fleet, which is one every 40 ms, within
+/// the next two bounds. The burst covers a few reconnects.
+pub const READ_WRITES_PER_RELAY: u64 = 25;
+pub const MIN_READ_WRITES_PER_SECOND: u64 = 1000;
+pub const MAX_READ_WRITES_PER_SECOND: u64 = 4000;
+pub const READ_WRITE_BURST_COUNT: u64 = 256;
 /// A home has at most about this many unread `Open`s from all gateways, each of which has an equal share, or the minimum.
 pub const MAX_UNREAD_OPENS: usize = 8192;
 pub const MIN_OPEN_WINDOW: usize = 32;
@@ -135,8 +139,6 @@ pub const MIN_CONCURRENT_SETUPS: usize = 64;
 pub const MAX_CONCURRENT_SETUPS: usize = 1024;
 /// Between those bounds, the limit is the number of setups that have finished within this time.
 pub const TARGET_SETUP_TIME: Duration = Duration::from_millis(500);
-/// While this many sessions wait for their setups, the transport starts few handshakes.
-pub const MAX_QUEUED_SETUPS: usize = 16;
 /// An unfinished setup stops counting against the limit after this long.
 pub const SETUP_TIMEOUT: Duration = Duration::from_secs(2);
 /// A session that has waited for one to two times this long is refused. It exceeds the timeout of a peer connection.

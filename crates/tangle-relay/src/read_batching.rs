@@ -10,11 +10,13 @@ use std::time::Duration;
 use foldhash::HashSet;
 use tangle_sync::{ConnectionId, Rate, TokenBucket};
 
-use crate::limits::READ_WRITE_RATE;
+use crate::limits::{
+    MAX_READ_WRITES_PER_SECOND, MIN_READ_WRITES_PER_SECOND, READ_WRITE_BURST_COUNT, READ_WRITES_PER_RELAY,
+};
 
 #[derive(Default)]
 pub(crate) struct ReadBatcher {
-    /// Replaces [`READ_WRITE_RATE`].
+    pub relay_count: usize,
     pub rate_override: Option<Rate>,
     budget: TokenBucket,
     /// The connections with deferred frames, in the order of their first ones.
@@ -42,7 +44,9 @@ impl ReadBatcher {
     }
 
     fn get_rate(&self) -> Rate {
-        self.rate_override.unwrap_or(READ_WRITE_RATE)
+        let write_count = (READ_WRITES_PER_RELAY * self.relay_count as u64)
+            .clamp(MIN_READ_WRITES_PER_SECOND, MAX_READ_WRITES_PER_SECOND);
+        self.rate_override.unwrap_or(Rate::per_second(write_count, READ_WRITE_BURST_COUNT))
     }
 }
 
@@ -54,7 +58,8 @@ mod tests {
 
     /// Spreads `frame_count` frames over a second and the peers. Returns the number of writes and the longest wait.
     fn run_second(frame_count: u64) -> (u64, Duration) {
-        let (mut batcher, mut first_times) = (ReadBatcher::default(), [None; PEER_COUNT as usize]);
+        let (mut batcher, mut first_times) =
+            (ReadBatcher { relay_count: 200, ..ReadBatcher::default() }, [None; PEER_COUNT as usize]);
         let (mut write_count, mut max_wait) = (0, Duration::ZERO);
         for index in 0..frame_count {
             let (now, peer) = (Duration::from_micros(1_000_000 + index * 1_000_000 / frame_count), index % PEER_COUNT);
@@ -72,7 +77,7 @@ mod tests {
     fn frames_wait_only_past_the_budget_and_for_at_most_one_turn_of_all_peers() {
         assert_eq!(run_second(1000), (1000, Duration::ZERO));
         let (write_count, max_wait) = run_second(60_000);
-        assert!(write_count.abs_diff(READ_WRITE_RATE.token_count + READ_WRITE_RATE.burst_count) <= 1, "{write_count}");
-        assert!(max_wait <= READ_WRITE_RATE.get_refill_time(PEER_COUNT + 1), "{max_wait:?}");
+        assert!(write_count.abs_diff(MAX_READ_WRITES_PER_SECOND + READ_WRITE_BURST_COUNT) <= 1, "{write_count}");
+        assert!(max_wait <= Duration::from_millis(50), "{max_wait:?}");
     }
 }

@@ -11,8 +11,8 @@ use tangle_sync::{ConnectionId, ControlMessage, RefusalCode, Salt, send_control_
 use super::Gateway;
 use crate::context::Context;
 use crate::limits::{
-    MAX_CONCURRENT_SETUPS, MAX_QUEUED_SETUPS, MIN_CONCURRENT_SETUPS, OVERLOAD_RETRY_DELAY, SETUP_QUEUE_TIMEOUT,
-    SETUP_TIMEOUT, TARGET_SETUP_TIME,
+    MAX_CONCURRENT_SETUPS, MIN_CONCURRENT_SETUPS, OVERLOAD_RETRY_DELAY, SETUP_QUEUE_TIMEOUT, SETUP_TIMEOUT,
+    TARGET_SETUP_TIME,
 };
 
 const MIN_ANSWER_TIMEOUT: Duration = Duration::from_millis(100);
@@ -116,6 +116,13 @@ impl SetupLimiter {
         self.running.len() < MIN_CONCURRENT_SETUPS.max(self.count_recent_finishes(now))
     }
 
+    /// Tells whether as many sessions wait as can start before their timeouts. A further handshake would be wasted.
+    fn is_queue_full(&self, now: Duration) -> bool {
+        let factor = SETUP_QUEUE_TIMEOUT.div_duration_f64(TARGET_SETUP_TIME) as usize;
+        !self.queued.is_empty()
+            && self.queued.len() >= factor * MIN_CONCURRENT_SETUPS.max(self.count_recent_finishes(now))
+    }
+
     fn count_recent_finishes(&self, now: Duration) -> usize {
         self.finish_times.len() - self.finish_times.partition_point(|time| *time + TARGET_SETUP_TIME < now)
     }
@@ -155,7 +162,7 @@ impl Gateway {
         while let Some(connection) = self.setups.start_next_setup(context.now.monotonic) {
             self.reroute_session(context, connection, &BTreeSet::new());
         }
-        context.io.set_handshakes_paused(self.setups.queued.len() >= MAX_QUEUED_SETUPS);
+        context.io.set_handshakes_paused(self.setups.is_queue_full(context.now.monotonic));
     }
 
     pub(super) fn expire_setups(&mut self, context: &mut Context) {

@@ -367,6 +367,7 @@ impl Node for RelayNode {
                 roles.replication.run_background_work(context, roles.monitor.has_traffic(now.monotonic));
             });
         }
+        self.read_batcher.relay_count = self.mesh.get_roster().roster.relays.len();
         while let Some(connection) = self.read_batcher.pop_due_connection(now.monotonic) {
             io.write_deferred(connection);
         }
