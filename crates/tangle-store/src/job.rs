@@ -15,6 +15,7 @@ use crate::store::loading::{LoadRequest, LoadResult};
 use crate::store::maintenance::{Completion, MaintenanceTask};
 use crate::unsynced::UnsyncedWrite;
 use crate::verification::{Chunk, Priority, VerifiedChunk, verify_chunks};
+use crate::verified_runs::VerifiedRuns;
 
 /// The kind of thread that a job belongs on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,7 +38,7 @@ pub struct Job(pub(crate) Task);
 pub struct JobResult(pub(crate) Outcome);
 
 pub(crate) enum Task {
-    Verify(Priority, Vec<Chunk>),
+    Verify(Priority, Vec<Chunk>, Arc<VerifiedRuns>),
     /// Does no work. Its round trip lets the owner serve other tangles before insertion into this one continues.
     Resume(TangleId),
     Load(LoadRequest),
@@ -103,7 +104,7 @@ impl Job {
 
     /// Returns whether the job works on [`Priority::Bulk`] posts. A driver should run other jobs, and take their results, first.
     pub fn is_bulk(&self) -> bool {
-        matches!(self.0, Task::Verify(Priority::Bulk, _) | Task::Function(Priority::Bulk, _))
+        matches!(self.0, Task::Verify(Priority::Bulk, ..) | Task::Function(Priority::Bulk, _))
     }
 
     /// Returns whether the job is from [`Job::from_function`].
@@ -113,12 +114,12 @@ impl Job {
 
     /// Returns whether the job verifies so few posts that a hand-over to another thread would cost about as much.
     pub fn is_small(&self) -> bool {
-        matches!(&self.0, Task::Verify(Priority::Live, chunks) if chunks.iter().map(|chunk| chunk.posts.len()).sum::<usize>() <= 4)
+        matches!(&self.0, Task::Verify(Priority::Live, chunks, _) if chunks.iter().map(|chunk| chunk.posts.len()).sum::<usize>() <= 4)
     }
 
     pub fn run(self) -> JobResult {
         JobResult(match self.0 {
-            Task::Verify(priority, chunks) => Outcome::Verified(priority, verify_chunks(chunks)),
+            Task::Verify(priority, chunks, runs) => Outcome::Verified(priority, verify_chunks(chunks, &runs)),
             Task::Resume(tangle) => Outcome::Resumed(tangle),
             Task::Load(request) => Outcome::Loaded(request.run()),
             Task::RetryRead(disk) => Outcome::ReadRetried { has_worked: disk.run_retry() },

@@ -30,6 +30,7 @@ mod store;
 mod tree;
 mod unsynced;
 mod verification;
+mod verified_runs;
 
 pub use backup::{BackupReport, back_up_store};
 pub use check::{CheckReport, check_store};

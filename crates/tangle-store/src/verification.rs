@@ -1,12 +1,15 @@
 //! Groups the posts of many submissions into verification batches.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use foldhash::HashMap;
-use tangle_core::{Post, PostId, TangleId, VerifiedPost, verify_posts};
+use tangle_core::{Post, PostId, TangleId, VerifiedPost};
 
 use crate::SubmissionId;
 use crate::limits::MAX_BATCH_POSTS;
+use crate::log::record::Marker;
+use crate::verified_runs::VerifiedRuns;
 
 /// Below this size a batch loses too much of the speed of batch verification to be worth splitting between workers.
 const MIN_SPLIT_BATCH_POSTS: usize = 128;
@@ -42,12 +45,12 @@ pub enum Priority {
 }
 
 /// Verifies `chunks` as one batch.
-pub(crate) fn verify_chunks(chunks: Vec<Chunk>) -> Vec<VerifiedChunk> {
+pub(crate) fn verify_chunks(chunks: Vec<Chunk>, runs: &VerifiedRuns) -> Vec<VerifiedChunk> {
     // Cloning a post would write its reference count, and so take that cache line from the thread that inserts it.
     let list_names =
         |chunk: &Chunk| (chunk.key, chunk.posts.iter().map(|post| (post.id(), post.signature())).collect());
     let names: Vec<(ChunkKey, Vec<_>)> = chunks.iter().map(list_names).collect();
-    let (valid, _) = verify_posts(chunks.into_iter().flat_map(|chunk| chunk.posts).collect());
+    let (valid, _) = runs.verify_posts(chunks.into_iter().flat_map(|chunk| chunk.posts).collect());
     // The valid posts are a subsequence of the input, and copies with equal IDs and signatures are equally valid.
     let mut valid = valid.into_iter().peekable();
     let split_chunk = |(key, names): (ChunkKey, Vec<_>)| {
@@ -92,11 +95,12 @@ impl RoundRobinQueue {
 pub(crate) struct VerificationQueue {
     queues: [RoundRobinQueue; 2],
     concurrency: usize,
+    pub runs: Arc<VerifiedRuns>,
 }
 
 impl VerificationQueue {
-    pub fn new(concurrency: usize) -> Self {
-        Self { queues: Default::default(), concurrency: concurrency.max(1) }
+    pub fn new(concurrency: usize, marker: &Marker) -> Self {
+        Self { queues: Default::default(), concurrency: concurrency.max(1), runs: Arc::new(VerifiedRuns::new(marker)) }
     }
 
     pub fn is_verifying_live_posts(&self) -> bool {

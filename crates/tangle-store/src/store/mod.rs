@@ -142,7 +142,10 @@ impl Store {
         self.advance_bans();
         self.replace_lost_blobs();
         self.advance_copies();
-        let verification = self.verification.start_batch().map(|(priority, chunks)| Task::Verify(priority, chunks));
+        let verification = self
+            .verification
+            .start_batch()
+            .map(|(priority, chunks)| Task::Verify(priority, chunks, self.verification.runs.clone()));
         let task = verification.or_else(|| self.start_disk_task());
         let task = task.or_else(|| {
             if self.ready_tasks.is_empty() {

@@ -84,7 +84,7 @@ impl Store {
             loads: Default::default(),
             steps: Default::default(),
             ready_tasks: Default::default(),
-            verification: VerificationQueue::new(options.verification_concurrency),
+            verification: VerificationQueue::new(options.verification_concurrency, &header.marker),
             submitted_bytes: 0,
             submission_count: 0,
             commits: CommitQueue::new(header.last_sequence, sequence_gap),
