@@ -90,13 +90,21 @@ impl Block {
     /// Returns the item's key without the common prefix, and its contents.
     fn split_item(&self, index: usize) -> (&[u8], &[u8]) {
         let mut item = &self.bytes[self.get_offset(index)..self.get_offset(index + 1)];
-        (take_value(&mut item).unwrap_or_default(), item)
+        match item.split_first() {
+            // Nearly all lengths take one byte.
+            Some((&length @ ..0x80, rest)) => rest.split_at_checked(length.into()).unwrap_or_default(),
+            _ => (take_value(&mut item).unwrap_or_default(), item),
+        }
     }
 
     pub fn get_key(&self, index: usize) -> RowKey {
         let mut key = RowKey::from_slice(&self.bytes[..self.get_offset(0)]);
         key.extend_from_slice(self.split_item(index).0);
         key
+    }
+
+    pub fn has_key(&self, index: usize, key: &[u8]) -> bool {
+        key.strip_prefix(&self.bytes[..self.get_offset(0)]) == Some(self.split_item(index).0)
     }
 
     pub fn get_contents(&self, index: usize) -> &[u8] {
@@ -116,8 +124,10 @@ impl Block {
         };
         let (mut start, mut end) = (0, self.get_item_count());
         while start < end {
+            // Keys mostly differ in their first bytes, where a loop is faster than a call of `memcmp`.
             let middle = start.midpoint(end);
-            (start, end) = if self.split_item(middle).0 < suffix { (middle + 1, end) } else { (start, middle) };
+            (start, end) =
+                if self.split_item(middle).0.iter().lt(suffix) { (middle + 1, end) } else { (start, middle) };
         }
         start
     }

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use tangle_core::append_serialized;
 
 use super::run::Run;
+use super::space::SpaceFilter;
 use super::value_files::ValueFile;
 use crate::disk::{Disk, FileName, TreeName, read_if_intact};
 use crate::serialization::compute_checksum;
@@ -15,7 +16,7 @@ pub(super) struct Manifest {
     /// Belongs to the tree's owner.
     pub header: Vec<u8>,
     pub runs: Vec<Run>,
-    /// Follows the other fields unless it is empty.
+    /// It follows the other fields, together with the runs' filters. Earlier releases neither write nor read those.
     #[serde(skip)]
     pub value_files: Vec<ValueFile>,
 }
@@ -27,7 +28,9 @@ impl Manifest {
             let (contents, checksum) = bytes.split_last_chunk()?;
             let ((version, mut manifest), rest) = postcard::take_from_bytes::<(u32, Self)>(contents).ok()?;
             if !rest.is_empty() {
-                manifest.value_files = postcard::from_bytes(rest).ok()?;
+                let filters: Vec<SpaceFilter>;
+                (manifest.value_files, filters) = postcard::from_bytes(rest).ok()?;
+                manifest.runs.iter_mut().zip(filters).for_each(|(run, filter)| run.spaces = filter);
             }
             (compute_checksum(contents) == *checksum && version == layout_version).then_some(manifest)
         }))
@@ -36,9 +39,7 @@ impl Manifest {
     pub fn write_file(&self, disk: &dyn Disk, tree: TreeName, layout_version: u32) -> io::Result<()> {
         let mut bytes = Vec::new();
         append_serialized(&(layout_version, self), &mut bytes);
-        if !self.value_files.is_empty() {
-            append_serialized(&self.value_files, &mut bytes);
-        }
+        append_serialized(&(&self.value_files, Vec::from_iter(self.runs.iter().map(|run| &run.spaces))), &mut bytes);
         bytes.extend(compute_checksum(&bytes));
         // The names of the runs must be durable first.
         disk.sync_directory()?;

@@ -95,7 +95,7 @@ impl MergeTask {
         let result = step.and_then(|run| {
             let Some(run) = run else { return Ok(None) };
             let start = manifest.runs.iter().position(|run| merge.inputs.runs.contains(run)).unwrap_or(0);
-            manifest.runs.splice(start..start + merge.inputs.runs.len(), [run]);
+            manifest.runs.splice(start..start + merge.inputs.runs.len(), [run.clone()]);
             let (number, live_bytes) = (run.number, merge.writer.value_bytes);
             let own_file = ValueFile { number, owner_run: number, byte_count: run.get_byte_count(), live_bytes };
             manifest.value_files.retain(|file| merge.inputs.runs.iter().all(|run| run.number != file.owner_run));

@@ -158,10 +158,13 @@ enum Source {
 }
 
 impl MergingCursor {
+    /// Unless `start_key` is empty, only the cells of its space are complete.
     pub fn new(version: &Version, start_key: &[u8]) -> Self {
+        let space = (!start_key.is_empty()).then(|| split_key(start_key).0);
         let start = Bound::Included(RowKey::from_slice(start_key));
         let memtables = version.memtables.iter().map(|memtable| Source::Memtable(memtable.clone(), start.clone()));
-        let runs = version.runs.iter().map(|run| Source::Run(RunCursor::new(*run, start_key)));
+        let runs = version.runs.iter().filter(|run| space.is_none_or(|space| run.spaces.may_contain(space)));
+        let runs = runs.map(|run| Source::Run(RunCursor::new(run.clone(), start_key)));
         let inputs = Vec::from_iter(memtables.chain(runs).map(|source| Input { source, head: None }));
         Self { head_keys: BinaryHeap::new(), unread_indexes: (0..inputs.len()).rev().collect(), inputs }
     }

@@ -13,7 +13,7 @@ use super::block::Block;
 use super::cache::BlockCache;
 use super::filter::KeyHash;
 use super::memtable::Cell;
-use super::space::{DamagedRows, Space, SpaceSet, split_key};
+use super::space::{DamagedRows, Space, SpaceFilter, SpaceSet, split_key};
 use crate::disk::{DiskReader, FileName, TreeName, is_data_loss};
 use crate::serialization::{compute_checksum, take_value};
 
@@ -31,13 +31,16 @@ pub(super) struct Pointer {
     pub checksum: [u8; 4],
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Run {
     pub number: u32,
     /// The last block of the file.
     pub root: Pointer,
     /// The number of levels above the leaves.
     pub height: u8,
+    /// The manifest has it apart from the other fields.
+    #[serde(skip)]
+    pub spaces: SpaceFilter,
 }
 
 impl Run {
@@ -101,14 +104,14 @@ impl RunReader {
     }
 
     pub fn find_cell(&self, run: &Run, full_key: &[u8], hash: KeyHash) -> io::Result<Option<Cell<LazyValue>>> {
-        if run.number < self.first_run {
+        let (space, mut pointer) = (split_key(full_key).0, run.root);
+        if run.number < self.first_run || !run.spaces.may_contain(space) {
             return Ok(None);
         }
-        let (space, mut pointer) = (split_key(full_key).0, run.root);
         for height in (0..=run.height).rev() {
             let block = self.read_block(run.number, pointer, space..=space)?;
             let index = block.find_lower_bound(full_key);
-            if index == block.get_item_count() || (height == 0 && *block.get_key(index) != *full_key) {
+            if index == block.get_item_count() || (height == 0 && !block.has_key(index, full_key)) {
                 break;
             } else if height == 0 {
                 return self.decode_cell(run.number, &block, index).map(Some);

@@ -216,3 +216,22 @@ fn the_number_of_retained_files_is_bounded() {
         assert!(disk.list_files().unwrap().len() <= 130, "{} files", disk.list_files().unwrap().len());
     }
 }
+
+#[test]
+fn reads_of_a_space_skip_the_runs_without_it_also_after_a_restart() {
+    let disk = Arc::new(MemoryDisk::new());
+    let mut tree = open_tree(&disk);
+    for spaces in [[1, 3, 900_001], [1, 2, 900_001], [0, 1, 3]] {
+        for space in spaces {
+            tree.add_space(space);
+            tree.put_cell(space, &[1], Cell::new(Some(vec![7; 5000].into())));
+        }
+        flush_tree(&mut tree).unwrap();
+    }
+    let (tree, first_read) = (open_tree(&disk), disk.get_read_count());
+    let tree = tree.get_reader().pin_version();
+    assert!(tree.get_row(2, &[1]).unwrap().is_some() && tree.get_row(4, &[1]).unwrap().is_none());
+    assert_eq!(tree.scan_rows(2, &[], 0).count(), 1);
+    assert_eq!(disk.get_read_count() - first_read, 3, "one block, and the value twice");
+    assert!(tree.get_row(900_001, &[1]).unwrap().is_some());
+}

@@ -1,4 +1,4 @@
-//! Writes a run from cells in ascending key order, in constant memory.
+//! Writes a run from cells in ascending key order.
 
 use std::io;
 
@@ -8,6 +8,7 @@ use super::block::BlockBuilder;
 use super::filter::build_filter;
 use super::memtable::Cell;
 use super::run::{HAS_FOREIGN_POINTER, HAS_INLINE_VALUE, HAS_VALUE_POINTER, IS_FRESH, LazyValue, Pointer, Run};
+use super::space::{Space, SpaceFilter, split_key};
 use crate::disk::{Disk, FileAppender, FileName, TreeName};
 use crate::serialization::compute_checksum;
 
@@ -19,6 +20,8 @@ pub(super) struct RunWriter {
     pub file: FileAppender,
     /// The size of the values between the leaves.
     pub value_bytes: u64,
+    /// Those of the cells so far, ascending.
+    spaces: Vec<Space>,
     /// The open block of each level, from the leaves upwards.
     levels: Vec<BlockBuilder>,
 }
@@ -26,12 +29,16 @@ pub(super) struct RunWriter {
 impl RunWriter {
     pub fn new(tree: TreeName, number: u32) -> Self {
         let file = FileAppender::new(FileName::Run(tree, number));
-        Self { number, file, value_bytes: 0, levels: vec![BlockBuilder::default()] }
+        Self { number, file, value_bytes: 0, spaces: Vec::new(), levels: vec![BlockBuilder::default()] }
     }
 
     pub fn push_cell(&mut self, full_key: &[u8], cell: &Cell<LazyValue>) {
         if self.levels[0].is_full() {
             self.close_block(0);
+        }
+        let space = split_key(full_key).0;
+        if self.spaces.last() != Some(&space) {
+            self.spaces.push(space);
         }
         let fresh_flag = if cell.is_fresh { IS_FRESH } else { 0 };
         match &cell.value {
@@ -67,7 +74,7 @@ impl RunWriter {
         let block = std::mem::take(&mut self.levels[height]);
         let root = self.append_target(|output| block.encode_block(output));
         self.file.sync_buffer(disk)?;
-        Ok(Run { number: self.number, root, height: height as u8 })
+        Ok(Run { number: self.number, root, height: height as u8, spaces: SpaceFilter::new(&self.spaces) })
     }
 
     fn append_target(&mut self, write: impl FnOnce(&mut Vec<u8>)) -> Pointer {
