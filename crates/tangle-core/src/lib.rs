@@ -40,7 +40,7 @@ pub use graph::*;
 pub use id::{IdPrefix, IdentityId, PostId, TangleId};
 pub use key::{PublicKey, SecretKey, Signature};
 pub use key_proof::{KeyProof, KeyProofError};
-pub use paging::{PageFault, PageKey, PageSource, catch_page_fault, visit_past_faults};
+pub use paging::{PageFault, PageKey, PageSource, PostReferences, catch_page_fault, visit_past_faults};
 pub use post::{
     BodyDigest, COMMON_PART, ClearBody, ContentExtension, ContentReferences, ExtraParts, Format2Fields, FormatError,
     Header, KeyLevel, Kind, Order, PartSlice, PartsRoot, Post, PostBody, PostFormat, PostParts, Role, SeenLists,

@@ -14,6 +14,9 @@ pub struct StoreOptions {
     pub max_backlog_bytes: Option<usize>,
     /// A graph's changes are written to its pages after this many commits, which bounds what opening it replays.
     pub max_replayed_records: u32,
+    /// Whether pages refer to the control posts in the log instead of repeating them, which halves the rows of real
+    /// memberships. It is off for devices, which read those posts often and have few (journal/relay-store.md).
+    pub refers_to_logged_posts: bool,
     /// A graph whose pages lack more entries than this is opened in a job.
     pub max_inline_load_entries: u32,
     /// Pages that one call reads on the owner's thread, from the operating system's cache, before it is parked.
@@ -59,6 +62,7 @@ impl StoreOptions {
             max_graph_page_bytes: 12 << 20,
             max_backlog_bytes: None,
             max_replayed_records: 32,
+            refers_to_logged_posts: false,
             max_inline_page_reads: 256,
             max_inline_load_entries: 128,
             max_pending_bytes: 64 << 20,
@@ -83,6 +87,7 @@ impl StoreOptions {
             max_graph_memory_bytes: 288 << 20,
             max_graph_page_bytes: 32 << 20,
             max_backlog_bytes: Some(40 << 20),
+            refers_to_logged_posts: true,
             max_held_bytes: 2 << 30,
             tracks_arrivals: false,
             index_cache_bytes: 16 << 20,

@@ -16,6 +16,7 @@ mod set_node;
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::control_set::{ControlSet, SetArena};
@@ -24,7 +25,7 @@ pub use self::rejection::{Action, Rejection};
 use self::rows::Cancellers;
 pub(crate) use self::rows::{Control, Grant, NONE, Proofs, Subject, estimate_post_bytes, get_present};
 pub(crate) use self::seen::SeenIndex;
-use crate::paging::{PagedTable, PrefixIndex, Table};
+use crate::paging::{POST_TABLE, PageKey, PagedTable, PostReferences, PrefixIndex, Table};
 use crate::{IdPrefix, IdentityId, Kind, Post, PostId, TangleId, VerifiedPost};
 
 /// The first 5 bytes of a post's `key_proof` and the first 3 of its `role_proof`.
@@ -229,6 +230,16 @@ impl Authority {
         let mut role_grants =
             member.grants.iter().copied().filter(|&grant| is_role_proof(self.get_grant_control(grant)));
         Some(Proofs { key_grant, role_grant: role_grants.next().filter(|_| role_grants.next().is_none())? })
+    }
+
+    /// Writes the prepared changes of `posts`, with references to those that are among the first `logged_count` entries.
+    pub fn write_posts(&mut self, logged_count: u32, output: &mut Vec<(PageKey, Bytes)>) {
+        self.posts.write_changes_with(output, |key, controls| {
+            debug_assert_eq!(key.table, POST_TABLE);
+            // The last page of `controls` is in memory, and covers that of `posts`.
+            let indexes = controls.map(|control| self.controls.get(control).log_index).collect();
+            PostReferences::encode_page(indexes, logged_count)
+        });
     }
 
     /// Lists the tables in the order of their numbers, and then those of format 2.

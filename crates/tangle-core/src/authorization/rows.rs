@@ -10,10 +10,7 @@ use smallvec::SmallVec;
 use super::ControlSet;
 use crate::paging::{Row, RowCodec, get_allocated_bytes};
 use crate::serialize::take_value;
-use crate::{
-    IdPrefix, IdentityId, KeyLevel, Post, PostEncoder, PostId, PublicKey, Role, TangleId, VerifiedPost,
-    append_serialized, decode_posts,
-};
+use crate::{IdPrefix, IdentityId, KeyLevel, Post, PostId, PublicKey, Role, TangleId, VerifiedPost, append_serialized};
 
 /// The absence of a control, grant or log index.
 pub(crate) const NONE: u32 = u32::MAX;
@@ -251,18 +248,6 @@ impl Row for Subject {
                 + details.shielded_grants.len() * 2 * size_of::<((u32, u32), u64)>()
         });
         detail_bytes + if self.grants.spilled() { self.grants.capacity() * size_of::<u32>() } else { 0 }
-    }
-}
-
-impl RowCodec for VerifiedPost {
-    fn encode_rows(rows: &[Self], output: &mut Vec<u8>) {
-        let mut encoder = PostEncoder::new();
-        output.reserve(rows.iter().map(Row::estimate_heap_bytes).sum());
-        rows.iter().for_each(|post| encoder.encode(post, output));
-    }
-
-    fn decode_rows(bytes: Bytes) -> Option<Vec<Self>> {
-        Some(decode_posts(bytes).ok()?.into_iter().map(Self::from_trusted_storage).collect())
     }
 }
 

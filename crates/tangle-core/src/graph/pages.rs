@@ -14,7 +14,7 @@ use crate::paging::{PagedTable, Pager};
 use crate::{PageFault, PageKey, PageSource, TangleId, append_serialized};
 
 /// The version of the contents of pages. Pages of another version must be discarded, and rebuilt from the posts.
-pub const PAGE_FORMAT_VERSION: u32 = 4;
+pub const PAGE_FORMAT_VERSION: u32 = 5;
 
 /// The tables are numbered from 1.
 const SUMMARY_KEY: PageKey = PageKey { table: 0, number: 0 };
@@ -110,11 +110,18 @@ impl Graph {
     /// all or none of them across a crash. Returns `None`, and changes nothing, if the source would have had to wait
     /// for pages; it has then been asked for all that are known to be needed.
     pub fn take_changed_pages(&mut self) -> Option<Vec<(PageKey, Bytes)>> {
+        self.take_pages_with_references(0)
+    }
+
+    /// Like [`Graph::take_changed_pages`], for a source that resolves [`PostReferences`](crate::PostReferences) to the
+    /// first `logged_count` entries.
+    pub fn take_pages_with_references(&mut self, logged_count: u32) -> Option<Vec<(PageKey, Bytes)>> {
         let has_cancellers = self.authority.store_cancellers();
         if !self.iterate_tables().fold(has_cancellers, |is_prepared, table| table.prepare_changes() && is_prepared) {
             return None;
         }
         let mut pages = Vec::new();
+        self.authority.write_posts(logged_count, &mut pages);
         self.iterate_tables().for_each(|table| table.write_changes(&mut pages));
         self.authority.sets.forget_recent_nodes();
         self.record_stored_order();

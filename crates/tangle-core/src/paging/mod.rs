@@ -4,6 +4,7 @@
 //! therefore mistake a missing page for a missing row. A graph without a [`PageSource`] never faults.
 
 mod page_cache;
+mod post_pages;
 mod prefix_index;
 mod segmented_vec;
 mod table;
@@ -17,6 +18,8 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use bytes::Bytes;
 
 pub(crate) use self::page_cache::CachedPages;
+pub(crate) use self::post_pages::POST_TABLE;
+pub use self::post_pages::PostReferences;
 pub(crate) use self::prefix_index::PrefixIndex;
 pub(crate) use self::table::{Row, RowCodec, Table};
 
@@ -30,7 +33,8 @@ pub struct PageKey {
 
 /// The storage of one graph's pages.
 pub trait PageSource: Send + Sync {
-    /// Returns the bytes that [`Graph::take_changed_pages`](crate::Graph::take_changed_pages) last gave for `key`, if any.
+    /// Returns the bytes that [`Graph::take_changed_pages`](crate::Graph::take_changed_pages) last gave for `key`, if any, with any
+    /// [`PostReferences`] resolved.
     /// Unless `must_wait`, it may fail with [`io::ErrorKind::WouldBlock`].
     fn read_page(&self, key: PageKey, must_wait: bool) -> io::Result<Option<Bytes>>;
 }

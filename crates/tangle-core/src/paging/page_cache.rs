@@ -138,9 +138,13 @@ impl<P: Page> PageCache<P> {
 
     /// Adds or replaces a page, and appends its bytes to `output`.
     pub fn write_page(&mut self, number: u32, page: P, output: &mut Vec<(PageKey, Bytes)>) {
+        output.push((self.get_key(number), page.encode().into_boxed_slice().into()));
+        self.replace_page(number, page);
+    }
+
+    pub fn replace_page(&mut self, number: u32, page: P) {
         self.grow(number + 1);
         self.take_page(number);
-        output.push((self.get_key(number), page.encode().into_boxed_slice().into()));
         self.insert_page(number, page);
     }
 }

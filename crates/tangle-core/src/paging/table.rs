@@ -1,6 +1,7 @@
 //! A growing array of rows: stored pages, and the changes since they were written.
 
 use std::num::Saturating;
+use std::ops::Range;
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -133,6 +134,38 @@ impl<R: Row> Table<R> {
             + self.changed_heap_bytes.0 as usize
     }
 
+    /// Like [`PagedTable::write_changes`], but `encode_page` may give other bytes for the page with a range of rows.
+    pub fn write_changes_with(
+        &mut self,
+        output: &mut Vec<(PageKey, Bytes)>,
+        encode_page: impl Fn(PageKey, Range<u32>) -> Option<Vec<u8>>,
+    ) {
+        let (numbers, row_count) = (self.list_changed_pages(), self.len());
+        let mut updated = Vec::from_iter(self.updated.take().into_iter().flat_map(|updated| *updated));
+        updated.sort_by_cached_key(|(index, _)| *index);
+        let mut updated = updated.into_iter().peekable();
+        let mut appended = std::mem::take(&mut self.appended).into_elements();
+        for number in numbers {
+            let start = number * R::PAGE_ROW_COUNT;
+            let mut rows = self.pages.take_page(number).map(Vec::from).unwrap_or_default();
+            while let Some((index, row)) = updated.next_if(|(index, _)| index / R::PAGE_ROW_COUNT == number) {
+                rows[(index - start) as usize] = row;
+            }
+            let added_count = (row_count - start).min(R::PAGE_ROW_COUNT) as usize - rows.len();
+            rows.reserve_exact(added_count);
+            rows.extend(appended.by_ref().take(added_count));
+            let key = self.pages.get_key(number);
+            match encode_page(key, start..start + rows.len() as u32) {
+                Some(bytes) => {
+                    output.push((key, bytes.into()));
+                    self.pages.replace_page(number, rows.into());
+                }
+                None => self.pages.write_page(number, rows.into(), output),
+            }
+        }
+        (self.stored_count, self.changed_heap_bytes) = (row_count, Saturating(0));
+    }
+
     fn list_changed_pages(&self) -> Vec<u32> {
         let mut numbers: Vec<u32> =
             self.updated.iter().flat_map(|updated| updated.keys()).map(|index| index / R::PAGE_ROW_COUNT).collect();
@@ -163,23 +196,7 @@ impl<R: Row> PagedTable for Table<R> {
     }
 
     fn write_changes(&mut self, output: &mut Vec<(PageKey, Bytes)>) {
-        let (numbers, row_count) = (self.list_changed_pages(), self.len());
-        let mut updated = Vec::from_iter(self.updated.take().into_iter().flat_map(|updated| *updated));
-        updated.sort_by_cached_key(|(index, _)| *index);
-        let mut updated = updated.into_iter().peekable();
-        let mut appended = std::mem::take(&mut self.appended).into_elements();
-        for number in numbers {
-            let start = number * R::PAGE_ROW_COUNT;
-            let mut rows = self.pages.take_page(number).map(Vec::from).unwrap_or_default();
-            while let Some((index, row)) = updated.next_if(|(index, _)| index / R::PAGE_ROW_COUNT == number) {
-                rows[(index - start) as usize] = row;
-            }
-            let added_count = (row_count - start).min(R::PAGE_ROW_COUNT) as usize - rows.len();
-            rows.reserve_exact(added_count);
-            rows.extend(appended.by_ref().take(added_count));
-            self.pages.write_page(number, rows.into(), output);
-        }
-        (self.stored_count, self.changed_heap_bytes) = (row_count, Saturating(0));
+        self.write_changes_with(output, |_, _| None);
     }
 }
 

@@ -8,6 +8,7 @@ use tangle_core::{Graph, PageFault, PageKey, StoredContent, TangleId, VerifiedPo
 
 use super::held::StoredCounts;
 use super::page_source::RowPages;
+use crate::StoreOptions;
 use crate::entry::{ContentEntry, ContentFields, Entry, decode_control_post};
 use crate::limits::REPLAY_STEP_ENTRIES;
 use crate::reader::{StoredHeld, TangleReader};
@@ -19,6 +20,7 @@ pub(crate) struct GraphOpening {
     /// `None` if nothing of the tangle is durable.
     pub reader: Option<TangleReader>,
     max_inline_entries: u32,
+    refers_to_logged_posts: bool,
     graph: Option<Graph>,
 }
 
@@ -58,8 +60,9 @@ impl From<PageFault> for OpeningError {
 }
 
 impl GraphOpening {
-    pub fn new(tangle: TangleId, pages: RowPages, reader: Option<TangleReader>, max_inline_entries: u32) -> Self {
-        Self { tangle, pages: Arc::new(pages), reader, max_inline_entries, graph: None }
+    pub fn new(tangle: TangleId, pages: RowPages, reader: Option<TangleReader>, options: &StoreOptions) -> Self {
+        let StoreOptions { max_inline_load_entries: max_inline_entries, refers_to_logged_posts, .. } = *options;
+        Self { tangle, pages: Arc::new(pages), reader, max_inline_entries, refers_to_logged_posts, graph: None }
     }
 
     /// Unless `may_wait`, it fails with `WouldBlock` if it needs the disk or would take long.
@@ -82,7 +85,9 @@ impl GraphOpening {
                 return Err(OpeningError::DamagedLog);
             }
             if entry_count < reader.indexed.count {
-                let pages = catch_page_fault(|| graph.take_changed_pages())?.ok_or(OpeningError::WouldBlock)?;
+                let logged_count = if self.refers_to_logged_posts { entry_count } else { 0 };
+                let pages = catch_page_fault(|| graph.take_pages_with_references(logged_count))?
+                    .ok_or(OpeningError::WouldBlock)?;
                 graph.evict_unused_pages();
                 return Ok(OpeningStep::Replayed { entry_count, pages });
             }

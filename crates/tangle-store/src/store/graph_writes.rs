@@ -6,7 +6,8 @@ use tangle_core::{Graph, PageKey, TangleId, catch_page_fault};
 use super::Store;
 use super::graph_cache::LoadedGraph;
 use super::graph_queue::QueuePosition;
-use super::page_source::{RowPages, create_row_key};
+use super::page_reader::create_row_key;
+use super::page_source::RowPages;
 use crate::limits::MAX_UNWRITTEN_GRAPH_BYTES;
 
 /// Replaying fewer entries at the next opening costs less than writing their pages.
@@ -51,7 +52,9 @@ impl Store {
         // The first write costs most, since it includes every table.
         let max_commit_count = if graph.get_stored_count() == 0 { 2 } else { 1 } * self.options.max_replayed_records;
         let byte_count = graph.estimate_changed_bytes();
-        if changes.commit_count >= max_commit_count || byte_count >= MAX_UNWRITTEN_GRAPH_BYTES {
+        // Pages can refer only to durable posts, so a later write repeats fewer.
+        let max_bytes = MAX_UNWRITTEN_GRAPH_BYTES * if self.options.refers_to_logged_posts { 3 } else { 1 };
+        if changes.commit_count >= max_commit_count || byte_count >= max_bytes {
             self.write_graph(tangle, false);
         } else if byte_count >= MIN_BACKLOG_BYTES && self.options.max_backlog_bytes.is_some() {
             changes.last_append_turn = self.graph_cache.turn;
@@ -85,7 +88,10 @@ impl Store {
         if !self.contains_tangle(tangle) || self.is_damaged(tangle) {
             return;
         }
-        let result = self.access_graph(tangle, may_wait, |graph| catch_page_fault(|| graph.take_changed_pages()));
+        let logged_count = self.count_referable_entries(tangle);
+        let result = self.access_graph(tangle, may_wait, |graph| {
+            catch_page_fault(|| graph.take_pages_with_references(logged_count))
+        });
         // After an error, the changes stay in memory until the next write is due.
         let is_pending = matches!(result, Ok(None)) && self.start_page_load(tangle).is_ok();
         let Some(loaded) = self.tangles.get_mut(tangle).and_then(|state| state.loaded.as_mut()) else { return };
@@ -107,7 +113,7 @@ impl Store {
         pages: Vec<(PageKey, Bytes)>,
     ) {
         self.put_rows(tangle, entry_count, pages.into_iter().map(|(key, page)| (create_row_key(key), Some(page))));
-        source.record_write(self.get_row_reader(tangle));
+        source.record_write(self.create_page_reader(tangle));
     }
 
     /// Tells whether a graph should be written before it is closed. A log below `min_length` is only ever replayed.

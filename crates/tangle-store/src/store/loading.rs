@@ -138,16 +138,11 @@ impl Store {
     }
 
     fn create_page_source(&self, tangle: &TangleId) -> RowPages {
-        RowPages::new(self.get_row_reader(tangle), self.options.max_inline_page_reads)
+        RowPages::new(self.create_page_reader(tangle), self.options.max_inline_page_reads)
     }
 
     fn create_opening(&self, tangle: &TangleId) -> GraphOpening {
-        GraphOpening::new(
-            *tangle,
-            self.create_page_source(tangle),
-            self.get_reader(tangle),
-            self.options.max_inline_load_entries,
-        )
+        GraphOpening::new(*tangle, self.create_page_source(tangle), self.get_reader(tangle), &self.options)
     }
 
     fn start_opening_step(&mut self, opening: GraphOpening, is_rebuild: bool) {

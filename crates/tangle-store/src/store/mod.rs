@@ -23,6 +23,7 @@ mod lost_posts;
 mod lost_sequences;
 pub(crate) mod maintenance;
 mod opening;
+mod page_reader;
 mod page_source;
 mod read;
 mod reclamation;

@@ -5,21 +5,17 @@ use std::io;
 use std::ops::Range;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
 use tangle_core::{PageKey, PageSource};
 
+use super::page_reader::PageReader;
 use crate::limits::MAX_READ_AHEAD_PAGES;
 use crate::store::blocking::assert_may_block;
-use crate::{RowKey, RowReader};
 
 /// The value of `RowPages::read_budget` while reads may wait.
 const UNLIMITED: u32 = u32::MAX;
-
-pub(super) fn create_row_key(key: PageKey) -> RowKey {
-    [key.table].into_iter().chain(key.number.to_be_bytes()).collect()
-}
 
 pub(crate) struct RowPages {
     /// The pages that the present call may still read from the operating system's cache.
@@ -31,7 +27,7 @@ pub(crate) struct RowPages {
 #[derive(Default)]
 struct State {
     /// `None` once another graph may change the rows.
-    reader: Option<RowReader>,
+    reader: Option<Arc<PageReader>>,
     /// Counts the writes, so that a job does not deliver a page that has changed since.
     write_count: u64,
     missed_keys: BTreeSet<PageKey>,
@@ -44,8 +40,8 @@ struct State {
 }
 
 impl RowPages {
-    pub fn new(reader: RowReader, max_inline_reads: u32) -> Self {
-        let state = Mutex::new(State { reader: Some(reader), ..State::default() });
+    pub fn new(reader: PageReader, max_inline_reads: u32) -> Self {
+        let state = Mutex::new(State { reader: Some(reader.into()), ..State::default() });
         Self { read_budget: AtomicU32::new(UNLIMITED), max_inline_reads, state }
     }
 
@@ -67,9 +63,9 @@ impl RowPages {
     }
 
     /// Must follow each write of the graph's pages, with a `reader` that sees them.
-    pub fn record_write(&self, reader: RowReader) {
+    pub fn record_write(&self, reader: PageReader) {
         let mut state = self.lock_state();
-        *state = State { reader: Some(reader), write_count: state.write_count + 1, ..State::default() };
+        *state = State { reader: Some(reader.into()), write_count: state.write_count + 1, ..State::default() };
     }
 
     /// Makes every later read fail. A job that still has the graph then cannot mix its pages with newer ones.
@@ -88,7 +84,7 @@ impl RowPages {
         let (keys, write_count) = (state.take_keys_to_fetch(), state.write_count);
         let Some(reader) = state.reader.clone() else { return Ok(()) };
         drop(state);
-        let read_page = |key| Ok((key, reader.get_row(&create_row_key(key))?));
+        let read_page = |key| Ok((key, reader.read_page(key, true)?));
         let pages = keys.into_iter().map(read_page).collect::<io::Result<_>>()?;
         let mut state = self.lock_state();
         if state.write_count == write_count {
@@ -126,14 +122,14 @@ impl PageSource for RowPages {
         let page = match state.fetched_pages.remove(&key).or_else(|| state.retained_pages.get(&key).cloned()) {
             Some(page) => page,
             None => {
-                let (reader, row_key) = (state.reader.clone().ok_or_else(create_error)?, create_row_key(key));
+                let reader = state.reader.clone().ok_or_else(create_error)?;
                 drop(state);
                 let result = match self.read_budget.load(Relaxed) {
-                    budget if must_wait || budget == UNLIMITED => reader.get_row(&row_key),
+                    budget if must_wait || budget == UNLIMITED => reader.read_page(key, true),
                     0 => Err(io::ErrorKind::WouldBlock.into()),
                     budget => {
                         self.read_budget.store(budget - 1, Relaxed);
-                        reader.clone().without_blocking().get_row(&row_key)
+                        reader.read_page(key, false)
                     }
                 };
                 if self.max_inline_reads == 0 && matches!(result, Ok(Some(_))) {
@@ -144,7 +140,7 @@ impl PageSource for RowPages {
                     && result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::InvalidData)
                 {
                     // The page fault will end the process before the store can schedule a rebuild.
-                    reader.discard_stored_rows()?;
+                    reader.rows.discard_stored_rows()?;
                 }
                 state = self.lock_state();
                 if result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock) {

@@ -14,6 +14,7 @@ mod loading;
 mod lost_parts;
 mod migration;
 mod own_posts;
+mod post_references;
 mod releases;
 mod repairs;
 mod rows;
