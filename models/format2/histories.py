@@ -4,6 +4,8 @@ import random
 from dataclasses import replace
 from typing import Any
 
+from authority import Grant
+from cascades import get_dense_context
 from citation import SeenList, View
 from posts import CONTENT_KINDS, IDENTITY_KINDS, ROOT_KINDS, History, Post
 from replica import Replica
@@ -125,10 +127,22 @@ class Builder:
         links = tuple(head for name in view.list_members() for head in view.list_tangle_heads(name))
         return self.add_post(kind, key, view, parents=view.list_control_heads(), links=links, **fields)
 
-    def restore_member(self, key: str, subject: str, role: str) -> None:
+    def add_honest_post(self, kind: str, key: str, view: View | None = None, **fields: Any) -> Post:
+        """Signs a grant or revocation. In format 2 a dense context precedes it, and the result is the sparse post."""
+        view = view or self.get_view()
+        if self.replica.posts[view.feed].version == 1:
+            return self.add_dense_post(kind, key, view, **fields)
+        context_kind, context_fields = (kind, fields) if kind == "grant" else ("control_merge", {})
+        if proof := view.select_role_proof(key.split(".")[0]):  # A dense post is issued under a dense grant.
+            dense_proof = Grant(get_dense_context(self.authority, proof.post), proof.subject)
+            if not self.authority.is_cancelled(dense_proof, view.held):
+                context_fields = context_fields | {"role_proof": dense_proof.post.id}
+        context = self.add_dense_post(context_kind, key, view, **context_fields)
+        return self.add_post(kind, key, view, context=context.id, **fields)
+
+    def grant_member(self, key: str, subject: str, role: str) -> None:
         """The dense grant is out of every removed member's reach. The sparse one keeps the subject's posts cheap."""
-        self.add_dense_post("grant", key, subjects=(subject,), level=role)
-        self.add_post("grant", key, subjects=(subject,), level=role)
+        self.add_honest_post("grant", key, subjects=(subject,), level=role)
 
     def recover_identity(self, name: str, kept_keys: tuple[str, ...] = ()) -> None:
         """Cites kept_keys and what the recovery key added, and names every other key in that past. The rest lapse."""

@@ -97,13 +97,15 @@ class Feed:
         builder, name, admin_key = self.builder, event.subject, self.keys[event.admin]
         if name not in self.signed_names:
             if event.kind in ("join", "leave"):  # A list keeps the ID of a revoke, like that of a grant.
-                self.add_unrelated_post("grant", event.admin, (name,))
+                for _ in range(2 if event.kind == "join" else 1):
+                    self.add_unrelated_post("grant", event.admin, (name,))
         elif event.kind == "join":
             builder.add_identity(name)
             key = self.keys[name] = f"{name}.phone"
             for device in ("tablet", "desktop"):
                 builder.add_post("add_key", key, subjects=(f"{name}.{device}",), level="standard")
             builder.add_post("identity_merge", key)
+            self.add_unrelated_post("grant", event.admin, ("dense grant",))
             builder.add_post("grant", admin_key, subjects=(name,), level="writer")
         elif event.kind == "promote":
             builder.add_grant(admin_key, name, "admin")

@@ -63,6 +63,7 @@ class Post:
     change: str | None = None
     successor: str | None = None  # merge of format 1: the root of the converted feed
     base: str | None = None  # feed_root: the post of the predecessor whose history gave the first roles
+    context: str | None = None  # sparse grant or revocation: the dense post that its author signed with it
     is_private: bool = False  # announcement: sealed only to its signing key and the recovery key
     is_mirror: bool = False  # grant or revoke of format 1: it repeats a role of the successor
 
@@ -107,6 +108,6 @@ def has_valid_fields(post: Post) -> bool:
 
 
 def compute_size(post: Post) -> int:
-    """Returns the size of a header in units of about 256 bytes."""
-    id_lists = (post.parents, post.links, post.subjects, post.scope, post.seniors, post.kept, post.spans)
-    return 1 + sum(map(len, id_lists)) // 8
+    """Returns the size of a header in units of about 256 bytes. A kept entry weighs half, since a member has two."""
+    id_lists = (post.parents, post.links, post.subjects, post.scope, post.seniors, post.spans)
+    return 1 + (sum(map(len, id_lists)) + len(post.kept) // 2) // 8

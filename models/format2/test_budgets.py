@@ -16,7 +16,7 @@ FLOOD_SIZE = 500
 
 def create_padding(size: int) -> tuple[str, ...]:
     """Returns a kept list that adds size units to a header."""
-    return tuple(map(str, range(8 * size)))
+    return tuple(map(str, range(16 * size)))
 
 
 def measure_bundle(builder: Builder, post: Post) -> int:
@@ -92,12 +92,12 @@ class BudgetTest(TestCase):
             self.assertFalse(can_hide_later_post(builder, promotion), padding_size)
 
     def test_notice_of_honest_admin_with_many_grants_is_cited(self) -> None:
-        """With two grants for each member, the notice and its past would exceed the budget."""
+        """Each member has two grants, which together weigh as much as one other entry."""
         builder = Builder({"bo": "admin", "dai": "writer", "eve": "reader"})
         builder.add_removal(OWNER_KEY, "eve")
         for index in range(3 * BUDGET):
             builder.add_identity(f"member{index}")
-            builder.add_grant("bo.laptop", f"member{index}", "writer")
+            builder.grant_member("bo.laptop", f"member{index}", "writer")
         offline = builder.create_snapshot()
         builder.add_post("revoke_key", "bo.phone", subjects=("bo.laptop",))
         builder.add_post("key_notice", "bo.phone")
@@ -109,7 +109,7 @@ class BudgetTest(TestCase):
         earlier, offline = builder.add_post("content", "dai.phone"), builder.create_snapshot()
         builder.add_removal(OWNER_KEY, "bo")
         builder.add_removal("bo.phone", "dai", offline, kept=create_padding(FLOOD_SIZE))
-        builder.restore_member(OWNER_KEY, "dai", "writer")
+        builder.grant_member(OWNER_KEY, "dai", "writer")
         posts = [earlier, builder.add_post("content", "dai.phone")]
         self.assertEqual([measure_bundle(builder, post) < 2 * BUDGET for post in posts], [True, True])
 
@@ -157,7 +157,7 @@ class AutomaticPostTest(TestCase):
         offline = builder.create_snapshot()
         builder.recover_identity("owner")
         builder.add_post("key_notice", "owner.new")
-        builder.restore_member("owner.new", "chen", "admin")
+        builder.grant_member("owner.new", "chen", "admin")
         builder.add_removal(OWNER_KEY, "chen", offline, operation="removal", kept=create_padding(FLOOD_SIZE))
         self.assertGreater(builder.authority.get_rank(FEED, "chen", builder.replica.valid_ids), 0)
         builder.add_removal("owner.new", "chen", operation="removal")

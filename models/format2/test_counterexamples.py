@@ -157,7 +157,7 @@ class FloodTest(TestCase):
         for name in names:
             builder.add_grant("bo.phone", name, "admin")
             for _ in range(4):
-                builder.add_post("key_notice", f"{name}.phone", kept=tuple(map(str, range(800))))
+                builder.add_post("key_notice", f"{name}.phone", kept=tuple(map(str, range(1600))))
         self.assertLessEqual(measure_past(), initial_size + CITATION_BUDGET)
         removal = builder.add_removal("bo.phone", names[0])
         self.assertIn(removal.id, builder.authority.get_past(builder.add_post("content", "chen.phone")))
@@ -213,7 +213,7 @@ class FloodTest(TestCase):
             (builder.authority.grants[FEED, "bo"][0].post.id,),
         )
         with patch("citation.CITATION_BUDGET", 8):
-            flood = builder.add_post("control_merge", "bo.phone", parents=parents, kept=tuple(map(str, range(800))))
+            flood = builder.add_post("control_merge", "bo.phone", parents=parents, kept=tuple(map(str, range(1600))))
             builder.add_grant("bo.phone", "dai", "admin", parents=(flood.id,), links=links)
             builder.add_removal(OWNER_KEY, "dai", links=())
             removal = builder.add_removal(OWNER_KEY, "bo", spans=tuple(Span(str(index), 1) for index in range(120)))

@@ -8,6 +8,7 @@ from typing import Any
 from unittest import TestCase, TestResult, defaultTestLoader
 
 import authority
+import cascades
 import conversion
 import epochs
 import replica
@@ -16,12 +17,14 @@ import timeline
 import windows
 from authority import Authority
 from citation import View
+from histories import Builder
 from replica import Replica
 
 VERDICTS, RECOVERY = (f"test_verdicts.{name}Test.test_" for name in ("Verdict", "Recovery"))
 ORDER, LABELS, WINDOWS, EPOCHS = (f"test_timeline.{name}Test.test_" for name in ("Order", "Label", "Window", "Epoch"))
 FLOODS, GENERATIONS = (f"test_counterexamples.{name}Test.test_" for name in ("Flood", "Generation"))
 CITATION, CONVERSION = "test_citation.CitationTest.test_", "test_conversion.ConversionTest.test_"
+CONTEXTS = "test_cascades.ContextTest.test_"
 TWINS, PARENTS = CITATION + "sparse_feed_equals_dense_feed", VERDICTS + "only_change_has_content_ancestors"
 COPIES, BUNDLES = VERDICTS + "grant_after_one_copy_survives_all_copies", WINDOWS + "bundle_gives_full_state"
 LATER_POSTS = CITATION + "removed_admin_cannot_change_later_post"
@@ -305,6 +308,19 @@ PLANTED_BUGS: list[tuple[Callable[..., Any], str, str, str]] = [
         "authority.has_live_proofs(post, past)",
         "False",
         CITATION + "grant_survives_late_removal_with_live_proofs",
+    ),
+    (
+        Builder.grant_member,
+        "add_honest_post",
+        "add_post",
+        "test_revoked_access.RevokedAccessTest.test_removed_writer_cannot_cancel_later_grant",
+    ),
+    (cascades.is_in_context, " | authority.get_past(context)", "", CONTEXTS + "context_equals_past_of_format_1"),
+    (
+        cascades.get_dense_context,
+        " or context.key_proof != post.key_proof",
+        "",
+        CONTEXTS + "stolen_key_cannot_claim_context_of_other_key",
     ),
     (windows.list_window, " <= end", "", WINDOWS + "posts_beyond_horizon_are_outside_window"),
     (

@@ -39,7 +39,7 @@ def run_role_proof_after_recovery(version: int) -> bool:
     builder.add_grant(OWNER_KEY, "chen", "admin", order=MAX_ORDER)
     builder.recover_identity("owner")
     builder.add_post("key_notice", "owner.new")
-    builder.restore_member("owner.new", "chen", "admin")
+    builder.grant_member("owner.new", "chen", "admin")
     builder.add_identity("dai")
     builder.add_grant("chen.phone", "dai", "writer")
     assert builder.replica.is_valid(builder.add_removal(OWNER_KEY, "chen", offline))
@@ -118,14 +118,13 @@ def run_copy_by_removed_admin(version: int) -> bool:
     return not has_role(builder, "bo")
 
 
-def run_unseen_promotion(version: int, is_restored: bool = False, is_promotion_received: bool = False) -> bool:
+def run_unseen_promotion(version: int) -> bool:
     """The offline, honest admin chen promotes bo, whom the owner removes. bo then revokes a later member."""
     builder = Builder({"bo": "writer", "chen": "admin", "dai": "reader"}, version=version)
     offline = set(builder.replica.valid_ids)
     builder.add_removal(OWNER_KEY, "bo")
+    builder.grant_member(OWNER_KEY, "dai", "writer")
     promotion = builder.add_grant("chen.phone", "bo", "admin", builder.get_view(offline))
-    builder.hidden_ids = set() if is_promotion_received else {promotion.id}
-    (builder.restore_member if is_restored else builder.add_grant)(OWNER_KEY, "dai", "writer")
     builder.add_removal("bo.phone", "dai", builder.get_view(offline | {promotion.id}))
     return has_role(builder, "dai")
 
@@ -180,11 +179,8 @@ class RevokedAccessTest(TestCase):
     def test_format_1_resists_unseen_promotion_and_withheld_removal(self) -> None:
         self.assertEqual([run_unseen_promotion(1), run_withheld_removal(1)], [True, True])
 
-    def test_removed_writer_cancels_only_sparse_grant_that_lacks_promotion(self) -> None:
-        """A limit. A restored member is out of reach, and so is one whose granter has received the promotion."""
-        self.assertFalse(run_unseen_promotion(2))
-        self.assertTrue(run_unseen_promotion(2, is_restored=True))
-        self.assertTrue(run_unseen_promotion(2, is_promotion_received=True))
+    def test_removed_writer_cannot_cancel_later_grant(self) -> None:
+        self.assertTrue(run_unseen_promotion(2))
 
     def test_removed_member_cannot_read_reply_to_later_post(self) -> None:
         self.assertTrue(run_withheld_removal(2))

@@ -158,7 +158,7 @@ class RecoveryTest(TestCase):
             builder.add_post("key_notice", "owner.new")
             for name in builder.identities[1:]:
                 builder.add_removal("owner.new", name, operation=f"removal of {name}")
-            builder.restore_member("owner.new", "member0", "admin")
+            builder.grant_member("owner.new", "member0", "admin")
             first_grant, *_, point, _ = (grant.post for grant in authority.grants[FEED, "member0"])
             builder.hidden_ids = set()
             offline = builder.get_view(authority.get_history([first_grant.id]))
@@ -208,7 +208,7 @@ class RecoveryTest(TestCase):
         builder = Builder({"bo": "writer", "chen": "admin", "dai": "writer"})
         offline = set(builder.replica.valid_ids)
         builder.add_removal(OWNER_KEY, "bo")
-        builder.restore_member(OWNER_KEY, "dai", "writer")
+        builder.grant_member(OWNER_KEY, "dai", "writer")
         promotion = builder.add_grant("chen.phone", "bo", "admin", builder.get_view(offline))
         attack = builder.add_removal("bo.phone", "dai", builder.get_view(offline | {promotion.id}))
         self.assertTrue(builder.replica.is_valid(attack))
