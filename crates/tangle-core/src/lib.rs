@@ -42,10 +42,10 @@ pub use key::{PublicKey, SecretKey, Signature};
 pub use key_proof::{KeyProof, KeyProofError};
 pub use paging::{PageFault, PageKey, PageSource, PostReferences, catch_page_fault, visit_past_faults};
 pub use post::{
-    BodyDigest, COMMON_PART, ClearBody, ContentExtension, ContentReferences, ExtraParts, Format2Fields, FormatError,
-    Header, KeyLevel, Kind, Order, PartSlice, PartsRoot, Post, PostBody, PostFormat, PostParts, Role, SeenLists,
-    SliceId, Span, UnknownFormat, VerifiedPost, create_identity_root, derive_identity_id, sign_consent, sign_post,
-    verify_consent, verify_post_signature,
+    BodyDigest, COMMON_PART, ClearBody, ContentExtension, ContentReferences, ControlField, ExtraParts, Format2Fields,
+    FormatError, Header, KeyLevel, Kind, Order, PartSlice, PartsRoot, Post, PostBody, PostFormat, PostParts, Role,
+    SeenLists, SliceId, Span, UnknownFormat, VerifiedPost, create_identity_root, derive_identity_id, sign_consent,
+    sign_post, verify_consent, verify_post_signature,
 };
 pub use provisional_relay::{PROVISIONAL_ROSTER_VERSION, ProvisionalCertificate};
 pub use receipt::{Coverage, Receipt};

@@ -77,5 +77,12 @@ pub const MAX_TICKET_BYTES: usize = 16 * 1024 * 1024;
 pub const MAX_REMEMBERED_REJECTIONS: usize = 16_384;
 /// Number of parents up to which an honest device adds a sample of a feed's heads to a post.
 pub const SAMPLED_PARENT_COUNT: usize = 8;
+/// What one appointee of the owner and its own appointees can add to the past of a sparse post, in units of about 256 bytes. It
+/// applies separately to revocations, key revocations and a summary.
+pub const CITATION_BUDGET: usize = 512;
+/// The same for the owner's live keys.
+pub const OWNER_CITATION_BUDGET: usize = 16 * CITATION_BUDGET;
+/// The greatest sum of the pasts, in posts, of the candidates for one such budget. The candidates with larger pasts are not cited.
+pub const MAX_MEASURED_POSTS: usize = 1 << 20;
 /// Memory for the cached causal pasts that decide the `concurrent_with_revocation` label, per graph.
 pub const MAX_PAST_CACHE_BYTES: usize = 1024 * 1024;

@@ -91,7 +91,7 @@ impl Authority {
     }
 
     /// Tells whether `revoker`, a subject index, holds or is along the proof chain of an admin grant.
-    pub(super) fn has_seniority(&self, revoker: u32, grant: u32) -> bool {
+    pub fn has_seniority(&self, revoker: u32, grant: u32) -> bool {
         self.sets.add_steps(1 + usize::from(self.get_grant(grant).depth));
         self.get_grant(grant).rank < Role::Admin as u8
             || self

@@ -166,6 +166,10 @@ impl SetArena {
         members
     }
 
+    pub fn count_members(&self, set: ControlSet) -> usize {
+        self.nodes.borrow().count_members(set.get_node(), set.get_height())
+    }
+
     pub fn get_table_mut(&mut self) -> &mut dyn PagedTable {
         &mut self.nodes.get_mut().nodes
     }
@@ -284,6 +288,14 @@ impl Nodes {
         })
     }
 
+    fn count_members(&self, root: u32, height: u32) -> usize {
+        let count_slot = |&slot: &u32| match (height, slot) {
+            (0, _) | (_, 0) => slot.count_ones() as usize,
+            _ => self.count_members(slot, height - 1),
+        };
+        self.get(root).iter().map(count_slot).sum()
+    }
+
     fn collect_members(&self, roots: (u32, u32), height: u32, base: u64, minimum: u64, members: &mut Vec<u32>) {
         let slot_size = 1 << get_slot_shift(height);
         for (slot, (&included, &excluded)) in self.get(roots.0).iter().zip(self.get(roots.1)).enumerate() {
@@ -346,6 +358,7 @@ mod tests {
             assert!(members.iter().all(|&member| arena.contains(set, member)));
             let sorted: Vec<u32> = members.iter().copied().collect();
             assert_eq!(arena.list_members(set, ControlSet::EMPTY, 0), sorted);
+            assert_eq!(arena.count_members(set), members.len());
             sets.push((set, members));
         }
     }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Authority, ControlSet};
 use crate::paging::{PagedTable, PrefixIndex, Row, Table};
-use crate::{KeyLevel, Kind, Post, PostFormat, PostId, TangleId};
+use crate::{ControlField, IdentityId, KeyLevel, Kind, Post, PostFormat, PostId, TangleId};
 
 /// Names one set of control posts. It is a hash, because a writer chooses the listed IDs freely.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -27,6 +27,11 @@ impl SetName {
     /// The posts with an entry in their lists, among the post `id` and those that it adopts, transitively.
     fn for_list_sources(id: &PostId) -> Self {
         Self::derive(&[&[1], &id.0])
+    }
+
+    /// The summaries that `author` has signed.
+    fn for_summaries(author: &IdentityId) -> Self {
+        Self::derive(&[&[3], &author.0])
     }
 
     /// The copies of the `revoke` post `post`, with itself.
@@ -90,7 +95,9 @@ impl Authority {
         let (Some(seen_index), Some(fields)) = (&self.seen_index, &post.header().format_2) else { return Vec::new() };
         let seen = &fields.seen;
         self.sets.add_steps(32 * seen.kept.len());
-        let names = BTreeSet::from_iter(seen.kept.iter().map(SetName::for_listers).chain(SetName::for_copies(post)));
+        let mut names =
+            BTreeSet::from_iter(seen.kept.iter().map(SetName::for_listers).chain(SetName::for_copies(post)));
+        names.extend(ControlField::Summary.marks_post(post).then(|| SetName::for_summaries(&post.identity())));
         let mut updates = Vec::with_capacity(names.len() + 1);
         crate::visit_past_faults(names, |name| {
             let row = seen_index.find_row(name);
@@ -108,6 +115,11 @@ impl Authority {
     /// Returns the posts whose lists count for the control post `id`.
     pub fn get_list_sources(&self, id: &PostId) -> ControlSet {
         self.seen_index.as_ref().map_or(ControlSet::EMPTY, |index| index.get_set(SetName::for_list_sources(id)))
+    }
+
+    /// Returns the `control_merge` posts by `author` that are marked as summaries.
+    pub fn get_summaries(&self, author: &IdentityId) -> ControlSet {
+        self.seen_index.as_ref().map_or(ControlSet::EMPTY, |index| index.get_set(SetName::for_summaries(author)))
     }
 
     /// Tells whether the control post `control` is in the history or, in format 2, in the kept list of `revocation`.

@@ -1,18 +1,26 @@
-//! Turns the drafts of a [`Composer`] into posts of format 2, with dense parents: every post has all control posts of the
-//! feed in its past.
+//! Turns the drafts of a [`Composer`] into posts of format 2.
+//!
+//! A **dense** post has all control posts of the feed in its past, and a **sparse** one those that concern it. A message is
+//! sparse, and a `control_merge` is dense. A grant or revocation becomes a dense post, and a sparse one that names it as its
+//! context. Other sparse posts cite only the latter.
 
 use bytes::Bytes;
 use rand::Rng;
 
 use super::ancestors::Ancestors;
 use super::signer::Signer;
+use super::sparse::{Citation, Listing, NeededPosts, create_listing, find_dense_proof, select_sparse_proof};
 use super::{ComposeError, Composer, Composition, RequiredAncestors};
 use crate::graph::Run;
-use crate::limits::{MAX_LINKS, MAX_PARENTS};
+use crate::limits::{MAX_KEPT_IDS, MAX_LINKS, MAX_PARENTS};
 use crate::{
-    ChangeBody, ClearBody, ContentReferences, Format2Fields, Graph, IdentityId, Kind, PostBody, PostId, RepetitionBody,
-    SeenLists,
+    ChangeBody, ClearBody, ContentReferences, ControlField, Format2Fields, Graph, IdentityId, Kind, PostBody,
+    PostFormat, PostId, PublicKey, RepetitionBody, SeenLists, VerifiedPost,
 };
+
+/// Off, the messages of a members-only feed are dense. A sparse one lacks its epoch in its past, which needs private epochs and
+/// receipts that wait for the announcement. On, a first page needs no other member's log. See journal/post-format-2.md.
+const ARE_ENCRYPTED_MESSAGES_SPARSE: bool = false;
 
 /// The parents of a change are divided evenly between control posts, and its target with the earlier changes.
 const MAX_PARENTS_OF_ONE_CLASS: usize = MAX_PARENTS / 2;
@@ -50,16 +58,36 @@ fn split_subjects(kind: Kind) -> Vec<Kind> {
     }
 }
 
+/// Reads the pages of `feed` that a message by `key` needs.
+pub(super) fn prefetch_message(feed: &Graph, identity_log: &Graph, key: &PublicKey) {
+    let (identity, own_posts) = (identity_log.tangle(), NeededPosts::select(identity_log, Some(key)).with_settings());
+    let cite = |grant| Citation::for_message(feed, grant, &own_posts).into_parents_and_links();
+    let steps: [&dyn Fn(); 2] =
+        [&|| _ = feed.load_last_run(&identity, key), &|| _ = select_sparse_proof(feed, &identity).map(cite)];
+    crate::visit_past_faults(steps, |step| step());
+}
+
+/// The parents and the links of a post.
+type Edges = (Vec<PostId>, Vec<PostId>);
+
 /// The state between the posts of one composition.
 struct Sequence<'a> {
     feed: &'a Graph,
     identity_log: &'a Graph,
+    key: PublicKey,
     required: RequiredAncestors<'a>,
     signer: Signer<'a>,
-    /// The last control post of the composition.
-    last_control: Option<PostId>,
-    /// The parents and links of content while there is no `last_control`.
-    content_ancestors: Option<(Vec<PostId>, Vec<PostId>)>,
+    /// The grant that `signer` has as its role proof.
+    role_grant: u32,
+    /// The last dense post of the composition, and the sparse control posts after it.
+    control_heads: Vec<PostId>,
+    /// The context of the revocations since the last other control post.
+    revocation_context: Option<PostId>,
+    revocations: Vec<PostId>,
+    /// By subject: its last sparse grant.
+    sparse_grants: foldhash::HashMap<IdentityId, PostId>,
+    /// The ancestors of content while `control_heads` is empty.
+    content_ancestors: Option<Edges>,
     run: Option<Run>,
     /// The target and the ID of each change of the composition.
     changes: Vec<(u32, PostId)>,
@@ -75,87 +103,206 @@ impl<'a> Composer<'a> {
         post_parents: &[Vec<u32>],
         required: RequiredAncestors,
     ) -> Result<Composition, ComposeError> {
-        let (last_control, content_ancestors, run, changes) = Default::default();
-        let mut sequence =
-            Sequence { feed, identity_log, required, signer, last_control, content_ancestors, run, changes };
+        let mut sequence = Sequence::new(feed, identity_log, signer, required);
         for (position, (kind, body)) in drafts.into_iter().enumerate() {
             let parents = post_parents.get(position).map_or(&[][..], Vec::as_slice);
             for kind in split_subjects(kind) {
-                let (kind, target) = match kind {
+                let body = body.clone();
+                let id = match kind {
                     Kind::Merge => match classify_merge(feed, &body)? {
-                        MergeForm::Change(target) => (Kind::Merge, Some(target)),
-                        MergeForm::Control => (Kind::ControlMerge, None),
-                        MergeForm::Plain => (Kind::Merge, None),
+                        MergeForm::Change(target) => {
+                            let leading_parents = sequence.list_change_parents(target, parents)?;
+                            sequence.sign_content(kind, body, Some((target, leading_parents)))?
+                        }
+                        MergeForm::Control => sequence.sign_dense(Kind::ControlMerge, Default::default(), body)?,
+                        MergeForm::Plain => sequence.sign_content(kind, body, None)?,
                     },
-                    kind => (kind, None),
-                };
-                let id = if kind.is_control() {
-                    let operation = matches!(kind, Kind::Revoke { .. }).then(|| self.rng.random());
-                    let fields =
-                        Format2Fields { operation, seen: sequence.list_seen_posts(&kind), ..Default::default() };
-                    sequence.sign_control(kind, fields, body.clone())?
-                } else {
-                    let leading_parents =
-                        target.map(|target| sequence.list_change_parents(target, parents)).transpose()?;
-                    sequence.sign_content(kind, body.clone(), target.zip(leading_parents))?
+                    Kind::Content => sequence.sign_content(kind, body, None)?,
+                    Kind::Grant { .. } => sequence.sign_grant(kind, Format2Fields::default(), body)?,
+                    Kind::Revoke { .. } => sequence.sign_revocation(kind, Some(self.rng.random()), body)?,
+                    Kind::KeyNotice => sequence.sign_revocation(kind, None, body)?,
+                    kind => sequence.sign_dense(kind, Default::default(), body)?,
                 };
                 sequence.signer.composition.ids.push(id);
             }
         }
-        Ok(sequence.signer.composition)
+        sequence.finish()
+    }
+
+    /// Composes a `control_merge` that messages can cite in place of the revocations about admins. The result is empty unless
+    /// that shortens them, so an admin's device calls this after each of its revocations.
+    pub fn compose_summary(&mut self, feed: &Graph) -> Result<Composition, ComposeError> {
+        let identity_log = feed.merge_identity_log(self.identity_log);
+        let proof = select_sparse_proof(feed, &identity_log.tangle()).filter(|_| feed.format() == PostFormat::V2);
+        let citation = proof.and_then(|proof| Citation::for_summary(feed, proof));
+        let drafts = Vec::from_iter(citation.as_ref().map(|_| (Kind::ControlMerge, Bytes::new())));
+        let Some((mut signer, citation)) = self.authorize_drafts(feed, &identity_log, &drafts)?.zip(citation) else {
+            return Ok(Composition { tangle: feed.tangle(), posts: Vec::new(), ids: Vec::new() });
+        };
+        signer.order = feed.compute_next_order(self.timestamp);
+        let own_posts = NeededPosts::select(&identity_log, Some(&self.secret_key.public_key()));
+        signer.composition.posts = own_posts.list_missing_posts(feed);
+        let (parents, links) = citation.with_links(own_posts.list_heads()).into_parents_and_links();
+        signer.sign_with_merges(Kind::ControlMerge, ControlField::Summary.encode_mark(), &[], parents, links)?;
+        Ok(signer.composition)
     }
 }
 
-impl Sequence<'_> {
-    /// A dense post has the control posts in its past, and so keeps none.
-    fn list_seen_posts(&self, kind: &Kind) -> SeenLists {
-        let identity: &IdentityId = &self.signer.identity;
-        let spans = match kind {
-            Kind::Revoke { identities, .. } => {
-                identities.iter().flat_map(|subject| self.feed.list_spans(subject, |_| true)).collect()
-            }
-            Kind::KeyNotice => self.feed.list_spans(identity, |key| self.identity_log.get_principal(key).is_err()),
-            _ => Vec::new(),
-        };
-        SeenLists { spans, ..SeenLists::default() }
+impl<'a> Sequence<'a> {
+    fn new(feed: &'a Graph, identity_log: &'a Graph, signer: Signer<'a>, required: RequiredAncestors<'a>) -> Self {
+        let role_grant = signer.role_proof.and_then(|proof| feed.authority.find_role_grant(&proof, &signer.identity));
+        Self {
+            feed,
+            identity_log,
+            key: signer.secret_key.public_key(),
+            required,
+            signer,
+            role_grant: role_grant.expect("the signer of a feed post has a role proof"),
+            control_heads: Vec::new(),
+            revocation_context: None,
+            revocations: Vec::new(),
+            sparse_grants: foldhash::HashMap::default(),
+            content_ancestors: None,
+            run: None,
+            changes: Vec::new(),
+        }
+    }
+
+    /// Joins several revocations in one post, whose receipt then covers them all.
+    fn finish(mut self) -> Result<Composition, ComposeError> {
+        if self.revocations.len() > 1 {
+            let (kind, body) = ((Kind::ControlMerge, Format2Fields::default()), ControlField::Batch.encode_mark());
+            self.signer.sign_with_fields(kind, body, &[], self.revocations, Vec::new())?;
+        }
+        Ok(self.signer.composition)
+    }
+
+    fn add_identity_posts(&mut self, identity_posts: Vec<VerifiedPost>) {
+        let posts = &mut self.signer.composition.posts;
+        let known_ids = foldhash::HashSet::from_iter(posts.iter().map(|post| post.id()));
+        posts.extend(identity_posts.into_iter().filter(|post| !known_ids.contains(&post.id())));
     }
 
     /// Adds the identity posts that `ancestors` newly link to the composition, and returns the parents and the links.
-    fn link_identity_logs(&mut self, mut ancestors: Ancestors, logs: &[Graph]) -> (Vec<PostId>, Vec<PostId>) {
+    fn link_identity_logs(&mut self, mut ancestors: Ancestors, logs: &[Graph]) -> Edges {
         logs.iter().chain([self.identity_log]).for_each(|log| ancestors.link_identity_log(self.feed, log));
-        let posts = &mut self.signer.composition.posts;
-        let known_ids = foldhash::HashSet::from_iter(posts.iter().map(|post| post.id()));
-        posts.extend(ancestors.identity_posts.into_iter().filter(|post| !known_ids.contains(&post.id())));
+        self.add_identity_posts(ancestors.identity_posts);
         (ancestors.parents, ancestors.links)
     }
 
-    fn sign_control(&mut self, kind: Kind, fields: Format2Fields, body: Bytes) -> Result<PostId, ComposeError> {
+    fn sign_dense(&mut self, kind: Kind, fields: Format2Fields, body: Bytes) -> Result<PostId, ComposeError> {
         let (feed, required) = (self.feed, self.required);
         let epochs = Vec::from_iter(
             required.epochs.iter().filter(|&&epoch| feed.is_control(epoch)).map(|&epoch| feed.get_id(epoch)),
         );
-        let (mut parents, links) = match self.last_control {
-            Some(last_control) => (vec![last_control], Vec::new()),
-            None => self.link_identity_logs(Ancestors::new(feed, &feed.list_heads()), required.identity_logs),
+        let (mut parents, links) = match self.control_heads.is_empty() {
+            true => self.link_identity_logs(Ancestors::new(feed, &feed.list_heads()), required.identity_logs),
+            false => (std::mem::take(&mut self.control_heads), Vec::new()),
         };
         parents.retain(|parent| !epochs.contains(parent));
-        Ok(*self.last_control.insert(self.signer.sign_with_fields((kind, fields), body, &epochs, parents, links)?))
+        let dense_proof = feed.authority.get_grant_control(find_dense_proof(feed, self.role_grant)).id;
+        let sparse_proof = self.signer.role_proof.replace(dense_proof);
+        let id = self.signer.sign_with_fields((kind, fields), body, &epochs, parents, links)?;
+        (self.signer.role_proof, self.control_heads, self.revocation_context) = (sparse_proof, vec![id], None);
+        Ok(id)
     }
 
-    /// Returns the control heads, and the heads of the signer's identity log that those lack.
-    fn select_content_ancestors(&mut self) -> Result<(Vec<PostId>, Vec<PostId>), ComposeError> {
-        if self.last_control.is_none() && self.content_ancestors.is_none() {
-            let mut ancestors = Ancestors::from_parents(self.feed, &self.feed.list_heads());
-            ancestors.link_known_heads(self.feed, self.identity_log);
-            let (parents, links) = self.link_identity_logs(ancestors, &[]);
-            if parents.len() > MAX_PARENTS_OF_ONE_CLASS || links.len() > MAX_LINKS {
-                self.sign_control(Kind::ControlMerge, Format2Fields::default(), Bytes::new())?;
-            }
-            self.content_ancestors = Some((parents, links));
+    /// Returns the dense grant, which only the revocations that format 1 would honor can cancel. The sparse one is the subject's
+    /// role proof.
+    fn sign_grant(&mut self, kind: Kind, fields: Format2Fields, body: Bytes) -> Result<PostId, ComposeError> {
+        let dense_id = self.sign_dense(kind.clone(), fields.clone(), body)?;
+        let Kind::Grant { identities, .. } = &kind else { unreachable!("`kind` is a grant") };
+        let (subject, empty_log) = (identities[0], Graph::new(identities[0]));
+        let known_log = self.required.identity_logs.iter().find(|log| log.tangle() == subject);
+        let subject_log = self.feed.merge_identity_log(known_log.unwrap_or(&empty_log));
+        let own_posts = NeededPosts::select_for_grant(self.identity_log, Some(&self.key));
+        let citation = Citation::for_grant(self.feed, self.role_grant, &own_posts, &subject_log);
+        let (parents, links) = citation.into_parents_and_links();
+        let body = ControlField::DenseContext.append_id(&[], &dense_id).expect("an empty body takes any field");
+        let id = self.signer.sign_with_fields((kind, fields), body, &[], parents, links)?;
+        self.control_heads.push(id);
+        self.sparse_grants.insert(subject, id);
+        Ok(dense_id)
+    }
+
+    /// Signs a sparse `revoke` with `operation`, or a sparse `key_notice`. A `body` that cannot name a context stays as it is.
+    fn sign_revocation(
+        &mut self,
+        kind: Kind,
+        operation: Option<[u8; 32]>,
+        body: Bytes,
+    ) -> Result<PostId, ComposeError> {
+        let context = match self.revocation_context {
+            Some(context) => context,
+            None => self.sign_dense(Kind::ControlMerge, Format2Fields::default(), Bytes::new())?,
+        };
+        self.revocation_context = Some(context);
+        let (feed, identity) = (self.feed, self.signer.identity);
+        let (listing, citation, new_grant) = match &kind {
+            Kind::Revoke { identities, .. } => (
+                create_listing(feed, &identities[0], |_| true),
+                Citation::for_removal(feed, self.role_grant, &identities[0]).with_links([self.signer.key_proof]),
+                // The grant of a demotion must not arrive after its `revoke`.
+                self.sparse_grants.get(&identities[0]).copied(),
+            ),
+            _ => (
+                create_listing(feed, &identity, |key| self.identity_log.get_principal(key).is_err()),
+                Citation::new(feed, self.role_grant)
+                    .with_links(NeededPosts::select(self.identity_log, Some(&self.key)).list_heads()),
+                None,
+            ),
+        };
+        let (mut parents, links) = citation.into_parents_and_links();
+        parents.extend(new_grant);
+        let body = ControlField::DenseContext.append_id(&body, &context).unwrap_or(body);
+        let id = self.sign_listing((kind, operation), body, listing, (parents, links))?;
+        self.control_heads.push(id);
+        self.revocations.push(id);
+        Ok(id)
+    }
+
+    /// Moves the kept entries that exceed the limit into a chain of `control_merge` posts, each of which adopts the last.
+    fn sign_listing(
+        &mut self,
+        (kind, operation): (Kind, Option<[u8; 32]>),
+        body: Bytes,
+        Listing { mut kept, spans, mut adopted }: Listing,
+        (mut parents, links): Edges,
+    ) -> Result<PostId, ComposeError> {
+        parents.retain(|parent| Some(*parent) != adopted);
+        while kept.len() > MAX_KEPT_IDS {
+            let listing = Listing { kept: kept.split_off(kept.len() - MAX_KEPT_IDS), spans: Vec::new(), adopted };
+            let edges = (Vec::from_iter(self.signer.role_proof), vec![self.signer.key_proof]);
+            adopted = Some(self.sign_listing((Kind::ControlMerge, None), Bytes::new(), listing, edges)?);
         }
-        Ok(self
-            .last_control
-            .map_or_else(|| self.content_ancestors.clone().unwrap_or_default(), |id| (vec![id], Vec::new())))
+        let seen = SeenLists { has_adopted: adopted.is_some(), kept, spans };
+        let fields = Format2Fields { operation, seen, ..Default::default() };
+        Ok(self.signer.sign_with_fields((kind, fields), body, adopted.as_slice(), parents, links)?)
+    }
+
+    /// Returns the control posts that a message cites. It merges them first if they leave no room for the parents of a change.
+    fn select_content_ancestors(&mut self) -> Result<Edges, ComposeError> {
+        let (parents, links) = match &self.content_ancestors {
+            _ if !self.control_heads.is_empty() => (self.control_heads.clone(), Vec::new()),
+            Some(edges) => return Ok(edges.clone()),
+            None if ARE_ENCRYPTED_MESSAGES_SPARSE || self.feed.is_public() => {
+                let own_posts = NeededPosts::select(self.identity_log, Some(&self.key)).with_settings();
+                self.add_identity_posts(own_posts.list_missing_posts(self.feed));
+                Citation::for_message(self.feed, self.role_grant, &own_posts).into_parents_and_links()
+            }
+            None => {
+                let mut ancestors = Ancestors::from_parents(self.feed, &self.feed.list_heads());
+                ancestors.link_known_heads(self.feed, self.identity_log);
+                self.link_identity_logs(ancestors, &[])
+            }
+        };
+        let edges = if parents.len() > MAX_PARENTS_OF_ONE_CLASS || links.len() > MAX_LINKS {
+            let kind = (Kind::ControlMerge, Format2Fields::default());
+            (vec![self.signer.sign_with_fields(kind, Bytes::new(), &[], parents, links)?], Vec::new())
+        } else {
+            (parents, links)
+        };
+        Ok(self.content_ancestors.insert(edges).clone())
     }
 
     /// Returns `target` and its changes among `parents` and in this composition. It merges those that exceed the limit.
@@ -184,8 +331,7 @@ impl Sequence<'_> {
     ) -> Result<PostId, ComposeError> {
         let ((parents, links), feed, (target, leading_parents)) =
             (self.select_content_ancestors()?, self.feed, change.unzip());
-        let key = self.signer.secret_key.public_key();
-        let run = self.run.get_or_insert_with(|| feed.load_last_run(&self.signer.identity, &key));
+        let run = self.run.get_or_insert_with(|| feed.load_last_run(&self.signer.identity, &self.key));
         let epoch =
             PostBody::from(body.clone()).get_epoch_position().and_then(|position| self.required.epochs.get(position));
         let references = ContentReferences {

@@ -6,6 +6,7 @@ mod format_2;
 mod membership;
 mod short_copies;
 mod signer;
+mod sparse;
 
 use std::borrow::Cow;
 
@@ -15,6 +16,7 @@ use rand::{Rng, RngCore};
 use self::ancestors::{Ancestors, sample_parents};
 pub use self::membership::Removal;
 use self::signer::Signer;
+pub(crate) use self::sparse::AdminRevocationCache;
 use crate::limits::{MAX_LINKS, SAMPLED_PARENT_COUNT};
 use crate::{
     Format2Fields, FormatError, Graph, IdentityId, Kind, Order, PostFormat, PostId, PublicKey, Rejection, Role,
@@ -87,6 +89,9 @@ pub enum ComposeError {
 fn select_role_grant(feed: &Graph, identity: &IdentityId) -> Option<u32> {
     let (authority, mut grants) = (&feed.authority, feed.iterate_role_grants(identity));
     let Some(first) = feed.find_live_role_grant(identity) else { return grants.next_back() };
+    if feed.format() == PostFormat::V2 {
+        return sparse::select_sparse_proof(feed, identity);
+    }
     let owner_grants = grants.rev().filter(|&grant| {
         let issuer = authority.iterate_chain(grant).nth(1).unwrap_or(grant);
         authority.get_grant(grant).rank == authority.get_grant(first).rank
@@ -101,7 +106,7 @@ pub fn prefetch_composition(feed: &Graph, identity_log: &Graph, key: &PublicKey)
     let mut parents = feed.list_heads();
     parents.drain(..parents.len().saturating_sub(SAMPLED_PARENT_COUNT));
     let steps: [&dyn Fn(); 5] = [
-        &|| _ = (feed.format() == PostFormat::V2).then(|| feed.load_last_run(&identity, key)),
+        &|| _ = (feed.format() == PostFormat::V2).then(|| format_2::prefetch_message(feed, identity_log, key)),
         &|| Ancestors::new(feed, &parents).link_identity_log(feed, identity_log),
         &|| _ = select_role_grant(feed, &identity).map(|grant| feed.authority.get_grant_control(grant)),
         &|| _ = feed.get_latest_post(&identity, key),

@@ -1,8 +1,8 @@
 //! Repeats a revocation on the shortest causal past that gives it the same effect.
 //!
 //! A revocation has all that its device holds in its past, which a stolen key can make arbitrarily large. A copy cancels no
-//! grant and labels no post that the original does not, unless its caller excludes posts. In format 2 it has the
-//! original's order, operation and spans.
+//! grant and labels no post that the original does not, unless its caller excludes posts. A `revoke` of format 2 is
+//! sparse, and needs no copy.
 
 use std::collections::BTreeSet;
 
@@ -10,29 +10,27 @@ use bytes::Bytes;
 
 use super::signer::Signer;
 use super::{ComposeError, Composition};
-use crate::{Graph, Header, IdentityId, KeyLevel, Kind, Post, PostId, PublicKey, RemovalCause, Role, SecretKey};
+use crate::{
+    Graph, Header, IdentityId, KeyLevel, Kind, Post, PostFormat, PostId, PublicKey, RemovalCause, Role, SecretKey,
+};
 
 impl Graph {
     /// Composes a copy of the `revoke` or `revoke_key` entry `index`, which `secret_key` signed. The last of the result's
-    /// `ids` has the others in its past. The result is empty if no valid copy exists.
-    ///
-    /// The copy of a `revoke` ignores the subjects' posts and grants that fail `is_included`. Those posts get the label, and
-    /// the grants among them lapse.
-    pub fn compose_short_revocation(
-        &self,
-        index: u32,
-        is_included: &dyn Fn(u32) -> bool,
-        secret_key: &SecretKey,
-    ) -> Result<Composition, ComposeError> {
+    /// `ids` has the others in its past. The result is empty if no valid copy exists. A `revoke` that is short already is its
+    /// own copy.
+    pub fn compose_short_revocation(&self, index: u32, secret_key: &SecretKey) -> Result<Composition, ComposeError> {
         let post = self.get_control_post(index).expect("the entry is a revocation");
         let header = post.header();
         let mut signer = self.create_copy_signer(header, secret_key);
         match &header.kind {
             Kind::RevokeKey { .. } => self.copy_key_revocation(&mut signer, &self.list_batch_keys(header))?,
+            Kind::Revoke { .. } if self.format() == PostFormat::V2 => {
+                (signer.composition.posts, signer.composition.ids) = (vec![post.clone()], vec![post.id()]);
+            }
             Kind::Revoke { identities, kept_role } => {
                 // The copy would cancel a later grant.
                 let identities = identities.iter().copied().filter(|other| self.get_role(other) == *kept_role);
-                let is_included = |other| other < index && is_included(other);
+                let is_included = |other| self.is_in_past(other, index);
                 self.copy_removal(&mut signer, post, (identities.collect(), *kept_role), &is_included)?
             }
             _ => {}
@@ -42,20 +40,23 @@ impl Graph {
 
     /// Composes the copies of the `revoke` posts of `original`, which `secret_key` signed and this feed lacks, to be inserted
     /// in their place. Returns `None` unless it removes or demotes other people, and each such post has a valid, new copy.
+    ///
+    /// The copies ignore the subjects' posts that fail `is_included`. Those get the label, and the grants among them lapse.
     pub fn compose_short_removals(
         &self,
         original: &Composition,
+        is_included: &dyn Fn(u32) -> bool,
         secret_key: &SecretKey,
     ) -> Result<Option<Composition>, ComposeError> {
         let mut signer = None;
         for post in &original.posts {
             let Kind::Revoke { identities, kept_role } = post.kind() else { continue };
-            if identities.contains(&post.identity()) {
+            if identities.contains(&post.identity()) || post.format() == PostFormat::V2 {
                 return Ok(None);
             }
             let signer = signer.get_or_insert_with(|| self.create_copy_signer(post.header(), secret_key));
             let id_count = signer.composition.ids.len();
-            self.copy_removal(signer, post, (identities.clone(), *kept_role), &|_| true)?;
+            self.copy_removal(signer, post, (identities.clone(), *kept_role), is_included)?;
             // A removal that is repeated within one millisecond would have the same copy.
             if signer.composition.ids[id_count..].last().is_none_or(|id| self.get_index(id).is_some()) {
                 return Ok(None);
@@ -127,7 +128,7 @@ impl Graph {
         Ok(())
     }
 
-    /// The copy's past has the subjects' posts, for R3 and the label, or in format 2 their control posts. A demotion also repeats its grant.
+    /// The copy's past has the subjects' posts, for R3 and the label. A demotion also repeats its grant.
     fn copy_removal(
         &self,
         signer: &mut Signer,
@@ -137,14 +138,12 @@ impl Graph {
     ) -> Result<(), ComposeError> {
         let mut parents = Vec::from_iter(signer.role_proof.and_then(|proof| self.get_index(&proof)));
         let is_revocation = |other: &u32| self.get_control_post(*other).is_some_and(|post| post.kind().is_revocation());
-        let fields = original.header().format_2.as_deref();
-        let is_parent = |&other: &u32| is_included(other) && (fields.is_none() || self.is_control(other));
         identities.retain(|identity| {
-            let mut changes = self.list_role_changes(identity).into_iter().filter(|&other| is_included(other));
+            let mut changes = self.list_role_changes(identity).into_iter();
             let Some(first_grant) = changes.next() else { return false };
             parents.push(first_grant);
-            parents.extend(changes.filter(|other| kept_role.is_some() && is_revocation(other)));
-            parents.extend(self.iterate_posts_by(identity).filter(is_parent));
+            parents.extend(changes.filter(|other| kept_role.is_some() && is_revocation(other) && is_included(*other)));
+            parents.extend(self.iterate_posts_by(identity).filter(|&other| is_included(other)));
             true
         });
         let parents = self.list_maximal(&parents);
@@ -157,18 +156,12 @@ impl Graph {
             return Ok(());
         }
         let (mut parents, mut links) = (self.list_minimal_ids(parents), vec![signer.key_proof]);
-        // With the original's order, a copy of this copy is the same post.
-        let order = original.header().get_order();
-        signer.order = order;
         if let Some(role) = kept_role {
             let grant = Kind::Grant { identities: identities.clone(), role };
             parents = vec![signer.sign_with_merges(grant, Bytes::new(), &[], parents, std::mem::take(&mut links))?];
         }
-        signer.order = order;
         let body = RemovalCause::decode(original).map(RemovalCause::encode).unwrap_or_default();
-        let revocation = (Kind::Revoke { identities, kept_role }, fields.cloned().unwrap_or_default());
-        let id = signer.sign_with_fields(revocation, body, &[], parents, links)?;
-        signer.composition.ids.push(id);
+        signer.sign_with_merges(Kind::Revoke { identities, kept_role }, body, &[], parents, links)?;
         Ok(())
     }
 

@@ -4,11 +4,8 @@ use bytes::Bytes;
 
 use super::Composition;
 use crate::limits::{MAX_LINKS, MAX_PARENTS};
+use crate::post::MARKER_BODY;
 use crate::{Format2Fields, FormatError, Header, IdentityId, Kind, Order, PostId, SecretKey, sign_post};
-
-/// The body of a grant or revocation that has no other. Those of version 0.1 are empty, and keep their effect on its edits
-/// and deletions.
-const MARKER_BODY: Bytes = Bytes::from_static(&[0]);
 
 pub(super) struct Signer<'a> {
     pub secret_key: &'a SecretKey,

@@ -34,7 +34,7 @@ impl Graph {
         self.authority.find_highest_grant(self.iterate_role_grants(identity), self.history)
     }
 
-    pub(super) fn is_live(&self, grant: u32) -> bool {
+    pub(crate) fn is_live(&self, grant: u32) -> bool {
         !self.authority.is_cancelled(grant, self.history)
     }
 
@@ -129,9 +129,9 @@ impl Graph {
         let key_grant = self.select_key_grant(identity, key);
         let role = self.get_role(identity);
         if let Some(revocation) = self.find_write_canceller(identity, key_grant, role) {
-            let past = authority.get_control(revocation).history;
+            let has_key = |past| authority.iterate_grants(identity, &key.0, past).next().is_some();
             return WriteStatus::Revoked {
-                is_known_key: authority.iterate_grants(identity, &key.0, past).next().is_some(),
+                is_known_key: self.list_context_histories(revocation).into_iter().any(has_key),
             };
         }
         let is_allowed = key_grant.map(|grant| authority.get_actor(grant)).is_some_and(|actor| match actor.level {

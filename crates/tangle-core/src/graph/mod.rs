@@ -5,6 +5,7 @@ mod append;
 mod cancelled_proofs;
 mod cascades;
 mod chains;
+mod dense_context;
 mod display_order;
 mod explanation;
 mod held;
@@ -41,6 +42,7 @@ use self::rejected::RejectedPosts;
 pub(crate) use self::spans::Run;
 pub use self::types::*;
 use crate::authorization::{Authority, ControlSet, ProofPrefixes, Proofs, get_present};
+use crate::compose::AdminRevocationCache;
 use crate::paging::Pager;
 use crate::{
     Header, IdentityId, Kind, Order, PageFault, PostFormat, PostId, PublicKey, Rejection, TangleId, VerifiedPost,
@@ -82,6 +84,7 @@ pub struct Graph {
     released_posts: Vec<(u32, VerifiedPost)>,
     rejected: RejectedPosts,
     past_cache: RefCell<PastCache>,
+    pub(crate) admin_revocations: RefCell<Option<Box<AdminRevocationCache>>>,
     pager: Option<Arc<Pager>>,
 }
 
@@ -102,6 +105,7 @@ impl Graph {
             released_posts: Vec::new(),
             rejected: RejectedPosts::default(),
             past_cache: RefCell::default(),
+            admin_revocations: RefCell::default(),
             pager: None,
         }
     }

@@ -177,6 +177,7 @@ impl Graph {
             + self.get_held_bytes()
             + self.unlinked_controls.len() * unlinked_post_bytes
             + self.rejected.estimate_memory_bytes()
+            + self.admin_revocations.borrow().as_ref().map_or(0, |cache| cache.estimate_memory_bytes())
             + self.past_cache.borrow().estimate_memory_bytes()
     }
 }

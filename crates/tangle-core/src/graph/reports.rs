@@ -1,9 +1,11 @@
 //! What a device reports or must post around a revocation.
 
+use std::collections::BTreeSet;
+
 use foldhash::HashSet;
 
 use super::{Graph, KeyInfo};
-use crate::{IdentityId, Kind, PostId, PublicKey, Role};
+use crate::{IdentityId, Kind, PostFormat, PostId, PublicKey, Role};
 
 impl Graph {
     /// In an identity log, returns the other live keys that `keys` added, directly or transitively. It omits
@@ -48,7 +50,8 @@ impl Graph {
 
     /// Returns the `revoke_key` posts of `identity_log` that still need a `key_notice` in this feed; one
     /// notice covers all of them. None is due from a person without a role, for a `revoke_key` that one of
-    /// the person's notices has in its past, or for one that all of the person's grants have in theirs.
+    /// the person's notices has in its past, or for one that all of the person's grants have in theirs. A sparse
+    /// post links only one canceller of each key, so in format 2 any of them counts.
     pub fn list_due_key_notices(&self, identity_log: &Graph) -> Vec<PostId> {
         let (authority, identity) = (&self.authority, identity_log.tangle);
         let Some(role_grant) = self.find_live_role_grant(&identity) else { return Vec::new() };
@@ -61,11 +64,27 @@ impl Graph {
                     .map(|grant| authority.get_grant(grant).control)
                     .all(is_in_past_of)
         };
-        identity_log
-            .iterate_identity_posts(&identity)
+        let is_due = |id: &PostId| !authority.find_control(id).is_some_and(is_covered);
+        if self.format() == PostFormat::V2 {
+            return identity_log.list_first_cancellers(is_due);
+        }
+        let posts = identity_log.iterate_identity_posts(&identity);
+        posts
             .filter(|post| matches!(post.kind(), Kind::RevokeKey { .. }))
             .map(|post| post.id())
-            .filter(|id| !authority.find_control(id).is_some_and(is_covered))
+            .filter(is_due)
             .collect()
+    }
+
+    /// In an identity log, returns the first canceller of each dead key whose cancellers are all `is_selected`.
+    fn list_first_cancellers(&self, is_selected: impl Fn(&PostId) -> bool) -> Vec<PostId> {
+        let authority = &self.authority;
+        let find_canceller = |control: u32| {
+            let cancellers = authority.list_cancellers(authority.get_key_grant(control)?, 0).into_iter();
+            let mut ids = cancellers.map(|canceller| authority.get_control(canceller).id);
+            ids.next().filter(|first| is_selected(first) && ids.all(|id| is_selected(&id)))
+        };
+        let ids = self.list_identity_controls(&self.tangle).into_iter().filter_map(find_canceller);
+        Vec::from_iter(BTreeSet::from_iter(ids))
     }
 }

@@ -1,6 +1,7 @@
 //! Posts. `docs/format.md` specifies their bytes.
 
 mod body;
+mod control_body;
 mod format_2;
 mod header;
 mod kind;
@@ -15,6 +16,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 pub use body::{BodyDigest, ClearBody, PostBody};
+pub use control_body::ControlField;
+pub(crate) use control_body::MARKER_BODY;
 pub(crate) use format_2::Field;
 pub use format_2::{
     ContentExtension, ContentReferences, Format2Fields, Order, PostFormat, SeenLists, Span, UnknownFormat,

@@ -156,7 +156,16 @@ impl Subscriptions {
 
     /// Tells whether a commit from `source` belongs to a download from the gateway that has not ended.
     pub fn is_partial_download(&self, tangle: &TangleId, source: Source) -> bool {
-        self.tangles.get(tangle).is_some_and(|state| state.source == Some(source)) && !self.is_synced(tangle)
+        self.is_gateway_source(tangle, source) && !self.is_synced(tangle)
+    }
+
+    /// Tells whether the commits from `source` are those of the latest channel of `tangle`.
+    pub fn is_gateway_source(&self, tangle: &TangleId, source: Source) -> bool {
+        self.tangles.get(tangle).is_some_and(|state| state.source == Some(source))
+    }
+
+    pub fn get_channel(&self, tangle: &TangleId) -> Option<ChannelId> {
+        self.tangles.get(tangle)?.session.channel
     }
 
     pub fn get_backlog_count(&self, engine: &Engine, tangle: &TangleId) -> u64 {

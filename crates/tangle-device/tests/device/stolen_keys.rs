@@ -3,13 +3,15 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tangle_core::{Composer, Composition, Graph, KeyLevel, Kind, Role, TangleId};
+use tangle_core::{Composer, Composition, Graph, KeyLevel, Kind, PostFormat, Role, TangleId};
 use tangle_device::{AccessChange, AccessWarning};
 use tangle_relay::limits::{IDENTITY_POST_BYTES_PER_DAY, REVOCATION_IDENTITY_POST_BYTES_PER_DAY};
 use tangle_virtual::HostId;
 
 use crate::revocations::sign_directly;
 use crate::support::{TIMEOUT, World};
+
+const FORMATS: [PostFormat; 2] = [PostFormat::V1, PostFormat::V2];
 
 /// Runs a direct sync that takes longer than `TIMEOUT`.
 fn transfer_flood(world: &mut World, host: HostId, peer: HostId) {
@@ -118,16 +120,17 @@ fn a_grant_stays_after_a_removal_or_demotion_that_passed_a_flood() {
     }
 }
 
-/// An expected failure: journal/bugs/delayed-removal-cancels-grant-after-copy.md.
 #[test]
-#[should_panic(expected = "the new grant is cancelled")]
-fn delayed_removal_cancels_grant_after_copy() {
-    // grants <- the flood <- the writer's post <- revoke(writer)
-    //    ^----- its copy <- grant(writer)
-    let mut world = World::start();
-    let ([phone, stolen, admin, writer], feed) = flood_owner(&mut world);
-    remove_flooded_member(&mut world, [phone, stolen, writer], feed);
-    assert!(grant_writer_role(&mut world, [phone, admin, writer], feed).is_some(), "the new grant is cancelled");
+fn a_grant_stays_after_the_removal_of_a_member_whose_post_has_a_flood_in_its_past() {
+    // grants <- the flood <- the writer's post
+    //    ^----- revoke(writer) <- grant(writer)
+    for format in FORMATS {
+        let mut world = World::start();
+        world.feed_format = format;
+        let ([phone, stolen, admin, writer], feed) = flood_owner(&mut world);
+        remove_flooded_member(&mut world, [phone, stolen, writer], feed);
+        assert_eq!(grant_writer_role(&mut world, [phone, admin, writer], feed), Some(Role::Writer), "{format:?}");
+    }
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tangle_core::{
-    KeyLevel, NetworkTicket, PostId, PublicKey, RelayInfo, Role, Roster, SecretKey, SignedRoster, TangleId,
+    KeyLevel, NetworkTicket, PostFormat, PostId, PublicKey, RelayInfo, Role, Roster, SecretKey, SignedRoster, TangleId,
 };
 use tangle_device::{
     AccessChange, AccessReport, DeviceNode, EnrollmentNode, NodeOptions, PublishRequest, RecoveryPhrase,
@@ -27,6 +27,8 @@ pub struct World {
     pub relay_disks: Vec<Arc<MemoryDisk>>,
     roster: SignedRoster,
     pub devices: BTreeMap<HostId, (SecretKey, Arc<MemoryDisk>)>,
+    /// The format of new feeds. `TANGLE_FEED_FORMAT=2` changes the default, as in the cases.
+    pub feed_format: PostFormat,
     seed_count: u16,
 }
 
@@ -71,7 +73,9 @@ impl World {
             operator_key: roster.operator_key,
             addresses: relays.iter().copied().map(get_address).collect(),
         };
-        Self { network, ticket, relays, relay_disks, roster, devices: BTreeMap::new(), seed_count: 0 }
+        let format = std::env::var("TANGLE_FEED_FORMAT").map(|text| text.parse::<u8>().unwrap().try_into().unwrap());
+        let feed_format = format.unwrap_or_default();
+        Self { network, ticket, relays, relay_disks, roster, devices: BTreeMap::new(), feed_format, seed_count: 0 }
     }
 
     pub fn wipe_relay(&mut self, relay: HostId) {
@@ -202,7 +206,8 @@ impl World {
     }
 
     pub fn create_feed(&mut self, host: HostId) -> TangleId {
-        self.call(host, |node, now| node.create_feed(now, "feed", false)).unwrap()
+        let format = self.feed_format;
+        self.call(host, |node, now| node.create_feed_in_format(now, "feed", false, format)).unwrap()
     }
 
     /// Starts `COUNT` people, of whom the first owns a new feed of `format` and the others write in it.

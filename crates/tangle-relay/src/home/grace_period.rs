@@ -261,7 +261,7 @@ fn is_readmitted(graph: &Graph, grant: &Post, key: &PublicKey) -> bool {
         && graph.can_write(&grant.identity(), &grant.header().key);
     let precedes_grant = |revocation: PostId| {
         let indexes = graph.get_index(&revocation).zip(graph.get_index(&grant.id()));
-        indexes.is_none_or(|(revocation, grant)| graph.is_in_past(revocation, grant))
+        indexes.is_none_or(|(revocation, grant)| graph.is_in_context(revocation, grant))
     };
     let was_live = |info: &KeyInfo| info.key == *key && !info.revoked_by.is_some_and(precedes_grant);
     identities

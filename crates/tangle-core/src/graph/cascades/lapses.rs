@@ -49,7 +49,7 @@ impl CascadePlan<'_> {
             let (lapsed_grant, removal) = self.find_lapse(&identity)?;
             let removal_index = self.feed.authority.get_control(removal?).log_index;
             let is_decided = self.feed.iterate_role_grants(&identity).any(|grant| {
-                self.feed.is_in_past(removal_index, self.feed.get_grant_index(grant))
+                self.feed.is_in_context(removal_index, self.feed.get_grant_index(grant))
                     && self.get_requested().find_grant_origin(grant).is_none()
             });
             (!is_decided).then_some(lapsed_grant)
@@ -90,7 +90,7 @@ impl CascadePlan<'_> {
     fn describe_lapse(&self, identity: &IdentityId, &Lapse { grant, revocation, cause, .. }: &Lapse) -> LapsedGrant {
         let (feed, authority) = (self.feed, &self.feed.authority);
         let index = feed.get_grant_index(grant);
-        let invite = self.inputs.invited_grants.get(&index).copied();
+        let invite = self.inputs.invited_grants.get(&feed.get_original_grant(index)).copied();
         let is_key_revoked = |index: u32| !feed.is_live(feed.log.get_entry(index).proofs.key_grant);
         // A revoked key is what the reader must see, whether it signed the invite or the grant.
         let issuer_index = invite.filter(|&invite| is_key_revoked(invite) || !is_key_revoked(index)).unwrap_or(index);
@@ -118,8 +118,8 @@ impl CascadePlan<'_> {
     fn explain_lapse(&self, grant: u32) -> Option<Lapse> {
         let (feed, authority) = (self.feed, &self.feed.authority);
         let (details, subject) = (authority.get_grant(grant), authority.get_grant_subject(grant));
-        let is_in_past_of =
-            |control: u32, other: u32| authority.sets.contains(authority.get_control(other).history, control);
+        let get_index = |control: u32| authority.get_control(control).log_index;
+        let is_in_past_of = |control: u32, other: u32| feed.is_in_context(get_index(control), get_index(other));
         // A `revoke` needs no seniority over a grant that has lapsed, and then does not cancel it.
         let is_removal = |revocation: u32| {
             authority.is_cancelled_directly(grant, revocation)
@@ -173,8 +173,10 @@ impl CascadePlan<'_> {
                 let endings = authority.list_ending_revocations(control.proofs, 0).into_iter();
                 let endings = endings.filter(|&ending| authority.sets.contains(feed.history, ending));
                 let indexes = endings.map(|ending| authority.get_control(ending).log_index);
+                let has_seen =
+                    |ending| feed.has_seen(ending, control.log_index) || feed.is_in_context(control.log_index, ending);
                 match indexes.min_by(|&first, &second| feed.compare_display_order(first, second)) {
-                    Some(first_ending) if !feed.has_seen(first_ending, control.log_index) => LapseCause::RevokerRevoked,
+                    Some(first_ending) if !has_seen(first_ending) => LapseCause::RevokerRevoked,
                     _ => LapseCause::RemovedEarlier,
                 }
             };
@@ -189,7 +191,7 @@ impl CascadePlan<'_> {
     /// Tells whether the removal at `index` derives from a key whose revocation it lacks in its past. Later ones stand while their
     /// author is an admin, because honest devices are revoked too.
     fn is_removal_suspect(&self, index: u32, is_requested: bool) -> bool {
-        let follows = |id| self.feed.get_index(&id).is_some_and(|earlier| self.feed.is_in_past(earlier, index));
+        let follows = |id| self.feed.get_index(&id).is_some_and(|earlier| self.feed.is_in_context(earlier, index));
         match self.get_revoked().find_post_origin(index) {
             Some(revocation) if !follows(revocation) => true,
             _ => is_requested && self.has_live_subject(),

@@ -1,7 +1,7 @@
 //! What a person's revocations mean for one feed: the removals that are due, the report of a command, and the roles to restore.
 //!
 //! All of it is a function of the feed, the person's identity log and the cascade records, so every device computes the same.
-//! `docs/authorization.md` states the rules.
+//! `docs/authorization.md` states the rules. In format 2 they read the dense context of a post in place of its past.
 
 mod lapses;
 mod provenance;
@@ -112,10 +112,9 @@ impl Graph {
                 chain.all(|proof| self.authority.get_grant_subject(proof).get_identity() != revoker)
             };
             let list_senior_grants = || Vec::from_iter(self.iterate_admin_grants(&subject).filter(is_senior));
-            let (senior_grants, history) =
-                (&mut *senior_grants.borrow_mut(), self.authority.get_grant_control(grant).history);
+            let (senior_grants, control) = (&mut *senior_grants.borrow_mut(), self.authority.get_grant(grant).control);
             let senior_grants = senior_grants.entry((revoker, subject)).or_insert_with(list_senior_grants);
-            senior_grants.iter().all(|&other| self.authority.is_cancelled(other, history))
+            senior_grants.iter().all(|&other| self.is_cancelled_in_context(other, control))
         };
         let rules = Rules {
             subject_grants: self.index_subject_grants(&records, scope),
@@ -137,7 +136,7 @@ impl Graph {
         }
         for admin in authority.iterate_admins().filter(|_| !records.is_empty()) {
             for &removal in &admin.get_details().revocations {
-                let (post, history) = (authority.get_post(removal), authority.get_control(removal).history);
+                let (post, removal_index) = (authority.get_post(removal), authority.get_control(removal).log_index);
                 let record = match RemovalCause::decode(post) {
                     Some(RemovalCause::Subject(id)) => records.get(&id),
                     _ => records.get(&post.id()).filter(|record| record.admins.contains(&admin.get_identity())),
@@ -145,13 +144,11 @@ impl Graph {
                 let record = record.filter(|record| record.signer == post.header().key);
                 let Some(record) = record.filter(|_| authority.sets.contains(self.history, removal)) else { continue };
                 // An endorsement covers the record, but not the removals that its revoked signer adds on old parents.
-                if matches!(scope, Scope::Continued | Scope::Unattended)
-                    && self.is_late_post(authority.get_control(removal).log_index)
-                {
+                if matches!(scope, Scope::Continued | Scope::Unattended) && self.is_late_post(removal_index) {
                     continue;
                 }
                 let ended_grants = self.iterate_admin_grants(&admin.get_identity()).filter(|&grant| {
-                    authority.sets.contains(history, authority.get_grant(grant).control)
+                    self.is_in_context(self.get_grant_index(grant), removal_index)
                         || authority.is_cancelled_directly(grant, removal)
                 });
                 grants.extend(ended_grants.map(|grant| (grant, record.id)));
@@ -164,7 +161,7 @@ impl Graph {
     fn is_superseded(&self, record: &CascadeRecord) -> bool {
         let Some(record_index) = self.get_index(&record.id) else { return false };
         let mut grants = self.iterate_admin_grants(&record.identity).filter(|&grant| self.is_live(grant)).peekable();
-        grants.peek().is_some() && grants.all(|grant| self.is_in_past(record_index, self.get_grant_index(grant)))
+        grants.peek().is_some() && grants.all(|grant| self.is_in_context(record_index, self.get_grant_index(grant)))
     }
 
     /// Tells whether a key notice that lacks `record` has retired `author` with entry `index` in its past.
@@ -172,7 +169,7 @@ impl Graph {
         let record_index = self.get_index(&record.id);
         self.iterate_key_notices(author).any(|notice| {
             self.has_seen(notice, index)
-                && !record_index.is_some_and(|record_index| self.is_in_past(record_index, notice))
+                && !record_index.is_some_and(|record_index| self.is_in_context(record_index, notice))
         })
     }
 
@@ -203,7 +200,7 @@ impl Graph {
         cancellers.into_iter().try_fold(details.get_role(), |role, canceller| {
             let Kind::Revoke { kept_role, .. } = authority.get_post(canceller).kind() else { return None };
             // The demotion of an issuer cancels its concurrent grants entirely, by R3.
-            let is_direct = authority.sets.contains(authority.get_control(canceller).history, details.control)
+            let is_direct = self.is_in_context(self.get_grant_index(grant), authority.get_control(canceller).log_index)
                 || self.is_live(details.proof);
             kept_role.filter(|_| is_direct).map(|kept_role| kept_role.min(role))
         })
@@ -257,14 +254,15 @@ impl<'a> CascadePlan<'a> {
         let Some(request) = self.inputs.request else { return Vec::new() };
         let feed = self.feed;
         let has_live_issuers = |grant: u32| {
-            let index = feed.get_grant_index(grant);
+            let index = feed.get_original_grant(feed.get_grant_index(grant));
             [index].iter().chain(self.inputs.invited_grants.get(&index)).all(|&cause| {
                 let proofs = feed.log.get_entry(cause).proofs;
                 feed.authority.is_root_grant(grant) || feed.is_live(proofs.key_grant) && feed.is_live(proofs.role_grant)
             })
         };
         let is_independent = |grant: u32, derived_grants: &[u32]| {
-            let precedes = |earlier, later| feed.is_in_past(feed.get_grant_index(earlier), feed.get_grant_index(later));
+            let precedes =
+                |earlier, later| feed.is_in_context(feed.get_grant_index(earlier), feed.get_grant_index(later));
             !derived_grants.iter().any(|&derived| precedes(derived, grant))
                 && (derived_grants.iter().all(|&derived| precedes(grant, derived)) || has_live_issuers(grant))
         };

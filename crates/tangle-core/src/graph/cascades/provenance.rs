@@ -63,7 +63,8 @@ impl<'a> Provenance<'a> {
                 derived_grants.push(grant);
                 provenance.derived_admin_grants.extend((rules.is_transitive)(grant, origin).then_some((grant, origin)));
             }
-            let is_repetition = || derived_grants.iter().any(|&derived| feed.is_live_at(derived, grant));
+            let is_repetition =
+                || derived_grants.iter().any(|&derived| feed.is_live_at_entry(derived, feed.get_grant_index(grant)));
             let trusted_grants = provenance.trusted_admin_grants.entry(subject).or_default();
             // A thief can repeat a grant without limit, so a run with one origin has one entry.
             if (origin.is_none() || trusted_grants.last().is_none_or(|(_, previous)| *previous != origin))
@@ -79,7 +80,7 @@ impl<'a> Provenance<'a> {
 
     pub fn find_grant_origin(&self, grant: u32) -> Option<Origin> {
         get_present(self.feed.authority.get_grant(grant).proof)?;
-        self.find_post_origin(self.feed.get_grant_index(grant))
+        self.find_post_origin(self.feed.get_original_grant(self.feed.get_grant_index(grant)))
     }
 
     /// Any admin's device may sign the grant for an invite, so such a grant also derives from the invite.
@@ -104,11 +105,8 @@ impl<'a> Provenance<'a> {
         }
         let origin = *self.derived_admin_grants.get(&proof)?;
         let mut alternatives = self.trusted_admin_grants.get(&authority.get_grant(proof).subject).into_iter().flatten();
-        let is_justified = alternatives.any(|&(grant, other_origin)| {
-            other_origin != Some(origin)
-                && authority.sets.contains(entry.history, authority.get_grant(grant).control)
-                && !authority.is_cancelled(grant, entry.history)
-        });
+        let is_justified = alternatives
+            .any(|&(grant, other_origin)| other_origin != Some(origin) && self.feed.is_live_at_entry(grant, index));
         (!is_justified).then_some(origin)
     }
 }
@@ -118,14 +116,15 @@ impl Graph {
         self.authority.get_grant_control(grant).log_index
     }
 
-    /// Tells whether `grant` is live in the causal past of `later_grant`.
-    pub(super) fn is_live_at(&self, grant: u32, later_grant: u32) -> bool {
-        let history = self.authority.get_grant_control(later_grant).history;
-        self.is_in_past(self.get_grant_index(grant), self.get_grant_index(later_grant))
-            && !self.authority.is_cancelled(grant, history)
+    /// Tells whether `grant` is live in the causal past of entry `index`, together with that of its dense context.
+    fn is_live_at_entry(&self, grant: u32, index: u32) -> bool {
+        let is_cancelled = |index| self.authority.is_cancelled(grant, self.get_history(index));
+        self.is_in_context(self.get_grant_index(grant), index)
+            && !is_cancelled(index)
+            && !is_cancelled(self.get_dense_context(index))
     }
 
-    pub(super) fn iterate_admin_grants(&self, identity: &IdentityId) -> impl Iterator<Item = u32> + use<'_> {
+    pub(crate) fn iterate_admin_grants(&self, identity: &IdentityId) -> impl Iterator<Item = u32> + use<'_> {
         self.iterate_role_grants(identity).filter(|&grant| self.authority.get_grant(grant).get_role() >= Role::Admin)
     }
 

@@ -5,12 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 
 use crate::limits::MAX_PROOF_CHAIN_LENGTH;
-use crate::{Graph, IdentityId, KeyInfo, Post, PostId, PublicKey};
+use crate::{ControlField, Graph, IdentityId, KeyInfo, Post, PostId, PublicKey};
 
 /// The most records that one record endorses. The oldest come first, so a thief's later records displace none.
 const MAX_ENDORSED_RECORDS: usize = 256;
-const SUBJECT_PREFIX: [u8; 2] = [0, 1];
-const ADDITION_PREFIX: [u8; 2] = [0, 2];
 
 /// An `identity_merge` that starts a cascade, endorses earlier records, or both.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -39,21 +37,16 @@ pub enum RemovalCause {
 
 impl RemovalCause {
     pub fn encode(self) -> Bytes {
-        let (prefix, id) = match self {
-            Self::Subject(id) => (SUBJECT_PREFIX, id),
-            Self::Addition(id) => (ADDITION_PREFIX, id),
+        let (field, id) = match self {
+            Self::Subject(id) => (ControlField::CascadeSubject, id),
+            Self::Addition(id) => (ControlField::CascadeAddition, id),
         };
-        [&prefix[..], &id.0].concat().into()
+        field.append_id(&[], &id).expect("an empty body takes any field")
     }
 
     pub fn decode(post: &Post) -> Option<Self> {
-        let (prefix, rest) = post.body().bytes_or_empty().split_first_chunk()?;
-        let id = PostId(*rest.first_chunk()?);
-        match *prefix {
-            SUBJECT_PREFIX => Some(Self::Subject(id)),
-            ADDITION_PREFIX => Some(Self::Addition(id)),
-            _ => None,
-        }
+        let subject = ControlField::CascadeSubject.find_id(post).map(Self::Subject);
+        subject.or_else(|| ControlField::CascadeAddition.find_id(post).map(Self::Addition))
     }
 }
 

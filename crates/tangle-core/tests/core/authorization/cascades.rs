@@ -189,7 +189,7 @@ fn a_removal_keeps_its_cause_in_a_short_copy() {
         .map(|content| peer.insert_valid(content))
         .unwrap();
     let original = peer.compose(&owner.phone, |composer, feed| composer.compose_revocations(feed, &removals)).unwrap();
-    let copy = peer.feed.compose_short_removals(&original, &owner.phone.secret_key).unwrap().unwrap();
+    let copy = peer.feed.compose_short_removals(&original, &|_| true, &owner.phone.secret_key).unwrap().unwrap();
     assert_ne!(copy.ids, original.ids);
     assert_eq!(RemovalCause::decode(copy.posts.last().unwrap()), cause);
 }

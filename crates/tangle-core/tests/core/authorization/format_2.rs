@@ -200,10 +200,11 @@ fn a_change_follows_any_number_of_concurrent_changes_and_control_posts() {
     let target = publish(&mut peer, &owner.phone, 1)[0];
     let changes =
         Vec::from_iter((0..300).map(|_| compose_change(&mut peer, &owner.phone, ChangeKind::Delete, target, &[])));
-    let compose_merge =
-        |composer: &mut Composer, feed: &Graph| composer.compose_merge(feed, Bytes::new(), &[]).unwrap();
-    let merges = Vec::from_iter((0..300).map(|_| peer.compose(&owner.phone, compose_merge)));
-    let ids = Vec::from_iter(changes.into_iter().chain(merges).map(|composition| peer.insert_valid(composition)));
+    let compose_notice = |composer: &mut Composer, feed: &Graph| {
+        composer.compose_feed_post(feed, Kind::KeyNotice, Bytes::new()).unwrap()
+    };
+    let notices = Vec::from_iter((0..300).map(|_| peer.compose(&owner.phone, compose_notice)));
+    let ids = Vec::from_iter(changes.into_iter().chain(notices).map(|composition| peer.insert_valid(composition)));
     let restore = compose_change(&mut peer, &owner.phone, ChangeKind::Restore, target, &ids[..300]);
     let restore = peer.insert_valid(restore);
     let get_index = |id| peer.feed.get_index(id).unwrap();
@@ -238,27 +239,27 @@ fn checkpoints_identify_sets_in_any_order_and_with_any_part_in_memory() {
 }
 
 #[test]
-fn the_short_copy_of_a_removal_omits_other_control_posts_and_keeps_the_spans() {
+fn a_removal_is_its_own_short_copy_and_keeps_the_spans() {
     for kept_role in [None, Some(Role::Reader)] {
         let (mut peer, owner) = Peer::with_format(1, false, PostFormat::V2);
         let (member, _) = peer.add_member(&owner.phone, Role::Writer);
         let seen_ids = publish(&mut peer, &member.phone, 3);
         let (_, unrelated_grant) = peer.add_member(&owner.phone, Role::Writer);
-        let original = peer.compose(&owner.phone, |composer, feed| {
-            let revocation = Kind::Revoke { identities: vec![member.identity], kept_role };
-            composer.compose_sequence(feed, vec![(revocation, Bytes::new())], RequiredAncestors::default())
+        let removal = peer.compose(&owner.phone, |composer, feed| match kept_role {
+            Some(role) => composer.compose_grant(feed, vec![member.identity], role, &[], Bytes::new()).unwrap(),
+            None => composer.compose_removals(feed, &[member.identity]).unwrap(),
         });
-        let copy = peer.feed.compose_short_removals(&original.unwrap(), &owner.phone.secret_key).unwrap().unwrap();
-        let (ids, unseen_ids) = (copy.ids.clone(), publish(&mut peer, &member.phone, 1));
-        peer.insert_valid(copy);
+        assert!(peer.feed.compose_short_removals(&removal, &|_| true, &owner.phone.secret_key).unwrap().is_none());
+        let (id, unseen_ids) = (*removal.ids.last().unwrap(), publish(&mut peer, &member.phone, 1));
+        peer.insert_valid(removal);
 
-        let feed = &peer.feed;
-        let get_index = |id: &PostId| feed.get_index(id).unwrap();
-        let removal = get_index(ids.last().unwrap());
-        assert_eq!(feed.get_role(&member.identity), kept_role);
-        assert!(!feed.is_in_past(get_index(&unrelated_grant), removal));
-        assert!(seen_ids.iter().all(|id| feed.has_seen(removal, get_index(id))));
-        assert!(!feed.has_seen(removal, get_index(&unseen_ids[0])));
-        assert_eq!(feed.compose_short_revocation(removal, &|_| true, &owner.phone.secret_key).unwrap().ids, ids);
+        let (feed, removal) = (&peer.feed, peer.get_index(id));
+        let mut own_past = Graph::new(feed.tangle());
+        own_past.insert(feed.list_causal_past(&[removal]).into_iter().map(|index| peer.get_post(index)).collect());
+        assert_eq!([feed, &own_past].map(|graph| graph.get_role(&member.identity)), [kept_role; 2]);
+        assert!(!peer.is_in_past(unrelated_grant, id));
+        assert!(seen_ids.iter().all(|id| feed.has_seen(removal, peer.get_index(*id))));
+        assert!(!feed.has_seen(removal, peer.get_index(unseen_ids[0])));
+        assert_eq!(feed.compose_short_revocation(removal, &owner.phone.secret_key).unwrap().ids, [id]);
     }
 }

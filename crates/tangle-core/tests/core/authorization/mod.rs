@@ -12,4 +12,6 @@ mod properties;
 mod random_history;
 mod references;
 mod reports;
+mod sparse;
+mod sparse_equivalence;
 mod support;

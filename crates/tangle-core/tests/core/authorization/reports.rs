@@ -96,7 +96,7 @@ fn the_short_copy_of_a_key_revocation_keeps_the_remaining_devices_and_omits_late
     }
     let log = &peer.logs[&owner.identity];
     let index = log.get_index(&ids[0]).unwrap();
-    let posts = log.compose_short_revocation(index, &|_| true, &owner.phone.secret_key).unwrap().posts;
+    let posts = log.compose_short_revocation(index, &owner.phone.secret_key).unwrap().posts;
     assert_eq!(posts[0].header().parents, [kept.key_proof]);
     relay_log.insert(posts);
     let are_live = [stolen, kept, accomplice, app].map(|device| relay_log.get_principal(&device.key()).is_ok());

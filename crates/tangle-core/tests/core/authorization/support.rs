@@ -188,6 +188,10 @@ impl Peer {
         self.feed.get_index(&id).unwrap()
     }
 
+    pub fn get_post(&self, index: u32) -> VerifiedPost {
+        self.posts.iter().find(|post| post.id() == self.feed.get_id(index)).unwrap().clone()
+    }
+
     pub fn is_in_past(&self, ancestor: PostId, descendant: PostId) -> bool {
         self.feed.list_causal_past(&[self.get_index(descendant)]).contains(&self.get_index(ancestor))
     }

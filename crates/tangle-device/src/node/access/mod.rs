@@ -19,6 +19,7 @@ mod step_counter;
 #[cfg(test)]
 mod tests;
 mod types;
+pub(super) mod undelivered;
 
 use std::ops::Range;
 use std::time::Duration;

@@ -2,12 +2,15 @@
 //!
 //! A thief who syncs directly with the owner's device can put more into the past of a revocation than any relay admits
 //! in a day. The copy has none of that, so the homes take it at once. The copy of a removal replaces the original, which would
-//! cancel a grant that follows only the copy.
+//! cancel a grant that follows only the copy. For the same reason a removal has only one copy, whose past the homes have.
 
-use tangle_core::{Composition, Graph, Kind, PostId, Removal, TangleId};
-use tangle_sync::{EngineEvent, RefusalCode, Time};
+use std::collections::BTreeSet;
+
+use tangle_core::{Composition, Graph, Kind, PostFormat, PostId, Removal, TangleId};
+use tangle_sync::Time;
 
 use super::delivery::ShortPost;
+use super::undelivered::create_deliverable_filter;
 use crate::Result;
 use crate::node::subscriptions::Subscriptions;
 use crate::node::values::Table;
@@ -15,7 +18,7 @@ use crate::node::{Context, DeviceNode, LOCAL_SOURCE};
 
 /// The stored size of a tangle from which its revocations get a copy. It is a quarter of the relays' daily quota for
 /// identity posts in revocation uploads.
-const MIN_TANGLE_BYTES: u64 = 8 << 20;
+pub(super) const MIN_TANGLE_BYTES: u64 = 8 << 20;
 /// The stored size of a feed from which its own posts can exceed the daily quota for revocation uploads. Below it, they cause no
 /// copy of a `revoke`, because a removed member can read only the past of its removal.
 const MIN_REMOVAL_FEED_BYTES: u64 = 512 << 20;
@@ -34,8 +37,10 @@ pub(in crate::node) fn shorten_removals(
     if !has_long_backlog && !is_long(context, &context.identity.id) {
         return Ok(None);
     }
+    let is_included = create_deliverable_filter(context, subscriptions, &feed);
     let (store, secret_key) = (context.engine.get_store_mut(), &context.secret_key);
-    let copies = store.read_uncommitted_graph(&feed, |graph| graph.compose_short_removals(original, secret_key))??;
+    let copies = store
+        .read_uncommitted_graph(&feed, |graph| graph.compose_short_removals(original, &is_included, secret_key))??;
     copies.iter().try_for_each(|copies| store.prepare_insertion(feed, &copies.posts))?;
     Ok(copies)
 }
@@ -54,46 +59,28 @@ pub(in crate::node) fn compose_revocations(
 }
 
 impl DeviceNode {
-    /// Copies the revocations that this device has just signed, if the relays may lack much of their pasts.
+    /// Copies the revocations that this device has just signed, if the relays may lack much of their pasts. In a feed of
+    /// format 2, an admin also summarizes the revocations about admins.
     ///
     /// The copy of a removal from [`shorten_removals`] is that same post, which is thereby delivered first.
     /// An own revocation that is downloaded again gets no copy, which would cancel the grants that followed it.
-    pub(in crate::node) fn sign_short_revocations(&mut self, now: Time) {
-        for (tangle, id) in std::mem::take(&mut self.context.signed_revocations) {
+    pub(in crate::node) fn follow_signed_revocations(&mut self, now: Time) {
+        let revocations = std::mem::take(&mut self.context.signed_revocations);
+        for &(tangle, id) in &revocations {
             let is_delivered = self.subscriptions.is_delivered(&self.context.engine, &tangle);
             if is_long(&self.context, &self.context.identity.id) || is_long(&self.context, &tangle) && !is_delivered {
-                self.run_step(now, tangle, "repeat a revocation", move |node, _| {
-                    node.sign_short_copy(tangle, id, None)
-                });
+                self.run_step(now, tangle, "repeat a revocation", move |node, _| node.sign_short_copy(tangle, id));
             }
+        }
+        for tangle in BTreeSet::from_iter(revocations.into_iter().map(|(tangle, _)| tangle)) {
+            self.run_step(now, tangle, "summarize the revocations", move |node, now| {
+                sign_summary(&mut node.context, now, tangle)
+            });
         }
     }
 
-    /// Passes an event of a channel to the gateway on to the deliveries.
-    ///
-    /// If a daily quota refuses the copy of a removal, one whose past the home has replaces it. The subjects may have put
-    /// a stolen key's posts into the past of their own. Any other refused copy yields to the later ones.
-    pub(in crate::node) fn handle_delivery_event(&mut self, now: Time, event: &EngineEvent) {
-        let refused = match *event {
-            EngineEvent::Refused { channel, tangle, ref refusal } if refusal.code == RefusalCode::DailyQuota => {
-                let post = self.access.deliveries.find_skippable_post(self.context.get_store(), &tangle, channel);
-                post.zip(self.context.engine.get_shared_filter(channel)).map(|(post, filter)| (tangle, post, filter))
-            }
-            _ => None,
-        };
-        self.access.deliveries.handle_channel_event(event);
-        let Some((tangle, ShortPost { id, is_replaceable, .. }, is_shared)) = refused else { return };
-        self.run_step(now, tangle, "repeat a revocation", move |node, _| {
-            if is_replaceable {
-                node.sign_short_copy(tangle, id, Some(&is_shared))?;
-            }
-            node.access.deliveries.skip_short_post(&mut node.context, tangle, id);
-            Ok(())
-        });
-    }
-
-    /// Copies the revocation `id`. A replacement has `is_shared`, which selects the entries that the home has.
-    fn sign_short_copy(&mut self, tangle: TangleId, id: PostId, is_shared: Option<&dyn Fn(u32) -> bool>) -> Result<()> {
+    /// Copies the revocation `id`.
+    fn sign_short_copy(&mut self, tangle: TangleId, id: PostId) -> Result<()> {
         let context = &mut self.context;
         let (identity, has_long_log) = (context.identity.id, is_long(context, &context.identity.id));
         if !self.access.deliveries.is_pending(&tangle) || tangle != identity && context.identity.is_revoked() {
@@ -110,7 +97,7 @@ impl DeviceNode {
                 Kind::KeyNotice if links.is_empty() => None,
                 Kind::KeyNotice => Some(graph.compose_short_link(index, &links, &context.secret_key)),
                 Kind::Revoke { identities, .. } if identities[..] == [identity] || !may_exceed_quota => None,
-                _ => Some(graph.compose_short_revocation(index, is_shared.unwrap_or(&|_| true), &context.secret_key)),
+                _ => Some(graph.compose_short_revocation(index, &context.secret_key)),
             }
         };
         let composition = context.engine.get_store_mut().read_uncommitted_graph(&tangle, compose_copy)?.transpose()?;
@@ -120,8 +107,7 @@ impl DeviceNode {
             Kind::Revoke { identities, .. } => identities.clone(),
             _ => Vec::new(),
         };
-        let short_post =
-            ShortPost { id: last_post.id(), is_replaceable: is_shared.is_none() && !members.is_empty(), members };
+        let short_post = ShortPost::new(last_post.id(), members);
         // The original may have filled the write queue with the identity posts that it links.
         context.get_store_mut().admit_step();
         if tangle == identity {
@@ -135,6 +121,18 @@ impl DeviceNode {
     }
 }
 
-fn is_long(context: &Context, tangle: &TangleId) -> bool {
+fn sign_summary(context: &mut Context, now: Time, tangle: TangleId) -> Result<()> {
+    if context.identity.is_live_device()
+        && context.get_store_mut().read_uncommitted_graph(&tangle, Graph::format)? == PostFormat::V2
+    {
+        let summary = context.compose_posts(now, tangle, None, |composer, graph| composer.compose_summary(graph))?;
+        if !summary.posts.is_empty() {
+            context.insert_composition(summary)?;
+        }
+    }
+    Ok(())
+}
+
+pub(super) fn is_long(context: &Context, tangle: &TangleId) -> bool {
     context.get_store().get_stored_bytes(tangle) >= MIN_TANGLE_BYTES
 }

@@ -5,6 +5,7 @@ use tangle_sync::{ChannelMessage, ControlMessage, EngineEvent, Frame, FrameError
 
 use crate::Result;
 use crate::node::DeviceNode;
+use crate::node::access::undelivered;
 use crate::node::audit::Finding;
 use crate::node::feed_list::record_deleted_feed;
 use crate::node::gateway::GatewayEvent;
@@ -195,12 +196,13 @@ impl DeviceNode {
             }
             _ => event,
         };
-        self.handle_delivery_event(now, event);
+        self.access.deliveries.handle_channel_event(&mut self.context, event);
         let Some(tangle) = self.subscriptions.handle_event(self.context.get_store(), now, event) else { return };
         self.peers.handle_gateway_channel_change(tangle);
         self.repeat_last_revocation(now, event);
         if matches!(event, EngineEvent::Delivered { .. }) {
             self.outbox.handle_delivery(tangle);
+            undelivered::record_delivery(self.context.get_store_mut(), &tangle);
         }
         match *event {
             EngineEvent::Synced { tangle, status, .. } => {

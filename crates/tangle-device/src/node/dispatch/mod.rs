@@ -156,7 +156,7 @@ impl DeviceNode {
                 });
                 self.process_appended_entries(now, tangle, range);
             }
-            self.sign_short_revocations(now);
+            self.follow_signed_revocations(now);
         }
         while let Some(tangle) = self.feed_list.poll_changed_tangle() {
             self.search.handle_following_change(tangle);

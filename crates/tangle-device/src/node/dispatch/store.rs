@@ -8,6 +8,7 @@ use tangle_sync::Time;
 
 use crate::Result;
 
+use crate::node::access::undelivered;
 use crate::node::damage::restore_identity_posts;
 use crate::node::{DeviceNode, IMPORT_SOURCE, LOCAL_SOURCE};
 
@@ -24,6 +25,9 @@ impl DeviceNode {
                 self.subscriptions.record_activity(now, tangle, first_sequence, source == LOCAL_SOURCE);
                 self.subscriptions.detect_new_access(&self.context.engine, now, tangle, source);
                 self.outbox.request_receipt(tangle);
+                if self.gateway.network.is_some() {
+                    undelivered::record_commit(&mut self.context, &self.subscriptions, (tangle, range.start), source);
+                }
                 if self.feed_list.is_list(&tangle) {
                     self.refresh_feed_list(now, tangle);
                 }

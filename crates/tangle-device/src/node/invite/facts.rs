@@ -95,7 +95,7 @@ pub(super) fn read_facts(
 
 fn list_grants(graph: &Graph, identity: &IdentityId, request_keys: &BTreeSet<PublicKey>) -> Vec<Grant> {
     let describe_grant = |index: u32| {
-        let post = graph.get_control_post(index)?;
+        let post = graph.get_control_post(graph.get_original_grant(index))?;
         let (role, position) = match post.kind() {
             Kind::Grant { role, identities } => (*role, identities.iter().position(|subject| subject == identity)?),
             Kind::FeedRoot { .. } => (Role::Owner, 0),

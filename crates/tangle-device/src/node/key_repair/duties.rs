@@ -122,7 +122,7 @@ fn list_targets(context: &mut Context, row: &EpochRow) -> Result<(Vec<(PostId, A
         }
         let is_due = |&index: &u32| {
             graph.get_control_post(index).is_some_and(|post| match post.kind() {
-                Kind::Grant { .. } => {
+                Kind::Grant { .. } if !graph.is_sparse_grant(index) => {
                     post.header().key == own_key || (is_own_epoch && !graph.is_in_past(row.index, index))
                 }
                 Kind::AddKey { key, scope, .. } if is_own_epoch && scope.contains(&feed) && !is_local_key(key) => {

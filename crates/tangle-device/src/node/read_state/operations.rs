@@ -140,12 +140,13 @@ impl DeviceNode {
 
 /// Lists the posts by which the person became a member of a members-only feed: the grants that follow no role of theirs.
 fn list_joins(graph: &Graph, identity: &IdentityId) -> Vec<u32> {
-    let changes = if graph.is_public() { Vec::new() } else { graph.list_role_changes(identity) };
+    let mut changes = if graph.is_public() { Vec::new() } else { graph.list_role_changes(identity) };
+    changes.retain(|&index| !graph.is_sparse_grant(index));
     let get_kind = |index: u32| graph.get_control_post(index).map(|post| post.kind());
     let is_join = |&index: &u32| {
         let earlier = Vec::from_iter(changes.iter().copied().filter(|&other| graph.is_in_past(other, index)));
         let is_removal = |&other: &u32| matches!(get_kind(other), Some(Kind::Revoke { kept_role: None, .. }));
-        let is_last = |&other: &u32| !earlier.iter().any(|&later| graph.is_in_past(other, later));
+        let is_last = |&other: &u32| !earlier.iter().any(|&later| graph.is_in_context(other, later));
         earlier.iter().filter(|other| is_last(other)).all(is_removal)
     };
     let grants = changes.iter().copied().filter(|&index| matches!(get_kind(index), Some(Kind::Grant { .. })));

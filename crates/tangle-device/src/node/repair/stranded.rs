@@ -62,7 +62,9 @@ impl DeviceNode {
         }
         let is_merge = post.kind != Kind::Content;
         let body = post.body.as_ref().and_then(PostBody::bytes);
-        if is_merge && body.is_some_and(|body| body.is_empty() || KeyPost::decode(body).is_some()) {
+        if is_merge
+            && body.is_some_and(|body| body.first().is_none_or(|&byte| byte == 0) || KeyPost::decode(body).is_some())
+        {
             return Ok(Meaning::Internal);
         } else if self.is_feed_list(&tangle) {
             return Ok(create_action("feed_list_entry"));

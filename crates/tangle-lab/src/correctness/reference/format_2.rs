@@ -8,6 +8,14 @@ fn get_target(post: &Post) -> Option<PostId> {
     post.header().get_references().filter(|references| references.has_target).map(|_| post.header().parents[0])
 }
 
+/// Returns the dense post that the body of a sparse grant or revocation names last.
+pub fn find_dense_context(post: &Post) -> Option<PostId> {
+    let (prefix, id) = post.body().bytes_or_empty().split_last_chunk()?;
+    let is_sparse =
+        post.header().format_2.is_some() && (post.kind().is_revocation() || matches!(post.kind(), Kind::Grant { .. }));
+    (is_sparse && matches!(prefix, [0, .., 3]) && prefix.len() % 33 == 2).then_some(PostId(*id))
+}
+
 pub(super) fn is_permitted_parent(parent: &Post, child: &Post) -> bool {
     match (parent.kind(), parent.header().format_2.is_some(), child.header().format_2.is_some()) {
         _ if child.kind().is_in_identity_log() => true,
@@ -18,6 +26,16 @@ pub(super) fn is_permitted_parent(parent: &Post, child: &Post) -> bool {
 }
 
 impl ReferenceModel {
+    /// Lists the revocations that cancel what the post `grant` grants.
+    pub fn list_grant_cancellers(&self, grant: &PostId) -> Vec<PostId> {
+        self.grants
+            .iter()
+            .filter(|other| other.post.id() == *grant)
+            .flat_map(|grant| &grant.cancelled_by)
+            .copied()
+            .collect()
+    }
+
     pub(super) fn is_in_scope(&self, scope: &[TangleId], feed: TangleId) -> bool {
         let predecessor = self.get_valid_post(&feed).and_then(|root| root.header().format_2.as_ref()?.predecessor);
         scope.iter().any(|other| *other == feed || Some(*other) == predecessor)

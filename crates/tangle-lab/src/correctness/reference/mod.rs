@@ -6,6 +6,8 @@ pub mod changes;
 pub mod encryption;
 mod format_2;
 
+pub use self::format_2::find_dense_context;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 

@@ -4,14 +4,14 @@
 //! homes that it reaches, and each must sign a receipt. If the tangle's uploads are refused or deferred, a second channel carries
 //! only the revocation's causal past, which passes the quotas. Copies with a short past go first.
 
+mod record;
 mod repeats;
 mod short_posts;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-use tangle_core::{IdentityId, Kind, PostId, PublicKey, Receipt, TangleId, VerifiedPost};
+use tangle_core::{ControlField, PostId, PublicKey, Receipt, TangleId, VerifiedPost};
 use tangle_store::Store;
 use tangle_sync::limits::MAX_RECEIPT_REQUEST_IDS;
 use tangle_sync::{
@@ -19,11 +19,12 @@ use tangle_sync::{
     send_control_message,
 };
 
+use self::record::Record;
 use self::repeats::RepeatedUploads;
 pub(super) use self::short_posts::ShortPost;
 use self::short_posts::list_short_posts;
+use super::AccessWarning;
 use super::notices::Notices;
-use super::{AccessWarning, Subjects};
 use crate::limits::RECEIPT_RETRY_INTERVAL;
 use crate::node::feed_list::FeedList;
 use crate::node::final_heads::RevocationUploader;
@@ -38,18 +39,6 @@ const MAX_BACKOFF_EXPONENT: u32 = 2;
 /// With more pending tangles, the requests would crowd out the uploads on a narrow link. A request then follows its tangle's
 /// upload, and one retry repeats only this many.
 const MAX_EAGER_REQUESTS: usize = 256;
-
-/// The unconfirmed revocations of one tangle.
-#[derive(Serialize, Deserialize)]
-struct Record {
-    /// It has the others in its causal past, except `forked_posts`.
-    last_post: PostId,
-    /// They take their turn after it. A device that was restored from a backup can have forked its own posts.
-    forked_posts: Vec<PostId>,
-    keys: Subjects<PublicKey>,
-    members: Subjects<IdentityId>,
-    has_notice: bool,
-}
 
 struct Delivery {
     record: Record,
@@ -174,46 +163,18 @@ impl Deliveries {
 
     /// Tracks the own revocations among the new control `posts` of `tangle`, in the commit that stores them.
     pub fn handle_control_posts(&mut self, context: &mut Context, tangle: TangleId, posts: &[VerifiedPost]) {
-        for post in posts {
+        let (short_posts, mut record) = (list_short_posts(context.get_store(), &tangle), None);
+        for post in posts.iter().filter(|post| short_posts.iter().all(|short_post| short_post.id != post.id())) {
+            let (key, is_pending) = (post.header().key, record.is_some() || self.is_pending(&tangle));
             // A recovery's `add_key` follows its revocations, and must arrive with them.
-            let continues_recovery =
-                self.is_pending(&tangle) && Some(post.header().key) == context.identity.local_recovery_key;
-            if !(continues_recovery || post.kind().is_revocation() && context.is_local_key(&post.header().key)) {
-                continue;
+            let continues_recovery = is_pending && Some(key) == context.identity.local_recovery_key;
+            let is_tracked = post.kind().is_revocation() || is_pending && ControlField::Batch.marks_post(post);
+            if continues_recovery || is_tracked && context.is_local_key(&key) {
+                let load_record = || self.remove_record(&tangle).unwrap_or_else(|| Record::new(post.id()));
+                record.get_or_insert_with(load_record).add_post(context, post);
             }
-            if list_short_posts(context.get_store(), &tangle).iter().any(|short_post| short_post.id == post.id()) {
-                continue;
-            }
-            let empty = || Record {
-                last_post: post.id(),
-                forked_posts: Vec::new(),
-                keys: Subjects::default(),
-                members: Subjects::default(),
-                has_notice: false,
-            };
-            let mut record = self.remove_record(&tangle).unwrap_or_else(empty);
-            let previous_post = std::mem::replace(&mut record.last_post, post.id());
-            let mut is_in_past = |earlier, later| {
-                let result = context.get_store_mut().read_uncommitted_graph(&tangle, |graph| {
-                    let indexes = graph.get_index(earlier).zip(graph.get_index(later));
-                    indexes.is_some_and(|(earlier, later)| graph.is_in_past(earlier, later))
-                });
-                result.unwrap_or(false)
-            };
-            // A step that is repeated after an error or a crash brings posts that the record covers.
-            let id = post.id();
-            if record.forked_posts.contains(&id) || is_in_past(&id, &previous_post) {
-                record.last_post = previous_post;
-            } else if previous_post != id && !is_in_past(&previous_post, &id) {
-                record.forked_posts.push(previous_post);
-            }
-            match post.kind() {
-                Kind::RevokeKey { keys } => record.keys.add_subjects(keys),
-                Kind::Revoke { identities, .. } if identities[..] != [context.identity.id] => {
-                    record.members.add_subjects(identities)
-                }
-                kind => record.has_notice |= *kind == Kind::KeyNotice,
-            }
+        }
+        if let Some(record) = record {
             RECORDS.put(context.get_store_mut(), tangle.as_bytes(), &record);
             self.insert_record(context.get_store(), tangle, record);
         }
@@ -251,12 +212,14 @@ impl Deliveries {
     }
 
     /// Takes an event of a channel to the gateway.
-    pub fn handle_channel_event(&mut self, event: &EngineEvent) {
+    pub fn handle_channel_event(&mut self, context: &mut Context, event: &EngineEvent) {
         self.repeats.handle_channel_event(event);
-        if let EngineEvent::Refused { tangle, refusal, .. } = event
-            && refusal.code == RefusalCode::FinalHeadsRequired
-        {
-            self.heads_requests.insert(*tangle);
+        if let EngineEvent::Refused { channel, tangle, refusal } = event {
+            match refusal.code {
+                RefusalCode::FinalHeadsRequired => _ = self.heads_requests.insert(*tangle),
+                RefusalCode::DailyQuota if self.postpone_short_post(context, *tangle, *channel) => return,
+                _ => {}
+            }
         }
         let (EngineEvent::Refused { channel, tangle, .. } | EngineEvent::Closed { channel, tangle, .. }) = event else {
             return;

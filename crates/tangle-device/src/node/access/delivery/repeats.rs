@@ -4,17 +4,20 @@
 
 use std::collections::BTreeMap;
 
-use tangle_core::{Graph, TangleId};
+use tangle_core::{Graph, PostFormat, TangleId};
 use tangle_sync::{ChannelId, CloseReason, EngineEvent, Io, RefusalCode, Time};
 
 use crate::error::log_failure;
 use crate::node::final_heads::RevocationUploader;
 use crate::node::{Context, DeviceNode};
 
+/// The number of a device's latest revocations that are repeated in a feed of format 2, where none is in the past of the next.
+const MAX_REPEATED_REVOCATIONS: usize = 32;
+
 #[derive(Default)]
 pub(super) struct RepeatedUploads {
-    /// By tangle, the log index of the revocation that the next flush uploads.
-    due_indexes: BTreeMap<TangleId, u32>,
+    /// By tangle, the log indexes of the revocations to upload, one at a time and the last first.
+    due_indexes: BTreeMap<TangleId, Vec<u32>>,
     channels: BTreeMap<TangleId, ChannelId>,
     finished_channels: Vec<ChannelId>,
 }
@@ -34,18 +37,22 @@ impl RepeatedUploads {
         self.finished_channels
             .drain(..)
             .for_each(|channel| context.engine.close_channel(io, channel, CloseReason::Finished));
-        for (tangle, index) in std::mem::take(&mut self.due_indexes) {
+        let Some(uploader) = uploader else { return self.due_indexes.clear() };
+        self.due_indexes.retain(|&tangle, indexes| {
             let engine = &context.engine;
-            let is_running = self.channels.get(&tangle).is_some_and(|channel| engine.get_tangle(*channel).is_some());
-            let is_committed = index < engine.get_store().get_committed_log(&tangle).len();
-            let Some(uploader) = uploader.filter(|_| is_committed && !is_running) else { continue };
+            if self.channels.get(&tangle).is_some_and(|channel| engine.get_tangle(*channel).is_some()) {
+                return true;
+            }
+            let committed_count = engine.get_store().get_committed_log(&tangle).len();
+            let Some(index) = indexes.pop().filter(|&index| index < committed_count) else { return false };
             match uploader.open_channel(context, io, tangle, index) {
-                Err(error) if error.is_loading() => drop(self.due_indexes.insert(tangle, index)),
+                Err(error) if error.is_loading() => indexes.push(index),
                 result => self
                     .channels
                     .extend(log_failure("upload a revocation again", result).map(|channel| (tangle, channel))),
             }
-        }
+            !indexes.is_empty()
+        });
     }
 }
 
@@ -58,16 +65,24 @@ impl DeviceNode {
             return;
         }
         self.run_step(now, tangle, "upload a revocation again", move |node, _| {
-            if node.access.deliveries.is_pending(&tangle) {
+            if node.access.deliveries.is_pending(&tangle)
+                || node.access.deliveries.repeats.due_indexes.contains_key(&tangle)
+            {
                 return Ok(());
             }
             let committed_count = node.get_store().get_committed_log(&tangle).len();
-            let index = node.context.read_own_posts(&tangle, |graph: &Graph, is_local| {
+            let indexes = node.context.read_own_posts(&tangle, |graph: &Graph, is_local| {
                 let posts = graph.iterate_control_posts(0..committed_count.min(graph.len()));
                 let revocations = posts.filter(|post| post.tangle() == tangle && post.kind().is_revocation());
-                graph.get_index(&revocations.filter(|post| is_local(&post.header().key)).last()?.id())
+                let own_posts = Vec::from_iter(revocations.filter(|post| is_local(&post.header().key)));
+                let count = if graph.format() == PostFormat::V2 { MAX_REPEATED_REVOCATIONS } else { 1 };
+                let latest_posts = &own_posts[own_posts.len().saturating_sub(count)..];
+                Vec::from_iter(latest_posts.iter().filter_map(|post| graph.get_index(&post.id())))
             })?;
-            node.access.deliveries.repeats.due_indexes.extend(index.map(|index| (tangle, index)));
+            let repeats = &mut node.access.deliveries.repeats;
+            let is_running =
+                repeats.channels.get(&tangle).is_some_and(|channel| node.context.engine.get_tangle(*channel).is_some());
+            repeats.due_indexes.extend((!is_running && !indexes.is_empty()).then_some((tangle, indexes)));
             Ok(())
         });
     }

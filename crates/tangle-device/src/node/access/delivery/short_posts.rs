@@ -18,8 +18,14 @@ pub(in crate::node) struct ShortPost {
     pub id: PostId,
     /// The members that it removes or demotes.
     pub members: Vec<IdentityId>,
-    /// Whether its past may have posts of those members that the homes lack.
-    pub is_replaceable: bool,
+    /// Earlier releases set it if a second copy could replace this one. It is part of the stored layout.
+    _is_replaceable: bool,
+}
+
+impl ShortPost {
+    pub fn new(id: PostId, members: Vec<IdentityId>) -> Self {
+        Self { id, members, _is_replaceable: false }
+    }
 }
 
 impl Deliveries {
@@ -31,26 +37,16 @@ impl Deliveries {
         });
     }
 
-    /// Returns the short post that `channel` uploads, if it is replaceable or holds up another.
-    pub fn find_skippable_post(&self, store: &Store, tangle: &TangleId, channel: ChannelId) -> Option<ShortPost> {
-        self.uploads.get(tangle).filter(|upload| **upload == channel)?;
-        let short_posts = list_short_posts(store, tangle);
-        let has_others = short_posts.len() > 1;
-        short_posts.into_iter().next().filter(|short_post| short_post.is_replaceable || has_others)
-    }
-
-    /// Removes the short post `id` if it is replaceable. Otherwise the other ones go first.
-    pub fn skip_short_post(&mut self, context: &mut Context, tangle: TangleId, id: PostId) {
-        let mut is_removed = false;
-        self.update_short_posts(context, tangle, |_, short_posts| {
-            is_removed =
-                short_posts.extract_if(.., |short_post| short_post.id == id && short_post.is_replaceable).count() > 0;
-            short_posts.sort_by_key(|short_post| short_post.id == id);
-        });
-        if !is_removed {
+    /// Lets the other short posts of `tangle` go first, if `channel` uploads the first one. Returns whether it did.
+    pub(super) fn postpone_short_post(&mut self, context: &mut Context, tangle: TangleId, channel: ChannelId) -> bool {
+        let is_postponed =
+            self.uploads.get(&tangle) == Some(&channel) && list_short_posts(context.get_store(), &tangle).len() > 1;
+        if is_postponed {
+            self.update_short_posts(context, tangle, |_, short_posts| short_posts.rotate_left(1));
             // The next request waits for the retry timer, so that the same posts are not refused in a loop.
             self.due_requests.remove(&tangle);
         }
+        is_postponed
     }
 
     /// Goes on to the next post of `tangle`, whose first short post the homes have confirmed.

@@ -15,6 +15,7 @@ use tangle_virtual::HostId;
 
 use super::Workload;
 use crate::correctness::reference::History;
+use crate::correctness::reference::find_dense_context;
 use crate::correctness::simulate::ledger::Entry;
 use crate::correctness::simulate::machine::Machine;
 use crate::correctness::simulate::world::World;
@@ -257,7 +258,11 @@ fn find_objection(
 fn check_admissions(world: &mut World, host: HostId, entries: &[Entry]) -> Result<()> {
     for (feed, grant) in entries {
         let Kind::Grant { identities, role } = grant.kind() else { continue };
-        if world.explicit_grants.contains(&grant.id()) || !world.state.invites.checked_grants.insert(grant.id()) {
+        // A sparse grant repeats a dense one, which is checked.
+        if find_dense_context(grant).is_some()
+            || world.explicit_grants.contains(&grant.id())
+            || !world.state.invites.checked_grants.insert(grant.id())
+        {
             continue;
         }
         for &subject in identities {
@@ -312,7 +317,7 @@ fn check_leaves(world: &mut World) -> Result<()> {
         let is_granted_by_name = model.iterate_valid_posts().any(|post| {
             matches!(post.kind(), Kind::Grant { identities, .. } if identities.contains(&identity))
                 && post.tangle() == feed
-                && !state.signer_disks.contains_key(&post.id())
+                && !state.signer_disks.contains_key(&find_dense_context(post).unwrap_or(post.id()))
         });
         if is_granted_by_name
             || state.request_disks.get(&key) != Some(&BTreeSet::from([disk]))

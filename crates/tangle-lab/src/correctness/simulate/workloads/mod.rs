@@ -33,6 +33,7 @@ mod removed_writers;
 mod restores;
 mod search;
 mod shown_texts;
+mod sparse_posts;
 mod stolen_disks;
 mod sudden_absence;
 mod unfollowing;
@@ -88,6 +89,7 @@ const WORKLOADS: &[&Workload] = &[
     &reconnects::TWO_HOMES,
     &removed_writers::WORKLOAD,
     &search::WORKLOAD,
+    &sparse_posts::CHECKS,
     &sudden_absence::WORKLOAD,
     &unfollowing::WORKLOAD,
     &unreadable_relays::WORKLOAD,
@@ -159,6 +161,7 @@ pub struct WorkloadState {
     policy: policy::State,
     restores: restores::State,
     shown_texts: shown_texts::State,
+    sparse_posts: sparse_posts::State,
     stolen_disks: stolen_disks::State,
     pub sudden_absence: sudden_absence::State,
     unfollowing: unfollowing::State,

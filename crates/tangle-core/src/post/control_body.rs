@@ -1,0 +1,53 @@
+//! The bodies of grants, revocations and the `control_merge` posts that join revocations. No verdict reads them.
+//!
+//! Such a body is a zero byte followed by fields. A field is a tag and an ID, except for the last, which may be a tag alone.
+
+use bytes::Bytes;
+
+use crate::{Kind, Post, PostId};
+
+/// The body of a grant or revocation that has no field. Those of version 0.1 are empty, and keep their effect on its edits
+/// and deletions.
+pub(crate) const MARKER_BODY: Bytes = Bytes::from_static(&[0]);
+const FIELD_BYTES: usize = 1 + size_of::<PostId>();
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ControlField {
+    /// The record of the cascade whose subjects a `revoke` removes.
+    CascadeSubject = 1,
+    /// The record of the cascade whose additions a `revoke` removes.
+    CascadeAddition = 2,
+    /// The dense post that the author of a sparse grant or revocation signed with it.
+    DenseContext = 3,
+    /// Marks a `control_merge` whose parents are the sparse revocations of one command.
+    Batch = 4,
+    /// Marks a `control_merge` whose parents are the revocations about admins.
+    Summary = 5,
+}
+
+impl ControlField {
+    /// Returns `body` with this field appended, or `None` if the non-empty `body` has another layout.
+    pub(crate) fn append_id(self, body: &[u8], id: &PostId) -> Option<Bytes> {
+        let fields = if body.is_empty() { body } else { body.strip_prefix(&MARKER_BODY[..])? };
+        fields
+            .len()
+            .is_multiple_of(FIELD_BYTES)
+            .then(|| [&MARKER_BODY[..], fields, &[self as u8], &id.0].concat().into())
+    }
+
+    /// Returns the ID in this field of the body of `post`.
+    pub(crate) fn find_id(self, post: &Post) -> Option<PostId> {
+        let fields = post.body().bytes_or_empty().strip_prefix(&MARKER_BODY[..])?.as_chunks::<FIELD_BYTES>().0;
+        fields.iter().find(|field| field[0] == self as u8)?.last_chunk().copied().map(PostId)
+    }
+
+    /// Returns the body that consists of this tag.
+    pub(crate) fn encode_mark(self) -> Bytes {
+        Bytes::copy_from_slice(&[MARKER_BODY[0], self as u8])
+    }
+
+    /// Tells whether `post` is a `control_merge` whose body consists of this tag.
+    pub fn marks_post(self, post: &Post) -> bool {
+        *post.kind() == Kind::ControlMerge && post.body().bytes_or_empty()[..] == [MARKER_BODY[0], self as u8]
+    }
+}
