@@ -22,6 +22,7 @@ pub(crate) fn describe_warning(node: &mut DeviceNode, warning: Warning) -> Acces
         Warning::PendingRemoval { feed, members } => describe_members(node, Code::PendingRemoval, feed, &members),
         Warning::LapsedMembers { feed, members } => describe_members(node, Code::LapsedMembers, feed, &members),
         Warning::SuspectMembers { feed, members } => describe_members(node, Code::SuspectMembers, feed, &members),
+        Warning::UnverifiedEpoch { feed, members } => describe_members(node, Code::UnverifiedEpoch, feed, &members),
         Warning::IncompleteRecovery => create_warning(Code::IncompleteRecovery),
     };
     warning.detail = format_detail(&warning);
@@ -85,6 +86,10 @@ fn format_detail(warning: &AccessWarning) -> String {
         ),
         Code::LapsedMembers => format!("A revocation also ended the roles of these members of {feed_name}: {names}."),
         Code::SuspectMembers => format!("A revoked device of yours gave roles in {feed_name} to {names}."),
+        Code::UnverifiedEpoch => format!(
+            "Nobody else can read your new posts in {feed_name} yet. You have read posts by {names} whose key the relays \
+             do not confirm, so this device may lack a member's removal."
+        ),
         Code::IncompleteRecovery => {
             "The recovery is incomplete: the recovery phrase was not used on all that the relays have. A stolen `manage` \
              device may be able to revoke this one, and some texts may stay encrypted."

@@ -125,3 +125,5 @@ pub(crate) const MAX_OPTIONAL_LINK_BYTES: usize = 16 << 10;
 pub const MAX_DATA_TYPE_BYTES: usize = 100;
 pub const MAX_DATA_BYTES: usize = 32 << 10;
 pub const MAX_DATA_DEPTH: usize = 32;
+/// The epochs of one feed that are opened ahead of its control posts. Posts under further ones await their keys.
+pub(crate) const MAX_EARLY_EPOCHS: usize = 256;

@@ -20,15 +20,16 @@ mod token_bucket;
 
 pub use clock::{ClockBounds, NetworkTime, is_clock_wrong};
 pub use engine::{
-    AcceptOptions, Admission, ConnectionStatistics, Engine, EngineEvent, OpenOptions, Readiness, StreamOffsets, Upload,
-    admit_all,
+    AcceptOptions, Admission, ConnectionStatistics, Engine, EngineEvent, OpenOptions, PageEvent, PageOptions,
+    Readiness, Resumption, StreamOffsets, Upload, admit_all,
 };
 pub use keyed_slab::KeyedSlab;
 pub use message::{
-    Access, ChannelId, ChannelMessage, CloseReason, ControlMessage, Features, Frame, FrameError, Hello, HelloError,
-    KeyStatus, LinkOffer, MailboxId, MailboxRemoval, Open, Reader, Refusal, RefusalCode, SyncStatus, Violation,
-    blind_tangle_id, decode_key_proof, hash_mailbox_message, send_batched_channel_message, send_batched_relay_message,
-    send_channel_body, send_channel_message, send_control_message, send_relay_message, send_urgent_message,
+    Access, BacklogPosition, ChannelId, ChannelMessage, CloseReason, ControlMessage, Features, Frame, FrameError,
+    Hello, HelloError, KeyStatus, LinkOffer, MailboxId, MailboxRemoval, Open, Reader, Refusal, RefusalCode, SyncStatus,
+    Violation, blind_tangle_id, decode_key_proof, hash_mailbox_message, send_batched_channel_message,
+    send_batched_relay_message, send_channel_body, send_channel_message, send_control_message, send_relay_message,
+    send_urgent_message,
 };
 pub use node::{
     ConnectionId, ConnectionInfo, DeferringIo, DetachedConnection, DisconnectReason, Event, Io, Keepalive, LinkOffsets,

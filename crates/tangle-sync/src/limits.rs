@@ -135,9 +135,21 @@ pub const MAX_TANGLES_WITHOUT_REFERENCES: usize = 1024;
 /// The retry time of a channel that was closed because the store was busy or failed.
 pub const STORE_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A home sends the newest page of a feed of post format 2 ahead of a backlog of at least this many entries.
-pub(crate) const MIN_PAGE_FIRST_POSTS: usize = 1024;
-/// The messages of that page.
-pub(crate) const NEWEST_PAGE_POSTS: usize = 50;
+pub const MIN_PAGE_FIRST_POSTS: usize = 128;
+/// Returns the number of messages in that page.
+pub(crate) fn get_first_page_posts(is_large: bool) -> usize {
+    if is_large { 50 } else { 20 }
+}
+/// A `PageRequest` gets at most this many messages.
+pub(crate) const MAX_PAGE_POSTS: u32 = 1024;
+/// The size of a `PageKeys`. The epochs that it leaves out open with the feed's control posts.
+pub(crate) const MAX_PAGE_KEY_BYTES: usize = 128 << 10;
+/// Up to this many new entries at a time overtake the backlog behind a page.
+pub(crate) const MAX_OVERTAKING_LIVE_POSTS: usize = 256;
+/// A resumed download repeats at most about this much.
+pub(crate) const BACKLOG_POSITION_INTERVAL_BYTES: u64 = 128 << 10;
+/// Other downloads stop waiting for pages that have made no progress for this long.
+pub(crate) const DOWNLOAD_PRIORITY_TIMEOUT: Duration = Duration::from_secs(1);
 /// The retry time for a feed whose post format the peer does not read.
 pub(crate) const FORMAT_RETRY_DELAY: Duration = Duration::from_secs(30);
 

@@ -78,6 +78,9 @@ pub async fn list_posts(
     let limit = query.limit.unwrap_or(DEFAULT_PAGE_POST_COUNT) as usize;
     let omits_purged = query.omit_purged.unwrap_or(false);
     let read_page = move |node: &mut DeviceNode| node.list_filtered_posts(feed, cursor, limit, omits_purged);
+    if let PageCursor::Before(before) = cursor {
+        caller.device.fetch_page(feed, before, limit).await?;
+    }
     let mut page = caller.device.read_committed(read_page).await?;
     if caller.device.fetch_evicted_texts(&page.posts).await? {
         page = caller.device.read_committed(read_page).await?;

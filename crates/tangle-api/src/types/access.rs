@@ -37,6 +37,8 @@ pub enum AccessWarningCode {
     SuspectMembers,
     /// The recovery phrase has not revoked every earlier `manage` key, or has not opened every feed.
     IncompleteRecovery,
+    /// Posts by `members` were read under an epoch that stays unverified, so the device's own are readable only by itself.
+    UnverifiedEpoch,
 }
 
 /// Someone who is known in a feed.

@@ -248,9 +248,12 @@ export const english = {
     pending_removal: (names, feed) => `The relays do not have your change yet, so ${feed} is still open to ${names}.`,
     lapsed_members: (names, feed) => `A revocation also ended the roles of these members of ${feed}: ${names}.`,
     suspect_members: (names, feed) => `A revoked device of yours gave roles in ${feed} to ${names}.`,
+    unverified_epoch: (names, feed) =>
+      `Nobody else can read your new posts in ${feed} yet. You have read posts by ${names} whose key the relays do not confirm, so this device may lack a member's removal.`,
     incomplete_recovery: () =>
       "The recovery is incomplete: a stolen device may be able to revoke this one, and some texts may stay encrypted. Stop the daemon, and run `tangle init --recover --network TICKET`.",
   },
+  shareAnyway: "Share anyway",
   invite: "Invite",
   createInvite: "Create an invite",
   useCount: "Uses",

@@ -210,9 +210,12 @@ export const chinese = {
     pending_removal: (names, feed) => `中继尚未收到你的更改，${names} 在 ${feed} 中仍保有原来的权限。`,
     lapsed_members: (names, feed) => `一次撤销使 ${feed} 的这些成员也失去了角色：${names}。`,
     suspect_members: (names, feed) => `你的一台已撤销的设备在 ${feed} 中向 ${names} 授予了角色。`,
+    unverified_epoch: (names, feed) =>
+      `其他人暂时无法阅读你在 ${feed} 中的新帖子。你读过 ${names} 的帖子，但中继无法确认其密钥，此设备可能缺少某位成员被移除的记录。`,
     incomplete_recovery: () =>
       "恢复尚未完成，被盗的设备仍可能撤销此设备，部分正文也可能无法解密。请停止后台服务，并运行 `tangle init --recover --network TICKET`。",
   },
+  shareAnyway: "仍然共享",
   invite: "邀请",
   createInvite: "创建邀请",
   useCount: "可用次数",

@@ -24,7 +24,13 @@ export interface Status {
 }
 
 export interface AccessWarning {
-  code: "pending_key_revocation" | "pending_removal" | "lapsed_members" | "suspect_members" | "incomplete_recovery";
+  code:
+    | "pending_key_revocation"
+    | "pending_removal"
+    | "lapsed_members"
+    | "suspect_members"
+    | "incomplete_recovery"
+    | "unverified_epoch";
   feed: string | null;
   feed_name: string;
   count: number;

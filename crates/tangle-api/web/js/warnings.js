@@ -54,6 +54,7 @@ export function renderAccessWarning(warning, status, feeds) {
     warning.code === "suspect_members" &&
       renderButton(messages.remove, () => confirmAction(messages.remove, removalWarning, removeMembers), "danger"),
     warning.code === "suspect_members" && renderButton(messages.keep, () => runAction(dismissWarning)),
+    warning.code === "unverified_epoch" && renderButton(messages.shareAnyway, () => runAction(dismissWarning)),
   );
 }
 

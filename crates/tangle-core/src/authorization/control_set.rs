@@ -25,7 +25,7 @@ type NodeList = SmallVec<[u32; 16]>;
 
 /// A handle to a set in a [`SetArena`]: the least sufficient height, and the root's node number.
 /// Equal sets may have different handles, except for the empty set.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(from = "u32", into = "u32")]
 pub(crate) struct ControlSet(pub u32);
 

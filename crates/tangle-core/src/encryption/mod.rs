@@ -3,6 +3,7 @@
 mod body;
 mod feed_post;
 mod identity_record;
+mod page_keys;
 mod past;
 mod secret;
 

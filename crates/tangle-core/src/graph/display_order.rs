@@ -82,8 +82,18 @@ impl Iterator for OrderedScan<'_> {
 impl Graph {
     /// Iterates backwards in display order over the posts, in format 2 over those whose orders are at most `horizon`.
     pub fn iterate_newest_posts(&self, horizon: Order, filter: PageFilter) -> impl Iterator<Item = u32> {
-        let start = self.log.content_index.as_ref().map(|_| ([horizon.era, horizon.time, 1, 0, 0, 0], [0; 32]));
-        OrderedScan::new(self, start, false, filter)
+        self.iterate_posts_before(None, horizon, filter)
+    }
+
+    /// Like [`Graph::iterate_newest_posts`], but with `before` over all posts before that entry.
+    pub(super) fn iterate_posts_before(
+        &self,
+        before: Option<u32>,
+        horizon: Order,
+        filter: PageFilter,
+    ) -> impl Iterator<Item = u32> {
+        let end = self.log.content_index.as_ref().map(|_| ([horizon.era, horizon.time, 1, 0, 0, 0], [0; 32]));
+        OrderedScan::new(self, before.map(|index| get_sort_key(&self.log, index)).or(end), false, filter)
     }
 
     /// In format 2, returns the greatest order that is at most `horizon`.

@@ -2,6 +2,7 @@
 
 mod access;
 mod append;
+mod bundles;
 mod cancelled_proofs;
 mod cascades;
 mod chains;
@@ -14,7 +15,6 @@ mod label;
 mod links;
 mod log;
 mod lookup;
-mod newest_page;
 mod pages;
 mod prefixes;
 mod reachability;
@@ -30,6 +30,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::bundles::Bundle;
 pub use self::cancelled_proofs::CancelledProofs;
 pub use self::cascades::{Addition, CascadeInputs, CascadePlan, CascadeRecord, RemovalCause};
 pub use self::chains::Chain;

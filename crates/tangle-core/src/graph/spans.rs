@@ -67,9 +67,12 @@ impl Graph {
 
     /// Tells whether the path from the head of `span` ends at entry `index`.
     pub fn is_in_span(&self, index: u32, span: &Span) -> bool {
-        let Some(target) = self.get_references(index).filter(|target| target.sequence >= span.first_sequence) else {
-            return false;
-        };
+        self.find_span_path(index, span).is_some()
+    }
+
+    /// Returns the path from the head of `span`, if it ends at entry `index`.
+    pub(super) fn find_span_path(&self, index: u32, span: &Span) -> Option<Vec<u32>> {
+        let target = self.get_references(index).filter(|target| target.sequence >= span.first_sequence)?;
         let key = self.get_author(index).1;
         let get_next = |&current: &u32| {
             let references = self.get_references(current).filter(|post| post.sequence > target.sequence)?;
@@ -81,7 +84,7 @@ impl Graph {
             }
         };
         let head = self.get_index(&span.head).filter(|&head| self.get_author(head).1 == key);
-        std::iter::successors(head, get_next).last() == Some(index)
+        Some(Vec::from_iter(std::iter::successors(head, get_next))).filter(|path| path.last() == Some(&index))
     }
 
     /// Tells whether entry `index` is in the past of the revocation at entry `revocation` or, in format 2, in its lists.
@@ -92,10 +95,15 @@ impl Graph {
         if let Some(control) = self.get_control_index(index) {
             return index != revocation && self.authority.has_seen_control(revocation_control, control);
         }
+        self.iterate_spans(revocation).any(|span| self.is_in_span(index, span))
+    }
+
+    /// Iterates over the spans of the revocation at entry `revocation`, and of the posts that it adopts.
+    pub(super) fn iterate_spans(&self, revocation: u32) -> impl Iterator<Item = &Span> {
         let sources = self.authority.get_list_sources(&self.get_id(revocation));
         let sources = self.authority.sets.list_members(sources, ControlSet::EMPTY, 0).into_iter();
         let fields = sources.filter_map(|source| self.authority.get_post(source).header().format_2.as_ref());
-        fields.flat_map(|fields| &fields.seen.spans).any(|span| self.is_in_span(index, span))
+        fields.flat_map(|fields| &fields.seen.spans)
     }
 
     /// Returns the key's last `content` or `merge` post of format 2.

@@ -12,6 +12,9 @@ use crate::{
 /// How long a follow waits for the root post, which shows whether the ID is a feed's.
 const FEED_ROOT_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// How long a read waits for a page during a download.
+const PAGE_TIMEOUT: Duration = Duration::from_secs(5);
+
 impl Device {
     pub async fn create_feed(&self, name: String, is_public: bool) -> Result<TangleId> {
         self.call_and_commit(move |node, now| node.create_feed(now, &name, is_public)).await
@@ -113,6 +116,22 @@ impl Device {
 
     pub async fn list_joins(&self) -> Result<Vec<JoinStatus>> {
         self.call(|node, _| node.list_committed_joins()).await
+    }
+
+    /// During a download that has brought the newest page of `feed`, fetches the last `post_count` messages before the post
+    /// `before`, or the newest. It waits up to `PAGE_TIMEOUT` for them.
+    pub async fn fetch_page(&self, feed: TangleId, before: Option<PostId>, post_count: usize) -> Result<()> {
+        // Only a call is followed by the flush that sends a request.
+        let request = move |node: &mut DeviceNode, now: tangle_sync::Time| {
+            Ok(node.request_page(&feed, before, post_count).then_some(now.monotonic))
+        };
+        let mut deadline = None;
+        while let Some(now) = self.call(request).await?
+            && let Some(timeout) = deadline.get_or_insert(now + PAGE_TIMEOUT).checked_sub(now)
+        {
+            self.wait_until(timeout, move |node| Ok((!node.is_page_pending(&feed)).then_some(()))).await?;
+        }
+        Ok(())
     }
 
     async fn catch_up_on_feed(&self, feed: TangleId) -> Result<()> {

@@ -27,6 +27,7 @@ mod invite;
 mod key_repair;
 mod keyring;
 mod outbox;
+mod pages;
 mod peer;
 mod publish;
 mod read_state;

@@ -22,6 +22,7 @@ impl DeviceNode {
         if self.key_repair.needs_phrase() && !access_warnings.contains(&AccessWarning::IncompleteRecovery) {
             access_warnings.push(AccessWarning::IncompleteRecovery);
         }
+        access_warnings.extend(self.list_epoch_warnings());
         Status {
             identity: self.context.identity.id,
             key: self.context.key,

@@ -168,9 +168,12 @@ impl Subscriptions {
         self.tangles.get(tangle)?.session.channel
     }
 
+    pub fn get_channel(&self, tangle: &TangleId) -> Option<ChannelId> {
+        self.tangles.get(tangle)?.session.channel
+    }
+
     pub fn get_backlog_count(&self, engine: &Engine, tangle: &TangleId) -> u64 {
-        let channel = self.tangles.get(tangle).and_then(|state| state.session.channel);
-        channel.map_or(0, |channel| engine.get_backlog_count(channel).into())
+        self.get_channel(tangle).map_or(0, |channel| engine.get_backlog_count(channel).into())
     }
 
     pub fn find_block(&self) -> Option<&Refusal> {
@@ -460,7 +463,7 @@ impl Subscriptions {
         }
     }
 
-    /// Opens all due channels in one flight, by purpose and then by recent activity.
+    /// Opens all due channels in one flight, by purpose, then the open feed, and then by recent activity.
     fn open_channels(
         &mut self,
         context: &mut Context,
@@ -470,8 +473,9 @@ impl Subscriptions {
         outbox: &mut Outbox,
     ) {
         let mut tangles = Vec::from_iter(std::mem::take(&mut self.unopened));
+        let open_feed = context.engine.get_foreground();
         tangles.sort_by_cached_key(|tangle| {
-            self.tangles.get(tangle).map(|state| (state.purpose, Reverse(state.activity)))
+            self.tangles.get(tangle).map(|state| (state.purpose, Some(*tangle) != open_feed, Reverse(state.activity)))
         });
         let (batch_size, mut hint_count) = (tangles.len(), 0);
         let race_start = self.disconnect_time.saturating_sub(HINT_WINDOW);
@@ -519,7 +523,13 @@ impl Subscriptions {
                 always_sends_synced: false,
                 readiness: Readiness::Current,
             };
-            let channel = *state.session.channel.insert(context.engine.open_channel(io, connection, options));
+            let is_large = batch_size <= FULL_WINDOW_COUNT || open_feed == Some(tangle);
+            let may_resume = final_heads.is_none() && !self.is_receive_only && state.session.refusal.is_none();
+            let pages = context.create_page_options(&tangle, outbox, (is_large, may_resume));
+            let channel = *state.session.channel.insert(match pages.filter(|_| state.purpose == Purpose::Feed) {
+                Some(pages) => context.engine.open_paged_channel(io, connection, options, pages),
+                None => context.engine.open_channel(io, connection, options),
+            });
             state.source = context.engine.get_source(channel);
             if self.is_receive_only || state.purpose == Purpose::KeyCheck {
                 context.engine.set_receive_only(io, channel);
@@ -585,13 +595,6 @@ impl DeviceNode {
     /// Returns about how many posts of a long download of `tangle` are still to come. It is 0 for a short one.
     pub fn get_backlog_count(&self, tangle: &TangleId) -> u64 {
         self.subscriptions.get_backlog_count(&self.context.engine, tangle)
-    }
-
-    /// Tells whether the device can show the newest messages that the reachable relays have of `feed`. In post format 2
-    /// that precedes the rest of a long download.
-    pub fn has_newest_page(&self, feed: &TangleId) -> bool {
-        let channel = self.subscriptions.tangles.get(feed).and_then(|state| state.session.channel);
-        self.is_tangle_synced(feed) || channel.is_some_and(|channel| self.context.engine.has_newest_page(channel))
     }
 
     /// Returns the smallest backlog of the tangles that are not current.

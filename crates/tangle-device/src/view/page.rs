@@ -30,6 +30,7 @@ impl DeviceNode {
         if self.is_feed_followed(&feed) && !self.get_store().contains_tangle(&feed) {
             return Ok(Page { posts: Vec::new(), has_more: false, sequence, last_arrived_id: None });
         }
+        let may_lack_older = matches!(cursor, PageCursor::Before(_)) && self.is_backfilling(&feed);
         let horizon = self.context.clock.get_horizon();
         let indexes = self.read_feed(feed, |reader| match omits_purged {
             true => list_unpurged_indexes(reader, cursor, horizon, limit + 1),
@@ -51,7 +52,12 @@ impl DeviceNode {
                 posts.reverse();
             }
             let last_arrived_id = reader.read_graph(|graph| Some(graph.get_id(graph.len().checked_sub(1)?)))?;
-            Ok(Page { has_more: indexes.len() > posts.len(), posts, sequence, last_arrived_id })
+            Ok(Page {
+                has_more: indexes.len() > posts.len() || (may_lack_older && posts.len() == limit),
+                posts,
+                sequence,
+                last_arrived_id,
+            })
         })?;
         self.record_shown_erasures(&page.posts);
         Ok(page)

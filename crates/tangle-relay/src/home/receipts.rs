@@ -258,9 +258,10 @@ fn find_coverage(
     // A restore makes its message missing.
     store.apply_changes(tangle)?;
     // Devices take a receipt for the causal pasts of a log's heads as one for the log.
-    let full_coverage = match store.read_graph(tangle, Graph::do_heads_cover_log)? {
-        true => Coverage::CausalPast,
-        false => Coverage::NamedPosts,
+    let full_coverage = match store.read_graph(tangle, |graph| (graph.do_heads_cover_log(), graph.lacks_epoch(post)))? {
+        (_, true) => return Ok(None),
+        (true, _) => Coverage::CausalPast,
+        (false, _) => Coverage::NamedPosts,
     };
     if !store.may_lack_bodies(tangle) || store.load_newest_missing_body(tangle, u32::MAX)?.is_none() {
         return Ok(Some((full_coverage, AbsentBytes::None)));

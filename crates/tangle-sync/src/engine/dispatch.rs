@@ -57,6 +57,7 @@ impl Engine {
         let (was_transferring, was_fetch_awaited) = (channel.is_transferring_bodies(), channel.is_fetch_awaited());
         let was_awaiting_required = channel.awaits_required_bodies();
         let result = action(channel, context).and_then(|()| channel.advance(context));
+        self.downloads.update_channel(channel);
 
         match result {
             Err(ChannelError::Store(tangle_store::StoreError::Loading { tangle })) => {
@@ -128,6 +129,7 @@ impl Engine {
         self.subscribers.remove_channel(&tangle, id.connection, key);
         self.parked_channels.remove(&(tangle, key));
         self.background.remove_channel(key);
+        self.downloads.remove_channel(key);
         self.finished_fetches.extend(self.watched_fetches.remove(&key).then_some(tangle));
         Some((id, tangle))
     }

@@ -8,6 +8,7 @@ mod channel;
 mod connections;
 mod decoding;
 mod dispatch;
+mod downloads;
 mod error;
 mod readers;
 mod refill;
@@ -36,8 +37,8 @@ use self::send_budget::SendBudget;
 use self::subscribers::Subscribers;
 use self::table::ChannelTable;
 pub use self::types::{
-    AcceptOptions, Admission, ConnectionStatistics, EngineEvent, OpenOptions, Readiness, StreamOffsets, Upload,
-    admit_all,
+    AcceptOptions, Admission, ConnectionStatistics, EngineEvent, OpenOptions, PageEvent, PageOptions, Readiness,
+    Resumption, StreamOffsets, Upload, admit_all,
 };
 use crate::limits::{MAX_IDLE_QUEUE_CAPACITY, TARGET_QUEUE_DELAY};
 use crate::message::{ChannelId, ChannelMessage, CloseReason, Features, Open, Reader, send_channel_message};
@@ -66,6 +67,7 @@ pub struct Engine {
     readers: ReaderCache,
     withholding: withholding::Withholding,
     refills: Refills,
+    downloads: downloads::Downloads,
     /// The tangles of which the read of a chunk has failed with an I/O error.
     unreadable_tangles: BTreeSet<TangleId>,
     scan_budget: ScanBudget,
@@ -96,6 +98,7 @@ impl Engine {
             readers: ReaderCache::default(),
             withholding: Default::default(),
             refills: Refills::default(),
+            downloads: Default::default(),
             unreadable_tangles: BTreeSet::new(),
             scan_budget: ScanBudget::default(),
             send_budget: SendBudget::default(),
@@ -126,7 +129,8 @@ impl Engine {
 
     /// Sends an `Open`. If the store cannot read the tangle, the channel ends with an event.
     pub fn open_channel(&mut self, io: &mut dyn Io, connection: ConnectionId, options: OpenOptions) -> ChannelId {
-        self.open_with_scope(io, connection, options, Scope::Readable)
+        let channel = self.create_opener(connection, options, Scope::Readable);
+        self.start_opener(io, channel)
     }
 
     /// Sends [`ChannelMessage::FinalHeads`] on `channel`, which has just been opened.
@@ -160,16 +164,11 @@ impl Engine {
             always_sends_synced: false,
             readiness: Readiness::Current,
         };
-        self.open_with_scope(io, connection, options, Scope::Revocation(index))
+        let channel = self.create_opener(connection, options, Scope::Revocation(index));
+        self.start_opener(io, channel)
     }
 
-    fn open_with_scope(
-        &mut self,
-        io: &mut dyn Io,
-        connection: ConnectionId,
-        options: OpenOptions,
-        scope: Scope,
-    ) -> ChannelId {
+    fn create_opener(&mut self, connection: ConnectionId, options: OpenOptions, scope: Scope) -> Channel {
         let (id, key) = (self.allocate_channel(connection), self.channels.allocate_key());
         let mut features = self.connections.get_or_insert(connection).get_features(&options.tangle);
         if !self.store.has_own_key() {
@@ -179,7 +178,12 @@ impl Engine {
         if options.is_blinded {
             features = features.union(Features::COMMIT_ACKS);
         }
-        self.add_channel(Channel::create_opener(key, id, options, scope, features));
+        Channel::create_opener(key, id, options, scope, features)
+    }
+
+    fn start_opener(&mut self, io: &mut dyn Io, channel: Channel) -> ChannelId {
+        let (id, key) = (channel.id, channel.key);
+        self.add_channel(channel);
         self.run_channel(io, key, Channel::advance);
         id
     }
@@ -194,7 +198,7 @@ impl Engine {
         let own_features = own_features.union(Features::COMMIT_ACKS);
         let features =
             options.gateway_features.into_iter().fold(open.features.intersection(own_features), Features::intersection);
-        let features = features.union(open.features.intersection(Features::POST_FORMAT_2));
+        let features = features.union(open.features.intersection(Features::END_TO_END));
         if open.count > 0 && self.store.get_committed_log(&options.tangle).is_empty() {
             send_channel_message(io, id, &ChannelMessage::Features(features.union(Features::POST_FORMAT_2)));
         } else if features != open.features {
@@ -248,6 +252,7 @@ impl Engine {
         loop {
             self.handle_store_events(io);
             self.advance_refills(now, io);
+            self.request_due_backlogs(now.monotonic, io);
             self.store.advance_retention(now.monotonic);
             self.send_ready(io);
             for key in std::mem::take(&mut self.flow_control_channels) {
@@ -284,6 +289,7 @@ impl Engine {
             .chain(self.send_budget.has_waiting_connection().then_some(Duration::ZERO))
             .chain(self.background.has_due_channel().then_some(Duration::ZERO))
             .chain(self.refills.get_next_timeout())
+            .chain(self.downloads.get_next_timeout())
             .chain(self.store.get_retention_timeout())
             .chain(self.store.get_load_error_timeout())
             .min()
@@ -479,11 +485,6 @@ impl Engine {
     /// Returns about how many entries of a long download are still to come. It is 0 for a short one.
     pub fn get_backlog_count(&self, channel: ChannelId) -> u32 {
         self.find_active_channel(channel).map_or(0, Channel::get_backlog_count)
-    }
-
-    /// Tells whether the peer has sent the newest page ahead of a long backlog, and that page is on disk.
-    pub fn has_newest_page(&self, channel: ChannelId) -> bool {
-        self.find_active_channel(channel).is_some_and(Channel::has_newest_page)
     }
 
     /// Returns a predicate for the log indexes of the entries that the peer had when `channel` was reconciled.

@@ -3,7 +3,7 @@
 use tangle_core::{Post, PostId, TangleId, UnsupportedPost};
 use tangle_store::{Store, StoreEvent};
 
-use crate::message::{ChannelId, CloseReason, Features, Reader, Refusal, SyncStatus};
+use crate::message::{BacklogPosition, ChannelId, CloseReason, Features, Reader, Refusal, SyncStatus};
 use crate::node::Salt;
 
 /// How far this end has caught up on a tangle.
@@ -41,6 +41,37 @@ pub struct OpenOptions {
     /// Whether the peer needs this end's `Synced`: true for replicas and direct peers, false towards a gateway.
     pub always_sends_synced: bool,
     pub readiness: Readiness,
+}
+
+/// The further parameters of [`Engine::open_paged_channel`](super::Engine::open_paged_channel).
+#[derive(Clone, Debug, Default)]
+pub struct PageOptions {
+    /// Whether the first page fills a screen, as the open feed's should.
+    pub is_large: bool,
+    pub resumption: Option<Resumption>,
+}
+
+/// Continues an interrupted download without a reconciliation. A wrong value costs time but never correctness.
+#[derive(Clone, Debug)]
+pub struct Resumption {
+    /// From the last [`PageEvent::Advanced`].
+    pub position: BacklogPosition,
+    /// The entries that must not wait for the end of the download to be uploaded.
+    pub upload_indexes: Vec<u32>,
+}
+
+/// What a download that starts with the newest page has brought.
+#[derive(Debug)]
+pub enum PageEvent {
+    /// Posts are about to arrive ahead of the feed's control posts. `key_posts` have the envelopes and links of their epochs,
+    /// and are neither verified nor stored.
+    Started { key_posts: Vec<Post> },
+    /// A page is on disk.
+    Committed,
+    /// All that `position` covers is on disk. `has_control_posts` tells whether that includes all of the peer's.
+    Advanced { position: BacklogPosition, has_control_posts: bool },
+    /// A resumed download has ended, and so has its channel. The next one must be opened without a [`Resumption`].
+    Finished,
 }
 
 /// The parameters of [`Engine::accept_channel`](super::Engine::accept_channel).

@@ -85,11 +85,43 @@ pub enum ChannelMessage<'a> {
     FinalHeads(Vec<PostId>),
     /// Between devices: asks for another `Synced`, after the entries that the receiver has now.
     SyncedRequest,
-    /// From a home: the posts so far include all that the newest page of a feed of post format 2 needs.
-    NewestPageSent,
+    /// From a home: the posts so far include all that the newest or the requested page needs.
+    PageSent,
+    /// From a home, before a page: a self-contained post stream with the key posts that open its epochs for the reader.
+    PageKeys(#[serde(serialize_with = "serialize_slice")] &'a [u8]),
+    /// Ends the home's pause after the newest page.
+    BacklogRequest,
+    /// Asks for the last `post_count` messages before the post `before`, or for the newest, ahead of the backlog.
+    PageRequest {
+        before: Option<PostId>,
+        post_count: u32,
+    },
+    /// From a home: what the receiver has with the posts so far.
+    BacklogPosition {
+        position: BacklogPosition,
+        has_control_posts: bool,
+    },
+    /// The acceptor's first answer if it continues from the position in the `Open`'s hint.
+    Resumed,
     /// A message of a later release. A gateway passes it on, and the receiver skips it.
     #[serde(other)]
     Unknown,
+}
+
+/// How far a download of a feed of post format 2 has come in a home's log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BacklogPosition {
+    /// The receiver has all of these entries.
+    pub entries: PrefixDigest,
+    /// It has the feed's control posts among these, with their pasts.
+    pub controls: PrefixDigest,
+}
+
+/// The first `count` entries of a log, with the result of [`Graph::get_content_digest`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PrefixDigest {
+    pub count: u32,
+    pub digest: [u8; 32],
 }
 
 /// The posts of one identity that a channel has yet to carry.

@@ -47,6 +47,12 @@ impl Features {
     pub const POST_FORMAT_2: Self = Self(1 << 39);
     /// A relay paces the replica channels that the other end calls background. It is set in `PeerHello` alone.
     pub const BACKGROUND_CHANNELS: Self = Self(1 << 44);
+    /// The opener, a device, takes a long backlog of post format 2 with the newest page first. A gateway need not have it.
+    pub const PAGES: Self = Self(1 << 58);
+    /// That page has more messages.
+    pub const LARGE_PAGE: Self = Self(1 << 59);
+    /// The features of an `Open` that concern no gateway.
+    pub const END_TO_END: Self = Self::POST_FORMAT_2.union(Self::PAGES).union(Self::LARGE_PAGE);
     /// The features of this release.
     pub const SUPPORTED: Self =
         Self::REFERENCES.union(Self::HEADERS_FIRST).union(Self::RESTORED_PARTS).union(Self::FINAL_HEADS);

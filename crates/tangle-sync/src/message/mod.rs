@@ -14,8 +14,8 @@ mod mailbox;
 mod refusal;
 
 pub use channel::{
-    Access, ChannelMessage, CloseReason, LinkOffer, Open, Reader, ShortDigest, SyncStatus, blind_tangle_id,
-    shorten_digest,
+    Access, BacklogPosition, ChannelMessage, CloseReason, LinkOffer, Open, PrefixDigest, Reader, ShortDigest,
+    SyncStatus, blind_tangle_id, shorten_digest,
 };
 pub use control::{ControlMessage, Hello, HelloError, KeyStatus, decode_key_proof};
 pub use features::Features;

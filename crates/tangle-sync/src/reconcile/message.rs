@@ -8,7 +8,7 @@ use super::forks::RecentChain;
 use super::sketch::{Sketch, TagList};
 use super::tail::{Tail, TailResult};
 use crate::limits::{MAX_RECONCILE_BASE_BYTES, MAX_RECONCILE_BYTES_PER_POST, RECONCILE_FRAGMENT_BYTES};
-use crate::message::ShortDigest;
+use crate::message::{BacklogPosition, ShortDigest};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Message {
@@ -37,9 +37,19 @@ pub(super) enum Message {
 pub(super) enum Hint {
     Sketch(Sketch),
     Tail(Tail),
+    Position(BacklogPosition),
     /// A hint of a later release, which the acceptor ignores.
     #[serde(other)]
     Unknown,
+}
+
+/// Returns the `hint` of an `Open` that continues an interrupted download.
+pub(crate) fn encode_position_hint(position: BacklogPosition) -> Vec<u8> {
+    encode_message(&Hint::Position(position))
+}
+
+pub(crate) fn decode_position_hint(hint: &[u8]) -> Option<BacklogPosition> {
+    if let Ok(Hint::Position(position)) = decode_message(hint) { Some(position) } else { None }
 }
 
 /// Describes the sender's set. The receiver decodes it, or answers with a larger offer of its own.

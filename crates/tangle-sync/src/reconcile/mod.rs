@@ -23,6 +23,7 @@ use std::time::Duration;
 use tangle_core::Graph;
 
 pub use budget::ScanBudget;
+pub(crate) use message::{decode_position_hint, encode_position_hint};
 pub use reconciler::{Reconciler, create_hint};
 
 use crate::message::ShortDigest;

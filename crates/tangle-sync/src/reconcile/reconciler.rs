@@ -77,9 +77,11 @@ impl Reconciler {
                 result.unwrap_or_else(|| reconciler.send_probe(set, &chains))
             }
             Hint::Tail(tail) => reconciler.handle_tail(set, &tail)?,
-            Hint::Unknown if !has_many_chains(set) => reconciler.send_probe(set, &reconciler.list_chains(set)),
-            Hint::Unknown if set.count > opener.count => send_message(&Message::TailRequest),
-            Hint::Unknown => reconciler.send_tail(set),
+            Hint::Position(_) | Hint::Unknown if !has_many_chains(set) => {
+                reconciler.send_probe(set, &reconciler.list_chains(set))
+            }
+            Hint::Position(_) | Hint::Unknown if set.count > opener.count => send_message(&Message::TailRequest),
+            Hint::Position(_) | Hint::Unknown => reconciler.send_tail(set),
         };
         Ok((reconciler, step))
     }

@@ -22,14 +22,24 @@ fn list_newest_posts(end: &mut End, feed: TangleId) -> Vec<PostId> {
     graph.list_page_before(None, 50, PageFilter::Content).into_iter().map(|index| graph.get_id(index)).collect()
 }
 
+fn open_paged_channel(pair: &mut Pair, feed: TangleId, resumption: Option<Resumption>) -> ChannelId {
+    let (options, pages) = (pair.opener.create_open_options(feed), PageOptions { is_large: true, resumption });
+    pair.opener.engine.open_paged_channel(&mut pair.opener.io, CONNECTION, options, pages)
+}
+
+/// Delivers all of the opener's frames, and one of the home's.
+fn receive_one_frame(pair: &mut Pair) {
+    std::mem::take(&mut pair.opener.io.frames).into_iter().for_each(|frame| pair.acceptor.receive_frame(frame));
+    pair.acceptor.run_until_idle();
+    pair.opener.receive_frame(pair.acceptor.io.frames.remove(0));
+    pair.opener.run_until_idle();
+}
+
 /// Delivers the home's frames one by one until the opener has the newest page.
 fn receive_newest_page(pair: &mut Pair, feed: TangleId) {
-    let channel = pair.opener.open_channel(pair.opener.create_open_options(feed));
+    let channel = open_paged_channel(pair, feed, None);
     while !pair.opener.engine.has_newest_page(channel) {
-        std::mem::take(&mut pair.opener.io.frames).into_iter().for_each(|frame| pair.acceptor.receive_frame(frame));
-        pair.acceptor.run_until_idle();
-        pair.opener.receive_frame(pair.acceptor.io.frames.remove(0));
-        pair.opener.run_until_idle();
+        receive_one_frame(pair);
     }
 }
 
@@ -62,6 +72,77 @@ fn a_download_that_ends_after_the_page_continues_and_repeats_at_most_the_page() 
     connect(&mut pair, feed);
     assert_converged(&mut pair, feed);
     assert!(get_received_post_count(&pair.opener) <= u64::from(missing_count) + 51);
+}
+
+#[test]
+fn one_author_does_not_displace_the_others_from_the_page() {
+    let (mut owner, mut writer) = (Person::new(1), Person::new(2));
+    let (mut pair, feed) = create_feed(&mut owner, &mut writer, 400);
+    let expected = owner.publish(&mut pair.acceptor, feed, 25);
+    writer.publish(&mut pair.acceptor, feed, 100);
+    receive_newest_page(&mut pair, feed);
+    let graph = get_graph(&mut pair.opener, feed);
+    assert!(expected.iter().all(|post| graph.contains(&post.id())) && graph.get_content_count() == 75);
+}
+
+#[test]
+fn a_live_post_overtakes_the_backlog() {
+    let (mut owner, mut writer) = (Person::new(1), Person::new(2));
+    let (mut pair, feed) = create_feed(&mut owner, &mut writer, 12_000);
+    receive_newest_page(&mut pair, feed);
+    let live_id = owner.publish(&mut pair.acceptor, feed, 1)[0].id();
+    while pair.opener.engine.get_store_mut().read_graph(&feed, |graph| graph.get_index(&live_id).is_none()).unwrap() {
+        receive_one_frame(&mut pair);
+    }
+    assert!(get_count(&pair.opener, feed) < 6000);
+    pair.run_until_idle();
+    assert_converged(&mut pair, feed);
+}
+
+#[test]
+fn an_interrupted_download_resumes_without_a_reconciliation_and_is_then_compared() {
+    let (mut owner, mut writer) = (Person::new(1), Person::new(2));
+    let (mut pair, feed) = create_feed(&mut owner, &mut writer, 6000);
+    receive_newest_page(&mut pair, feed);
+    let mut positions = Vec::new();
+    while positions.last().is_none_or(|position: &BacklogPosition| position.entries.count < 3000) {
+        receive_one_frame(&mut pair);
+        while let Some((_, event)) = pair.opener.engine.poll_page_event() {
+            positions.extend(if let PageEvent::Advanced { position, .. } = event { Some(position) } else { None });
+        }
+    }
+    disconnect(&mut pair);
+    let (position, own_index) = (positions[positions.len() - 1], get_count(&pair.opener, feed));
+    let own_id = owner.publish(&mut pair.opener, feed, 1)[0].id();
+    open_paged_channel(&mut pair, feed, Some(Resumption { position, upload_indexes: vec![own_index] }));
+    pair.run_until_idle();
+    let is_reconciliation = |frame| match Frame::decode(CONNECTION, frame) {
+        Ok(Frame::Channel { body, .. }) => matches!(ChannelMessage::decode(&body), Ok(ChannelMessage::Reconcile(_))),
+        _ => false,
+    };
+    assert!(!pair.opener.received.iter().any(is_reconciliation));
+    assert!(get_received_post_count(&pair.opener) < 3100 && get_graph(&mut pair.acceptor, feed).contains(&own_id));
+    assert_eq!((find_last_status(&pair.opener), find_close_reason(&pair.opener)), (None, Some(CloseReason::Resync)));
+    open_paged_channel(&mut pair, feed, None);
+    pair.run_until_idle();
+    assert_converged(&mut pair, feed);
+    assert!(find_last_status(&pair.opener).is_some());
+}
+
+#[test]
+fn a_position_that_overstates_the_log_loses_no_post() {
+    let (mut pair, feed) = create_feed(&mut Person::new(1), &mut Person::new(2), 400);
+    receive_newest_page(&mut pair, feed);
+    disconnect(&mut pair);
+    let digest = get_graph(&mut pair.acceptor, feed).get_content_digest(300).unwrap();
+    let prefix = message::PrefixDigest { count: 300, digest };
+    let position = BacklogPosition { entries: prefix, controls: prefix };
+    for resumption in [Some(Resumption { position, upload_indexes: Vec::new() }), None] {
+        assert_eq!(find_last_status(&pair.opener), None);
+        open_paged_channel(&mut pair, feed, resumption);
+        pair.run_until_idle();
+    }
+    assert_converged(&mut pair, feed);
 }
 
 #[test]

@@ -86,6 +86,9 @@ pub fn format_access_warning(warning: &AccessWarning) -> String {
                 ids.join(" ")
             )
         }
+        AccessWarningCode::UnverifiedEpoch => {
+            format!("Sync directly with one of them. To write to all known members anyway: tangle feed dismiss {feed}")
+        }
         AccessWarningCode::IncompleteRecovery => {
             "To complete it, run `tangle init --recover --network TICKET` on this data directory.".to_owned()
         }

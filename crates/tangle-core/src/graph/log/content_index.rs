@@ -149,6 +149,10 @@ impl ContentIndex {
 }
 
 impl Log {
+    pub fn get_content_digest(&self, count: u32) -> Option<[u8; 32]> {
+        Some(blake3::hash(self.hash_content(count, &[])?.as_bytes()).into())
+    }
+
     /// In format 2, hashes the `content` and `merge` posts among the first `count` entries, without the entries `removed`.
     pub(super) fn hash_content(&self, count: u32, removed: &[u32]) -> Option<SetHash> {
         let content = self.content_index.as_ref()?;

@@ -221,6 +221,7 @@ impl DeviceNode {
     /// warnings about them.
     pub fn dismiss_member_warnings(&mut self, feed: TangleId, identities: &[IdentityId]) {
         self.access.reviews.dismiss_members(&mut self.context, feed, identities);
+        self.dismiss_unverified_epochs(feed, identities);
     }
 
     /// Returns the feeds that were followed once, in ID order. The person may still have a role there.

@@ -106,7 +106,7 @@ impl<T> Default for Subjects<T> {
 }
 
 impl<T: Copy + PartialEq> Subjects<T> {
-    pub(super) fn from_distinct<'a>(subjects: impl ExactSizeIterator<Item = &'a T>) -> Self
+    pub(in crate::node) fn from_distinct<'a>(subjects: impl ExactSizeIterator<Item = &'a T>) -> Self
     where
         T: 'a,
     {
@@ -144,6 +144,9 @@ pub enum AccessWarning {
     /// The recovery phrase has not revoked every earlier `manage` key, and such a key can revoke this device. Or it has
     /// not opened every feed. Recovering again, in the same store and with a network, ends that.
     IncompleteRecovery,
+    /// This device has read posts of `members` in `feed` under an epoch that no valid post has given it since. It may lack a
+    /// revocation, so nobody else can read what it writes there.
+    UnverifiedEpoch { feed: TangleId, members: Subjects<IdentityId> },
 }
 
 impl AccessWarning {

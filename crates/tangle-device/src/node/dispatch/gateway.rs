@@ -80,6 +80,7 @@ impl DeviceNode {
             self.search.erase_feed(self.context.engine.get_store_mut(), &feed);
             self.eviction.handle_deletion(self.context.get_store_mut(), &feed);
             self.context.delete_own_epochs(&feed);
+            self.delete_download(feed);
             self.view = Default::default();
             self.update_subscription(feed);
         }

@@ -327,6 +327,7 @@ impl DeviceNode {
     /// Returns whether there was an event.
     fn handle_engine_events(&mut self, now: Time, io: &mut dyn Io) -> bool {
         let mut has_events = false;
+        self.handle_page_events();
         while let Some(event) = self.context.engine.poll_event() {
             has_events = true;
             self.context.record_change();
@@ -359,7 +360,10 @@ impl DeviceNode {
                 | EngineEvent::Delivered { channel, tangle }
                 | EngineEvent::Refused { channel, tangle, .. }
                 | EngineEvent::Closed { channel, tangle, .. } => {
-                    if matches!(event, EngineEvent::Synced { .. }) {
+                    if let EngineEvent::Synced { status, .. } = event {
+                        if status.access == tangle_sync::Access::Full {
+                            self.finish_download(tangle, self.gateway.is_session(channel.connection));
+                        }
                         self.run_step(now, tangle, "end the first download", move |node, now| {
                             node.end_first_download(&tangle);
                             node.mark_public_history(now, tangle)

@@ -57,6 +57,7 @@ impl DeviceNode {
                         });
                     }
                 }
+                self.reset_download(tangle);
                 self.invites.handle_damage(&mut self.context, tangle);
                 self.purges.handle_renumbering(self.context.get_store_mut(), tangle);
                 self.outbox.handle_repair(&mut self.context, tangle);
@@ -99,6 +100,11 @@ impl DeviceNode {
                 Ok(node.get_store_mut().copy_linked_revocations(tangle, range, IMPORT_SOURCE)?)
             }),
         ];
+        if range.start == 0 {
+            self.run_step(now, tangle, "record a feed's format", move |node, _| {
+                node.context.record_feed_format(tangle)
+            });
+        }
         for (action, react) in reactions {
             let range = range.clone();
             self.run_step(now, tangle, action, move |node, now| {
@@ -170,6 +176,7 @@ impl DeviceNode {
                 node.propagate_changes(now);
             });
         }
+        self.context.record_feed_format(tangle)?;
         self.subscriptions.retry_refused_tangle(now, tangle);
         if self.is_tangle_followed(&tangle) {
             self.access.notices.handle_control_posts(&mut self.context, now, tangle)?;

@@ -8,7 +8,7 @@ use tangle_sync::Time;
 
 use crate::Result;
 use crate::node::Context;
-use crate::node::keyring::EpochRow;
+use crate::node::keyring::{EpochRow, SealingRight};
 
 /// If this device's grants need shares of more epochs, and none is usable, a new epoch replaces them all.
 const MAX_SHARED_EPOCHS: usize = 2;
@@ -21,21 +21,34 @@ struct Target {
 }
 
 /// Shares each held epoch that no other opens: with the subjects of the grants and app keys that are not in its past, if
-/// this device signed either post, and with the person's identity epoch, if it was sealed to single keys.
+/// this device signed either post, and with the person's identity epoch, if it was sealed to single keys. A new epoch links
+/// the person's private ones.
 ///
-/// Returns false, and posts nothing, unless this device may post in the members-only `feed`.
-pub(super) fn share_due_epochs(context: &mut Context, now: Time, feed: TangleId) -> Result<bool> {
+/// Returns `None` unless this device may post in the members-only `feed`. It posts only with [`SealingRight::Members`].
+pub(super) fn share_due_epochs(context: &mut Context, now: Time, feed: TangleId) -> Result<Option<SealingRight>> {
     let (identity, own_key) = (context.identity.id, context.key);
     let is_in_scope = context.identity.principal.as_ref().is_ok_and(|principal| principal.scope.contains(&feed));
     let is_member = |graph: &Graph| graph.is_feed() && !graph.is_public() && graph.get_role(&identity).is_some();
     if !(context.identity.is_live_device() || is_in_scope)
         || !context.get_store_mut().read_uncommitted_graph(&feed, is_member)?
     {
-        return Ok(false);
+        return Ok(None);
     }
     context.scan_key_posts(feed)?;
+    let right = context.get_sealing_right(feed)?;
+    if right != SealingRight::Members {
+        return Ok(Some(right));
+    }
+    let heads = context.get_key_rows(feed).list_heads()?;
+    let has_private_epoch = |graph: &Graph| {
+        heads.iter().any(|row| row.epoch.origin.identity == identity && graph.is_private_epoch(row.index))
+    };
+    if context.get_store_mut().read_uncommitted_graph(&feed, has_private_epoch)? {
+        context.announce_feed_epoch(now, feed, None)?;
+        return share_due_epochs(context, now, feed);
+    }
     let mut duties = Vec::new();
-    for row in context.get_key_rows(feed).list_heads()? {
+    for row in heads {
         let (targets, served_count) = list_targets(context, &row)?;
         duties.push((select_unserved_targets(context, &row, targets)?, served_count, row));
     }
@@ -55,7 +68,7 @@ pub(super) fn share_due_epochs(context: &mut Context, now: Time, feed: TangleId)
             context.get_key_rows(feed).put_epoch(&EpochRow { needs_reseal: false, served_count, ..row });
         }
     }
-    Ok(true)
+    Ok(Some(right))
 }
 
 /// Keeps the targets with a member for whom the epoch `row` has no envelope yet. Racing grants often name the same people.

@@ -11,13 +11,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use tangle_core::{Graph, Kind, TangleId};
+use tangle_core::{Graph, Kind, PrincipalError, TangleId};
 use tangle_store::Store;
 use tangle_sync::Time;
 
 use self::identity::IdentityRepair;
 use self::requests::Requests;
 use super::Context;
+use super::keyring::{EpochRow, SealingRight};
 use super::values::Table;
 use crate::Result;
 use crate::error::log_failure;
@@ -118,6 +119,10 @@ impl KeyRepair {
         has_key_posts
     }
 
+    pub fn is_check_due(&self, feed: &TangleId) -> bool {
+        self.check_times.get(feed) == Some(&Duration::ZERO) || self.parked_feeds.contains(feed)
+    }
+
     pub fn handle_load(&mut self) {
         self.check_times.extend(std::mem::take(&mut self.parked_feeds).into_iter().map(|feed| (feed, Duration::ZERO)));
     }
@@ -162,12 +167,16 @@ impl KeyRepair {
 
     fn check_feed(&mut self, context: &mut Context, now: Time, feed: TangleId, has_caught_up: bool) -> Result<()> {
         let state = self.feeds.entry(feed).or_default();
-        let (gaps, requests) = match duties::share_due_epochs(context, now, feed)? {
-            true => (context.get_key_rows(feed).list_gaps()?, context.get_key_rows(feed).list_requests()?),
-            false => Default::default(),
+        let (mut gaps, requests) = match duties::share_due_epochs(context, now, feed)? {
+            None => Default::default(),
+            Some(SealingRight::Members) => {
+                (context.get_key_rows(feed).list_gaps()?, context.get_key_rows(feed).list_requests()?)
+            }
+            Some(_) => (context.get_key_rows(feed).list_gaps()?, Vec::new()),
         };
-        state.is_settled = gaps.is_empty() && requests.is_empty();
-        let needs_phrase = gaps.iter().any(|gap| gap.needs_phrase == Some(true));
+        let has_orphaned_epoch = remove_private_gaps(context, feed, &mut gaps)?;
+        state.is_settled = gaps.is_empty() && requests.is_empty() && !has_orphaned_epoch;
+        let needs_phrase = has_orphaned_epoch || gaps.iter().any(|gap| gap.needs_phrase == Some(true));
         if if needs_phrase { self.feeds_needing_phrase.insert(feed) } else { self.feeds_needing_phrase.remove(&feed) } {
             UNSETTLED_FEEDS.put(context.get_store_mut(), &feed.0, &needs_phrase);
             context.record_change();
@@ -183,6 +192,25 @@ impl KeyRepair {
         }
         Ok(())
     }
+}
+
+/// Nobody requests a private epoch, since its signer links it when it can. Returns whether a revoked key of the person has
+/// left one that only the recovery phrase opens.
+fn remove_private_gaps(context: &mut Context, feed: TangleId, gaps: &mut Vec<EpochRow>) -> Result<bool> {
+    if gaps.is_empty() {
+        return Ok(false);
+    }
+    let list_private =
+        |graph: &Graph| Vec::from_iter(gaps.iter().filter(|gap| graph.is_private_epoch(gap.index)).cloned());
+    let mut has_orphaned_epoch = false;
+    for gap in context.get_store_mut().read_uncommitted_graph(&feed, list_private)? {
+        gaps.retain(|other| other.index != gap.index);
+        has_orphaned_epoch |= gap.epoch.origin.identity == context.identity.id
+            && context.identity.log.get_principal(&gap.epoch.origin.key) == Err(PrincipalError::Revoked)
+            && gap.needs_phrase != Some(false)
+            && context.get_key_rows(feed).list_sources(gap.index)?.is_empty();
+    }
+    Ok(has_orphaned_epoch)
 }
 
 fn may_have_key_posts(graph: &Graph, range: Range<u32>) -> bool {

@@ -5,6 +5,7 @@ use tangle_core::encryption::{BodyKey, EncryptedBody, EpochSecret};
 use tangle_core::{Graph, IdentityId, Kind, Post, PostId, PublicKey, RequiredAncestors, SecretKey, TangleId};
 use tangle_sync::Time;
 
+use super::SealingRight;
 use super::sealing::OWN_EPOCHS;
 use crate::limits::MAX_CACHED_EPOCH_SECRETS;
 use crate::node::Context;
@@ -68,7 +69,10 @@ impl Context {
                 return Err(crate::error::DiskError::Busy.into());
             }
             self.check_planned_post(now, feed, (signer, kind), &[])?;
-            self.announce_feed_epoch(now, feed, Some((signer, kind)))?;
+            match self.get_sealing_right(feed)? {
+                SealingRight::Members => self.announce_feed_epoch(now, feed, Some((signer, kind)))?,
+                _ => self.announce_private_epoch(now, feed, (signer, kind))?,
+            }
             announcement_count += 1;
         };
         let author = (self.identity.id, signer.map_or(self.key, SecretKey::public_key));
@@ -88,17 +92,25 @@ impl Context {
         }
         // A body that names no epoch is not encrypted. Version 0.1 signed any bytes.
         let Some(epoch) = epoch else { return Ok(Plaintext::Available(bytes)) };
+        let read_body = |secret: &EpochSecret| {
+            let plaintext = decrypt((epoch, secret), &feed, (post.identity(), header.key), body);
+            plaintext.map_or(Plaintext::Malformed, Plaintext::Available)
+        };
         if !is_cached {
-            let Some(index) = self.get_store_mut().read_graph(&feed, |graph| graph.get_index(epoch))? else {
-                return Ok(Plaintext::AwaitingKey);
-            };
-            let mut row = self.get_key_rows(feed).get_epoch(index)?;
-            if row.as_ref().is_none_or(|row| row.secret.is_none()) {
-                self.scan_key_posts(feed)?;
-                row = self.get_key_rows(feed).get_epoch(index)?;
+            let mut secret = None;
+            if let Some(index) = self.get_store_mut().read_graph(&feed, |graph| graph.get_index(epoch))? {
+                let mut row = self.get_key_rows(feed).get_epoch(index)?;
+                if row.as_ref().is_none_or(|row| row.secret.is_none()) {
+                    self.scan_key_posts(feed)?;
+                    row = self.get_key_rows(feed).get_epoch(index)?;
+                }
+                let Some(row) = row else { return Ok(Plaintext::Available(bytes)) };
+                secret = row.secret;
             }
-            let Some(row) = row else { return Ok(Plaintext::Available(bytes)) };
-            let Some(secret) = row.secret else {
+            let Some(secret) = secret else {
+                if let Some(secret) = self.use_early_epoch(feed, epoch, post.identity()) {
+                    return Ok(read_body(&secret));
+                }
                 self.has_uncommitted_read |= self.get_key_rows(feed).record_awaited_key();
                 return Ok(Plaintext::AwaitingKey);
             };
@@ -107,9 +119,7 @@ impl Context {
             }
             self.keyring.recent_secrets.insert(*epoch, secret);
         }
-        let plaintext =
-            decrypt((epoch, &self.keyring.recent_secrets[epoch]), &feed, (post.identity(), header.key), body);
-        Ok(plaintext.map_or(Plaintext::Malformed, Plaintext::Available))
+        Ok(read_body(&self.keyring.recent_secrets[epoch]))
     }
 
     /// Decrypts a body or a part that the local `key` wrote, and whose parents damage may have taken.

@@ -3,6 +3,7 @@
 //! Every secret can be opened again from the logs with the device's key, so the keyring is only a cache.
 
 mod bodies;
+mod early;
 mod identity;
 mod log_selection;
 mod rebuild;
@@ -13,9 +14,10 @@ mod sealing;
 use std::collections::{BTreeMap, BTreeSet};
 
 use tangle_core::encryption::EpochSecret;
-use tangle_core::{PostId, SecretKey, TangleId};
+use tangle_core::{Post, PostId, SecretKey, TangleId};
 
 pub use self::bodies::Plaintext;
+pub(super) use self::early::SealingRight;
 use self::identity::IdentityKeys;
 pub(super) use self::rows::{EpochRow, KeyRows, RequestRow};
 use self::sealing::WritingEpoch;
@@ -33,6 +35,8 @@ pub(crate) struct Keyring {
     irregular_posts: BTreeSet<(TangleId, u32)>,
     /// The feed epochs that were used last, by the IDs of their announcements.
     recent_secrets: BTreeMap<PostId, EpochSecret>,
+    /// By feed, the key posts of its last page while some stay closed, with the generation that they were tried with.
+    unopened_page_keys: BTreeMap<TangleId, (u64, Vec<Post>)>,
 }
 
 impl Keyring {
@@ -45,6 +49,11 @@ impl Keyring {
             self.identity.invalidate();
         }
         self.recovery_key = recovery_key;
+    }
+
+    /// Makes the next post in `feed` choose its epoch anew.
+    pub fn forget_writing_epoch(&mut self, feed: &TangleId) {
+        self.writing_epochs.remove(feed);
     }
 
     /// Forgets the log indexes of `tangle`, which has lost entries.

@@ -6,7 +6,7 @@ use tangle_core::encryption::{Audience, KeyPost, LINK_BYTES, build_key_parts};
 use tangle_core::{Graph, TangleId};
 
 use super::rows::EpochRow;
-use super::sealing::seal_links;
+use super::sealing::{list_private_recipients, seal_links};
 use crate::Result;
 use crate::node::{Context, LOCAL_SOURCE};
 
@@ -76,12 +76,18 @@ impl Context {
     fn rebuild_post(&mut self, row: &EpochRow, index: u32) -> Result<bool> {
         let feed = row.epoch.origin.tangle;
         let (Some(post), Some(secret)) = (self.read_key_post(feed, index)?, &row.secret) else { return Ok(false) };
-        let (KeyPost::Epoch { parts: root, .. } | KeyPost::Share { parts: root, .. }) = post else { return Ok(false) };
+        let (KeyPost::Epoch { parts: root, .. }
+        | KeyPost::PrivateEpoch { parts: root, .. }
+        | KeyPost::Share { parts: root, .. }) = post
+        else {
+            return Ok(false);
+        };
         let (recipients, parents) = self.get_store_mut().read_graph(&feed, |graph| {
             let audience = match post {
                 KeyPost::Share { target, .. } => {
                     Audience::from_target(graph, target.and_then(|id| graph.get_index(&id)).unwrap_or(index))
                 }
+                KeyPost::PrivateEpoch { .. } => return (list_private_recipients(graph, &row.epoch.origin), Vec::new()),
                 _ => Audience::AllMembers,
             };
             let past = graph.get_past(index);

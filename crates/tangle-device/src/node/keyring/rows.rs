@@ -144,7 +144,7 @@ impl KeyRows<'_> {
         self.put_rows(index, [(key, Some(encode_record(&index)))]);
     }
 
-    pub(super) fn list_sources(&mut self, epoch_index: u32) -> Result<Vec<u32>> {
+    pub fn list_sources(&mut self, epoch_index: u32) -> Result<Vec<u32>> {
         self.list_rows(&build_index_key(Table::Sources, epoch_index))
     }
 

@@ -136,7 +136,7 @@ impl Scan<'_> {
     fn apply_post(&mut self, index: u32, post: KeyPost) -> Result<()> {
         let (id, (identity, key), parents) =
             self.read_graph(|graph| (graph.get_id(index), graph.get_author(index), graph.get_parents(index).to_vec()))?;
-        let epoch_index = if matches!(post, KeyPost::Epoch { .. }) { index } else { parents[0] };
+        let epoch_index = if post.get_announcement().is_some() { index } else { parents[0] };
         match (post, self.get_rows().get_epoch(epoch_index)?) {
             (KeyPost::Epoch { commitment, parts }, row) => {
                 for &parent in parents.iter().take(parts.common_bytes as usize / LINK_BYTES) {
@@ -144,6 +144,15 @@ impl Scan<'_> {
                 }
                 let epoch = Epoch { origin: EpochOrigin { tangle: self.feed, identity, key }, commitment };
                 self.open_envelopes(row.unwrap_or_else(|| EpochRow::new(index, id, epoch)), index, parts)
+            }
+            (KeyPost::PrivateEpoch { commitment, parts }, row) => {
+                let epoch = Epoch { origin: EpochOrigin { tangle: self.feed, identity, key }, commitment };
+                let row = row.unwrap_or_else(|| EpochRow::new(index, id, epoch));
+                if identity == self.context.identity.id {
+                    return self.open_envelopes(row, index, parts);
+                }
+                self.get_rows().put_epoch(&row);
+                Ok(())
             }
             (KeyPost::Share { target, parts }, Some(row)) => {
                 self.get_rows().put_source(epoch_index, target, index);

@@ -11,6 +11,7 @@ use tangle_core::{
 };
 use tangle_sync::Time;
 
+use super::SealingRight;
 use super::log_selection::select_posts_to_link;
 use super::rows::{EpochRow, RequestRow};
 use crate::Result;
@@ -66,12 +67,18 @@ impl Context {
         }
         self.keyring.writing_epochs.remove(&feed);
         self.scan_key_posts(feed)?;
+        let right = self.get_sealing_right(feed)?;
         let mut heads = self.get_key_rows(feed).list_heads()?.into_iter();
         let epoch = self.engine.get_store_mut().read_uncommitted_graph(&feed, |graph| {
             // The next post links the whole identity log.
             self.identity.revocations.keys().all(|id| graph.get_index(id).is_some()).then_some(())?;
-            let EpochRow { index, id, secret, .. } =
-                heads.rfind(|row| !row.has_irregular_parts && graph.get_next_past().is_feed_epoch_usable(row.index))?;
+            let is_permitted = |row: &EpochRow| match graph.is_private_epoch(row.index) {
+                true => right != SealingRight::Members && row.epoch.origin.key == self.key,
+                false => right != SealingRight::OwnKeys,
+            };
+            let EpochRow { index, id, secret, .. } = heads.rfind(|row| {
+                !row.has_irregular_parts && is_permitted(row) && graph.get_next_past().is_feed_epoch_usable(row.index)
+            })?;
             Some(WritingEpoch { index, id, secret: secret?, last_entry: get_last_entry(graph), key_revocation_count })
         })?;
         self.keyring.writing_epochs.extend(epoch.clone().map(|epoch| (feed, epoch)));
@@ -89,7 +96,7 @@ impl Context {
 
     /// Announces an epoch that is sealed to all members, and that encrypts the held epochs which no other opens.
     /// It signs nothing if the announcement would release a held revocation that forbids `planned_post`.
-    pub(super) fn announce_feed_epoch(
+    pub(in crate::node) fn announce_feed_epoch(
         &mut self,
         now: Time,
         feed: TangleId,
@@ -109,6 +116,24 @@ impl Context {
 
         self.hold_own_epoch(EpochRow::new(index, id, epoch), &secret);
         heads.into_iter().for_each(|head| self.get_key_rows(feed).put_epoch(&EpochRow { is_linked: true, ..head }));
+        self.keyring.forget_writing_epoch(&feed);
+        Ok(())
+    }
+
+    /// Announces an epoch that only this device and the recovery phrase open, until a later one links it.
+    pub(super) fn announce_private_epoch(
+        &mut self,
+        now: Time,
+        feed: TangleId,
+        planned_post: PlannedPost,
+    ) -> Result<()> {
+        let (identity, secret) = (self.identity.id, EpochSecret::generate(&mut self.rng));
+        let epoch = Epoch::from_secret(EpochOrigin { tangle: feed, identity, key: self.key }, &secret);
+        let recipients = list_private_recipients(&self.identity.log, &epoch.origin);
+        let parts = build_key_parts((&epoch, &secret), Bytes::new(), recipients).map_err(ComposeError::from)?;
+        let post = KeyPost::PrivateEpoch { commitment: epoch.commitment, parts: parts.root };
+        let (index, id) = self.sign_key_post(now, feed, (post, Some(parts)), &[], &[], Some(planned_post))?;
+        self.hold_own_epoch(EpochRow::new(index, id, epoch), &secret);
         Ok(())
     }
 
@@ -276,6 +301,12 @@ impl Context {
         let index = self.get_store_mut().read_uncommitted_graph(&feed, |graph| graph.get_index(&ids[0]))?;
         Ok((index.ok_or(crate::error::DiskError::Repairing { tangle: feed })?, ids[0]))
     }
+}
+
+/// Returns the signing key of a private epoch and the recovery key, whose `identity_root` is in `graph`.
+pub(super) fn list_private_recipients(graph: &Graph, origin: &EpochOrigin) -> Vec<(IdentityId, PublicKey)> {
+    let recovery_key = graph.iterate_identity_posts(&origin.identity).next().map(|root| root.header().key);
+    [origin.key].into_iter().chain(recovery_key).map(|key| (origin.identity, key)).collect()
 }
 
 /// Returns the common part of the epoch with `secret` whose first parents are the held epochs `earlier`.

@@ -469,6 +469,14 @@ impl Outbox {
         self.tangles.get(tangle).map_or(0..0, |outbox| outbox.posts.get_range())
     }
 
+    /// Lists the unsaved posts of `tangle` below `end_index`, unless they are unknown or exceed `max_count`.
+    pub fn list_unsaved_indexes(&self, tangle: &TangleId, end_index: u32, max_count: usize) -> Option<Vec<u32>> {
+        let is_listable =
+            !self.unread_tangles.contains_key(tangle) && self.get_tangle_unsaved_count(tangle) <= max_count as u64;
+        let posts = self.tangles.get(tangle).into_iter().flat_map(|outbox| outbox.posts.iterate(0..end_index));
+        is_listable.then(|| posts.map(|(index, _)| index).collect())
+    }
+
     /// Returns an index below which all own posts of `tangle` are saved, or `None` if all are.
     pub fn find_first_unsaved_index(&self, tangle: &TangleId) -> Option<u32> {
         if self.unread_tangles.contains_key(tangle) {

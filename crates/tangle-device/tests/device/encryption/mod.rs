@@ -1,6 +1,7 @@
 //! Who reads the encrypted history, and when.
 
 mod gaps;
+mod pages;
 
 use std::time::Duration;
 
@@ -54,7 +55,7 @@ impl World {
         let mut counts = [0; 3];
         for post in self.read_feed(host, feed) {
             match KeyPost::decode(post.body().bytes_or_empty()) {
-                Some(KeyPost::Epoch { .. }) => counts[0] += 1,
+                Some(KeyPost::Epoch { .. } | KeyPost::PrivateEpoch { .. }) => counts[0] += 1,
                 Some(KeyPost::Share { .. }) => counts[1] += 1,
                 Some(KeyPost::Request { .. } | KeyPost::BatchRequest { .. }) => counts[2] += 1,
                 None => {}

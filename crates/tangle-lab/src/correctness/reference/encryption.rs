@@ -37,7 +37,7 @@ impl KeyMaterial {
             self.epochs.insert(id, announcement.epoch);
             let links = KeyRecord::split_body(body).0.links.into_iter();
             self.links.extend(links.map(|(earlier, link)| (id, earlier, body.slice_ref(link))));
-        } else if let Some(KeyPost::Epoch { commitment, .. }) = KeyPost::decode(body) {
+        } else if let Some((commitment, _)) = KeyPost::decode(body).and_then(|post| post.get_announcement()) {
             let origin = EpochOrigin { tangle: post.tangle(), identity: post.identity(), key: post.header().key };
             self.epochs.insert(id, Epoch { origin, commitment });
             let common = find_part(post, COMMON_PART).unwrap_or_default();
@@ -81,9 +81,8 @@ fn list_envelopes(post: &Post) -> Vec<(PostId, Bytes)> {
         let KeyRecord { announcement, shares, .. } = KeyRecord::split_body(body).0;
         let entries = shares.into_iter().chain(announcement.map(|(.., envelopes)| (post.id(), envelopes)));
         lists.extend(entries.map(|(epoch, envelopes)| (epoch, body.slice_ref(envelopes))));
-    } else if let Some(key_post @ (KeyPost::Epoch { parts, .. } | KeyPost::Share { parts, .. })) = KeyPost::decode(body)
-    {
-        let epoch = if matches!(key_post, KeyPost::Epoch { .. }) { post.id() } else { post.header().parents[0] };
+    } else if let Some((key_post, parts)) = KeyPost::decode(body).zip(post.body().get_parts_root()) {
+        let epoch = if key_post.get_announcement().is_some() { post.id() } else { post.header().parents[0] };
         lists.extend((1..=parts.extra_count).filter_map(|index| Some((epoch, find_part(post, index)?))));
     }
     let split = |(epoch, list): &(PostId, Bytes)| {
@@ -117,7 +116,7 @@ pub fn find_violation(model: &ReferenceModel, post: &Post) -> Option<&'static st
     let past = model.get_control_past(&post.id())?;
     let is_epoch = |id: &PostId| {
         let body = model.get_valid_post(id).and_then(|post| KeyPost::decode(post.body().bytes()?));
-        matches!(body, Some(KeyPost::Epoch { .. }))
+        body.is_some_and(|body| body.get_announcement().is_some())
     };
     if has_plaintext(model, post) {
         return Some("has plaintext in a members-only feed");

@@ -101,7 +101,7 @@ impl World {
         let mut network = Network::new(rng.random(), draw_network_options(&mut rng));
         let operator_key = SecretKey::generate(&mut rng);
         let mut machines: Vec<Machine> = Vec::new();
-        let workloads = workloads::select_workloads(seed, workload_names, &mut rng);
+        let workloads = workloads::select_workloads(seed, workload_names, post_format, &mut rng);
         let extra_relay_count: usize = workloads.iter().map(|workload| workload.extra_relay_count).sum();
         for _ in 0..rng.random_range(3..=6) + extra_relay_count {
             machines.push(Machine::create_relay(&mut network, machines.len(), &mut rng));

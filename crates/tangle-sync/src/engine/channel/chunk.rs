@@ -87,8 +87,8 @@ impl Channel {
         let (store, sender) = (&mut *context.store, &mut self.sender);
         let Some(max_bytes) = sender.credit.get_chunk_bytes() else { return Ok(()) };
         let is_detaching = !sender.is_sending_page()
-            && sender.queue.get_front().is_some_and(|range| range.start < sender.first_full_index);
-        let queued = || sender.queue.iterate_ascending().take(max_entry_count);
+            && sender.get_active_queue().get_front().is_some_and(|range| range.start < sender.first_full_index);
+        let queued = || sender.get_active_queue().iterate_ascending().take(max_entry_count);
         let mut payloads = match is_detaching {
             // Both counts bound the read. Headers then fill the chunk unless the bodies are unusually long.
             true => {
@@ -99,7 +99,7 @@ impl Channel {
             }
             false => store.read_payloads(&self.tangle, queued(), max_bytes)?,
         };
-        let mut indexes = Vec::from_iter(sender.queue.iterate_ascending().take(payloads.len()));
+        let mut indexes = Vec::from_iter(sender.get_active_queue().iterate_ascending().take(payloads.len()));
         if indexes.is_empty() {
             return Err(ChannelError::LogChanged);
         }
@@ -153,12 +153,13 @@ impl Channel {
         }
 
         data.append(&mut encoded_slices);
-        sender.queue.advance(entry_count as u32);
+        sender.update_active_queue(|queue| queue.advance(entry_count as u32));
         sender.credit.sent_bytes += data.len() as u64;
-        let is_last = sender.encoder.take_if(|_| sender.queue.is_empty()).is_some();
+        let ends_stream = sender.get_active_queue().is_empty() || sender.is_paused();
+        let is_last = sender.encoder.take_if(|_| ends_stream).is_some();
         self.send_message(context, &ChannelMessage::Posts { is_last, data: &data });
         if is_first && self.delivery == super::Delivery::Proxied && !self.sender.is_sending_page() {
-            let backlog_count = self.sender.queue.count_indexes();
+            let backlog_count = self.sender.count_backlog_entries();
             if backlog_count >= MIN_ANNOUNCED_BACKLOG_POSTS {
                 self.send_message(context, &ChannelMessage::Backlog(backlog_count as u32));
             }

@@ -109,6 +109,7 @@ impl Channel {
         {
             self.send_message(context, &ack);
         }
+        self.send_page_request(context);
         self.request_bodies(context, now)
     }
 
@@ -184,10 +185,12 @@ impl Channel {
                 self.bodies.is_fetch_announced = is_fetching
             }
             ChannelMessage::Backlog(entry_count) => self.receiver.backlog_count = entry_count,
-            ChannelMessage::NewestPageSent if self.is_peer_stream_obsolete() => {}
-            ChannelMessage::NewestPageSent => {
-                self.receiver.page_end_bytes = self.receiver.credit.received_bytes.try_into().ok()
-            }
+            message @ (ChannelMessage::PageKeys(_)
+            | ChannelMessage::PageSent
+            | ChannelMessage::BacklogPosition { .. }) => self.handle_page_message(context, body, message)?,
+            ChannelMessage::BacklogRequest => self.handle_backlog_request(),
+            ChannelMessage::PageRequest { before, post_count } => self.handle_page_request(before, post_count),
+            ChannelMessage::Resumed => self.handle_resumption(context)?,
             ChannelMessage::RequiredErasures(erasures) => self.handle_required_erasures(erasures)?,
             ChannelMessage::FinalHeads(ids) if ids.len() > MAX_FINAL_HEADS => {
                 return Err(Violation::MalformedMessage.into());
@@ -209,7 +212,7 @@ impl Channel {
     }
 
     /// Tells whether the peer streams on a tentative result that this end has rejected.
-    fn is_peer_stream_obsolete(&self) -> bool {
+    pub(super) fn is_peer_stream_obsolete(&self) -> bool {
         self.id.is_opener && !self.phase.is_streaming()
     }
 
@@ -363,6 +366,7 @@ impl Channel {
 
     /// Reports `status` once the peer has supplied those of the missing bodies that it has.
     fn complete_sync(&mut self, context: &mut Context, status: SyncStatus) -> Result {
+        self.finish_resumed_download()?;
         let (store, tangle) = (&context.store, &self.tangle);
         if status.access != Access::None && (store.has_unapplied_changes(tangle) || store.may_lack_bodies(tangle)) {
             self.fetch_bodies(0..u32::MAX);

@@ -80,11 +80,10 @@ impl Channel {
 
     /// Removes the entries that the peer has reported from the send queue.
     pub(super) fn skip_known_links(&mut self, context: &mut Context) -> Result {
-        let queue = &mut self.sender.queue;
-        let Some(links) = self.sender.links.as_mut().filter(|links| links.state == State::FilterDue) else {
+        let Some(links) = self.sender.links.as_ref().filter(|links| links.state == State::FilterDue) else {
             return Ok(());
         };
-        let ranges = queue.to_sorted_ranges();
+        let ranges = self.sender.get_active_queue().to_sorted_ranges();
         let known_indexes = context.store.read_graph(&self.tangle, |graph| {
             let find_entry = |prefix| graph.find_by_prefix(prefix, |index| get_linked_post(graph, index).is_some());
             let (mut stack, mut known) =
@@ -96,7 +95,8 @@ impl Channel {
             }
             known
         })?;
-        (*queue, links.state) = (queue.partition(&Vec::from_iter(known_indexes)).1, State::Idle);
+        self.sender.update_active_queue(|queue| *queue = queue.partition(&Vec::from_iter(known_indexes)).1);
+        self.sender.links.get_or_insert_default().state = State::Idle;
         Ok(())
     }
 
@@ -104,9 +104,8 @@ impl Channel {
     pub(super) fn offer_links(&mut self, context: &mut Context) -> Result<bool> {
         let sender = &mut self.sender;
         let sent_offers = sender.links.as_ref().map_or(&[][..], |links| &links.sent_offers);
-        let Some(front) =
-            sender.queue.get_front().filter(|front| front.len() > 1 && sent_offers.len() < MAX_LINK_OFFERS)
-        else {
+        let may_offer = sent_offers.len() < MAX_LINK_OFFERS && !sender.is_sending_page();
+        let Some(front) = sender.get_active_queue().get_front().filter(|front| front.len() > 1 && may_offer) else {
             return Ok(false);
         };
         let offer = context.store.read_graph(&self.tangle, |graph| {
@@ -119,7 +118,7 @@ impl Channel {
             if !starts_with_long_run(graph, front.clone(), |other| counts_all_identities || other == identity) {
                 return None;
             }
-            let ranges = sender.queue.to_sorted_ranges();
+            let ranges = sender.get_active_queue().to_sorted_ranges();
             let will_send = |index| match &sender.access {
                 AccessCheck::Fresh(ReadAccess::Past(revocations)) if !graph.is_in_past_of_any(index, revocations) => {
                     false

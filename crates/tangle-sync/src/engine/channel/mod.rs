@@ -6,15 +6,17 @@
 
 mod answers;
 mod bodies;
+mod bundles;
 mod chunk;
 mod credit;
 mod fetch;
 mod idle;
 mod input;
 mod links;
-mod newest_page;
 mod opening;
 mod output;
+mod page_input;
+mod page_output;
 mod ranges;
 mod receiver;
 mod sender;
@@ -192,7 +194,7 @@ impl Channel {
     }
 
     pub fn is_delivered(&self) -> bool {
-        self.phase.is_streaming() && self.sender.is_delivered() && !self.bodies.is_fetch_announced
+        self.phase.is_streaming() && self.sender.is_delivered() && !self.bodies.is_fetch_announced && !self.is_resumed()
     }
 
     pub fn get_stream_offsets(&self, log_length: u32) -> StreamOffsets {
@@ -206,7 +208,9 @@ impl Channel {
             is_synced: self.is_finished(),
             is_in_stream: self.receiver.is_in_stream,
             is_receiving_posts: self.is_receiving_posts(),
-            has_sent_log: matches!(self.phase, Phase::Streaming) && self.sender.has_sent_log(log_length),
+            has_sent_log: matches!(self.phase, Phase::Streaming)
+                && !self.is_resumed()
+                && self.sender.has_sent_log(log_length),
             first_unsent_index: if self.phase.is_streaming() { self.sender.get_first_unsent_index() } else { 0 },
             log_length,
         }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use tangle_core::{Graph, PostFormat, PostId, TangleId};
 use tangle_store::Store;
 
-use super::newest_page::PageTransfer;
+use super::page_output::list_entries_after;
 use super::receiver::ReceiveState;
 use super::sender::Announcement;
 use super::{Channel, ChannelKey, Context, Delivery, Result, Scope};
@@ -155,9 +155,12 @@ impl Channel {
         };
         let snapshot = Snapshot { count, salt: *salt };
         let digest = get_short_digest(store, tangle, snapshot)?;
-        let hint = match options.has_hint && count > 0 {
-            true => read_prefix(store, tangle, count, |set| reconcile::create_hint(set, salt))?,
-            false => Vec::new(),
+        let hint = match self.get_resumption() {
+            Some(resumption) => reconcile::encode_position_hint(resumption.position),
+            None if options.has_hint && count > 0 => {
+                read_prefix(store, tangle, count, |set| reconcile::create_hint(set, salt))?
+            }
+            None => Vec::new(),
         };
         let awaits_answer = count < log_length
             && store.read_graph(tangle, |graph| match count {
@@ -221,6 +224,19 @@ impl Channel {
             }
             return Ok(());
         }
+        let may_resume = self.readiness == Readiness::Current && self.may_send_pages();
+        if let Some(position) = reconcile::decode_position_hint(&open.hint).filter(|_| may_resume)
+            && let Some(entries) = list_entries_after(store, tangle, position, count)?
+        {
+            if !open.will_send_synced && self.receiver.state == ReceiveState::AwaitingSynced {
+                self.receiver.state = ReceiveState::Synced;
+            }
+            self.sender.queue_suffix(count..count);
+            self.sender.queue_ranges(entries.into_ranges());
+            self.send_message(context, &ChannelMessage::Resumed);
+            self.start_streaming(context, 0, &[]);
+            return Ok(());
+        }
         let summary = OpenerSummary { count: offered.count, digest: open.digest, hint: &open.hint };
         let (reconciler, step) =
             read_prefix(store, tangle, count, |set| Reconciler::start_acceptor(set, &offered.salt, &summary))??;
@@ -244,9 +260,7 @@ impl Channel {
         if matches!(self.phase, Phase::Tentative(_)) {
             // The opener has discarded what was sent on the rejected result.
             self.sender.encoder = None;
-            if let Some(PageTransfer::Sending { postponed, .. }) = self.sender.page.take().map(|page| *page) {
-                self.sender.queue_ranges(postponed.into_ranges());
-            }
+            self.sender.undivide_backlog();
         }
         self.sender.require_announcement();
         self.apply_step(context, Reconciliation { reconciler, count, round_trips }, step?);
@@ -279,7 +293,7 @@ impl Channel {
         }
     }
 
-    fn start_streaming(&mut self, context: &mut Context, count: u32, difference: &[Range<u32>]) {
+    pub(super) fn start_streaming(&mut self, context: &mut Context, count: u32, difference: &[Range<u32>]) {
         (self.phase, self.shared) = (Phase::Streaming, SharedEntries { count, excluded: difference.into() });
         if !self.is_format_2_readable() {
             self.sender.invalidate_access();
@@ -287,8 +301,8 @@ impl Channel {
         self.sender.postpone_announcement();
         self.sender.links.iter_mut().for_each(|links| links.handle_new_difference());
         let backlog_count = self.sender.queue.count_indexes() + difference.iter().map(Range::len).sum::<usize>();
-        if self.delivery == Delivery::Proxied && backlog_count >= MIN_PAGE_FIRST_POSTS {
-            self.sender.page.get_or_insert(Box::new(PageTransfer::Due));
+        if self.may_send_pages() && backlog_count >= MIN_PAGE_FIRST_POSTS {
+            self.sender.page.get_or_insert_default();
         }
         let min_count = if count == 0 { MIN_FIRST_SYNC_HEADERS_FIRST_POSTS } else { MIN_HEADERS_FIRST_POSTS };
         if self.delivery == Delivery::Proxied
@@ -304,6 +318,10 @@ impl Channel {
     /// Tells whether the peer has announced post format 2, or has this tangle's first entry and so reads whichever it has.
     pub(super) fn is_format_2_readable(&self) -> bool {
         self.features.contains(Features::POST_FORMAT_2) || self.shared.contains(0)
+    }
+
+    fn may_send_pages(&self) -> bool {
+        self.delivery == Delivery::Proxied && self.features.contains(Features::PAGES)
     }
 
     fn record_round_trips(&self, context: &mut Context, count: u32) {

@@ -50,7 +50,7 @@ impl Channel {
     }
 
     pub fn has_queued_entries(&self) -> bool {
-        !self.sender.queue.is_empty()
+        !self.sender.get_active_queue().is_empty()
     }
 
     /// Returns the priority of the channel's next turn, or `None` if it has nothing to do.
@@ -58,6 +58,7 @@ impl Channel {
         let sender = &self.sender;
         let has_work = self.can_send_posts()
             || self.bodies.has_output()
+            || sender.has_page_output()
             || match &sender.access {
                 AccessCheck::Fresh(_) => self.get_due_status().is_some(),
                 AccessCheck::Stale(_) => self.phase.is_streaming(),
@@ -77,7 +78,7 @@ impl Channel {
             return Ok(());
         }
         self.check_access(context)?;
-        self.start_newest_page(context)?;
+        self.plan_page_output(context)?;
         self.skip_known_links(context)?;
         if self.can_send_posts() {
             match self.count_readable_entries(context)? {
@@ -86,7 +87,7 @@ impl Channel {
                 entry_count => self.send_chunk(context, entry_count)?,
             }
         }
-        self.finish_newest_page(context);
+        self.report_page_output(context)?;
         self.send_body_output(context)?;
         if let Some(status) = self.get_due_status() {
             if std::mem::replace(&mut self.sender.announcement, Announcement::Sent(status)) != Announcement::Implied {
@@ -132,6 +133,7 @@ impl Channel {
     fn can_send_posts(&self) -> bool {
         self.has_queued_entries()
             && self.phase.permits_sending()
+            && !self.sender.is_paused()
             && !self.sender.links.as_ref().is_some_and(|links| links.awaits_answer())
             && self.sender.announcement != Announcement::Refused
             && self.sender.read_error.is_none()
@@ -220,7 +222,7 @@ impl Channel {
             sender.queue.move_from_index(index, &mut sender.withheld);
         }
         let revocations = match &sender.access {
-            AccessCheck::Fresh(ReadAccess::Full) if sender.queue.is_empty() => return Ok(0),
+            AccessCheck::Fresh(ReadAccess::Full) if sender.get_active_queue().is_empty() => return Ok(0),
             AccessCheck::Fresh(ReadAccess::Full) => return Ok(usize::MAX),
             AccessCheck::Fresh(ReadAccess::Past(revocations)) => &revocations[..],
             AccessCheck::Fresh(ReadAccess::None) | AccessCheck::Stale(_) => &[],

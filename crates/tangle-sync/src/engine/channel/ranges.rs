@@ -19,6 +19,11 @@ impl RangeQueue {
         self.0.front().cloned()
     }
 
+    /// The queue must be ascending.
+    pub fn contains(&self, index: u32) -> bool {
+        self.0.get(self.0.partition_point(|range| range.end <= index)).is_some_and(|range| range.start <= index)
+    }
+
     pub fn into_ranges(self) -> impl Iterator<Item = Range<u32>> {
         self.0.into_iter()
     }

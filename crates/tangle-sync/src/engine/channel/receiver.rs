@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use tangle_store::Priority;
 
 use super::credit::ReceiveCredit;
+use super::page_input::PageReception;
 use crate::engine::connections::Connection;
 use crate::engine::decoding::{DecodedInput, DecodingQueue, Inbox, InputSize};
 use crate::limits::MAX_LIVE_BYTES;
@@ -32,8 +33,7 @@ pub(super) struct Receiver {
     pub is_revocation_upload: bool,
     /// About how many entries of the present stream are still to come, if the peer has announced them.
     pub backlog_count: u32,
-    /// The received bytes at the peer's `NewestPageSent`.
-    pub page_end_bytes: Option<u32>,
+    pub pages: Option<Box<PageReception>>,
     /// Whether the last submitted chunk did not end its stream.
     pub is_in_stream: bool,
     pub credit: ReceiveCredit,

@@ -7,7 +7,7 @@ use tangle_store::{Priority, StoreError};
 
 use super::Result;
 use super::links::Links;
-use super::newest_page::PageTransfer;
+use super::page_output::PageTransfer;
 use super::ranges::RangeQueue;
 use crate::limits::get_chunk_bytes;
 use crate::message::SyncStatus;
@@ -107,13 +107,8 @@ impl Sender {
         self.queue_commit(range, Priority::Bulk);
     }
 
-    /// Tells whether `queue` has only the newest page and live posts.
-    pub fn is_sending_page(&self) -> bool {
-        matches!(self.page.as_deref(), Some(PageTransfer::Sending { .. }))
-    }
-
     pub fn has_bulk_entries(&self) -> bool {
-        self.queue.get_front().is_some_and(|range| range.start < self.bulk_end_index)
+        self.get_active_queue().get_front().is_some_and(|range| range.start < self.bulk_end_index)
     }
 
     /// Like `queue_suffix`, for posts that have kept `priority` since their arrival.
@@ -142,7 +137,8 @@ impl Sender {
     }
 
     pub fn is_announcement_due(&self, status: SyncStatus) -> bool {
-        let is_behind = self.queue.get_front().is_some_and(|range| range.start < self.synced_index);
+        let is_behind =
+            self.is_backlog_divided() || self.queue.get_front().is_some_and(|range| range.start < self.synced_index);
         !is_behind && ![Announcement::Refused, Announcement::Sent(status)].contains(&self.announcement)
     }
 
@@ -188,7 +184,7 @@ impl Sender {
         self.announcement != Announcement::Refused
             && self.queue.is_empty()
             && !may_release_withheld
-            && !self.is_sending_page()
+            && !self.is_backlog_divided()
     }
 }
 

@@ -47,6 +47,8 @@ pub struct State {
     complete_posts: History,
     /// What the recovery keys and the device keys of all people open, as far as it has been needed.
     secrets: Secrets,
+    /// By post, the posts whose texts its author had just read.
+    pub read_posts: BTreeMap<PostId, Vec<PostId>>,
 }
 
 impl World {
@@ -141,8 +143,8 @@ fn check_members_read(world: &mut World) -> Result<()> {
     Ok(())
 }
 
-/// For each post, the adversary has all keys whose access the revocations in its past end, and the epochs that those
-/// keys announced. A grant counts wherever it is, because a new grant opens the history.
+/// For each post, the adversary has all keys whose access the revocations in its past end, or those in the past of an
+/// epoch under which its author had read a post, and the epochs that those keys announced. A grant counts wherever it is, because a new grant opens the history.
 fn check_adversary(world: &mut World) -> Result<()> {
     world.open_all_epochs();
     let (model, state, all_keys) = (&world.ledger.model, &world.state.encryption, world.list_secret_keys());
@@ -150,7 +152,11 @@ fn check_adversary(world: &mut World) -> Result<()> {
     for (post, epoch) in world.iterate_encrypted_posts() {
         let (feed, past) = (post.tangle(), model.get_control_past(&post.id()).expect("the post is valid"));
         let revocations = model.list_revocations().iter().map(Post::id);
-        let unknown_revocations: History = revocations.filter(|id| !past.contains(id)).collect();
+        let read_posts = state.read_posts.get(&post.id()).into_iter().flatten();
+        let read_epochs = History::from_iter(read_posts.filter_map(|id| find_epoch(model.get_valid_post(id)?)));
+        let pasts = Vec::from_iter(read_epochs.iter().filter_map(|id| model.get_control_past(id)).chain([past]));
+        let unknown_revocations: History =
+            revocations.filter(|id| !pasts.iter().any(|past| past.contains(id))).collect();
         protected_count += u64::from(unknown_revocations.len() < model.list_revocations().len());
         let opened =
             opened_by_case.entry((feed, unknown_revocations)).or_insert_with_key(|(_, unknown_revocations)| {

@@ -23,6 +23,7 @@ mod long_history;
 mod maintenance;
 mod moderation;
 mod names;
+mod pages;
 mod pairing;
 mod policy;
 mod quotas;
@@ -42,6 +43,7 @@ mod unreadable_relays;
 use anyhow::Result;
 use clap::builder::PossibleValuesParser;
 use rand::Rng;
+use tangle_core::PostFormat;
 use tangle_virtual::HostId;
 
 use super::actions::Weighted;
@@ -78,6 +80,7 @@ const WORKLOADS: &[&Workload] = &[
     &long_history::WORKLOAD,
     &maintenance::WORKLOAD,
     &names::WORKLOAD,
+    &pages::WORKLOAD,
     &pairing::WORKLOAD,
     // Its set-up converges, which the posts of other workloads would prevent under a quota.
     &stolen_disks::WORKLOAD,
@@ -107,6 +110,8 @@ pub struct Workload {
     pub name: &'static str,
     /// The fraction of the seeds that draw it.
     probability: f64,
+    /// Whether only the seeds of post format 2 can draw it.
+    needs_format_2: bool,
     pub extra_relay_count: usize,
     /// What its further machines add to the steps at which a simulation counts as a livelock.
     pub extra_step_count: u64,
@@ -128,6 +133,7 @@ impl Workload {
     const DEFAULT: Self = Self {
         name: "",
         probability: 0.15,
+        needs_format_2: false,
         extra_relay_count: 0,
         extra_step_count: 0,
         actions: &[],
@@ -171,17 +177,25 @@ pub fn create_name_parser() -> PossibleValuesParser {
     PossibleValuesParser::new(WORKLOADS.iter().chain(FEATURE_WORKLOADS).map(|workload| workload.name))
 }
 
-/// Iterates over the names of the workloads that a seed can draw.
+/// Iterates over the names of the workloads that a seed of post format 1 can draw.
 #[cfg(test)]
 pub fn iterate_random_names() -> impl Iterator<Item = &'static str> {
-    WORKLOADS.iter().filter(|workload| workload.probability > 0.0).map(|workload| workload.name)
+    WORKLOADS
+        .iter()
+        .filter(|workload| workload.probability > 0.0 && !workload.needs_format_2)
+        .map(|workload| workload.name)
 }
 
 /// Returns the workloads with `names`, or else random ones.
-pub fn select_workloads(seed: u64, names: Option<&[String]>, rng: &mut impl Rng) -> Vec<&'static Workload> {
+pub fn select_workloads(
+    seed: u64,
+    names: Option<&[String]>,
+    format: PostFormat,
+    rng: &mut impl Rng,
+) -> Vec<&'static Workload> {
     let is_selected = |workload: &&Workload| match names {
         Some(names) => names.iter().any(|name| name == workload.name),
-        None => rng.random_bool(workload.probability),
+        None => (format == PostFormat::V2 || !workload.needs_format_2) && rng.random_bool(workload.probability),
     };
     let mut workloads: Vec<_> = WORKLOADS.iter().copied().filter(is_selected).collect();
     let features = FEATURE_WORKLOADS.iter().zip(0..).filter(|(workload, index)| match names {
