@@ -27,6 +27,10 @@ pub(crate) const FLAP_WINDOW: Duration = Duration::from_secs(3600);
 pub(crate) const UNDAMPED_EXCLUSION_COUNT: usize = 3;
 pub(crate) const MIN_INCLUSION_DELAY: Duration = Duration::from_secs(5);
 pub(crate) const MAX_INCLUSION_DELAY: Duration = Duration::from_secs(600);
+/// With this many memberships since the last checkpoint, inclusions share one view in each interval. Each new membership
+/// starts the wait for the checkpoint again.
+pub(crate) const STALLED_MEMBERSHIP_COUNT: usize = 8;
+pub(crate) const STALLED_INCLUSION_INTERVAL: Duration = Duration::from_secs(10);
 /// With this many memberships since the last checkpoint, no store is included that no acting set needs.
 pub(crate) const MAX_PENDING_MEMBERSHIPS: usize = 1024;
 /// How long the conditions for a new log must hold, unless every relay takes part.

@@ -115,6 +115,7 @@ pub(crate) struct Announcement {
     pub position: Position,
     pub role: Role,
     pub is_writable: bool,
+    /// Whether it has caught up, and runs steadily.
     pub is_caught_up: bool,
     /// Whether the store of `position` votes.
     pub is_voting: bool,

@@ -104,6 +104,21 @@ pub const BUSY_LOOP_LATENESS: Duration = Duration::from_millis(25);
 pub const BUSY_LATE_COMMIT_TIME: Duration = Duration::from_secs(1);
 /// A relay counts as busy while it gets this many new sessions a second.
 pub const BUSY_SESSION_RATE: u64 = 50;
+/// A slow relay asks this many devices to leave in its first tick. Later batches grow to the second number for each
+/// connected relay, which the slow relays share.
+pub const MIN_SHED_SESSIONS_PER_TICK: usize = 64;
+pub const SHED_SESSIONS_PER_RELAY_AND_TICK: usize = 3;
+/// The devices that a relay which is cut off asks in one tick to try other relays.
+pub const MAX_PROBED_SESSIONS_PER_TICK: usize = 4096;
+/// The channels that a gateway moves in one tick from homes that still work. The channels of a tangle move together.
+pub const MOVED_ROUTES_PER_TICK: usize = 256;
+/// The ticks after which a gateway moves its channels from a connected relay that the fleet log has excluded.
+pub const EXCLUDED_SERVER_TICKS: u32 = 4;
+/// A tick that is this late is a stall: at twice that, the other relays take this one for silent.
+pub const STALL_LATENESS: Duration = Duration::from_millis(750);
+/// After a stall within this period of another, the fleet log includes the relay only once it has run steadily for a while.
+pub const STALL_PERIOD: Duration = Duration::from_secs(60);
+pub const STEADY_TIME: Duration = Duration::from_secs(15);
 /// No work starts to move for this long after many relays were busy or slow.
 pub const CONGESTION_HOLD_TIME: Duration = Duration::from_secs(10);
 /// A second process with a relay's key is forgotten once it has not dialled in for this long.

@@ -23,6 +23,8 @@ pub enum SlowResource {
 pub(crate) struct LocalLoad {
     pub is_loop_busy: bool,
     pub has_session_burst: bool,
+    /// Whether a tick was late enough to count towards a slow CPU, a moment ago.
+    pub has_late_tick: bool,
 }
 
 pub(crate) fn is_delayed(round_trip: Duration, typical: Option<Duration>) -> bool {

@@ -1,15 +1,11 @@
-# Expected failure: not within 20 s: every feed is current
-# Racy: the relays' keys and the readers' gateways are random
-"""A feed is never current while one home is absent and the link between the other two is cut.
+"""A feed is current while one home is absent and the link between the other two is cut.
 
 Steps: four relays store 40 feeds. Relay 3 stops. Relays 0 and 1 then lose their link, and the log excludes one of them.
 Expected: the other acts with relay 2, so every feed becomes current on the readers, which reach all running relays.
-With --control, the link stays.
 """
 
 import json
 import signal
-import sys
 
 from harness import Network, allocate_address, run_command, wait_until
 
@@ -32,14 +28,13 @@ with Network(4) as network:
     network.relays[3].kill()
     get_network_status("--wait", "30s")
 
-    if "--control" not in sys.argv:
-        for index in (0, 1):
-            with open(config / f"relay-{index}.toml", "a") as file:
-                file.write(f'\n[peer_addresses]\n{keys[1 - index]} = "{allocate_address()}"\n')
-        network.relays[0].process.send_signal(signal.SIGHUP)
-        network.relays[1].kill()
-        network.relays[1].start()
-    # Each reader chooses its gateway at random.
+    for index in (0, 1):
+        with open(config / f"relay-{index}.toml", "a") as file:
+            file.write(f'\n[peer_addresses]\n{keys[1 - index]} = "{allocate_address()}"\n')
+    network.relays[0].process.send_signal(signal.SIGHUP)
+    network.relays[1].kill()
+    network.relays[1].start()
+    # Each reader chooses its gateway at random. The relay crate's `cut_links` tests fix the gateways.
     readers = [network.create_person(f"Reader {index}") for index in range(8)]
     for reader in readers:
         for feed in feeds:

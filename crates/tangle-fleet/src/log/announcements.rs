@@ -15,7 +15,7 @@ impl FleetLog {
             },
             role,
             is_writable: self.local.is_writable,
-            is_caught_up: self.local.is_caught_up,
+            is_caught_up: self.local.is_caught_up && self.is_steady,
             is_voting: self.local.is_store_checked && adopted_view.is_some(),
             lost_adoption: self.lost_adoption,
             nominee: self.log.is_none().then(|| self.choose_founder()).flatten(),

@@ -9,7 +9,8 @@ use super::FleetLog;
 use crate::group::Command;
 use crate::limits::{
     CUT_LINK_DELAY, EXCLUSION_DELAY, FLAP_WINDOW, LEADERSHIP_TRANSFER_INTERVAL, MAX_EXCLUSION_WAIT,
-    MAX_INCLUSION_DELAY, MAX_PENDING_MEMBERSHIPS, MIN_EXCLUSION_WAIT, MIN_INCLUSION_DELAY, UNDAMPED_EXCLUSION_COUNT,
+    MAX_INCLUSION_DELAY, MAX_PENDING_MEMBERSHIPS, MIN_EXCLUSION_WAIT, MIN_INCLUSION_DELAY, STALLED_INCLUSION_INTERVAL,
+    STALLED_MEMBERSHIP_COUNT, UNDAMPED_EXCLUSION_COUNT,
 };
 use crate::membership::PAIR_SIZE;
 use crate::message::Report;
@@ -23,12 +24,17 @@ pub(super) struct InclusionState {
     cut_times: BTreeMap<(PublicKey, PublicKey), Duration>,
     /// The earliest time of the next transfer of the leadership.
     transfer_time: Duration,
+    /// When a view last included a store.
+    inclusion_time: Duration,
 }
 
 impl InclusionState {
     pub fn record_exclusions(&mut self, now: Duration, membership: &Membership, change: &Change) {
         let Change::Stores(stores) = change else { return };
         for (key, _, is_included) in stores {
+            if *is_included {
+                self.inclusion_time = now;
+            }
             if !is_included && membership.find_member(key).is_some_and(|member| member.is_included) {
                 self.exclusion_times.entry(*key).or_default().push_back(now);
             }
@@ -79,6 +85,11 @@ impl FleetLog {
         now < time + if has_quorum { MAX_EXCLUSION_WAIT } else { MIN_EXCLUSION_WAIT }
     }
 
+    /// Tells whether the relay `key` says that it has yet to catch up, or keeps stalling.
+    pub(super) fn is_behind(&self, key: &PublicKey) -> bool {
+        self.find_announcement(key).is_some_and(|found| !found.is_caught_up)
+    }
+
     pub(super) fn lead_group(&mut self, now: Duration) {
         if !self.log.as_ref().is_some_and(|log| log.group.is_leader()) {
             self.rosters.proposal = None;
@@ -89,10 +100,11 @@ impl FleetLog {
         let reports = reports.filter_map(|(key, peer)| Some((*key, peer.report.as_ref()?)));
         let reports: BTreeMap<_, _> = reports.chain([(self.key, &local_report)]).collect();
         let cut_times = self.list_cut_links(now, &reports);
-        let cut_relay = choose_cut_relay(&cut_times, now, &self.key);
+        let cut_relay = choose_cut_relay(&cut_times, now, &self.key, |key| self.is_behind(key));
         let can_propose = self.log.as_ref().is_some_and(|log| log.group.can_propose())
             && self.durable_position == Some(self.get_position());
-        let should_resign = cut_relay == Some(self.key) || !self.local.is_writable || self.is_draining(&self.key);
+        let should_resign =
+            cut_relay == Some(self.key) || !self.local.is_writable || !self.is_steady || self.is_draining(&self.key);
         let successor = (can_propose && should_resign && now >= self.inclusion.transfer_time)
             .then(|| self.choose_successor(&reports))
             .flatten();
@@ -171,13 +183,17 @@ impl FleetLog {
         (is_useful && self.history.is_checkpoint_possible()).then(|| Change::Checkpoint(Vec::from_iter(sources)))
     }
 
-    /// Most of the reporting voters must miss the relay too, so that a leader with bad connections excludes nobody.
+    /// Most voters must report, and most of those must miss the relay too. So a leader with bad connections excludes nobody,
+    /// also by an entry that is committed once its connections are back.
     fn is_exclusion_due(&self, now: Duration, key: &PublicKey, reports: &BTreeMap<PublicKey, &Report>) -> bool {
         let Some((time, is_disconnected)) = self.peers.get(key).and_then(|peer| peer.absence) else { return false };
         let voters = self.log.iter().flat_map(|log| log.group.get_voters());
+        let voter_count = voters.clone().count();
         let voter_reports = Vec::from_iter(voters.filter_map(|&voter| reports.get(&self.find_voter_key(voter)?)));
         let missing_count = voter_reports.iter().filter(|report| report.unavailable_relays.contains(key)).count();
-        (is_disconnected || now >= time + EXCLUSION_DELAY) && 2 * missing_count > voter_reports.len()
+        (is_disconnected || now >= time + EXCLUSION_DELAY)
+            && 2 * missing_count > voter_reports.len()
+            && 2 * voter_reports.len() > voter_count
     }
 
     /// A store that has caught up and reaches the included ones is complete a round trip after its inclusion.
@@ -186,24 +202,34 @@ impl FleetLog {
             self.history.get_membership().find_member(other).is_some_and(|member| member.is_included)
                 && self.find_available(other).is_some()
         };
+        let is_stalled = self.history.count_pending_memberships() >= STALLED_MEMBERSHIP_COUNT;
         self.find_available(key).is_some_and(|found| found.is_caught_up)
+            && (!is_stalled || now >= self.inclusion.inclusion_time + STALLED_INCLUSION_INTERVAL)
             && reports.get(key).is_some_and(|report| !report.unavailable_relays.iter().any(is_needed))
             && !self.is_damped(key, now)
             && self.history.count_pending_memberships() < MAX_PENDING_MEMBERSHIPS
     }
 }
 
-/// Returns the end of the most links that have been cut for too long. The leader is the last choice among equals.
+/// Returns the end of the most cut links, among the ends of those that have been cut for too long. The leader is the last
+/// choice among equals. A link between a relay that `is_behind` and one that is not counts only against the former.
 fn choose_cut_relay(
     cut_times: &BTreeMap<(PublicKey, PublicKey), Duration>,
     now: Duration,
     leader: &PublicKey,
+    is_behind: impl Fn(&PublicKey) -> bool,
 ) -> Option<PublicKey> {
-    let mut counts = BTreeMap::<_, usize>::new();
-    for ((first, second), _) in cut_times.iter().filter(|(_, time)| now >= **time + CUT_LINK_DELAY) {
-        [first, second].into_iter().for_each(|key| *counts.entry(*key).or_default() += 1);
+    let mut suspects = BTreeMap::<_, (usize, bool)>::new();
+    for ((first, second), time) in cut_times {
+        for (key, other) in [(first, second), (second, first)] {
+            if is_behind(key) || !is_behind(other) {
+                let (count, is_due) = suspects.entry(*key).or_default();
+                (*count, *is_due) = (*count + 1, *is_due || now >= *time + CUT_LINK_DELAY);
+            }
+        }
     }
-    counts.into_iter().max_by_key(|(key, count)| (*count, key != leader)).map(|(key, _)| key)
+    let due = suspects.into_iter().filter(|(_, (_, is_due))| *is_due);
+    due.max_by_key(|(key, (count, _))| (*count, key != leader)).map(|(key, _)| key)
 }
 
 /// Includes available stores until two of them are in service. If there are too few, it keeps unavailable ones included.

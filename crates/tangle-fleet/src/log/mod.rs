@@ -97,6 +97,8 @@ pub struct FleetLog {
     history: History,
     log: Option<Log>,
     local: LocalState,
+    /// See [`Self::set_steady`].
+    is_steady: bool,
     /// The other relays of `roster`.
     peers: BTreeMap<PublicKey, Peer>,
     /// `None` until the first state is durable.
@@ -137,6 +139,7 @@ impl FleetLog {
             history: History::new(roster.clone(), |_| true),
             log: None,
             local: LocalState::default(),
+            is_steady: true,
             peers: BTreeMap::new(),
             durable_position: None,
             lost_adoption: stored.as_ref().and_then(|stored| stored.lost_adoption),
@@ -268,6 +271,11 @@ impl FleetLog {
     pub fn set_local_state(&mut self, local: LocalState) {
         self.has_input |= self.local != local;
         self.local = local;
+    }
+
+    /// A relay that keeps stalling would be excluded again soon. It is not included, and does not lead, until it `is_steady`.
+    pub fn set_steady(&mut self, is_steady: bool) {
+        self.has_input |= std::mem::replace(&mut self.is_steady, is_steady) != is_steady;
     }
 
     /// Gives the store a new ID, since it may have lost posts. It counts for nothing until the log includes that.

@@ -8,7 +8,7 @@ use tangle_core::{PublicKey, RelayInfo};
 use super::FleetLog;
 use crate::group::{Command, MemberId};
 use crate::limits::{MAX_VOTERS, MIN_REDUCED_VOTERS, VOTER_REPLACEMENT_DELAY};
-use crate::message::{Report, Role};
+use crate::message::{Announcement, Report, Role};
 
 /// Why a voter should be replaced, least urgent first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -121,13 +121,13 @@ impl FleetLog {
     fn choose_candidate(&self, voters: &[MemberId]) -> Option<(usize, MemberId)> {
         let mut zone_counts = BTreeMap::new();
         let candidates = self.roster.relays.iter().filter(|relay| !relay.is_draining).filter_map(|relay| {
-            let position = self.find_available(&relay.key)?.position;
+            let &Announcement { position, is_caught_up, .. } = self.find_available(&relay.key)?;
             let is_eligible = position.view == self.history.get_view() && !voters.contains(&position.member);
             let zone_count =
                 *zone_counts.entry(&relay.zone).or_insert_with(|| self.count_zone_voters(voters, &relay.zone));
-            is_eligible.then_some((zone_count, position.member))
+            is_eligible.then_some((zone_count, !is_caught_up, position.member))
         });
-        candidates.min()
+        candidates.min().map(|(zone_count, _, member)| (zone_count, member))
     }
 
     pub(super) fn choose_initial_voters(&self) -> Vec<MemberId> {
@@ -141,11 +141,12 @@ impl FleetLog {
         voters
     }
 
-    /// Returns the available voter in service that misses the fewest relays, unless the leader is as good.
+    /// Returns the available voter in service that is steady and misses the fewest relays, unless the leader is as good.
     pub(super) fn choose_successor(&self, reports: &BTreeMap<PublicKey, &Report>) -> Option<MemberId> {
         let get_rank = |&voter: &MemberId| {
             let key = self.find_voter_key(voter).filter(|_| self.is_voter_available(voter))?;
-            Some((self.is_draining(&key), reports.get(&key)?.unavailable_relays.len(), voter != self.member, voter))
+            let penalty = (self.is_draining(&key), self.is_behind(&key));
+            Some((penalty, reports.get(&key)?.unavailable_relays.len(), voter != self.member, voter))
         };
         self.get_voters().iter().filter_map(get_rank).min().map(|rank| rank.3).filter(|voter| *voter != self.member)
     }

@@ -17,6 +17,7 @@ mod routes;
 mod saves;
 mod session;
 mod setup;
+mod shedding;
 mod speculation;
 mod urgency;
 mod votes;
@@ -37,6 +38,7 @@ use self::routes::RouteTable;
 use self::saves::HeldReceipts;
 use self::session::Session;
 use self::setup::SetupLimiter;
+use self::shedding::Shedder;
 use self::votes::VoteRequests;
 use crate::context::Context;
 use crate::limits::{GATEWAY_START_TIMEOUT, MAX_DEVICE_FRAME_BYTES, POLICY_RETRY_DELAY};
@@ -60,10 +62,9 @@ pub(crate) struct Gateway {
     /// While set, sessions wait for the first peer connections, so that they are not routed to substitutes.
     start_timeout: Option<Duration>,
     changes: FleetChanges,
-    is_shedding: bool,
+    shedder: Shedder,
     /// What the sessions have been told by `AwaitingRevocations`.
     is_awaiting_revocations: bool,
-    connections_to_reset: Vec<ConnectionId>,
     /// The sessions that may lack the newest roster.
     roster_recipients: Vec<ConnectionId>,
     /// The newest roster that a device has presented. It is never adopted, since the handoffs under it may be lost.
@@ -161,6 +162,7 @@ impl Gateway {
         self.open_windows.handle_tick();
         self.run_quiet_timers(context);
         self.update_shedding(context);
+        self.resume_route_moves();
         self.send_paced_rosters(context);
         self.repeat_receipt_requests(context);
         let (shards, io) = context.io.split_shards();

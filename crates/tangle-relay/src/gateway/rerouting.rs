@@ -1,14 +1,13 @@
-//! Moving work away from relays that are lost or slow, which may include this one.
+//! Moving work away from relays that are lost, slow or excluded, which may include this one.
 
 use std::collections::BTreeSet;
 
-use tangle_sync::{CloseReason, ConnectionId, ControlMessage, Refusal, RefusalCode, send_control_message};
+use tangle_sync::{CloseReason, ConnectionId};
 
 use super::Gateway;
 use crate::context::Context;
-use crate::limits::{MIN_SLOW_HOLD_TIME, TICK_INTERVAL};
+use crate::limits::MOVED_ROUTES_PER_TICK;
 use crate::placement::RelayId;
-use crate::slowness::SlowResource;
 
 /// What has changed since the last rerouting.
 #[derive(Default)]
@@ -53,32 +52,10 @@ impl Gateway {
         connections.into_iter().for_each(|connection| self.reroute_session(context, connection, &lost_relays));
     }
 
-    /// Sends all devices to other relays when this one becomes slow.
-    pub(super) fn update_shedding(&mut self, context: &mut Context) {
-        if !std::mem::replace(&mut self.is_shedding, context.mesh.should_shed_devices()) && self.is_shedding {
-            let connections = self.list_sessions();
-            connections.iter().for_each(|&connection| self.shed_session(context, connection));
-            if context.mesh.get_health(RelayId::LOCAL).slow_resource == Some(SlowResource::Network) {
-                self.connections_to_reset = connections;
-            }
-            // A reset is not retransmitted, so the request to leave gets one tick if it can arrive in that time.
-            if context.mesh.get_typical_round_trip() < 2 * TICK_INTERVAL {
-                return;
-            }
-        }
-        // The request may wait for seconds behind queued or lost posts.
-        for connection in std::mem::take(&mut self.connections_to_reset) {
-            context.io.reset(connection);
-            self.close_session(context, connection);
-        }
-    }
-
-    /// The session goes on until the device has found another relay.
-    pub(super) fn shed_session(&self, context: &mut Context, connection: ConnectionId) {
-        if self.is_shedding {
-            context.counters.shed_session_count += 1;
-            let refusal = Refusal::new(RefusalCode::SlowRelay, "this relay is slow", MIN_SLOW_HOLD_TIME);
-            send_control_message(context.io, connection, &ControlMessage::Refused(refusal));
+    /// Runs once a tick.
+    pub(super) fn resume_route_moves(&mut self) {
+        if std::mem::take(&mut self.routes.moved_count) >= MOVED_ROUTES_PER_TICK {
+            self.handle_relay_change(RelayId::LOCAL);
         }
     }
 }

@@ -10,7 +10,7 @@ use tangle_sync::{ChannelId, ConnectionId, KeyedSlab};
 
 use super::rate_limit::Traffic;
 use super::urgency::Pace;
-use crate::limits::FLOOD_TIMEOUT;
+use crate::limits::{FLOOD_TIMEOUT, MOVED_ROUTES_PER_TICK};
 use crate::mesh::{CachedHomes, Mesh};
 use crate::placement::RelayId;
 use crate::slowness::SlowResource;
@@ -88,7 +88,7 @@ impl Subscription {
 
     fn is_provisional(&mut self, mesh: &Mesh, tangle: &TangleId) -> bool {
         let is_home = mesh.get_homes(&tangle.0, &mut self.homes).contains(&self.server);
-        !is_home || !mesh.is_available(self.server) || mesh.is_avoided(self.server)
+        !is_home || !mesh.is_available(self.server) || mesh.is_avoided(self.server) || !mesh.is_included(self.server)
     }
 }
 
@@ -102,6 +102,8 @@ pub(super) struct RouteTable {
     peer_subscriptions: HashMap<ConnectionId, HashSet<u32>>,
     /// The subscribed tangles that the return of any relay may give a better server.
     provisional_tangles: HashSet<TangleId>,
+    /// The routes that have left a working home in this tick.
+    pub moved_count: usize,
     /// The subscriptions that have got their first urgent route or lost their last one, until their homes are told.
     pub urgency_changes: Vec<(ConnectionId, TangleId, bool)>,
 }
@@ -288,7 +290,8 @@ impl RouteTable {
             }
             None => tangles.extend(self.subscriptions.iter().map(|(tangle, _)| tangle)),
         }
-        let mut routes = Vec::new();
+        let (mut routes, mut tangles) = (Vec::new(), Vec::from_iter(tangles));
+        tangles.sort_unstable();
         for tangle in tangles {
             let Some(subscription) = self.subscriptions.get_mut(&tangle) else { continue };
             // A flood would slow the next home down as much, and all followers would have to catch up.
@@ -296,8 +299,10 @@ impl RouteTable {
             let is_home = mesh.get_homes(&tangle.0, &mut subscription.homes).contains(&subscription.server);
             // No flood delays a relay's timers.
             let is_starved = mesh.get_health(subscription.server).slow_resource == Some(SlowResource::Cpu);
-            let is_pinned = is_flooding && is_home && !is_starved && mesh.is_available(subscription.server);
+            let is_optional = is_home && mesh.is_available(subscription.server);
+            let is_pinned = is_optional && ((is_flooding && !is_starved) || self.moved_count >= MOVED_ROUTES_PER_TICK);
             if !is_pinned && mesh.is_server_obsolete(subscription.server, &tangle.0, &mut subscription.homes) {
+                self.moved_count += if is_optional { subscription.followers.len() } else { 0 };
                 routes.extend(self.iterate_followers(&tangle).map(|(id, _)| id));
             } else if subscription.is_provisional(mesh, &tangle) {
                 self.provisional_tangles.insert(tangle);

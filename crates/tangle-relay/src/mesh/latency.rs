@@ -12,7 +12,10 @@ use std::time::Duration;
 use tangle_sync::{Io, send_relay_message};
 
 use super::{Mesh, MeshEvent};
-use crate::limits::{CONGESTION_HOLD_TIME, MAX_DELAY_GAP, MAX_UNANSWERED_PROBES, PROBES_PER_TICK, TICK_INTERVAL};
+use crate::limits::{
+    CONGESTION_HOLD_TIME, MAX_DELAY_GAP, MAX_UNANSWERED_PROBES, MIN_SHED_SESSIONS_PER_TICK, PROBES_PER_TICK,
+    SHED_SESSIONS_PER_RELAY_AND_TICK, TICK_INTERVAL,
+};
 use crate::message::RelayMessage;
 use crate::placement::RelayId;
 use crate::slowness::{LocalLoad, SlownessDetector, is_delayed};
@@ -41,10 +44,12 @@ pub(super) struct LocalLatency {
     detector: SlownessDetector,
     congestion_end_time: Duration,
     is_shedding: bool,
+    /// Whether the network or the CPU had a recent delay at the last tick.
+    has_recent_delay: bool,
 }
 
 /// Returns how many of `relay_count` relays may be slow for their work to move: a tenth, or three if that is at most a third.
-fn get_max_slow_count(relay_count: usize) -> usize {
+pub(super) fn get_max_slow_count(relay_count: usize) -> usize {
     (relay_count / 10).max(3).min(relay_count / 3)
 }
 
@@ -173,6 +178,7 @@ impl Mesh {
         let slow_count = self.peers.iter().filter(|peer| is_slow(peer)).count();
         let has_spare_capacity = slow_count <= get_max_slow_count(self.get_connected_count());
         let can_move_work = has_spare_capacity && now >= self.latency.congestion_end_time;
+        self.latency.has_recent_delay = load.has_late_tick || self.latency.detector.has_recent_delay(now);
         // Devices that were just set up would cost the next relay as much.
         let can_start_shedding = can_move_work && !load.has_session_burst;
         self.latency.is_shedding = self.get_health(RelayId::LOCAL).is_slow_gateway()
@@ -198,5 +204,20 @@ impl Mesh {
     /// Tells whether this relay's devices would be served faster by other relays.
     pub fn should_shed_devices(&self) -> bool {
         self.latency.is_shedding
+    }
+
+    pub fn has_recent_delay(&self) -> bool {
+        self.latency.has_recent_delay
+    }
+
+    /// Returns how many of those devices the fleet can take in one tick.
+    pub fn get_shedding_limit(&self, now: Duration) -> usize {
+        if now < self.latency.congestion_end_time {
+            return 0;
+        }
+        let slow_count =
+            self.peers.iter().filter(|peer| peer.peer_connection.is_some() && peer.health.is_slow_gateway());
+        let count = SHED_SESSIONS_PER_RELAY_AND_TICK * self.get_connected_count() / slow_count.count().max(1);
+        count.max(MIN_SHED_SESSIONS_PER_TICK)
     }
 }

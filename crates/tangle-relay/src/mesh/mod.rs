@@ -3,6 +3,7 @@
 mod absence;
 mod acting;
 mod connections;
+mod cuts;
 mod duplicates;
 mod latency;
 mod selection;
@@ -56,7 +57,7 @@ pub(crate) enum MeshEvent {
     Disconnected(RelayId, ConnectionId),
     /// The relay's availability or the stage of its absence changed in another way.
     Changed(RelayId),
-    /// The relay is slow, so the gateway should move its work to other homes.
+    /// The relay is slow or excluded, so the gateway should move its work to other homes.
     Avoided(RelayId),
 }
 
@@ -86,6 +87,8 @@ struct Peer {
     health: Health,
     /// Whether the view of the fleet log includes a store of the relay.
     is_included: bool,
+    /// The ticks for which the relay has been connected and excluded.
+    excluded_tick_count: u32,
     attempt: Option<Attempt>,
     /// The timeout of `attempt` or, without one, the time of the next.
     dial_time: Duration,
@@ -142,6 +145,7 @@ impl Peer {
             peer_connection: None,
             health: Health::default(),
             is_included: false,
+            excluded_tick_count: 0,
             attempt: None,
             dial_time: now,
             failure_count: 0,

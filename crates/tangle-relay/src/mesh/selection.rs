@@ -149,7 +149,7 @@ impl Mesh {
 
     /// Chooses the relay that serves `name` to this gateway: an active one, by preference a home that has caught up and
     /// is not slow, then the local relay, then by rank. If no relay can store posts, any connected one can still be
-    /// read.
+    /// read. An excluded relay counts as not caught up, and the local one is the last choice if it lacks its voters.
     pub fn choose_server(&self, name: &[u8; 32], cache: &mut CachedHomes) -> RelayId {
         let mut candidates = self.list_active(name, cache);
         if candidates.is_empty() {
@@ -157,7 +157,9 @@ impl Mesh {
         }
         let homes = self.get_homes(name, cache);
         let get_penalty = |&relay: &RelayId| {
-            (!homes.contains(&relay), self.is_behind(relay, name), self.is_avoided(relay), relay != RelayId::LOCAL)
+            let (is_local, is_home) = (relay == RelayId::LOCAL, homes.contains(&relay));
+            let is_blocked = is_local && self.lacks_voters(name, homes);
+            (is_blocked, !is_home, self.is_behind(relay, name), self.is_avoided(relay), !is_local)
         };
         candidates.into_iter().min_by_key(get_penalty).unwrap_or(RelayId::LOCAL)
     }
@@ -167,8 +169,15 @@ impl Mesh {
     pub fn is_server_obsolete(&self, server: RelayId, name: &[u8; 32], cache: &mut CachedHomes) -> bool {
         let homes = self.get_homes(name, cache);
         if self.is_available(server) && self.is_in_service(server) {
-            let is_faster = |home| self.is_avoided(server) && !self.is_avoided(home) && !self.is_behind(home, name);
-            return homes.iter().any(|&home| self.is_available(home) && (!homes.contains(&server) || is_faster(home)));
+            let is_blocked = |relay| relay == RelayId::LOCAL && self.lacks_voters(name, homes);
+            let is_better = |home| {
+                (!self.is_included(server) || (self.is_avoided(server) && !self.is_avoided(home)))
+                    && !self.is_behind(home, name)
+            };
+            let is_replacement = |&home: &RelayId| {
+                self.is_available(home) && (!homes.contains(&server) || is_better(home)) && !is_blocked(home)
+            };
+            return is_blocked(server) || homes.iter().any(is_replacement);
         }
         self.choose_server(name, cache) != server
     }

@@ -248,7 +248,7 @@ impl Roles {
                 context.mesh.fleet.handle_message(context.now.monotonic, key, message);
                 self.apply_fleet_changes(context);
                 if get_state(&context.mesh.fleet) != state {
-                    self.replication.handle_position_change();
+                    self.replication.handle_position_change(relay);
                 }
                 if context.mesh.fleet.get_log_id().is_none() {
                     self.replication.handle_announcement();

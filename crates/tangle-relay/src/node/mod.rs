@@ -406,6 +406,7 @@ impl Roles {
         let now = context.now.monotonic;
         if let Some(time) = previous_call_time {
             tracing::warn!(duration = ?(now - time), "the relay was paused; catching up before it calls anything current");
+            self.monitor.record_stall(now);
         }
         context.mesh.restart_connections(now, context.io);
         self.monitor.restart();

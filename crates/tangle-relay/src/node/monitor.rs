@@ -6,7 +6,7 @@ use tangle_store::{BarrierId, Store, StoreEvent};
 
 use crate::limits::{
     BUSY_LATE_COMMIT_TIME, BUSY_LOOP_LATENESS, BUSY_SESSION_RATE, LATE_COMMIT_TIME, LATE_TICK_TIME, MAX_DELAY_GAP,
-    PROBE_IDLE_TIMEOUT, STALLED_COMMIT_TIMEOUT, TICK_INTERVAL,
+    PROBE_IDLE_TIMEOUT, STALL_LATENESS, STALL_PERIOD, STALLED_COMMIT_TIMEOUT, STEADY_TIME, TICK_INTERVAL,
 };
 use crate::slowness::{LocalLoad, SlowResource, SlownessDetector};
 use crate::status::Counters;
@@ -33,6 +33,9 @@ pub(super) struct ResourceMonitor {
     tick_time: Duration,
     /// Until when the event loop counts as busy.
     busy_expiry_time: Duration,
+    last_stall_time: Option<Duration>,
+    /// When the relay counts as steady again.
+    steady_time: Duration,
     session_count: u64,
     /// A moving average of the new sessions a second.
     session_rate: u64,
@@ -52,6 +55,17 @@ impl ResourceMonitor {
     /// Discards the running measurement, as after a pause of the process.
     pub fn restart(&mut self) {
         self.barrier = None;
+    }
+
+    /// Records that the relay has not run for a while.
+    pub fn record_stall(&mut self, now: Duration) {
+        if self.last_stall_time.replace(now).is_some_and(|time| now < time + STALL_PERIOD) {
+            self.steady_time = now + STEADY_TIME;
+        }
+    }
+
+    pub fn is_steady(&self, now: Duration) -> bool {
+        now >= self.steady_time
     }
 
     pub fn handle_store_event(&mut self, now: Duration, event: &StoreEvent) {
@@ -83,6 +97,9 @@ impl ResourceMonitor {
         if lateness >= LATE_TICK_TIME {
             self.cpu_detector.record_delay(now);
         }
+        if lateness >= STALL_LATENESS {
+            self.record_stall(now);
+        }
         let new_count = counters.session_count - std::mem::replace(&mut self.session_count, counters.session_count);
         // A second has four ticks.
         self.session_rate = self.session_rate * 3 / 4 + new_count;
@@ -96,6 +113,7 @@ impl ResourceMonitor {
         LocalLoad {
             is_loop_busy: now < self.busy_expiry_time || now >= self.tick_time + BUSY_LOOP_LATENESS,
             has_session_burst: self.session_rate >= BUSY_SESSION_RATE,
+            has_late_tick: self.cpu_detector.has_recent_delay(now),
         }
     }
 

@@ -65,6 +65,8 @@ impl Roles {
         }
         mesh.set_health(context.io, RelayId::LOCAL, Health { slow_resource, ..health });
         mesh.update_avoided_relays(now, self.monitor.get_load(now));
+        mesh.update_excluded_relays();
+        mesh.fleet.set_steady(self.monitor.is_steady(now));
     }
 
     fn list_reached_limits(&self, limits: &RelayLimits, send_queue_bytes: usize) -> Vec<String> {

@@ -171,9 +171,9 @@ impl Replication {
         self.epoch.is_progress_stale = true;
     }
 
-    /// Follows a change of another relay's store or view.
-    pub fn handle_position_change(&mut self) {
-        self.scan.request_scan(Scope::Dependents);
+    /// Follows a change of the store or the view of `relay`.
+    pub fn handle_position_change(&mut self, relay: RelayId) {
+        self.scan.add_changed_voter(relay);
     }
 
     /// Follows any change of the availability of `relay`.

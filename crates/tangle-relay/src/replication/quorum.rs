@@ -148,7 +148,7 @@ impl Replication {
         // The voter's announcement of a later view may have overtaken the end of its transfer.
         let position = context.mesh.fleet.find_position(&context.mesh.get_key(voter));
         if self.reads.find_reads(tangle).is_some() && position.is_some_and(|found| found.view > stamped.1.view) {
-            self.handle_position_change();
+            self.handle_position_change(voter);
         }
         true
     }

@@ -33,6 +33,9 @@ pub(super) struct Scan {
     /// The scope of the next scan, if one is due.
     scope: Option<Scope>,
     changed_relays: BTreeSet<RelayId>,
+    /// The relays with another view or store, and whether a change concerns the reads of all tangles.
+    changed_voters: BTreeSet<RelayId>,
+    affects_all_reads: bool,
     requests: BTreeMap<RelayId, InventoryRequest>,
     moved_tangles: Vec<TangleId>,
     earliest_start_time: Duration,
@@ -55,6 +58,13 @@ impl InventoryRequest {
 impl Scan {
     pub fn request_scan(&mut self, scope: Scope) {
         self.scope = self.scope.max(Some(scope));
+        self.affects_all_reads |= scope > Scope::Awaited;
+    }
+
+    /// Every relay announces every view, so this must not repeat all reads.
+    pub fn add_changed_voter(&mut self, relay: RelayId) {
+        self.changed_voters.insert(relay);
+        self.scope = self.scope.max(Some(Scope::Dependents));
     }
 
     pub fn add_changed_relay(&mut self, relay: RelayId) {
@@ -161,7 +171,18 @@ impl Replication {
             }
             Scope::All | Scope::AntiEntropy => self.tangles.list_tangles(),
         };
-        let read_tangles = if scope == Scope::Awaited { Vec::new() } else { self.reads.list_tangles() };
+        let mut read_tangles = if scope == Scope::Awaited { Vec::new() } else { self.reads.list_tangles() };
+        let changed_voters = std::mem::take(&mut scan.changed_voters);
+        if !std::mem::take(&mut scan.affects_all_reads) {
+            read_tangles.retain(|tangle| {
+                let homes = self.tangles.list_homes(context.mesh, tangle);
+                context
+                    .mesh
+                    .list_acting_with_homes(&tangle.0, &homes)
+                    .iter()
+                    .any(|relay| changed_voters.contains(relay))
+            });
+        }
         let awaited_count = self.schedule.mark_awaited_due() + read_tangles.len();
         scan.earliest_start_time = context.now.monotonic
             + SCAN_INTERVAL_PER_TANGLE * unvisited_tangles.len() as u32

@@ -1,0 +1,70 @@
+//! Working around a relay that runs, but lacks connections to the relays that the fleet log includes.
+
+use std::time::Duration;
+
+use tangle_core::PublicKey;
+
+use super::absence::AbsenceStage;
+use super::latency::get_max_slow_count;
+use super::{Mesh, MeshEvent};
+use crate::limits::{EXCLUDED_SERVER_TICKS, QUORUM_COUNT};
+use crate::placement::{RelayId, RelaySet};
+use crate::slowness::SlowResource;
+
+/// Why other gateways can make more feeds current than this one.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Cut {
+    /// It reaches only a small part of the fleet.
+    Isolated,
+    /// The log has excluded it, and goes on including a relay that it does not reach.
+    Excluded,
+}
+
+impl Mesh {
+    /// The devices of a larger part of the fleet stay, since their reconnects would overload the rest. A relay that is
+    /// short of CPU loses connections too, but sheds its devices by the rule for slow relays.
+    pub fn find_cut(&self, now: Duration) -> Option<Cut> {
+        if self.get_health(RelayId::LOCAL).slow_resource == Some(SlowResource::Cpu) {
+            return None;
+        }
+        if self.is_isolated() && self.get_connected_count() <= get_max_slow_count(self.get_relay_count()) {
+            return Some(Cut::Isolated);
+        }
+        let is_cut = |relay| {
+            self.is_included(relay)
+                && self.get_connection(relay).is_none()
+                && self.get_absence(relay) != AbsenceStage::None
+                && !self.fleet.is_exclusion_expected(&self.get_key(relay), now)
+        };
+        (!self.is_included(RelayId::LOCAL) && self.list_peers().any(is_cut)).then_some(Cut::Excluded)
+    }
+
+    /// Returns the relays that the device with `key` should try. All gateways name it the same few, and a device moves to
+    /// a relay only once in a while, so it stops moving even if every relay is isolated.
+    pub fn list_other_gateways(&self, key: &PublicKey, cut: Cut) -> RelaySet {
+        self.placement.select_relays(&key.0, |relay| {
+            relay != RelayId::LOCAL
+                && self.is_included(relay)
+                && (cut == Cut::Excluded || self.get_connection(relay).is_none())
+        })
+    }
+
+    /// Tells whether this excluded relay reaches only one of the relays that act for `name`. That one reaches the others.
+    pub(super) fn lacks_voters(&self, name: &[u8; 32], homes: &[RelayId]) -> bool {
+        let count_available = || {
+            let acting = self.list_acting_with_homes(name, homes);
+            acting.into_iter().filter(|&relay| self.is_available(relay)).count()
+        };
+        !self.is_included(RelayId::LOCAL) && (1..QUORUM_COUNT).contains(&count_available())
+    }
+
+    /// Runs once a tick. The gateway leaves a relay that stays excluded, since that may lack a connection to a voter.
+    pub fn update_excluded_relays(&mut self) {
+        for (peer, relay) in self.peers.iter_mut().zip((0..).map(RelayId)) {
+            let is_counted = !peer.is_included && peer.peer_connection.is_some();
+            peer.excluded_tick_count = if is_counted { peer.excluded_tick_count.saturating_add(1) } else { 0 };
+            self.events
+                .extend((peer.excluded_tick_count == EXCLUDED_SERVER_TICKS).then_some(MeshEvent::Avoided(relay)));
+        }
+    }
+}
