@@ -168,10 +168,6 @@ impl Subscriptions {
         self.tangles.get(tangle)?.session.channel
     }
 
-    pub fn get_channel(&self, tangle: &TangleId) -> Option<ChannelId> {
-        self.tangles.get(tangle)?.session.channel
-    }
-
     pub fn get_backlog_count(&self, engine: &Engine, tangle: &TangleId) -> u64 {
         self.get_channel(tangle).map_or(0, |channel| engine.get_backlog_count(channel).into())
     }
