@@ -8,10 +8,8 @@ still fails, and the disk is enlarged. Offline, the member follows the feed agai
 reads the feed offline.
 Expected: every text is there: "A feed that is followed again is current only once its evicted texts are back".
 With the bug: `sync` succeeds, and the evicted texts are `missing`.
---leave runs `feed leave` instead. If that succeeds, the feed must not be followed after the restart. If it fails, a retry
-of its commit may still succeed until the daemon ends.
+--leave runs `feed leave` instead. After the restart, the feed must be followed exactly if that request has failed.
 --uncommitted-leave makes it fail: the failing commit also has 10 MB of another feed, for which no deletion makes room.
-The feed must then be followed.
 --control enlarges the disk before the daemon stops. Requires root.
 """
 
@@ -78,16 +76,14 @@ with Network(3) as network:
         member.process.terminate()
         member.process.wait()
         enlarge_disk()
-        is_followed = False
+        # With --control, the retried commit has the failed leave.
+        expected_is_followed = has_leave_failed and "--control" not in sys.argv
         if IS_LEAVE:
             feeds = json.loads(run_command("tangle", "feed", "list", "--json", "--offline", "--data-dir", mount_point))
             is_followed = any(entry["id"] == feed for entry in feeds["feeds"])
             print(f"has_leave_failed is {has_leave_failed}, and is_followed is {is_followed} after the restart")
-            if not has_leave_failed or "--control" in sys.argv:
-                require(not is_followed, "expected the committed leave to end the subscription")
-            elif IS_UNCOMMITTED:
-                require(is_followed, "expected the uncommitted leave to keep the subscription")
-        if not is_followed:
+            require(is_followed == expected_is_followed, f"expected is_followed to be {expected_is_followed}")
+        if not expected_is_followed:
             run_command("tangle", "feed", "follow", feed, "--offline", "--data-dir", mount_point)
         run_command("tangle", "sync", "--data-dir", mount_point)
         member.arguments.append("--offline")

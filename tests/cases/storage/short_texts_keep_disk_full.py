@@ -28,7 +28,7 @@ def try_publish(device: Device, feed: str) -> bool:
     try:
         device.publish_post(feed, "hello")
     except ApiError as error:
-        if error.status != 500:
+        if error.status != 500 and "commit_pending" not in str(error):
             raise
         return False
     return True

@@ -25,8 +25,13 @@ define_error! {
         OtherKey { store_key: PublicKey, device_key: PublicKey } => (Storage, "store_of_other_key"),
         #[error("cannot {action} {path}: {detail}")]
         File { action: &'static str, path: String, detail: String } => (Storage, "file_failed"),
-        #[error("cannot write to the store: {detail}; the change is kept in memory and is written once the disk works again")]
+        #[error("cannot write to the store: {detail}; nothing has changed")]
         WriteFailed { detail: String } => (Storage, "write_failed"),
+        #[error(
+            "cannot write to the store: {detail}; the change is pending, and takes effect if the disk works again \
+             before the device stops"
+        )]
+        CommitPending { detail: String } => (TimedOut, "commit_pending"),
         #[error("a stored record of {tangle} is damaged and is being repaired; try again")]
         Repairing { tangle: TangleId } => (Storage, "repairing"),
         #[error("a part of {tangle} is being read from the disk; try again")]

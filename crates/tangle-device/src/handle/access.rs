@@ -2,8 +2,8 @@
 
 use tangle_core::{IdentityId, LapsedGrant, PostId, PublicKey, Role, TangleId};
 
-use super::Device;
 use super::driver::run_blocking;
+use super::{Device, check_writes};
 use crate::error::{AccessError, FeedError};
 use crate::{AccessChange, AccessReport, Contact, KeyInfo, Member, Result};
 
@@ -11,9 +11,9 @@ impl Device {
     /// Runs `change` as [`DeviceNode::start_access_change`](crate::DeviceNode::start_access_change) describes. Returns
     /// `None` if there was nothing to sign.
     pub async fn change_access(&self, change: AccessChange) -> Result<Option<AccessReport>> {
-        let id = self.call(move |node, now| node.start_access_change(now, change)).await?;
+        let id = self.call(move |node, now| check_writes(node).and_then(|()| node.start_access_change(now, change))).await?;
         let report = self.0.driver.wait_for(move |node| node.take_access_result(id).transpose()).await?;
-        self.call_and_commit(move |_, _| Ok(report)).await
+        self.continue_and_commit(move |_, _| Ok(report)).await
     }
 
     /// Gives `role` to `identities`, which are identity IDs or contact tickets. A lower role is a demotion.

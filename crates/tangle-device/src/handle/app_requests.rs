@@ -64,7 +64,7 @@ impl Device {
         let deadline = get_time().monotonic + timeout;
         loop {
             let (request, offered_invite) = (request.clone(), invite.clone());
-            self.call_and_commit(move |node, _| node.send_app_offer(&request, &offered_invite)).await?;
+            self.continue_and_commit(move |node, _| node.send_app_offer(&request, &offered_invite)).await?;
             let remaining_time = deadline.saturating_sub(get_time().monotonic);
             match self.wait_until_linked(&invite, remaining_time.min(OFFER_INTERVAL)).await? {
                 Some(key) => return Ok(key),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tangle_core::{Graph, PostId, PublicKey, TangleId};
 
-use super::{Device, check_writes};
+use super::{Device, check_writes, mark_pending};
 use crate::limits::CATCH_UP_TIMEOUT;
 use crate::view::{PostChange, UndoReport};
 use crate::{DeviceNode, RestoreProgress, Result};
@@ -85,7 +85,7 @@ impl Device {
             self.wait_for_texts(feed, self.call(request_texts).await?).await?;
         }
         let ids = report.deferred_ids.clone();
-        let repetition = self.call_and_commit(move |node, now| node.undo_changes(now, &ids)).await?;
+        let repetition = self.call_and_commit(move |node, now| node.undo_changes(now, &ids)).await.map_err(mark_pending)?;
         let restored_posts = [report.restored_posts, repetition.restored_posts].concat();
         Ok(UndoReport { value_count: report.value_count + repetition.value_count, restored_posts, ..repetition })
     }

@@ -103,7 +103,7 @@ impl Device {
         let has_outcome =
             move |node: &mut DeviceNode| node.get_join(&feed).is_none_or(|join| join.state != JoinState::Pending);
         self.wait_while(timeout, |_| true, has_outcome).await?;
-        match self.call_and_commit(move |node, _| Ok(node.get_join(&feed))).await? {
+        match self.continue_and_commit(move |node, _| Ok(node.get_join(&feed))).await? {
             Some(JoinStatus { state: JoinState::Refused { reason }, .. }) => Err(Error::Join(reason)),
             join => join.ok_or(crate::InviteError::UnknownJoin { feed }.into()),
         }

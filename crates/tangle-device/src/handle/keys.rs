@@ -28,7 +28,7 @@ impl Device {
     pub async fn wait_until_linked(&self, ticket: &str, timeout: Duration) -> Result<Option<PublicKey>> {
         let ticket = ticket.to_owned();
         let key = self.wait_until(timeout, move |node| node.get_paired_key(&ticket)).await?;
-        self.call_and_commit(move |_, _| Ok(key)).await
+        self.continue_and_commit(move |_, _| Ok(key)).await
     }
 
     /// Adds an application key that this device holds. Returns it with its API token, which is not stored.

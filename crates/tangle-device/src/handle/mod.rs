@@ -43,11 +43,13 @@ pub use self::transfer::create_export_file;
 use crate::error::{DiskError, log_failure};
 use crate::limits::CATCH_UP_TIMEOUT;
 
-use crate::{DeviceNode, ErrorKind, Result, Status, SyncReport};
+use crate::{DeviceNode, Error, ErrorKind, Result, Status, SyncReport};
 
 /// A running device. Clones share it. The methods need a Tokio runtime with timers; by default the device has its own threads.
 ///
-/// A method that signs a post or changes a setting returns once that is on disk.
+/// A method that signs a post or changes a setting returns once that is on disk. While the store cannot write, it fails with
+/// [`DiskError::WriteFailed`] and changes nothing. If the first failure follows its change, it fails with
+/// [`DiskError::CommitPending`].
 #[derive(Clone)]
 pub struct Device(Arc<SharedState>);
 
@@ -109,7 +111,7 @@ impl Device {
         loop {
             self.wait_for_capacity().await?;
             match self.call(operation.clone()).await {
-                Err(crate::Error::Disk(DiskError::Busy)) => {}
+                Err(Error::Disk(DiskError::Busy)) => {}
                 result => return result,
             }
         }
@@ -131,7 +133,18 @@ impl Device {
 
     /// Runs `operation` like [`Device::call`], and returns once everything that it wrote is on disk. A refusal waits
     /// likewise for the revocation that may have caused it, so that later reads agree with it.
+    ///
+    /// The store retries a failed commit and cannot roll it back, so `operation` does not run while commits fail.
     pub async fn call_and_commit<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&mut DeviceNode, Time) -> Result<T> + Clone + Send + 'static,
+    ) -> Result<T> {
+        self.continue_and_commit(|node, now| check_writes(node).and_then(|()| operation(node, now))).await
+    }
+
+    /// Like [`Device::call_and_commit`], for a later step of a call that has already changed something. It runs
+    /// `operation` while commits fail too.
+    async fn continue_and_commit<T: Send + 'static>(
         &self,
         operation: impl FnOnce(&mut DeviceNode, Time) -> Result<T> + Clone + Send + 'static,
     ) -> Result<T> {
@@ -139,11 +152,11 @@ impl Device {
             Err(error) if error.get_kind() != ErrorKind::Forbidden => Err(error),
             result => Ok((result, node.request_barrier())),
         };
-        let result = self.0.driver.call_and_wait(operation, |node, (_, barrier)| {
+        let result = self.0.driver.call_and_wait(operation, |node, (result, barrier)| {
             if node.is_barrier_reached(*barrier) {
                 return Ok(true);
             }
-            check_writes(node).map(|()| false)
+            check_writes(node).map(|()| false).map_err(|error| if result.is_ok() { mark_pending(error) } else { error })
         });
         result.await?.0
     }
@@ -289,10 +302,11 @@ impl Device {
         // The second sync fetches the feeds of a feed list that only the phrase has opened.
         let (phrase, first_report) = (phrase.clone(), self.run_direct_sync(peer_ticket).await?);
         let result = match self.call_and_commit(move |node, now| node.apply_phrase(now, &phrase)).await {
+            Err(error @ Error::Disk(DiskError::WriteFailed { .. })) => return Err(error),
             Ok(()) => self.sync_with_peer(peer_ticket).await,
             Err(error) => Err(error),
         };
-        self.call_and_commit(|node, _| {
+        self.continue_and_commit(|node, _| {
             node.forget_phrase();
             Ok(())
         })
@@ -322,4 +336,12 @@ fn check_writes(node: &DeviceNode) -> Result<()> {
     node.get_store()
         .get_write_error()
         .map_or(Ok(()), |error| Err(DiskError::WriteFailed { detail: error.to_owned() }.into()))
+}
+
+/// Converts the [`DiskError::WriteFailed`] of a call that has already changed something.
+fn mark_pending(error: Error) -> Error {
+    match error {
+        Error::Disk(DiskError::WriteFailed { detail }) => DiskError::CommitPending { detail }.into(),
+        error => error,
+    }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tangle_core::PostId;
 
-use super::Device;
+use super::{Device, mark_pending};
 use crate::error::DiskError;
 use crate::{DeviceNode, Draft, RepairReport, Result};
 
@@ -49,7 +49,7 @@ impl Device {
         let mut report = self.call_and_commit(|node, now| node.repair_posts(now)).await?;
         request.check_ids(&report)?;
         if !report.drafts.is_empty() || !report.lost_actions.is_empty() {
-            report = self.apply_repair_request(request, report).await?;
+            report = self.apply_repair_request(request, report).await.map_err(mark_pending)?;
         }
         // The stranded posts have blocked this check.
         let lift_bans = |node: &mut DeviceNode, _| {

@@ -14,7 +14,7 @@ use tangle_core::{Graph, Post, PostId, SliceId, TangleId};
 use tangle_store::{Audience, SliceAnswer, StoreError};
 
 use super::driver::run_blocking;
-use super::{Device, check_writes};
+use super::{Device, check_writes, mark_pending};
 use crate::error::{ArchiveError, DiskError, log_failure};
 use crate::export_file::{CHUNK_BYTES, ExportReader, ExportWriter};
 use crate::{DeviceNode, Error, ExportReport, ImportId, ImportReport, Result};
@@ -152,6 +152,7 @@ impl Device {
 
     /// Like [`import_feeds`](Self::import_feeds), from an `input` that may block. It is read several times.
     pub async fn read_export(&self, input: impl Read + Seek + Send + 'static) -> Result<ImportReport> {
+        self.call(|node, _| check_writes(node)).await?;
         let (device, runtime) = (self.clone(), tokio::runtime::Handle::current());
         let report = run_blocking(move || {
             let mut input = BufReader::new(input);
@@ -188,8 +189,9 @@ impl Device {
             }
             Ok(report)
         })
-        .await?;
-        self.call_and_commit(|_, _| Ok(report)).await
+        .await;
+        let report = report.map_err(mark_pending)?;
+        self.continue_and_commit(|_, _| Ok(report)).await
     }
 
     /// Follows and returns the feeds among `tangles`. What an unfollow has evicted from them then counts as missing.
@@ -211,6 +213,11 @@ impl Device {
 
     /// Ingests `posts` of `tangle` through the usual checks, and returns once they are on disk. Does not follow it.
     pub async fn import_posts(&self, tangle: TangleId, posts: Vec<Post>) -> Result<ImportReport> {
+        self.call(|node, _| check_writes(node)).await?;
+        self.ingest_posts(tangle, posts).await.map_err(mark_pending)
+    }
+
+    async fn ingest_posts(&self, tangle: TangleId, posts: Vec<Post>) -> Result<ImportReport> {
         let mut pipeline = ImportPipeline::default();
         for posts in posts.chunks(IMPORT_BATCH_POSTS) {
             pipeline.submit(self, tangle, posts.to_vec()).await?;

@@ -17,8 +17,8 @@ const MARKER_PREFIX: &str = "unfollow-";
 impl Device {
     /// Stops following `feed` on all of the person's devices, and keeps the role. It works on a full disk too.
     pub async fn unfollow_feed(&self, feed: TangleId) -> Result<()> {
-        match self.call_and_commit(move |node, now| node.unfollow_feed(now, feed)).await {
-            Err(error @ Error::Disk(DiskError::WriteFailed { .. })) => {
+        match self.continue_and_commit(move |node, now| node.unfollow_feed(now, feed)).await {
+            Err(error @ Error::Disk(DiskError::CommitPending { .. })) => {
                 let directory = self.get_data_directory().to_owned();
                 run_blocking(move || create_empty_file(&get_marker_path(&directory, feed)).map_err(|_| error)).await?;
                 self.remove_marker_after_commit(feed);

@@ -4,7 +4,8 @@ use std::io::Write;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
-use tangle_harness::Result;
+use serde_json::{Value, json};
+use tangle_harness::{Error, Result};
 
 use crate::support::{CONVERGENCE_TIMEOUT, FeedFixture, assert_contains, copy_directory, create_harness};
 
@@ -62,6 +63,54 @@ fn log_export_and_unfollow_work_on_a_full_disk() -> Result<()> {
     }
     other.run_json(&["import", export.to_str().unwrap()])?;
     other.api.get_feed(&other_feed).map(drop)
+}
+
+#[test]
+fn a_change_that_fails_with_500_never_takes_effect() -> Result<()> {
+    let harness = create_harness()?;
+    let (mut phone, other) = (harness.start_person("Wu Lin", None)?, harness.start_person("Zhao Min", None)?);
+    let (feed, other_feed) = (other.api.create_feed("Garden", true)?, other.api.create_feed("Kitchen", true)?);
+    phone.api.follow_feed(&feed)?;
+    phone.api.sync_with(&other.api)?;
+    let own_feed = phone.api.create_feed("Notes", true)?;
+    phone.process.terminate()?;
+    phone.process.invocation.prefix = ["sh", "-c", "trap '' XFSZ; exec \"$@\"", "sh"].map(String::from).into();
+    phone.start()?;
+    let pid = rustix::process::Pid::from_raw(phone.process.get_pid().unwrap() as i32);
+    let set_file_size_limit = |current| {
+        let limit = rustix::process::Rlimit { current, maximum: None };
+        rustix::process::prlimit(pid, rustix::process::Resource::Fsize, limit).unwrap();
+    };
+    let send_failing_request = |method, path: &str, body| match phone.api.call::<Value>(method, path, body) {
+        Err(Error::Status { status, .. }) => status,
+        result => panic!("expected an error status for {method} {path}, got {result:?}"),
+    };
+    let read_state = || -> Result<_> {
+        let feeds = Vec::from_iter(phone.api.list_feeds()?.into_iter().map(|feed| feed.id));
+        let is_muted = phone.api.get::<Value>(&format!("/v1/feeds/{own_feed}"))?["is_muted"].clone();
+        Ok((feeds, is_muted, phone.api.get::<Value>("/v1/storage")?["budget_bytes"].clone()))
+    };
+    let expected_state = read_state()?;
+
+    set_file_size_limit(Some(0));
+    // The publish is the first commit that fails, unless one in the background precedes it.
+    let publish_status = send_failing_request("POST", &format!("/v1/feeds/{own_feed}/posts"), json!({"text": "text"}));
+    assert!([500, 504].contains(&publish_status), "unexpected publish_status {publish_status}");
+    for (method, path, body) in [
+        ("POST", format!("/v1/feeds/{feed}/leave"), Value::Null),
+        ("PUT", format!("/v1/feeds/{other_feed}/subscription"), Value::Null),
+        ("PATCH", format!("/v1/feeds/{own_feed}"), json!({"is_muted": true})),
+        ("PATCH", "/v1/storage".to_owned(), json!({"budget_bytes": 1 << 30})),
+    ] {
+        assert_eq!(send_failing_request(method, &path, body), 500, "{method} {path}");
+    }
+    set_file_size_limit(None);
+    harness.wait_until("a commit succeeds", CONVERGENCE_TIMEOUT, || {
+        Ok(phone.api.call::<Value>("PATCH", "/v1/storage", json!({})).is_ok())
+    })?;
+    assert_eq!(read_state()?, expected_state);
+    assert_eq!(phone.api.list_posts(&own_feed)?.len(), usize::from(publish_status == 504));
+    Ok(())
 }
 
 #[test]
