@@ -19,3 +19,24 @@ An ID without a pair for a deletion counts as having had what any stream had rea
 still resume from a bare sequence number. No read removes records any more, and a message has one record for each time that it was deleted.
 
 The simulator's event check now runs two clients on each device, of which one lags.
+
+## A post whose ID is erased
+
+**Problem.** A post that damage takes returns under its former number if the store still knows its ID: from its record, or from a child.
+A zeroed sector at the end of the log leaves neither. The post returned as a new one, and its `post` event repeated. The manual called that a
+limit, but nothing forces it while only one place is damaged.
+
+| Option | Result |
+| --- | --- |
+| The client's ID carries the posts that it has had | Unbounded |
+| A ring of the last delivered IDs among the unsynced values | Misses older posts whose record head is lost. A kill between an event and the write misses the newest |
+| Committed values | 16 bytes of memory for each post, and a commit for each event |
+| Rows | A kill loses the unflushed ones, so it needs the ring too, and a scan of all of them after damage |
+| The file `arrivals`, to which each commit appends for good | Built. A post that arrives alone took 253 bytes beyond its body, and the limit is 200 |
+| **The same, until the index and the graph's pages have the post** | Chosen. A repair reads both, and feeds the existing table of lost posts, so the device's code is unchanged |
+
+It costs a device one `pwrite` for each commit with posts, and for a while 8 bytes for each post and about 50 for each record. It has no sync, and relays
+do not write it. The file is pruned in place when it has doubled, at a drop and at a shutdown. A power loss can take its end, so a power loss and damage to the same last posts
+still repeat their events. A second `fdatasync` in each delivery would only move that limit to damage in two files.
+
+`each_client_gets_an_erased_post_once` erases the last two posts or the whole feed, indexed or not, for four clients at different positions.

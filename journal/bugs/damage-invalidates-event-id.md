@@ -15,7 +15,6 @@ alone cannot give the bound: each process skips a random count of numbers, and a
 
 **Cost.** One more `fdatasync` for a process's first arrival, and for each 8,192 after it.
 
-**What remains.** The lost post returns under a new number, so this client gets its `post` event again, as clients with a later ID already did.
-Only a second copy of every received post's ID could tell which ones a client had. That would be one more write for each delivery, and was not built.
+**What remained.** The lost post returned under a new number, and its `post` event repeated. [A second copy of the IDs](../event-cursors.md#a-post-whose-id-is-erased) has ended that.
 
 **Tests.** `tests/cases/events/damage_invalidates_event_id.py`, and `lost_sequence_numbers_stay_known_and_are_not_issued_again`.

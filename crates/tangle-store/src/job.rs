@@ -166,6 +166,7 @@ impl CommitTask {
             if needs_reserve && disk.remove_file(FileName::Reserve).is_ok() { append_frame() } else { Err(error) }
         });
         result
+            .inspect(|_| writer.arrival_ids.write_commit(disk, &self.operations))
             .map(|records| records.iter().map(Change::from_record).collect())
             .map_err(|error| (self.operations, error))
     }

@@ -3,6 +3,7 @@
 //! A [`Store`] has no threads and no clock. Its owner submits posts, runs the [`Job`]s from [`Store::poll_job`]
 //! wherever it likes, hands back their results, and reads [`StoreEvent`]s. `docs/storage.md` gives the design.
 
+mod arrival_ids;
 mod backup;
 mod blob_faults;
 mod check;

@@ -132,7 +132,7 @@ impl UnsyncedValues {
     }
 }
 
-fn encode_record(key: &[u8], value: &[u8], output: &mut Vec<u8>) {
+pub(crate) fn encode_record(key: &[u8], value: &[u8], output: &mut Vec<u8>) {
     let mut contents = Vec::new();
     append_serialized(&(key, value), &mut contents);
     output.extend((contents.len() as u32).to_le_bytes());
@@ -141,7 +141,7 @@ fn encode_record(key: &[u8], value: &[u8], output: &mut Vec<u8>) {
 }
 
 /// Advances `input` past its first record, if that is intact.
-fn decode_record<'a>(input: &mut &'a [u8]) -> Option<(&'a [u8], &'a [u8])> {
+pub(crate) fn decode_record<'a>(input: &mut &'a [u8]) -> Option<(&'a [u8], &'a [u8])> {
     let (length, rest) = input.split_first_chunk()?;
     let (checksum, rest) = rest.split_first_chunk()?;
     let (contents, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;

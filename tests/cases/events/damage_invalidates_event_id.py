@@ -2,8 +2,8 @@
 
 Steps: a reader's client gets the event of a post. The daemon is killed, and that post's record is zeroed in its log.
 The daemon starts, and fetches the post again. Another post arrives, and the client resumes from its last event ID.
-Expected: the stream opens, and has the event of the later post.
-With the bug: every attempt gets a 409, so the client gets no further event.
+Expected: the stream opens, and has the event of the later post. It does not repeat the `post` event of the damaged one.
+With the bug: every attempt gets a 409, so the client gets no further event. With a later bug, the event repeats.
 --control leaves the log intact.
 """
 
@@ -19,8 +19,8 @@ from harness import Device, Network, require, wait_for_convergence
 ZEROED_BYTES = 512
 
 
-def read_event_id(device: Device, cursor: str, post_id: str) -> str:
-    """Reads the events after cursor, and returns the ID of the one for post_id."""
+def read_event_id(device: Device, cursor: str, post_id: str, delivered_id: str | None = None) -> str:
+    """Reads the events after cursor, and returns the ID of the one for post_id. Fails at a `post` event for delivered_id."""
     connection = http.client.HTTPConnection(urllib.parse.urlsplit(device.api["url"]).netloc, timeout=30)
     connection.request("GET", f"/v1/events?after={cursor}", headers={"Authorization": f"Bearer {device.api['token']}"})
     response, fields = connection.getresponse(), {}
@@ -28,8 +28,11 @@ def read_event_id(device: Device, cursor: str, post_id: str) -> str:
     for line in response:
         name, _, value = line.decode().partition(":")
         fields[name] = value.strip()
-        if line == b"\n" and json.loads(fields.get("data", "{}")).get("id") == post_id:
-            return fields["id"]
+        if line == b"\n" and "data" in fields:
+            event_post_id = json.loads(fields["data"])["id"]
+            require((fields["event"], event_post_id) != ("post", delivered_id), f"the event of {delivered_id} repeats")
+            if event_post_id == post_id:
+                return fields["id"]
     sys.exit(f"the stream ended without an event for {post_id}")
 
 
@@ -53,7 +56,8 @@ def main() -> None:
         for index in range(5):
             author.publish_post(feed, f"post {index}", wait_saved=True)
         text = os.urandom(16).hex()
-        cursor = read_event_id(reader, "0", author.publish_post(feed, text, wait_saved=True))
+        damaged_id = author.publish_post(feed, text, wait_saved=True)
+        cursor = read_event_id(reader, "0", damaged_id)
         reader.kill()
         if "--control" not in sys.argv:
             zero_record(reader.data_directory, text.encode())
@@ -61,7 +65,7 @@ def main() -> None:
         reader.start()
         later_id = author.publish_post(feed, "later", wait_saved=True)
         wait_for_convergence(feed, [author, reader])
-        read_event_id(reader, cursor, later_id)
+        read_event_id(reader, cursor, later_id, damaged_id)
 
 
 if __name__ == "__main__":

@@ -11,7 +11,8 @@ impl Device {
     /// Runs `change` as [`DeviceNode::start_access_change`](crate::DeviceNode::start_access_change) describes. Returns
     /// `None` if there was nothing to sign.
     pub async fn change_access(&self, change: AccessChange) -> Result<Option<AccessReport>> {
-        let id = self.call(move |node, now| check_writes(node).and_then(|()| node.start_access_change(now, change))).await?;
+        let id =
+            self.call(move |node, now| check_writes(node).and_then(|()| node.start_access_change(now, change))).await?;
         let report = self.0.driver.wait_for(move |node| node.take_access_result(id).transpose()).await?;
         self.continue_and_commit(move |_, _| Ok(report)).await
     }

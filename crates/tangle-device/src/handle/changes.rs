@@ -85,7 +85,8 @@ impl Device {
             self.wait_for_texts(feed, self.call(request_texts).await?).await?;
         }
         let ids = report.deferred_ids.clone();
-        let repetition = self.call_and_commit(move |node, now| node.undo_changes(now, &ids)).await.map_err(mark_pending)?;
+        let repetition =
+            self.call_and_commit(move |node, now| node.undo_changes(now, &ids)).await.map_err(mark_pending)?;
         let restored_posts = [report.restored_posts, repetition.restored_posts].concat();
         Ok(UndoReport { value_count: report.value_count + repetition.value_count, restored_posts, ..repetition })
     }

@@ -10,7 +10,7 @@ use tangle_device::{DeliveryProblemCause, DeviceNode, NodeOptions, PublishReques
 use tangle_store::{Disk, FileName, MemoryDisk, Store, StoreOptions};
 use tangle_virtual::{HostId, Stop};
 
-use crate::support::World;
+use crate::support::{World, open_store};
 
 const SECOND: Duration = Duration::from_secs(1);
 const SEGMENT: FileName = FileName::Segment(1);
@@ -743,6 +743,65 @@ fn each_client_gets_a_lost_post_once() {
         for (index, cursor) in cursors.iter_mut().enumerate() {
             let actual_ids = read_post_events(&mut world, reader, feed, cursor);
             assert_eq!(actual_ids, ids[index.max(1)..], "client {index}, {context}");
+        }
+    }
+}
+
+/// The damage erases the last messages with their IDs, and no stored post names them.
+#[test]
+fn each_client_gets_an_erased_post_once() {
+    for (is_indexed, is_feed_erased) in [(false, false), (false, true), (true, false), (true, true)] {
+        for reads_while_missing in [false, true] {
+            let mut world = World::start();
+            let (author, reader, feed) = world.create_shared_feed(Role::Writer);
+            let (mut cursors, mut ids) = (vec![EventCursor::default()], Vec::new());
+            for text in ["kept", "lost", "last"] {
+                ids.extend(publish_texts(&mut world, author, feed, &[text]));
+                world.wait_for_post_count(reader, feed, ids.len() as _);
+                let mut cursor = EventCursor::default();
+                assert_eq!(read_post_events(&mut world, reader, feed, &mut cursor), ids);
+                cursors.push(cursor);
+            }
+            let posts = world.get_node(reader).get_store_mut().read_posts(&feed, 0..u32::MAX, usize::MAX).unwrap();
+            world.network.stop_node(reader, Stop::Kill);
+            let (disk, mut erased_ranges) = (world.devices[&reader].1.clone(), Vec::new());
+            if is_indexed {
+                // A rebuilt index is flushed.
+                disk.remove_file(FileName::Manifest(tangle_store::TreeName::Index)).unwrap();
+                open_store(&disk).close().unwrap();
+            }
+            let erased_posts = if is_feed_erased { &posts[..] } else { &posts[posts.len() - 2..] };
+            for post in erased_posts {
+                let (name, offset) = find_bytes(&disk, &post.signature().0);
+                let contents = disk.read_to_end(name, 0).unwrap();
+                let marker = &contents[..8];
+                let record_start = contents[..offset as usize].windows(8).rposition(|window| window == marker).unwrap();
+                erased_ranges.push((name, record_start as u64, offset + 64));
+            }
+            for (name, start, end) in erased_ranges {
+                disk.write_at(name, start, &vec![0; (end - start) as usize]).unwrap();
+            }
+            let context = format!(
+                "is_indexed {is_indexed}, is_feed_erased {is_feed_erased}, reads_while_missing {reads_while_missing}"
+            );
+
+            world.start_device(reader, false);
+            world.call(reader, |node, _| node.get_store_mut().continue_scrub());
+            world.network.run_for(SECOND);
+            let kept_count = usize::from(!is_feed_erased);
+            assert_eq!(list_texts(&mut world, reader, feed).len(), kept_count, "{context}");
+            let mut first_ids = Vec::new();
+            if reads_while_missing {
+                first_ids = read_post_events(&mut world, reader, feed, &mut cursors[0]);
+                world.network.run_for(SECOND);
+            }
+            world.restart_device(reader, true);
+            world.wait_for_post_count(reader, feed, 3);
+            for (index, cursor) in cursors.iter_mut().enumerate() {
+                let mut actual_ids = std::mem::take(&mut first_ids);
+                actual_ids.extend(read_post_events(&mut world, reader, feed, cursor));
+                assert_eq!(actual_ids, ids[index..], "client {index}, {context}");
+            }
         }
     }
 }

@@ -54,6 +54,8 @@ pub enum FileName {
     LastSegment(u32),
     /// The second copies of unsaved own posts.
     Copies,
+    /// The second copies of the arrivals' ID prefixes.
+    ArrivalIds,
 }
 
 /// A rebuildable index.
@@ -77,6 +79,7 @@ impl FileName {
             Some(("rows", "manifest")) => Self::Manifest(TreeName::Rows),
             Some((number, "rows")) => Self::Run(TreeName::Rows, number.parse().ok()?),
             None if name == "copies" => Self::Copies,
+            None if name == "arrivals" => Self::ArrivalIds,
             None if name == "catalog" => Self::Catalog,
             None if name == "reserve" => Self::Reserve,
             Some((number, "pack")) => Self::Pack(number.parse().ok()?),
@@ -100,6 +103,7 @@ impl fmt::Display for FileName {
             Self::Pack(number) => write!(formatter, "{number:08}.pack"),
             Self::LastSegment(number) => write!(formatter, "{number:08}.last"),
             Self::Copies => formatter.write_str("copies"),
+            Self::ArrivalIds => formatter.write_str("arrivals"),
             Self::Catalog => formatter.write_str("catalog"),
             Self::Reserve => formatter.write_str("reserve"),
             Self::Manifest(TreeName::Index) => formatter.write_str("index.manifest"),

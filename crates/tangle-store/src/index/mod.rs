@@ -43,6 +43,8 @@ pub(crate) struct Index {
     pub zeroed_files: BTreeSet<LogFile>,
     /// The position from which a restart would replay the log.
     pub flushed_end: LogPosition,
+    /// The last arrival sequence number of the last flush by this process, or 0.
+    pub flushed_sequence: u64,
     /// The growth of the log since the last freeze.
     pub unfrozen_bytes: u64,
     /// Whether a value with a new key was written since then, so that only the log has it.
@@ -59,6 +61,7 @@ impl Index {
     fn new(tree: Tree, header: Header) -> Self {
         Self {
             flushed_end: header.end,
+            flushed_sequence: 0,
             header,
             tangles: BTreeMap::new(),
             values: ValueMap::default(),
@@ -313,7 +316,7 @@ impl Index {
     pub fn finish_task(&mut self, outcome: MergeOutcome) -> io::Result<()> {
         self.tree.finish_task(outcome)?;
         if let Some(header) = self.frozen_header.take_if(|_| !self.tree.has_frozen_rows()) {
-            self.flushed_end = header.end;
+            (self.flushed_end, self.flushed_sequence) = (header.end, header.last_sequence);
         }
         Ok(())
     }

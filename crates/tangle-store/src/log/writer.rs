@@ -6,6 +6,7 @@ use super::frame::{FrameBuilder, LogPosition};
 use super::last_segment::record_last_segment;
 use super::record::{Marker, Record};
 use crate::StoreOptions;
+use crate::arrival_ids::ArrivalIdWriter;
 use crate::disk::{Disk, FileName};
 
 /// Is not zero, so that a zeroed block at the end of the log does not look like padding.
@@ -63,6 +64,7 @@ pub(crate) struct LogWriter {
     padding_bytes: usize,
     /// The segment must be truncated, since a failed write may have left bytes past `position`.
     has_dirty_tail: bool,
+    pub arrival_ids: Box<ArrivalIdWriter>,
 }
 
 impl LogWriter {
@@ -71,6 +73,7 @@ impl LogWriter {
         Self {
             position,
             marker,
+            arrival_ids: Box::default(),
             segment: match tail {
                 LogTail::Absent => Segment::Absent,
                 LogTail::Padding(_) => Segment::Open,

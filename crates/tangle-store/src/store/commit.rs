@@ -348,6 +348,9 @@ impl Store {
         if self.commits.sealed_segment == Some(writer.get_position().segment) {
             writer.seal_segment();
         }
+        if writer.arrival_ids.is_pruning_due() {
+            writer.arrival_ids.stored_arrivals = Some(self.get_stored_arrivals());
+        }
         for operation in &mut task.operations {
             if let Operation::Entries(entries) = operation {
                 entries.has_own_posts =

@@ -114,6 +114,11 @@ impl Store {
     ) {
         self.put_rows(tangle, entry_count, pages.into_iter().map(|(key, page)| (create_row_key(key), Some(page))));
         source.record_write(self.create_page_reader(tangle));
+        if let Some(number) =
+            self.tangles.get(tangle).and_then(|state| state.number).filter(|_| self.options.tracks_arrivals)
+        {
+            self.rows.paged_entries.record_pages(number, entry_count);
+        }
     }
 
     /// Tells whether a graph should be written before it is closed. A log below `min_length` is only ever replayed.

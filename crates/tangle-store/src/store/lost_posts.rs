@@ -17,7 +17,7 @@ use crate::log::sequences::UNTRACKED;
 use crate::reader::{TangleReader, split_metadata};
 use crate::salvage::RETIRED_FLAG;
 use crate::serialization::encode_value;
-use crate::{IncompletePost, Source};
+use crate::{IncompletePost, Source, arrival_ids};
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct LostPosts {
@@ -87,12 +87,11 @@ impl LostPosts {
         arrivals: &ArrivalReader,
         reader: &TangleReader,
         fingerprints: &[(u32, Fingerprint)],
+        is_truncated: bool,
         mut incomplete_posts: Vec<IncompletePost>,
     ) -> io::Result<Self> {
         let (mut runs, mut next_sequence) = (BTreeMap::new(), 0);
-        while !fingerprints.is_empty()
-            && let Some((bucket, end)) = arrivals.read_bucket(next_sequence)?
-        {
+        while is_truncated && let Some((bucket, end)) = arrivals.read_bucket(next_sequence)? {
             for run in bucket.into_iter().filter(|run| run.tangle == reader.number) {
                 let end = run.range.end.min(reader.indexed.truncations.get_limit(run.epoch));
                 runs.extend((end > run.range.start.max(reader.indexed.count)).then_some((end, run)));
@@ -112,8 +111,24 @@ impl LostPosts {
         };
         let get_sequence = |index| find_sequence(index).or_else(|| find_hole(index)).unwrap_or(UNTRACKED);
         incomplete_posts.iter_mut().for_each(|post| post.assign_sequences(get_sequence));
+        let mut sequences =
+            BTreeMap::from_iter(fingerprints.iter().filter_map(|(index, key)| Some((*key, find_sequence(*index)?))));
+        // The first removed number of each run, and the end of those numbers.
+        let removed_ranges = BTreeMap::from_iter(runs.iter().map(|(end, run)| {
+            let get_sequence = |index: u32| run.first_sequence + u64::from(index.saturating_sub(run.range.start));
+            (get_sequence(reader.indexed.count), get_sequence(*end))
+        }));
+        if !removed_ranges.is_empty() {
+            let is_removed = |(_, sequence): &(Fingerprint, u64)| {
+                removed_ranges.range(..=sequence).next_back().is_some_and(|(_, end)| sequence < end)
+            };
+            let contents = arrival_ids::read_file(&*reader.tree.get_disk().disk)?;
+            for ids in arrival_ids::decode_file(&contents).filter(|ids| ids.tangle == reader.id) {
+                sequences.extend(ids.iterate_sequences().filter(is_removed));
+            }
+        }
         Ok(Self {
-            sequences: fingerprints.iter().filter_map(|(index, key)| Some((*key, find_sequence(*index)?))).collect(),
+            sequences,
             incomplete_posts: incomplete_posts.into_iter().map(|post| (post.id(), post)).collect(),
             ..Self::default()
         })
@@ -225,6 +240,13 @@ impl Store {
         lost.sequences.append(&mut posts.sequences);
         lost.incomplete_posts.append(&mut posts.incomplete_posts);
         self.save_lost_posts(tangle);
+    }
+
+    /// Remembers the `sequences` of posts that the recovery has not found. The store may have lost all of `tangle`.
+    pub(super) fn await_unindexed_posts(&mut self, tangle: &TangleId, sequences: BTreeMap<Fingerprint, u64>) {
+        let number = self.tangles.get(tangle).and_then(|state| state.number);
+        let number = number.unwrap_or_else(|| self.begin_write(tangle));
+        self.await_lost_posts(number, LostPosts { sequences, ..LostPosts::default() });
     }
 
     /// Takes note of `posts`, which are entering the log. Returns the former arrival sequence number of each, or

@@ -25,6 +25,7 @@ pub(crate) mod maintenance;
 mod opening;
 mod page_reader;
 mod page_source;
+mod paged_entries;
 mod read;
 mod reclamation;
 mod repair;

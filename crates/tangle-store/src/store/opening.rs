@@ -139,7 +139,12 @@ impl Store {
         store.load_row_spaces()?;
         store.load_lost_posts();
         store.watch_stored_entries();
+        let (partial_losses, whole_losses): (Vec<_>, Vec<_>) =
+            store.list_unindexed_losses()?.into_iter().partition(|(tangle, _)| store.contains_tangle(tangle));
+        partial_losses.into_iter().for_each(|(tangle, sequences)| store.await_unindexed_posts(&tangle, sequences));
         store.repair_recovered_tangles(suspect_extents)?;
+        // These have no log that a repair could read.
+        whole_losses.into_iter().for_each(|(tangle, sequences)| store.await_unindexed_posts(&tangle, sequences));
         if store.open_report.is_damaged {
             store.restore_lost_tangles()?;
         }
@@ -167,7 +172,11 @@ impl Store {
             self.request_shutdown_writes();
             self.run_until_idle()?;
         }
-        if let Some(writer) = self.writer.take().filter(|_| self.counters.commit_count > 0) {
+        if let Some(mut writer) = self.writer.take().filter(|_| self.counters.commit_count > 0) {
+            writer.arrival_ids.stored_arrivals =
+                Some(self.get_stored_arrivals()).filter(|stored| stored.last_sequence > 0);
+            // An error only leaves the file larger.
+            let _ = writer.arrival_ids.prune_records(&*self.disk, &[]);
             writer.remove_padding(&*self.disk)?;
         }
         self.sync_unsynced_values();

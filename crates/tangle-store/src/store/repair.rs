@@ -11,6 +11,7 @@ use tangle_core::{Graph, IdentityId, Post, TangleId, VerifiedPost};
 use super::Store;
 use super::lost_posts::{Fingerprint, LostPosts, get_id_prefix};
 use super::maintenance::{MaintenanceTask, create_task};
+use super::paged_entries::read_paged_fingerprints;
 use crate::copies;
 use crate::index::schema::{Extent, OWN_IDENTITY_KEY};
 use crate::limits::MAX_REPAIR_BYTES;
@@ -34,6 +35,8 @@ struct Suffix {
     post_bytes: usize,
     incomplete_posts: Vec<IncompletePost>,
     fingerprints: Vec<(u32, Fingerprint)>,
+    /// The entries of the records whose heads are damaged.
+    headless_ranges: Vec<std::ops::Range<u32>>,
 }
 
 impl Suffix {
@@ -48,6 +51,7 @@ impl Suffix {
             suffix.extents.push(*extent);
             if entries.is_empty() {
                 suffix.fingerprints.extend(reader.guess_fingerprints(extent)?);
+                suffix.headless_ranges.push(extent.get_range());
             }
             entries.into_iter().for_each(|(index, entry)| suffix.add_entry(index, entry));
             if suffix.post_bytes > MAX_REPAIR_BYTES {
@@ -237,10 +241,14 @@ impl Store {
         let mut reader = self.get_reader(tangle).expect("only a durable tangle can be damaged");
         let (arrivals, last_commit) = (self.index.get_arrival_reader().into_owned(), self.tangles[tangle].last_commit);
         let (disk, copy_locations) = (self.disk.clone(), self.copies.list_post_records(tangle));
+        let rows = self.options.tracks_arrivals.then(|| self.create_page_reader(tangle));
         move || {
             let copied_posts = copies::read_posts(&*disk, &copy_locations)?;
             let (mut suffix, held) = (Suffix::scan_tangle(&reader)?, reader.read_held()?);
             let is_truncated = suffix.first_index < reader.indexed.count || reader.indexed.has_gap;
+            if let Some(rows) = rows.filter(|_| !suffix.headless_ranges.is_empty()) {
+                suffix.fingerprints.extend(read_paged_fingerprints(reader.id, rows, &suffix.headless_ranges));
+            }
             reader.indexed.count = suffix.first_index;
             let mut graph = Graph::new(reader.id);
             reader.replay_entries(&mut graph, suffix.first_index)?;
@@ -251,6 +259,7 @@ impl Store {
                 &arrivals,
                 &reader,
                 &suffix.fingerprints,
+                is_truncated,
                 std::mem::take(&mut suffix.incomplete_posts),
             )?;
             Ok(Scan { lost_posts, reader, last_commit, is_truncated, suffix, held, copied_posts, graph })

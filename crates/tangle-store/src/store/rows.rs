@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tangle_core::TangleId;
 
 use super::Store;
+use super::paged_entries::PagedEntries;
 use crate::log::record::TangleNumber;
 use crate::serialization::encode_value;
 use crate::tree::{Cell, DamagedRows, GLOBAL_SPACE, MergeOutcome, MergeTask, Space, Tree};
@@ -20,6 +21,7 @@ pub(super) struct RowStore {
     /// The commit that must be durable before the frozen rows are flushed.
     awaited_commit: u64,
     pub is_flush_requested: bool,
+    pub paged_entries: PagedEntries,
 }
 
 #[derive(Clone, Copy)]
@@ -42,7 +44,14 @@ struct SpaceDescriptor {
 impl RowStore {
     pub fn new(tree: Tree) -> Self {
         let next_space = postcard::from_bytes(tree.get_header()).unwrap_or(GLOBAL_SPACE + 1);
-        Self { tree, next_space, entry_count: 0, awaited_commit: 0, is_flush_requested: false }
+        Self {
+            tree,
+            next_space,
+            entry_count: 0,
+            awaited_commit: 0,
+            is_flush_requested: false,
+            paged_entries: Default::default(),
+        }
     }
 
     fn remove_space(&mut self, TangleRows { space, entry_count, .. }: TangleRows) {
@@ -128,6 +137,7 @@ impl Store {
     pub fn clear_rows(&mut self, tangle: &TangleId) {
         if let Some(rows) = self.tangles.get_mut(tangle).and_then(|state| state.rows.take()) {
             self.rows.remove_space(rows);
+            self.tangles[tangle].number.inspect(|number| self.rows.paged_entries.remove_tangle(*number));
         }
     }
 
@@ -178,6 +188,7 @@ impl Store {
             || rows.tree.needs_flush_to_reclaim();
         if is_due && !rows.tree.has_frozen_rows() {
             rows.tree.freeze_rows();
+            rows.paged_entries.record_freeze();
             (rows.awaited_commit, rows.is_flush_requested) = (self.commits.get_last_needed_number(), false);
         }
         (rows.tree.has_frozen_rows() && self.commits.is_durable(rows.awaited_commit))
@@ -186,7 +197,12 @@ impl Store {
 
     /// Schedules a rebuild for the tangles whose rows the task found damaged.
     pub(super) fn finish_row_task(&mut self, outcome: MergeOutcome) -> io::Result<()> {
-        let Err(error) = self.rows.tree.finish_task(outcome) else { return Ok(()) };
+        let Err(error) = self.rows.tree.finish_task(outcome) else {
+            if !self.rows.tree.has_frozen_rows() {
+                self.rows.paged_entries.record_flush();
+            }
+            return Ok(());
+        };
         if let Some(DamagedRows { spaces, .. }) = DamagedRows::find_in(&error) {
             let is_affected = |rows: TangleRows| spaces.contains(&GLOBAL_SPACE) || spaces.contains(&rows.space);
             let affected = self.tangles.iter().filter(|(_, state)| state.rows.is_some_and(is_affected));

@@ -310,6 +310,8 @@ fn lost_sequence_numbers_stay_known_and_are_not_issued_again() {
         let lost_index = if is_first_commit_lost { 30 } else { 31 };
         let (name, offset) = find_bytes(&disk, &feed.posts[lost_index].signature().0).unwrap();
         disk.set_length(name, offset).unwrap();
+        // With this file, the posts would return under their former numbers.
+        disk.remove_file(FileName::ArrivalIds).unwrap();
 
         for end_index in 33..36 {
             let mut store = open_store(&disk);
@@ -341,4 +343,30 @@ fn an_unsynced_value_shares_the_disk_job_of_a_live_post() {
     store.submit_with_priority(feed.id, feed.get_posts(last_index..), SOURCE, Priority::Live).unwrap();
     assert_eq!(count_disk_jobs(&mut store), 1);
     assert!(has_bytes(&disk, b"first value"));
+}
+
+/// The first case loses the end of the log. In the second, the file `arrivals` is pruned and the graph's pages have the IDs.
+#[test]
+fn posts_of_an_erased_record_return_under_their_sequence_numbers() {
+    for is_closed in [false, true] {
+        let (disk, feed) = (create_disk(), Feed::new(1, 200, 10));
+        let (mut store, kept_count) = (open_store(&disk), feed.posts.len() - 100);
+        ingest_posts(&mut store, feed.id, feed.get_posts(..kept_count));
+        ingest_posts(&mut store, feed.id, feed.get_posts(kept_count..));
+        let expected = store.list_arrivals(0, usize::MAX).unwrap();
+        if is_closed {
+            store.close().unwrap();
+            assert_eq!(disk.get_length(FileName::ArrivalIds).unwrap(), 0);
+        }
+        let (name, start) = find_bytes(&disk, &feed.posts[kept_count].id().0).unwrap();
+        let (_, end) = find_bytes(&disk, &feed.posts.last().unwrap().signature().0).unwrap();
+        disk.write_at(name, start, &vec![0; (end + 64 - start) as usize]).unwrap();
+
+        let mut store = open_store(&disk);
+        store.continue_scrub();
+        store.run_until_idle().unwrap();
+        assert_eq!(store.get_committed_log(&feed.id).len() as usize, kept_count, "is_closed {is_closed}");
+        ingest_posts(&mut store, feed.id, feed.get_posts(..));
+        assert_eq!(store.list_arrivals(0, usize::MAX).unwrap(), expected, "is_closed {is_closed}");
+    }
 }

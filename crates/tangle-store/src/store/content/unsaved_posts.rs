@@ -58,7 +58,7 @@ impl Store {
     /// Inserts the copied posts of the tangles that damage has taken whole.
     pub(in crate::store) fn restore_lost_tangles(&mut self) -> Result<()> {
         for tangle in self.copies.list_tangles() {
-            if !self.contains_tangle(&tangle) {
+            if self.get_indexed(&tangle).is_none() {
                 let posts = read_posts(&*self.disk, &self.copies.list_post_records(&tangle))?;
                 let pending_bytes = self.commits.get_pending_bytes();
                 self.insert_prefetched(tangle, posts, Source::NONE)?;
