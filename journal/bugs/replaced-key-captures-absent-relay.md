@@ -1,14 +1,22 @@
-# A replaced key captures an absent relay (open)
+# A replaced key captured an absent relay
 
-A relay that is down while the operator key is replaced still obeys the earlier key when it returns, until it meets a peer. That much is forced.
-But if the earlier key gives it a roster of a higher version meanwhile, it keeps that roster after it meets the others. It then refuses the present key.
-`network status` succeeds, shows it as `unreachable: the peer closed the connection`, and names no fork. One such relay of four shows that, and so do two of five.
+**Symptom.** A relay that is down while the operator key is replaced obeys the earlier key until it meets a peer. That much is forced.
+But if the earlier key gave it a roster of a higher version meanwhile, it kept that roster afterwards, and refused the present key.
+`network status` called it unreachable, and named no fork.
 
-In two runs with two of five, a device connected to the captured relays first. It was not current 8 s after the sides had met. In the run whose whole status was read, the
-other three relays were excluded and the log had no leader. The status advised `network bootstrap` and `remove-relay --force`. `network reissue-roster` ended it in the run whose result was read.
+**Cause.** Rosters were ordered by version alone, and any key could sign any version.
 
-`offer_roster` in `node/roster.rs` compares versions first, so the captured relay ignores the lower roster although that has a further key change.
-The other relays drop the higher roster for its lack of that change, before `record_fork`. A roster with more key changes could outrank any version,
-as it does in `enrolment.rs`.
+| Option | Verdict |
+| --- | --- |
+| Report a fork, which the operator reissues | The thief can sign the last version, 2^64 - 1 |
+| More key changes outrank any version | The version would fall. Run files, inventories, sessions, devices and the fleet log all assume that it rises |
+| **Each key change has its own range of versions** | Chosen. The order of versions is then the order of key changes, and no comparison changes |
 
-`tests/cases/fleet/replaced_key_captures_absent_relay.py` is the expected failure.
+**Fix.** A roster with k key changes is invalid from the version (k + 1) × 2^44 on. After a key change the operator signs the version k × 2^44.
+That is a second step, outside the log, because leaders of earlier builds log only consecutive versions. They take it for a reissue. Later relays treat it as a
+fork if it lacks a concurrent change that has the same keys.
+
+**What remains.** Without a backup key, the thief can sign a key change of their own for the absent relay. Both chains are then valid.
+
+**Tests.** `tests/cases/fleet/replaced_key_captures_absent_relay.py`, which now requires that all relays recover, and
+`a_replaced_key_signs_no_version_in_the_range_of_its_replacement`.

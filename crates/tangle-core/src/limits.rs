@@ -68,6 +68,8 @@ pub const MAX_STATUS_KEYS: usize = 256;
 
 /// Maximum number of times that a network's operator key or backup key is replaced.
 pub const MAX_KEY_CHANGES: usize = 128;
+/// The roster versions that each key change adds. A reissue's, 1,024 times the Unix time in seconds, fit until the year 2514.
+pub const ROSTER_VERSIONS_PER_KEY_CHANGE: u64 = 1 << 44;
 /// Maximum length of a relay's address or zone name.
 pub const MAX_RELAY_FIELD_BYTES: usize = 300;
 /// Maximum length of a ticket's text. A contact ticket carries a whole identity log.

@@ -1,9 +1,9 @@
-# Expected failure: the status names no fork
-"""A replaced operator key captures the relays that have missed the replacement, and `network status` does not name the fork.
+"""A replaced operator key captures the relays that have missed the replacement.
 
 Steps: 5 relays. Two are down while the operator key is replaced. They then run alone, and a copy of the directory with
 the replaced key adds two relays with --without-majority. All five relays then run.
-Expected: within 10 s, the present key's `network status` reaches all five relays, or names the fork.
+Expected: within 10 s, the present key's `network status` reaches all five relays, a device is current, and the
+replaced key changes nothing.
 With --control, the replaced key changes nothing.
 """
 
@@ -35,9 +35,11 @@ with Network(5) as network:
     author.start()
     time.sleep(10)
     status = run_network_command(present_directory, "status")
-    if "two rosters" not in status.stdout + status.stderr:
-        reachable_count, is_current = json.loads(status.stdout)["reachable_count"], author.get_status()["is_current"]
-        require(
-            reachable_count == 5 and is_current,
-            f"the status names no fork; reachable_count is {reachable_count}, and is_current is {is_current}",
-        )
+    require(status.returncode == 0, f"the status fails: {status.stderr}")
+    reachable_count, is_current = json.loads(status.stdout)["reachable_count"], author.get_status()["is_current"]
+    require(
+        reachable_count == 5 and is_current, f"reachable_count is {reachable_count}, and is_current is {is_current}"
+    )
+    change = run_network_command(stolen_directory, "add-relay", allocate_address(), "--without-majority")
+    status = json.loads(run_network_command(present_directory, "status").stdout)
+    require(status["reachable_count"] == len(status["relays"]) == 5, f"the replaced key still works: {change.stdout}")

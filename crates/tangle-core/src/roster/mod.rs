@@ -99,6 +99,8 @@ pub enum RosterError {
     ListTooLong { name: &'static str, limit: usize },
     #[error("key change {0} of the roster is not signed by the key that may make it")]
     InvalidKeyChange(usize),
+    #[error("the roster has the version {version}; its key changes allow only versions below {end}")]
+    VersionTooHigh { version: u64, end: u64 },
 }
 
 impl RelayInfo {
@@ -166,6 +168,10 @@ impl Roster {
             if length > limit {
                 return Err(RosterError::ListTooLong { name, limit });
             }
+        }
+        // A summary lacks the key changes of its roster.
+        if self.version >= self.get_version_range().end && !self.is_summary() {
+            return Err(RosterError::VersionTooHigh { version: self.version, end: self.get_version_range().end });
         }
         let weights = match self.extension {
             Some(_) => 1..=MAX_RELAY_WEIGHT,

@@ -1,10 +1,11 @@
 //! The order of a network's rosters: which one follows another, and how two that have forked merge.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use super::{RelayInfo, Roster, RosterExtension};
 use crate::PublicKey;
-use crate::limits::MAX_REMOVED_RELAYS;
+use crate::limits::{MAX_REMOVED_RELAYS, ROSTER_VERSIONS_PER_KEY_CHANGE};
 
 impl Roster {
     /// Returns the next version, in format 2. It has `relays`, and records the other relays of this one as removed.
@@ -29,6 +30,13 @@ impl Roster {
 
     pub fn is_successor_of(&self, other: &Self) -> bool {
         self.version.checked_sub(1) == Some(other.version) && self.get_predecessor() == Some(other.compute_hash())
+    }
+
+    /// Returns the versions that only this many key changes allow. No valid roster has a later version, so a replaced key
+    /// cannot outrank a roster in the range of its replacement.
+    pub fn get_version_range(&self) -> Range<u64> {
+        let start = self.get_key_changes().len() as u64 * ROSTER_VERSIONS_PER_KEY_CHANGE;
+        start..start + ROSTER_VERSIONS_PER_KEY_CHANGE
     }
 
     /// Tells whether this roster has every key change of `earlier`. If not, a replaced key may have signed it.

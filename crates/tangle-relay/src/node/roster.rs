@@ -8,10 +8,13 @@ use crate::limits::ROSTER_SERIES_LENGTH;
 use crate::values::write_value;
 
 /// Tells whether `next`, which is newer than `present`, lacks one of its additions or removals. A reissued roster starts
-/// a series of versions, and decides about all relays.
+/// a series of versions, and decides about all relays. So does the first one in the version range of a key change, over
+/// the rosters that lack that key change.
 pub(crate) fn is_fork(present: &Roster, next: &Roster) -> bool {
+    let is_in_series = present.version / ROSTER_SERIES_LENGTH == next.version / ROSTER_SERIES_LENGTH;
+    let is_renumbered = next.version == next.get_version_range().start && present.has_key_changes_of(next);
     present.version != tangle_core::PROVISIONAL_ROSTER_VERSION
-        && present.version / ROSTER_SERIES_LENGTH == next.version / ROSTER_SERIES_LENGTH
+        && (is_in_series || is_renumbered)
         && !next.has_relay_changes_of(present)
 }
 

@@ -119,7 +119,8 @@ impl NetworkDirectory {
 
     /// Gives the roster to every relay that has an older one, and returns their statuses. If a relay has a newer
     /// roster, as when this directory was restored from a backup, the directory adopts it. Unless the key is
-    /// read-only, forks that need no decision are then merged, and provisional relays enter the roster.
+    /// read-only, forks that need no decision are then merged, an interrupted key change is completed, and provisional
+    /// relays enter the roster.
     pub fn sync_with_relays(&mut self) -> Result<NetworkStatus, OperatorError> {
         let mut status = self.update_roster()?;
         if status.has_leader() {
@@ -127,6 +128,14 @@ impl NetworkDirectory {
         }
         if status.forked_roster_version.is_some() && self.check_write_access().is_ok() {
             status = self.merge_forks()?;
+        }
+        let has_majority = 2 * status.reachable_count > status.relays.len();
+        if self.needs_renumbering()
+            && has_majority
+            && status.check_roster().is_ok()
+            && self.check_write_access().is_ok()
+        {
+            status = self.renumber_roster().and_then(|()| self.update_roster())?;
         }
         if self.admit_provisional_relays(&status)? { self.sync_with_relays() } else { Ok(status) }
     }

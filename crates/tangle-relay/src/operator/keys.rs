@@ -112,6 +112,7 @@ impl NetworkDirectory {
             is_proposed = true;
             Ok(())
         });
+        let result = result.and_then(|()| if self.needs_renumbering() { self.renumber_roster() } else { Ok(()) });
         if self.get_roster().can_read_status(&key) {
             created.save_roster(self.get_roster().clone())?;
         } else if !is_proposed || matches!(result, Err(OperatorError::OutdatedRelay(_) | OperatorError::Roster(_))) {

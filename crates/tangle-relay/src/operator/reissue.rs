@@ -8,16 +8,14 @@ use super::{NetworkDirectory, NetworkStatus, OperatorError};
 use crate::limits::{QUORUM_COUNT, ROSTER_SERIES_LENGTH};
 
 impl NetworkDirectory {
-    /// Signs this directory's relays again. The version starts a series whose number is at least the Unix time in seconds, so that it also exceeds
+    /// Signs this directory's relays again. The version starts a series whose number within the version range is at least the Unix time in seconds, so that it also exceeds
     /// the lost versions that nobody has reported, including those of an earlier reissue.
     pub fn reissue_roster(&mut self, is_forced: bool) -> Result<(), OperatorError> {
         let (_lock, status) = (self.lock_directory()?, self.begin_change()?);
         let signed_version =
             status.lost_roster_version.max(status.forked_roster_version).max(Some(status.roster_version));
-        let series =
-            (signed_version.unwrap_or(0) / ROSTER_SERIES_LENGTH + 1).max(tangle_net::get_time().unix_ms / 1000);
         let relays = self.merge_relays(&status.other_rosters, is_forced)?;
-        let mut draft = Roster { version: series.saturating_mul(ROSTER_SERIES_LENGTH), relays, ..self.create_draft() };
+        let mut draft = Roster { relays, ..self.create_draft() };
         let device_rosters =
             status.relays.iter().filter_map(|report| report.status.as_ref()?.details.device_roster.as_ref());
         for other in status.other_rosters.iter().chain(device_rosters.map(|signed| &signed.roster)) {
@@ -27,6 +25,28 @@ impl NetworkDirectory {
                 draft.extension.get_or_insert_default().key_changes = other.get_key_changes().to_vec();
             }
         }
+        let present_series =
+            draft.get_version_range().start / ROSTER_SERIES_LENGTH + tangle_net::get_time().unix_ms / 1000;
+        let series = (signed_version.unwrap_or(0) / ROSTER_SERIES_LENGTH + 1).max(present_series);
+        draft.version = series.saturating_mul(ROSTER_SERIES_LENGTH);
+        self.distribute_roster(self.sign_draft(draft, &status, None)?, &status, None)
+    }
+
+    /// Tells whether a replaced key could sign a higher version than that of the directory's roster.
+    pub(super) fn needs_renumbering(&self) -> bool {
+        let roster = &self.get_roster().roster;
+        roster.version < roster.get_version_range().start
+    }
+
+    /// Signs the roster again with the first version that no replaced key can sign. That is a step of its own, because the
+    /// fleet log orders only consecutive versions.
+    pub(super) fn renumber_roster(&mut self) -> Result<(), OperatorError> {
+        let (_lock, status) = (self.lock_directory()?, self.begin_change()?);
+        if !self.needs_renumbering() {
+            return Ok(());
+        }
+        let draft = self.create_draft();
+        let draft = Roster { version: draft.get_version_range().start, ..draft };
         self.distribute_roster(self.sign_draft(draft, &status, None)?, &status, None)
     }
 

@@ -88,6 +88,27 @@ fn only_present_keys_sign_and_only_the_backup_key_replaces_one() {
     assert!(verify(&forged, 5) && !forged.has_key_changes_of(&present));
 }
 
+#[test]
+fn a_replaced_key_signs_no_version_in_the_range_of_its_replacement() {
+    let (present, network_key) = (create_sample().roster, create_key(1));
+    let sign_version = |roster: &Roster, version, signer| {
+        SignedRoster::sign_with_keys(Roster { version, ..roster.clone() }, &create_key(signer), &network_key)
+    };
+    let replacement = change_keys(&present, 2, (5, 2));
+    let first_version = replacement.get_version_range().start;
+    let signed = sign_version(&replacement, first_version, 5).unwrap();
+    assert!(signed.verify(&network_key.public_key()).is_ok());
+    assert!(signed.create_summary().verify(&network_key.public_key()).is_ok());
+
+    let mut forged = sign_version(&present, first_version - 1, 3).unwrap();
+    assert!(forged.verify(&network_key.public_key()).is_ok());
+    for version in [first_version, u64::MAX] {
+        forged.roster.version = version;
+        let expected = tangle_core::RosterError::VersionTooHigh { version, end: first_version };
+        assert_eq!(forged.verify(&network_key.public_key()), Err(expected));
+    }
+}
+
 /// Adds or removes a random relay. An added one has the next of `seeds`.
 fn change_relays(roster: &Roster, seeds: &mut std::ops::RangeFrom<u8>, rng: &mut impl Rng) -> Roster {
     let mut relays = roster.relays.clone();

@@ -57,7 +57,11 @@ impl World {
         self.change_roster(|roster| {
             let changes = &mut roster.extension.get_or_insert_default().key_changes;
             changes.push(KeyChange::sign(changes, keys, &previous_key));
-        })
+        })?;
+        if !self.can_change_roster() {
+            return Ok(());
+        }
+        self.change_roster(|roster| roster.version = roster.get_version_range().start)
     }
 
     /// The first step of removing a relay. `remove_drained_relays` is the second.
