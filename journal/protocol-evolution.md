@@ -32,3 +32,16 @@ delivers a revocation during a connection.
 Asking for single IDs needs the sender to keep its chunks or to search by the same ambiguous prefix. Restarting the stream
 within the channel resends everything since it opened. Reopening the channel without references costs one round trip and only the
 difference, and needs no new message.
+
+## A layout that changed without a feature bit
+
+4defbb4d added fields to the fleet log's messages, so relays of 61f70437 and later ones close each other's connections as malformed. A rolling
+upgrade between them is a partition, in which seven reconnects were current without saved posts. The question was whether both sides had a log.
+
+They do not. An upgraded relay keeps its Raft member and its log, so the quorum moves to the new side with the majority. Five relays were
+upgraded one at a time, 1 s and 8 s apart, with 30 feeds and 6 readers. In each step the views advanced on one side only. After the third
+step, 50 reads were current without a post that the other side had saved. In each, that side had at most one of the feed's homes, so the save
+did not count. That is the [stated limit](../docs/relays.md#currentness) of any partition.
+
+`relay-messages.txt` now pins a sample of each variant in these messages. The samples come from the types' `Deserialize`
+implementations, so a new variant fails the test until it is pinned, and no explicit list can miss a nested type.

@@ -1,5 +1,10 @@
 //! Messages between relays, and between an operator and a relay. They travel as [`Frame::Relay`](tangle_sync::Frame).
 
+#[cfg(test)]
+mod samples;
+#[cfg(test)]
+mod tests;
+
 use std::time::Duration;
 
 use bytes::Bytes;
