@@ -58,3 +58,21 @@ using more cores, would need our own HPKE code or a job that seals.
 
 With 1.5 buckets for each envelope, a follower got 773 bytes in the median and 1,026 at most, and the writer uploaded 182 kB.
 With 3 buckets the figures were 805, 974 and 198 kB, so we kept 1.5: only the largest bucket gains.
+
+## Every member answered every request
+
+**Problem.** `bench city` with 100 device processes, races, a backlog and a partition of 25 s converged 39 and 86 s after the healing, with 101 and 308
+violations of convergence. The machine was busy: the run's threads waited for a core nine times as long as they ran. That was only the trigger. The devices'
+logs had 784 requests for epochs and 32,931 answers, a median of 48 for each, against 3,000 messages in the whole run. Each answer goes to every member.
+
+A holder waits up to 4 s, and stays silent if another's answer arrives first. Once a delivery takes that long, nothing is suppressed, and the duplicates
+make deliveries slower still.
+
+| Option | Verdict |
+| --- | --- |
+| Longer delays | A sole holder must answer within the 10 s of convergence |
+| Delays that grow with the request's age at its arrival | Not built. A partition makes requests old, and a device that only reads has no other measure |
+| A round trip to the home between two slots | Not built. It needs a message that is ordered behind the channel's posts, from every member |
+| **A device signs its share of the open requests, drawn at random, and waits for their save** | Chosen. The answers slow down with the network, and cover different requests |
+
+**What remains.** If a single request is open and deliveries take over 4 s, each online holder still answers it once.

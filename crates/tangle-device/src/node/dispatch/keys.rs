@@ -10,7 +10,8 @@ impl DeviceNode {
     pub(super) fn flush_keys(&mut self, now: Time) {
         let (is_relay_expected, subscriptions) = (self.is_relay_expected(), &self.subscriptions);
         let has_caught_up = |tangle: &TangleId| !is_relay_expected || subscriptions.is_synced(tangle);
-        let may_have_new_keys = self.key_repair.flush(&mut self.context, now, &has_caught_up);
+        let is_saving = |tangle: &TangleId| is_relay_expected && self.outbox.has_unsaved_posts(tangle);
+        let may_have_new_keys = self.key_repair.flush(&mut self.context, now, &has_caught_up, &is_saving);
         for (feed, is_timed_out) in self.list_releasable_feeds(now, may_have_new_keys) {
             self.run_step(now, feed, "release deferred events", move |node, _| node.release_events(feed, is_timed_out));
         }

@@ -132,8 +132,15 @@ impl KeyRepair {
         self.check_times.insert(feed, Duration::ZERO);
     }
 
-    /// `has_caught_up` tells whether no relay is about to send more of a tangle. Returns whether it checked a feed.
-    pub fn flush(&mut self, context: &mut Context, now: Time, has_caught_up: &dyn Fn(&TangleId) -> bool) -> bool {
+    /// `has_caught_up` tells whether no relay is about to send more of a tangle, and `is_saving` whether own posts of it are on
+    /// their way to one. Returns whether it checked a feed.
+    pub fn flush(
+        &mut self,
+        context: &mut Context,
+        now: Time,
+        has_caught_up: &dyn Fn(&TangleId) -> bool,
+        is_saving: &dyn Fn(&TangleId) -> bool,
+    ) -> bool {
         self.identity.flush(context, now, has_caught_up(&context.identity.id));
         let key_generation = context.get_key_generation();
         if std::mem::replace(&mut self.key_generation, key_generation) != key_generation {
@@ -145,7 +152,9 @@ impl KeyRepair {
         let due_feeds = self.check_times.extract_if(.., |_, time| *time <= now.monotonic).map(|(feed, _)| feed);
         let feeds = BTreeSet::from_iter(due_feeds.chain(self.unsynced_feeds.extract_if(.., has_caught_up)));
         for &feed in &feeds {
-            let result = Store::try_step(context, |context| self.check_feed(context, now, feed, has_caught_up(&feed)));
+            let result = Store::try_step(context, |context| {
+                self.check_feed(context, now, feed, has_caught_up(&feed), is_saving(&feed))
+            });
             let Some(result) = result else {
                 self.parked_feeds.insert(feed);
                 continue;
@@ -165,7 +174,14 @@ impl KeyRepair {
         self.feeds.entry(feed).or_insert_with(create_state).is_settled = false;
     }
 
-    fn check_feed(&mut self, context: &mut Context, now: Time, feed: TangleId, has_caught_up: bool) -> Result<()> {
+    fn check_feed(
+        &mut self,
+        context: &mut Context,
+        now: Time,
+        feed: TangleId,
+        has_caught_up: bool,
+        is_saving: bool,
+    ) -> Result<()> {
         let state = self.feeds.entry(feed).or_default();
         let (mut gaps, requests) = match duties::share_due_epochs(context, now, feed)? {
             None => Default::default(),
@@ -184,7 +200,7 @@ impl KeyRepair {
         if has_caught_up || state.is_settled {
             let times = [
                 state.requests.request_gaps(context, now, gaps)?,
-                state.requests.answer_requests(context, now, feed, requests)?,
+                state.requests.answer_requests(context, now, (feed, is_saving), requests)?,
             ];
             self.check_times.extend(times.into_iter().flatten().min().map(|time| (feed, time)));
         } else {

@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::Rng;
+use rand::seq::SliceRandom;
 use tangle_core::encryption::{Audience, KeyPost};
 use tangle_core::{Graph, IdentityId, PostId, TangleId};
 use tangle_sync::Time;
 
 use crate::Result;
 use crate::limits::{
-    KEY_REQUEST_DELAY, MAX_BATCH_REQUEST_EPOCHS, MAX_KEY_ANSWER_DELAY, MAX_KEY_ANSWERS_PER_HOUR,
+    KEY_REQUEST_DELAY, MAX_BATCH_REQUEST_EPOCHS, MAX_KEY_ANSWER_DELAY, MAX_KEY_ANSWER_PAUSE, MAX_KEY_ANSWERS_PER_HOUR,
     MAX_KEY_REQUESTS_PER_ROUND,
 };
 use crate::node::Context;
@@ -19,6 +20,8 @@ use crate::node::keyring::{EpochRow, RequestRow};
 const HOUR: Duration = Duration::from_hours(1);
 /// The number of devices that a member is assumed to have.
 const DEVICES_PER_MEMBER: u32 = 4;
+/// How often a device with due answers checks whether its earlier ones are saved.
+const SAVE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct Requests {
@@ -37,6 +40,8 @@ pub(super) struct Requests {
     /// The answers that each member has got until `quota_end_time`. Requests must not use up this device's own quotas.
     answer_counts: BTreeMap<IdentityId, u32>,
     quota_end_time: Duration,
+    /// When this device last signed an answer, unless that has been saved since.
+    unsaved_answer_time: Option<Duration>,
 }
 
 impl Requests {
@@ -98,18 +103,24 @@ impl Requests {
     }
 
     /// Answers those of `requests` that no other member has answered within this device's delay. Returns when to call
-    /// it again.
+    /// it again. `is_saving` tells whether own posts of `feed` are on their way to a relay.
+    ///
+    /// Once answers take longer than the delays, those suppress nothing, and each duplicate slows all members further. So a
+    /// device signs only its share of the open requests, drawn at random, and then waits until that is saved.
     pub fn answer_requests(
         &mut self,
         context: &mut Context,
         now: Time,
-        feed: TangleId,
-        requests: Vec<RequestRow>,
+        (feed, is_saving): (TangleId, bool),
+        mut requests: Vec<RequestRow>,
     ) -> Result<Option<Duration>> {
         if now.monotonic >= self.quota_end_time {
             (self.answer_counts, self.quota_end_time) = (BTreeMap::new(), now.monotonic + HOUR);
         }
         let (mut answer_times, own_identity) = (BTreeMap::new(), context.identity.id);
+        self.unsaved_answer_time.take_if(|time| !is_saving || *time + MAX_KEY_ANSWER_PAUSE <= now.monotonic);
+        let (open_count, mut signed_count) = (if self.unsaved_answer_time.is_some() { 0 } else { requests.len() }, 0);
+        requests.shuffle(&mut context.rng);
         for request in requests.into_iter().filter(|request| !request.answerers.contains(&own_identity)) {
             let row = context.get_key_rows(feed).get_epoch(request.epoch_index)?;
             let Some(row) = row.filter(|row| row.secret.is_some()) else { continue };
@@ -128,17 +139,19 @@ impl Requests {
                 Some(time) => *time,
                 None => now.monotonic + draw_answer_delay(&mut context.rng, member_count * DEVICES_PER_MEMBER),
             };
-            if time > now.monotonic {
+            if time > now.monotonic || signed_count >= open_count.div_ceil(member_count.max(1) as usize) {
                 answer_times.insert(request.id, time);
             } else if context.share_epoch(now, &row, Some(request.id), &Audience::Key(identity, key))? {
                 tracing::debug!(%feed, request = %request.id, "answered a request for an epoch");
-                *answer_count += 1;
+                (*answer_count, signed_count) = (*answer_count + 1, signed_count + 1);
+                self.unsaved_answer_time = Some(now.monotonic);
             } else {
                 context.get_key_rows(feed).put_request(&RequestRow { answer_count: 0, ..request });
             }
         }
         self.answer_times = answer_times;
-        Ok(self.answer_times.values().copied().min())
+        let next_time = self.answer_times.values().copied().min();
+        Ok(next_time.map(|time| if time > now.monotonic { time } else { now.monotonic + SAVE_POLL_INTERVAL }))
     }
 }
 

@@ -68,10 +68,21 @@ impl ModifiedClient {
 
     /// Announces an epoch without an envelope for `victim`, and posts "fourth" under it.
     fn rotate_without(&mut self, world: &mut World, courier: HostId, victim: HostId, withholds_parts: bool) -> PostId {
-        let (feed, victim, past) =
-            (self.feed.tangle(), world.get_node(victim).get_identity(), self.feed.get_next_past());
+        self.rotate_without_all(world, courier, &[victim], withholds_parts)
+    }
+
+    fn rotate_without_all(
+        &mut self,
+        world: &mut World,
+        courier: HostId,
+        victims: &[HostId],
+        withholds_parts: bool,
+    ) -> PostId {
+        let victims = Vec::from_iter(victims.iter().map(|&victim| world.get_node(victim).get_identity()));
+        let (feed, past) = (self.feed.tangle(), self.feed.get_next_past());
         let (epoch, secret) = self.create_epoch(world, feed);
-        let members = past.list_audience_members(&Audience::AllMembers).into_iter().filter(|member| *member != victim);
+        let members =
+            past.list_audience_members(&Audience::AllMembers).into_iter().filter(|member| !victims.contains(member));
         let recipients = members.map(|member| (member, past.find_identity_epoch(&member).unwrap().public_key));
         let mut parts = build_key_parts((&epoch, &secret), Bytes::new(), recipients.collect()).unwrap();
         if withholds_parts {
@@ -162,6 +173,28 @@ fn one_member_answers_the_request_after_a_dishonest_rotation_and_a_wrong_answer(
     assert!(request_count == 2 && (16..=18).contains(&share_count), "{request_count} requests, {share_count} shares");
     let events = world.get_node(victim).list_events(sequence, None).unwrap().events;
     assert_eq!(Vec::from_iter(events.iter().map(|event| event.kind)), [EventKind::Key]);
+}
+
+/// No answer leaves its device within the longest delay, so none suppresses another.
+#[test]
+fn slow_members_do_not_each_answer_every_request() {
+    const GROUP_SIZE: usize = 15;
+    let mut world = World::start();
+    let (owner, members) = (world.add_person(), [(); 2 * GROUP_SIZE].map(|()| world.add_person()));
+    let feed = world.create_rotated_feed(owner, &members);
+    let (holders, victims) = members.split_at(GROUP_SIZE);
+    ModifiedClient::replace_device(&mut world, holders[0], feed).rotate_without_all(&mut world, owner, victims, false);
+    world.wait_for_texts(holders[1], feed, &EXTENDED_HISTORY);
+    world.network.run_for(Duration::from_millis(500));
+    let initial_share_count = world.count_key_posts(owner, feed)[1];
+    let slow_hosts = [&holders[1..], &[owner]].concat();
+    slow_hosts.iter().for_each(|&host| world.network.set_disk_delay(host, Duration::from_secs(4)));
+    world.network.run_for(Duration::from_secs(20));
+    slow_hosts.iter().for_each(|&host| world.network.set_disk_delay(host, Duration::ZERO));
+    world.network.run_for(TIMEOUT);
+    victims.iter().for_each(|&victim| _ = world.wait_for_texts(victim, feed, &EXTENDED_HISTORY));
+    let answer_count = world.count_key_posts(owner, feed)[1] - initial_share_count;
+    assert!(answer_count <= 4 * GROUP_SIZE, "{answer_count} answers to {GROUP_SIZE} requests");
 }
 
 #[test]
