@@ -25,7 +25,7 @@ pub struct World {
     pub ticket: NetworkTicket,
     pub relays: Vec<HostId>,
     pub relay_disks: Vec<Arc<MemoryDisk>>,
-    roster: SignedRoster,
+    pub roster: SignedRoster,
     pub devices: BTreeMap<HostId, (SecretKey, Arc<MemoryDisk>)>,
     /// The format of new feeds. `TANGLE_FEED_FORMAT=2` changes the default, as in the cases.
     pub feed_format: PostFormat,

@@ -27,6 +27,8 @@ enum Phase {
 pub(in crate::node) struct Confirmations {
     posts: BTreeMap<PostId, (InviteId, TangleId, Phase)>,
     retry_time: Option<Duration>,
+    /// The invites with a reservation that is saved, but not by two homes.
+    blocked_invites: BTreeSet<InviteId>,
     /// The feeds whose channels the node must replace before the next flush.
     pub feeds_to_reopen: BTreeSet<TangleId>,
 }
@@ -88,7 +90,8 @@ impl Confirmations {
             is_held: record.reservations.is_held(),
             share: record.reservations.get_share(),
             is_issuer: record.issuer_key == context.key,
-            is_current: connectivity.subscriptions.is_current(&record.feed),
+            is_current: connectivity.subscriptions.is_current(&record.feed)
+                && (self.blocked_invites.is_empty() || !self.blocked_invites.contains(&record.compute_id())),
             reservers,
         }
     }
@@ -98,8 +101,9 @@ impl Confirmations {
         self.posts.retain(|post, (invite, ..)| {
             ledger.get_record(invite).is_some_and(|record| record.reservations.posts.contains_key(post))
         });
+        self.blocked_invites.clear();
         let Some(roster) = connectivity.gateway.roster.as_ref().map(|signed| &signed.roster) else { return };
-        for (_, feed, phase) in self.posts.values_mut() {
+        for (invite, feed, phase) in self.posts.values_mut() {
             match phase {
                 // A read need not cover what a substitute has saved.
                 Phase::Saving(relays) if relays.len() >= roster.relays.len().min(2) => {
@@ -107,6 +111,8 @@ impl Confirmations {
                     if homes.iter().filter(|home| relays.contains(home)).count() >= homes.len().min(2) {
                         *phase = Phase::Reading;
                         self.feeds_to_reopen.insert(*feed);
+                    } else {
+                        self.blocked_invites.insert(*invite);
                     }
                 }
                 Phase::Reading

@@ -103,6 +103,7 @@ pub(super) struct UseState {
     /// The unspent uses that the issuing device may have kept.
     pub share: u32,
     pub is_issuer: bool,
+    /// Whether the feed is current, and two of its homes can confirm a reservation.
     pub is_current: bool,
     /// Without the people who have been granted.
     pub reservers: BTreeMap<PersonTag, Reserver>,

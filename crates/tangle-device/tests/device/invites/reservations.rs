@@ -231,3 +231,25 @@ fn all_members_of_a_used_up_invite_return_in_one_batch() {
     assert_eq!(members.map(|member| get_join_state(&mut world, member)), [JOINED; 5]);
     assert_eq!(add_newcomer(&mut world, &ticket).1, create_refusal(JoinRefusal::UsedUp));
 }
+
+#[test]
+fn a_request_is_answered_while_two_homes_are_absent_and_admitted_when_they_return() {
+    let mut world = World::start_with_relays(7);
+    let issuer = world.add_person();
+    let feed = world.create_feed(issuer);
+    add_synced_member(&mut world, issuer, feed, Role::Admin);
+    let (ticket, newcomer) = (issue_invite(&mut world, issuer, feed, 1), world.add_person());
+    let homes = tangle_sync::placement::list_homes(&world.roster.roster, feed.as_bytes());
+    let mut absent_homes = world.relays.clone();
+    absent_homes.retain(|&relay| homes[..2].contains(&crate::support::get_relay_key(relay).public_key()));
+    for &relay in &absent_homes {
+        world.network.stop_node(relay, Stop::Kill);
+        world.network.run_for(TIMEOUT);
+    }
+    assert!(world.get_node(issuer).is_tangle_current(&feed));
+    assert_eq!(use_invite(&mut world, newcomer, &ticket).unwrap(), UNAVAILABLE);
+
+    absent_homes.into_iter().for_each(|relay| world.start_relay(relay, world.relay_disks[relay.0].clone()));
+    world.network.run_for(TIMEOUT);
+    assert_eq!(get_join_state(&mut world, newcomer), JOINED);
+}
