@@ -180,3 +180,28 @@ fn a_promotion_marks_nothing_and_a_public_feed_is_read_up_to_its_follow() {
     fixture.feed = feed;
     assert_eq!([laptop, phone].map(|host| fixture.get_state(host)), [(1, false); 2]);
 }
+
+#[test]
+fn a_feed_that_a_full_disk_deletes_keeps_its_marks_and_muting() {
+    let mut fixture = Fixture::start();
+    let Fixture { writer, laptop, feed, .. } = fixture;
+    fixture.mark_read(laptop);
+    fixture.set_muted(laptop, true);
+    let world = &mut fixture.world;
+    world.network.run_for(5 * SECOND);
+    let disk = world.devices[&laptop].1.clone();
+    disk.set_capacity(Some(disk.get_used_bytes() + (1 << 20)));
+    for _ in 0..16 {
+        world.publish(writer, feed, 1000).unwrap();
+        world.wait_until_settled(writer);
+    }
+    world.network.run_for(10 * SECOND);
+    world.call(laptop, |node, now| node.unfollow_feed(now, feed)).unwrap();
+    world.network.run_for(15 * SECOND);
+    assert!(!world.get_node(laptop).get_store().contains_tangle(&feed));
+
+    disk.set_capacity(None);
+    world.call(laptop, |node, now| node.follow_feed(now, feed)).unwrap();
+    world.wait_for_post_count(laptop, feed, 16_005);
+    assert_eq!(fixture.get_state(laptop), (16_000, true));
+}

@@ -62,13 +62,18 @@ impl ReadMarker {
         self.pending_heads.clear();
     }
 
+    /// Keeps only the heads, for a log that will have other indexes.
+    pub fn discard_indexes(&mut self) {
+        let heads = std::mem::take(self).list_shared_heads();
+        self.add_pending_heads(&heads);
+    }
+
     /// Marks the pending heads that `graph` has, and their pasts. It must precede every other use with that graph.
     pub fn resolve_heads(&mut self, graph: &Graph) {
         let is_renumbered =
             |last: &Range<u32>| last.end > graph.len() || get_prefix(graph, last.end - 1) != self.anchor;
         if self.ranges.last().is_some_and(is_renumbered) {
-            let heads = std::mem::take(self).list_shared_heads();
-            self.add_pending_heads(&heads);
+            self.discard_indexes();
         }
         let mut indexes = Vec::new();
         self.pending_heads.retain(|head| find_post(graph, head).inspect(|index| indexes.push(*index)).is_none());

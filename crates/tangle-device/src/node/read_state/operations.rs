@@ -74,8 +74,15 @@ impl DeviceNode {
         Ok(record.marker)
     }
 
+    /// Follows the deletion of the copy of `feed`. Unless the person has left it, its marks and its muting stay.
     pub(crate) fn delete_read_state(&mut self, feed: &TangleId) {
         self.get_store_mut().delete_value(&build_legacy_key(feed));
+        if let Some(mut record) = FeedRecord::find(self.get_store(), &feed.get_prefix())
+            && !self.feed_list.is_left(feed)
+        {
+            record.marker.discard_indexes();
+            return record.store(self.get_store_mut(), &feed.get_prefix());
+        }
         FeedRecord::delete(self.get_store_mut(), &feed.get_prefix());
         self.read_state.feeds.remove(&feed.get_prefix());
     }
