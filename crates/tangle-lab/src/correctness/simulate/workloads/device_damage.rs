@@ -142,6 +142,15 @@ fn check_losses(world: &mut World, selected_host: Option<HostId>) -> Result<()> 
                     Ok(Some(Verdict::Held))
                 )
         });
+        // Before the healing, a stalled disk may hold up the repair's commit. A crash would repeat the repair.
+        lost_posts.retain(|(tangle, id)| {
+            let store = machine.get_store(&mut world.network);
+            selected_host.is_none()
+                || !matches!(
+                    store.read_uncommitted_graph(tangle, |graph| graph.get_verdict(id)),
+                    Ok(Some(Verdict::Valid))
+                )
+        });
         let unsaved_ids = &world.state.device_damage.unsaved_posts[&(host, generation)];
         let is_damaged_record = |(_, id): &(_, PostId)| {
             *id == lost_posts[0].1 && machine.posts_near_damage.contains(id) && !unsaved_ids.contains(id)

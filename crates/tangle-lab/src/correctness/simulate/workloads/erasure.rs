@@ -21,6 +21,8 @@ use crate::correctness::simulate::world::World;
 
 /// The promised time within which erased bytes leave a disk.
 const ERASURE_TIMEOUT: Duration = Duration::from_secs(60);
+/// A relay ends a request 60 s after its last repetition, which may come until the convergence.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(70);
 /// A shorter body could occur on a disk by chance.
 const MIN_SEARCHED_BYTES: usize = 12;
 
@@ -132,6 +134,8 @@ fn check_parts(world: &mut World) -> Result<()> {
 
 fn check_disks(world: &mut World) -> Result<()> {
     world.run_until(ERASURE_TIMEOUT, |world| search_disks(world, false))??;
+    // The request of a failed restore keeps a relay's copy until it times out.
+    world.run_until(REQUEST_TIMEOUT, check_no_retained_requests)??;
     set_retention(world, Duration::ZERO);
     let mut seen_bans = BTreeSet::new();
     world.run_until(ERASURE_TIMEOUT, |world| {
@@ -141,6 +145,17 @@ fn check_disks(world: &mut World) -> Result<()> {
     set_retention(world, DEFAULT_RETENTION);
     // A relay applies the setting at its next tick. Until then, a new deletion would have no retention period.
     world.run_for(tangle_relay::limits::TICK_INTERVAL)
+}
+
+fn check_no_retained_requests(world: &mut World) -> Result<()> {
+    for host in world.list_hosts(Machine::is_awake_relay) {
+        for Ban { message, .. } in list_bans(world, host) {
+            let (machine, id) = (&world.machines[host.0], message.id());
+            let has_request = machine.get_store(&mut world.network).has_retained_request(&message.tangle(), &id);
+            ensure!(!has_request, "{} still requests the retained copy of post {id}", machine.address);
+        }
+    }
+    Ok(())
 }
 
 /// An author's device keeps its copy until its user has seen the erasure. `seen_bans` has each device's marked

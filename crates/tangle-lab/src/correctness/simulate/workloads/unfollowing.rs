@@ -48,6 +48,8 @@ fn unfollow_on_full_disk(world: &mut World) -> Result<()> {
     let is_deleted = |world: &mut World| !world.network.get_node::<DeviceNode>(host).get_store().contains_tangle(&feed);
     if !is_deleted(world) && world.wait_until(Duration::from_secs(8), is_deleted)? {
         world.record_action("full_disk_deletion", host, feed);
+        // The next commit may have a part of the feed again, after a follow.
+        world.observe_machine(host, true)?;
     }
     world.machines[host.0].repair_disk();
     Ok(())
