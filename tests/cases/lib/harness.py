@@ -51,6 +51,10 @@ def find_binary(name: str) -> str:
     return str(path)
 
 
+def is_earlier_release(path: str) -> bool:
+    return path in map(os.environ.get, ["TANGLE_PREVIOUS_BINARY", "TANGLE_OLD_BINARY"])
+
+
 def run_command(name: str, *arguments: Any, stdin: str = "", timeout: float = 600) -> str:
     command = [find_binary(name), *map(str, arguments)]
     result = subprocess.run(command, input=stdin, capture_output=True, text=True, timeout=timeout)
@@ -95,7 +99,7 @@ class Node:
 
     def start(self) -> None:
         command = [find_binary("tangle"), *self.arguments, "--data-dir", str(self.data_directory), "--json"]
-        self.is_responsive = command[0] not in map(os.environ.get, ["TANGLE_PREVIOUS_BINARY", "TANGLE_OLD_BINARY"])
+        self.is_responsive = not is_earlier_release(command[0])
         with open(f"{self.data_directory}.log", "a") as log:
             self.process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log, text=True)
         is_ready = select.select([self.process.stdout], [], [], 20)[0] and self.process.stdout.readline()
@@ -257,9 +261,12 @@ class Network:
     def create_person(self, name: str) -> Device:
         """Returns a person for whom the operator has vouched, unless no relay of this release answers."""
         device = self.create_stranger(name)
-        if any(relay.process and relay.is_responsive for relay in self.relays):
+        is_supported = not is_earlier_release(find_binary("tangle"))
+        if is_supported and any(relay.process and relay.is_responsive for relay in self.relays):
             command = ["network", "vouch", "--network-dir", str(self.directory / "config"), device.identity]
-            subprocess.run([find_binary("tangle"), *command], capture_output=True)
+            result = subprocess.run([find_binary("tangle"), *command], capture_output=True, text=True)
+            is_expected = result.returncode == 0 or "no relay answered this command" in result.stderr
+            require(is_expected, f"`network vouch` exited {result.returncode}: {result.stderr}")
         return device
 
     def create_stranger(self, name: str) -> Device:

@@ -34,7 +34,7 @@ impl Fixture {
         self.save_post();
         self.lose_savers(keeps_run_file);
         self.fleet.assert_never_current(&[self.wiped, self.third], &tangle);
-        self.assert_post_is_protected();
+        self.assert_post_is_protected(true);
     }
 
     fn save_post(&mut self) {
@@ -57,19 +57,22 @@ impl Fixture {
         fleet.network.run_for(Duration::from_millis(100));
     }
 
-    /// Requires that `remove-relay` keeps waiting for `absent`, and that its return brings the third post.
+    /// Requires that `remove-relay` keeps waiting for `absent`, and that its return brings the third post. If the save
+    /// `is_counted`, the tangle must not be current before that.
     #[track_caller]
-    fn assert_post_is_protected(self) {
+    fn assert_post_is_protected(self, is_counted: bool) {
         let (Self { mut fleet, absent, third, .. }, tangle) = (self, get_tangle(0));
         for _ in 0..200 {
             fleet.network.run_for(Duration::from_millis(100));
             assert_eq!(fleet.get_status(third).details.irreplaceable_relays, [fleet.keys[absent]]);
+            assert!(!is_counted || !fleet.is_current(third, &tangle));
         }
         fleet.network.heal_links();
         if !fleet.network.is_running(fleet.hosts[absent]) {
             fleet.start_relay(absent);
         }
-        fleet.wait_until(|fleet| fleet.get_post_count(third, &tangle) == 3 && fleet.is_current(third, &tangle));
+        fleet.wait_until(|fleet| is_counted || fleet.get_post_count(third, &tangle) == 3);
+        fleet.wait_until_current(third, &tangle, 3);
         fleet.wait_until(|fleet| fleet.get_status(third).details.irreplaceable_relays.is_empty());
     }
 }
@@ -89,7 +92,7 @@ fn an_unseen_run_before_a_new_disk_or_machine_loses_no_post() {
         fleet.network.run_for(FAULT_INTERVAL);
         fixture.save_post();
         fixture.lose_savers(keeps_run_file);
-        fixture.assert_post_is_protected();
+        fixture.assert_post_is_protected(false);
     }
 }
 
@@ -112,7 +115,7 @@ fn a_return_during_a_cut_that_does_not_time_out_loses_no_post() {
         if is_counted {
             fixture.fleet.assert_never_current(&[wiped, third], &get_tangle(0));
         }
-        fixture.assert_post_is_protected();
+        fixture.assert_post_is_protected(is_counted);
     }
 }
 
@@ -141,7 +144,7 @@ fn a_read_only_or_missing_run_file_hides_no_run_on_another_volume() {
         fleet.run_records.entry(wiped).and_modify(|record| *record = RunRecord::default());
         fleet.start_relay(wiped);
         fleet.network.run_for(EXCLUSION_TIME);
-        fixture.assert_post_is_protected();
+        fixture.assert_post_is_protected(false);
     }
 }
 
@@ -160,7 +163,7 @@ fn a_home_that_returns_empty_before_its_partner_times_out_loses_no_post() {
     fleet.partition_relays(&[absent]);
     fleet.start_relay(wiped);
     fleet.network.run_for(FAULT_INTERVAL);
-    fixture.assert_post_is_protected();
+    fixture.assert_post_is_protected(false);
 }
 
 /// A gateway that still counts on two acting stores passes on no receipt, so the second upload waits for its timeouts.
@@ -175,7 +178,7 @@ fn separate_uploads_to_an_absent_home_and_a_briefly_cut_one_lose_no_post() {
     fleet.wait_until(|fleet| fleet.get_node(wiped).get_linked_relay_count() == 1);
     fixture.save_post();
     fixture.lose_savers(true);
-    fixture.assert_post_is_protected();
+    fixture.assert_post_is_protected(false);
 }
 
 #[test]

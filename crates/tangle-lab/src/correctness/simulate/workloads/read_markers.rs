@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use rand::Rng;
-use tangle_core::{Graph, IdentityId, PostId, TangleId};
+use tangle_core::{Graph, IdentityId, Kind, PostId, TangleId};
 use tangle_device::DeviceNode;
 
 use super::Workload;
@@ -57,21 +57,31 @@ fn check_read_states(world: &mut World) -> Result<()> {
             let node = world.network.get_node::<DeviceNode>(host);
             let (identity, address) = (node.get_identity(), &world.machines[host.0].address);
             let state = (node.is_muted(&feed), list_read_messages(node, feed)?);
-            let grants = node.get_store_mut().read_graph(&feed, |graph| {
+            let mut grants = node.get_store_mut().read_graph(&feed, |graph| {
                 Vec::from_iter(graph.list_role_changes(&identity).into_iter().map(|index| graph.get_id(index)))
             })?;
+            // A removal marks nothing.
+            grants.retain(|id| {
+                world.ledger.model.get_valid_post(id).is_none_or(|post| !matches!(post.kind(), Kind::Revoke { .. }))
+            });
             let marked = world.state.read_markers.0.entry(identity).or_default();
             let is_history =
                 |id: &PostId| is_public || grants.iter().any(|grant| world.ledger.model.is_ancestor(id, grant));
-            // In post format 2, a marked post stands for its key's earlier ones, and a grant for all earlier ones.
+            // In post format 2, a marked message stands for its key's earlier ones, and a grant for all earlier ones.
             let find_position = |id: &PostId| {
                 let header = world.ledger.model.get_valid_post(id).filter(|post| post.tangle() == feed)?.header();
                 Some((header.key, header.get_order()?))
             };
+            let is_message =
+                |id: &&PostId| world.ledger.model.get_valid_post(id).is_some_and(|post| *post.kind() == Kind::Content);
             let is_implied = |id: &PostId| {
                 find_position(id).is_some_and(|(key, order)| {
                     grants.iter().filter_map(find_position).any(|grant| order <= grant.1)
-                        || marked.iter().filter_map(find_position).any(|other| key == other.0 && order <= other.1)
+                        || marked
+                            .iter()
+                            .filter(is_message)
+                            .filter_map(find_position)
+                            .any(|other| key == other.0 && order <= other.1)
                 })
             };
             let unexpected = state.1.iter().find(|id| !marked.contains(id) && !is_history(id) && !is_implied(id));
