@@ -12,7 +12,9 @@ use tangle_sync::{ConnectionId, Event, Node, Time};
 use crate::LoopCounter;
 use crate::clock::{get_monotonic_time, get_time};
 use crate::handle::{Notification, Request};
-use crate::limits::{ACCEPT_BATCH_COUNT, ACCEPT_RETRY_DELAY, LONG_ITERATION_TIME, MIN_PHASE_BUDGET, SHUTDOWN_TIMEOUT};
+use crate::limits::{
+    ACCEPT_BATCH_COUNT, ACCEPT_RETRY_DELAY, LONG_ITERATION_TIME, MAX_PHASE_BUDGET, MIN_PHASE_BUDGET, SHUTDOWN_TIMEOUT,
+};
 use crate::load::{LoadMeter, WakeUpLimiter};
 use crate::network::{FinishedJob, Network, ReadQueue};
 use crate::runtime_waiter::RuntimeWaiter;
@@ -41,6 +43,7 @@ pub(crate) struct EventLoop<N> {
     /// The time of the next `accept`, while the listener may have pending connections.
     accept_time: Option<Duration>,
     has_pending_requests: bool,
+    has_pending_notifications: bool,
     /// They are applied after the output, so that a live post's next job starts first.
     bulk_results: VecDeque<FinishedJob>,
     needs_flush: bool,
@@ -71,6 +74,7 @@ impl<N: Node> EventLoop<N> {
             wake_up_limiter: None,
             accept_time: None,
             has_pending_requests: false,
+            has_pending_notifications: false,
             bulk_results: VecDeque::new(),
             needs_flush: false,
             is_stopping: false,
@@ -112,7 +116,8 @@ impl<N: Node> EventLoop<N> {
         self.finish_phase(LoopCounter::FlushTime);
         self.network.write_scheduled();
         // With thousands of writes in an iteration, a fixed budget would leave input a vanishing share.
-        let budget = MIN_PHASE_BUDGET.max((self.finish_phase(LoopCounter::WriteTime) - start_time) / 2);
+        let budget =
+            ((self.finish_phase(LoopCounter::WriteTime) - start_time) / 2).clamp(MIN_PHASE_BUDGET, MAX_PHASE_BUDGET);
         if !self.bulk_results.is_empty() {
             self.apply_bulk_results(budget / 4);
             self.needs_flush = true;
@@ -132,24 +137,43 @@ impl<N: Node> EventLoop<N> {
         while self.network.run_next_timer() {
             self.deliver_events();
         }
+        self.repeat_step(budget, |this| this.network.report_next_timeout());
         self.count_phase(LoopCounter::FlushTime, get_monotonic_time());
-        while let Some(notification) = self.received_notification.take().or_else(|| self.notifications.try_recv().ok())
-        {
-            match notification {
-                Notification::JobDone(job) if job.is_bulk() => self.bulk_results.push_back(job),
-                notification => self.handle_notification(notification),
-            }
-        }
+        self.has_pending_notifications = !self.repeat_step(budget, Self::receive_notification);
         self.count_phase(LoopCounter::ResultTime, get_monotonic_time());
+        self.read_connections(ReadQueue::RelayLink, budget);
         self.read_connections(ReadQueue::Established, budget);
         self.accept_connections();
         // The handshakes that have started go first, so that an overloaded loop finishes all that it starts.
         if self.read_connections(ReadQueue::Handshaking, budget) {
-            self.admit_arrivals(budget);
+            self.repeat_step(budget, |this| this.network.admit_arrival());
         }
         self.network.refuse_expired_arrivals();
         self.count_phase(LoopCounter::InputTime, get_monotonic_time());
         self.run_requests(budget);
+    }
+
+    /// Repeats `step` and delivers its events, until it returns false. Returns false if `budget` was spent first.
+    fn repeat_step(&mut self, budget: Duration, mut step: impl FnMut(&mut Self) -> bool) -> bool {
+        let mut end_time = None;
+        while step(self) {
+            let start_time = self.update_time();
+            self.deliver_events();
+            if self.update_time() > *end_time.get_or_insert(start_time + budget) {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Returns whether there was one.
+    fn receive_notification(&mut self) -> bool {
+        match self.received_notification.take().or_else(|| self.notifications.try_recv().ok()) {
+            Some(Notification::JobDone(job)) if job.is_bulk() => self.bulk_results.push_back(job),
+            Some(notification) => self.handle_notification(notification),
+            None => return false,
+        }
+        true
     }
 
     /// Updates the time, and counts that since the last phase towards `counter`.
@@ -173,6 +197,7 @@ impl<N: Node> EventLoop<N> {
         let end_time = self.now.monotonic.saturating_add(budget);
         while let Some(job) = self.bulk_results.pop_front() {
             self.handle_notification(Notification::JobDone(job));
+            self.deliver_events();
             if self.update_time() >= end_time {
                 break;
             }
@@ -202,7 +227,7 @@ impl<N: Node> EventLoop<N> {
     }
 
     fn get_wake_time(&self) -> Option<Duration> {
-        if self.has_pending_requests || self.needs_flush {
+        if self.has_pending_requests || self.has_pending_notifications || self.needs_flush {
             return Some(Duration::ZERO);
         }
         [self.node.get_next_timeout(), self.network.get_next_timeout(), self.accept_time].into_iter().flatten().min()
@@ -270,7 +295,6 @@ impl<N: Node> EventLoop<N> {
                 self.network.events.push_back(Event::Discovered { address: address.to_string() });
             }
         }
-        self.deliver_events();
     }
 
     /// Gives each connection in `queue` one read, until `budget` is spent. If a backlog's results wait, it reads until
@@ -289,16 +313,6 @@ impl<N: Node> EventLoop<N> {
             self.deliver_events();
         }
         true
-    }
-
-    fn admit_arrivals(&mut self, budget: Duration) {
-        let end_time = self.now.monotonic + budget;
-        while self.network.admit_arrival() {
-            self.deliver_events();
-            if self.update_time() > end_time {
-                break;
-            }
-        }
     }
 
     fn accept_connections(&mut self) {
@@ -354,7 +368,10 @@ impl<N: Node> EventLoop<N> {
                 Ok(Notification::JobDone(result)) if self.now.monotonic >= end_time => {
                     drop(self.network.jobs.finish_job(result));
                 }
-                Ok(notification @ Notification::JobDone(_)) => self.handle_notification(notification),
+                Ok(notification @ Notification::JobDone(_)) => {
+                    self.handle_notification(notification);
+                    self.deliver_events();
+                }
                 Ok(_) => {}
                 Err(_) => return,
             }

@@ -110,8 +110,10 @@ pub const KERNEL_UNSENT_BYTES: u32 = 128 << 10;
 pub const MAX_POOLED_BYTES: usize = 16 << 20;
 pub const MAX_POOLED_BUFFER_BYTES: usize = 128 << 10;
 
-/// The least time that one loop iteration may spend on each of: outside calls, reads, and handshakes.
+/// The bounds of the time that one loop iteration may spend on each of: timeouts, the results of jobs, reads from relays,
+/// other reads, handshakes, and outside calls.
 pub const MIN_PHASE_BUDGET: Duration = Duration::from_millis(4);
+pub const MAX_PHASE_BUDGET: Duration = Duration::from_millis(50);
 
 /// A busy loop delays a small write by this long if the connection was written within this time. The poll timeout
 /// rounds up by at most 1 ms.

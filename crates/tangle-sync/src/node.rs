@@ -184,7 +184,7 @@ pub trait Io {
 
     fn set_keepalive(&mut self, connection: ConnectionId, keepalive: Keepalive);
 
-    /// Names a connection between two relays, whose traffic the driver counts separately.
+    /// Names a connection between two relays, which the driver reads before the others and counts separately.
     fn mark_relay_link(&mut self, _connection: ConnectionId) {}
 
     /// Asks for [`Event::Silent`] after `duration` without input, which is less than the keepalive timeout.

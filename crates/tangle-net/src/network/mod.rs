@@ -10,7 +10,7 @@ mod migration;
 mod timers;
 mod transfer;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -79,8 +79,10 @@ pub(crate) struct Network {
     version_mismatch_count: u64,
     /// No list is empty. Heartbeats share few times.
     timers: BTreeMap<Duration, Vec<ConnectionId>>,
+    /// The connections that have timed out, until the node is told. It may need milliseconds for each.
+    unreported_timeouts: BTreeSet<ConnectionId>,
     /// Readable connections in round-robin order, indexed by [`ReadQueue`].
-    read_queues: [VecDeque<ConnectionId>; 2],
+    read_queues: [VecDeque<ConnectionId>; 3],
     arrivals: Arrivals,
     scheduled_writes: Vec<ConnectionId>,
     /// Connections in [`WriteState::Delayed`] with their write times, ascending.
@@ -120,6 +122,7 @@ impl Network {
             next_id: 0,
             version_mismatch_count: 0,
             timers: BTreeMap::new(),
+            unreported_timeouts: BTreeSet::new(),
             read_queues: Default::default(),
             arrivals: Arrivals::default(),
             scheduled_writes: Vec::new(),
@@ -133,7 +136,8 @@ impl Network {
     /// Returns the time by which the event loop must run again. A past time means that work is ready.
     pub fn get_next_timeout(&self) -> Option<Duration> {
         let has_reads = self.read_queues.iter().any(|queue| !queue.is_empty());
-        if has_reads || self.quic.has_work() || !self.events.is_empty() || !self.scheduled_writes.is_empty() {
+        let has_events = !self.events.is_empty() || !self.unreported_timeouts.is_empty();
+        if has_reads || has_events || self.quic.has_work() || !self.scheduled_writes.is_empty() {
             return Some(Duration::ZERO);
         }
         let arrival_time = self.arrivals.get_start_time().filter(|_| !self.handshakes.is_full());
@@ -192,6 +196,11 @@ impl Network {
     fn abort_connection(&mut self, id: ConnectionId, reason: DisconnectReason) {
         self.report_closed(id, reason);
         self.remove_connection(id);
+    }
+
+    fn discard_events(&mut self, id: ConnectionId) {
+        self.events.retain(|event| event.get_connection() != Some(id));
+        self.unreported_timeouts.remove(&id);
     }
 
     fn start_closing(&mut self, id: ConnectionId) {
@@ -316,11 +325,13 @@ impl Io for Network {
     }
 
     fn is_silent(&self, id: ConnectionId) -> bool {
-        self.connections.get(&id).is_some_and(|connection| connection.is_silent)
+        self.connections
+            .get(&id)
+            .map_or_else(|| self.unreported_timeouts.contains(&id), |connection| connection.is_silent)
     }
 
     fn close(&mut self, id: ConnectionId) {
-        self.events.retain(|event| event.get_connection() != Some(id));
+        self.discard_events(id);
         match self.connections.get(&id).map(|connection| connection.phase) {
             Some(Phase::Open) => self.start_closing(id),
             Some(Phase::Closing) | None => {}
@@ -329,7 +340,7 @@ impl Io for Network {
     }
 
     fn reset(&mut self, id: ConnectionId) {
-        self.events.retain(|event| event.get_connection() != Some(id));
+        self.discard_events(id);
         if let Some(socket) = self.connections.get(&id).and_then(|connection| connection.socket.as_ref()) {
             let _ = socket2::SockRef::from(socket).set_linger(Some(Duration::ZERO));
         }

@@ -37,8 +37,15 @@ impl Network {
             return true;
         };
         connection.timer_time = Duration::MAX;
+        // No heartbeat can arrive while this end has left the socket's buffer full.
+        if connection.is_relay_link && connection.is_read_scheduled && connection.accepts_input_at(self.now) {
+            connection.last_receive_time = self.now;
+        }
         if connection.get_deadline() < self.now {
             self.abort_connection(id, DisconnectReason::TimedOut);
+            if self.events.pop_back_if(|event| event.get_connection() == Some(id)).is_some() {
+                self.unreported_timeouts.insert(id);
+            }
             return true;
         }
         if connection.dial.as_ref().is_some_and(|dial| dial.timer_time < self.now) {
@@ -68,6 +75,13 @@ impl Network {
             }
         }
         self.arm_timer(id);
+        true
+    }
+
+    /// Queues the [`Event::Closed`] of one connection that has timed out. Returns whether there was one.
+    pub fn report_next_timeout(&mut self) -> bool {
+        let Some(connection) = self.unreported_timeouts.pop_first() else { return false };
+        self.events.push_back(Event::Closed { connection, reason: DisconnectReason::TimedOut });
         true
     }
 }

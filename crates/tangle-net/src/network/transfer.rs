@@ -16,9 +16,11 @@ use crate::limits::MAX_STORED_TICKETS;
 use crate::session::{Received, Session, describe_failure};
 use crate::web_socket::unwrap_input;
 
-/// Handshakes have their own queue, so that thousands of arriving devices do not delay established connections.
+/// Each has its own time budget. Thousands of arriving devices then delay no established connection, and thousands of
+/// established ones delay no probe or message of the fleet log.
 #[derive(Clone, Copy)]
 pub(crate) enum ReadQueue {
+    RelayLink,
     Established,
     Handshaking,
 }
@@ -69,8 +71,11 @@ impl Network {
             if connection.awaits_admission {
                 return self.add_arrival(id);
             }
-            let is_handshaking = connection.phase == Phase::Handshaking;
-            let queue = if is_handshaking { ReadQueue::Handshaking } else { ReadQueue::Established };
+            let queue = match connection.phase {
+                Phase::Handshaking => ReadQueue::Handshaking,
+                _ if connection.is_relay_link => ReadQueue::RelayLink,
+                _ => ReadQueue::Established,
+            };
             self.read_queues[queue as usize].push_back(id);
         }
     }

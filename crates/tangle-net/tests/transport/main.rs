@@ -5,5 +5,6 @@ mod fast_start;
 mod flow;
 mod handshake;
 mod jobs;
+mod saturation;
 mod support;
 mod timeouts;

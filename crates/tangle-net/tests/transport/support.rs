@@ -10,14 +10,25 @@ use tangle_sync::{ConnectionId, ConnectionInfo, DisconnectReason, Event, Io, Nod
 
 pub const TIMEOUT: Duration = Duration::from_secs(30);
 
-pub struct RecordingNode(Sender<Event>);
+pub struct RecordingNode {
+    events: Sender<Event>,
+    /// The time that each event takes.
+    pub event_delay: Duration,
+    unflushed_event_count: usize,
+    /// The most events between two flushes.
+    pub max_event_count: usize,
+}
 
 impl Node for RecordingNode {
     fn handle_event(&mut self, _now: Time, event: Event, _io: &mut dyn Io) {
-        let _ = self.0.send(event);
+        std::thread::sleep(self.event_delay);
+        self.unflushed_event_count += 1;
+        let _ = self.events.send(event);
     }
 
-    fn flush(&mut self, _now: Time, _io: &mut dyn Io) {}
+    fn flush(&mut self, _now: Time, _io: &mut dyn Io) {
+        self.max_event_count = self.max_event_count.max(std::mem::take(&mut self.unflushed_event_count));
+    }
 
     fn get_next_timeout(&self) -> Option<Duration> {
         None
@@ -51,7 +62,9 @@ impl Peer {
         let transport = Transport::bind(options).unwrap();
         let address = transport.get_listen_address().unwrap().to_string();
         let (sender, events) = mpsc::channel();
-        let running = transport.start(RecordingNode(sender)).unwrap();
+        let node =
+            RecordingNode { events: sender, event_delay: Duration::ZERO, unflushed_event_count: 0, max_event_count: 0 };
+        let running = transport.start(node).unwrap();
         Self { key, address, handle: running.get_handle(), events, running }
     }
 
