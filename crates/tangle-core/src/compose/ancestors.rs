@@ -41,16 +41,6 @@ impl Ancestors {
         ancestors
     }
 
-    /// Links the heads of `identity_log` that `feed` has outside the past.
-    pub fn link_known_heads(&mut self, feed: &Graph, identity_log: &Graph) {
-        let is_outside = |id: &PostId| {
-            let control = feed.authority.find_control(id).filter(|_| feed.contains_control(id));
-            control.is_some_and(|control| !feed.authority.sets.contains(self.history, control))
-        };
-        let heads = identity_log.list_heads().into_iter().map(|head| identity_log.get_id(head));
-        self.links.extend(heads.filter(is_outside));
-    }
-
     /// Links the heads of `identity_log` that `feed` lacks.
     pub fn link_identity_log(&mut self, feed: &Graph, identity_log: &Graph) {
         let is_new = |id: &PostId| !feed.contains_control(id);

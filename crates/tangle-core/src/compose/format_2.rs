@@ -18,10 +18,6 @@ use crate::{
     PostFormat, PostId, PublicKey, RepetitionBody, SeenLists, VerifiedPost,
 };
 
-/// Off, the messages of a members-only feed are dense. A sparse one lacks its epoch in its past, which needs private epochs and
-/// receipts that wait for the announcement. On, a first page needs no other member's log. See journal/post-format-2.md.
-const ARE_ENCRYPTED_MESSAGES_SPARSE: bool = false;
-
 /// The parents of a change are divided evenly between control posts, and its target with the earlier changes.
 const MAX_PARENTS_OF_ONE_CLASS: usize = MAX_PARENTS / 2;
 
@@ -285,15 +281,10 @@ impl<'a> Sequence<'a> {
         let (parents, links) = match &self.content_ancestors {
             _ if !self.control_heads.is_empty() => (self.control_heads.clone(), Vec::new()),
             Some(edges) => return Ok(edges.clone()),
-            None if ARE_ENCRYPTED_MESSAGES_SPARSE || self.feed.is_public() => {
+            None => {
                 let own_posts = NeededPosts::select(self.identity_log, Some(&self.key)).with_settings();
                 self.add_identity_posts(own_posts.list_missing_posts(self.feed));
                 Citation::for_message(self.feed, self.role_grant, &own_posts).into_parents_and_links()
-            }
-            None => {
-                let mut ancestors = Ancestors::from_parents(self.feed, &self.feed.list_heads());
-                ancestors.link_known_heads(self.feed, self.identity_log);
-                self.link_identity_logs(ancestors, &[])
             }
         };
         let edges = if parents.len() > MAX_PARENTS_OF_ONE_CLASS || links.len() > MAX_LINKS {

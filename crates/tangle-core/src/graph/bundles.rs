@@ -9,7 +9,7 @@ use foldhash::{HashMap, HashSet};
 
 use super::{Graph, PageFilter};
 use crate::authorization::ControlSet;
-use crate::{IdentityId, Order, visit_past_faults};
+use crate::{Order, visit_past_faults};
 
 /// The control and `merge` posts from the root on that are searched for the `merge` with the feed's name.
 const NAME_SEARCH_COUNT: usize = 4;
@@ -121,21 +121,10 @@ impl Graph {
             let path = self.iterate_spans(revocation).find_map(|span| self.find_span_path(index, span));
             path.into_iter().flatten().chain([revocation]).collect()
         };
-        let role_posts = (!self.is_live(proofs.role_grant)).then(|| self.find_role_proof(&self.get_author(index).0));
+        let role_posts =
+            (!self.is_live(proofs.role_grant)).then(|| self.find_smallest_grant(&self.get_author(index).0));
         let revocations = self.list_control_log_indexes(&revocations).into_iter().map(create_group);
         role_posts.flatten().map(|grant| vec![grant]).into_iter().chain(revocations).collect()
-    }
-
-    /// Returns the entry with the smallest past among the live grants of the highest role of `identity`.
-    pub fn find_role_proof(&self, identity: &IdentityId) -> Option<u32> {
-        let authority = &self.authority;
-        let rank = authority.get_grant(self.find_live_role_grant(identity)?).rank;
-        let grants = self.iterate_role_grants(identity);
-        let grants = grants.filter(|&grant| authority.get_grant(grant).rank == rank && self.is_live(grant));
-        let count_past = |&grant: &u32| {
-            authority.sets.list_members(authority.get_grant_control(grant).history, ControlSet::EMPTY, 0).len()
-        };
-        grants.min_by_key(count_past).map(|grant| authority.get_grant_control(grant).log_index)
     }
 
     /// Divides the entries of `bundles` that are `is_missing` into ascending stages, each of which has the ancestors that

@@ -1,6 +1,7 @@
 //! The newest page of a feed of post format 2, ahead of its control posts.
 
 use tangle_core::PostFormat;
+use tangle_device::AccessWarning;
 
 use super::*;
 
@@ -35,6 +36,32 @@ impl World {
         self.wait_until(host, |node| node.has_newest_page(&feed));
         assert!(!self.get_node(host).is_tangle_synced(&feed));
     }
+
+    fn is_member(&mut self, host: HostId, feed: TangleId, member: HostId) -> bool {
+        let identity = self.get_node(member).get_identity();
+        self.get_node(host).get_store_mut().read_graph(&feed, |graph| graph.get_role(&identity).is_some()).unwrap()
+    }
+
+    /// Returns an owner, a writer, a removed member and their feed. The writer is offline. It has read the owner's post
+    /// `secret` and lacks the removal before that.
+    fn read_ahead_of_removal(&mut self) -> ([HostId; 3], TangleId) {
+        let hosts @ [owner, writer, removed] = [(); 3].map(|()| self.add_person());
+        let feed = self.create_paged_feed(owner, &[writer, removed]);
+        self.set_online(writer, false);
+        self.publish_numbers(owner, feed);
+        self.revoke_role(owner, feed, removed);
+        self.publish_text(owner, feed, "secret");
+        self.wait_until_settled(owner);
+        self.network.run_for(Duration::from_secs(1));
+        // The control posts then take long enough to arrive after the page's commit.
+        self.network.set_bandwidth(writer, 20_000);
+        self.receive_newest_page(writer, feed);
+        self.set_online(writer, false);
+        self.network.set_bandwidth(writer, 12_500_000);
+        assert_eq!(list_newest_texts(self.get_node(writer), feed, 2), ["299", "secret"]);
+        assert!(self.is_member(writer, feed, removed));
+        (hosts, feed)
+    }
 }
 
 #[test]
@@ -55,6 +82,7 @@ fn a_newcomer_opens_the_newest_page_through_a_share_and_a_link_and_pages_back() 
     assert_eq!(list_newest_texts(node, feed, 3), ["298", "299", "latest"]);
     assert_eq!(node.get_feed(feed).unwrap().name.as_deref(), Some("feed"));
     assert_eq!(node.get_feed(feed).unwrap().role, Some(Role::Writer));
+    assert_eq!(world.count_key_posts(newcomer, feed)[1], 0);
 
     let first = world.get_node(newcomer).list_posts(feed, PageCursor::Before(None), 20).unwrap().posts[0].id;
     assert!(world.call(newcomer, |node, _| node.request_page(&feed, Some(first), 60)));
@@ -63,6 +91,61 @@ fn a_newcomer_opens_the_newest_page_through_a_share_and_a_link_and_pages_back() 
     assert!(page.posts.iter().map(|post| post.text.parse::<usize>().unwrap()).eq(221..281));
     world.wait_until_settled(newcomer);
     assert_eq!(world.get_node(newcomer).get_feed(feed).unwrap().post_count, 301);
+}
+
+/// ```text
+/// epoch 1 ── removal ── epoch 2 ·· secret     the page has only `secret`, and the envelope of epoch 2
+///        └── private epoch ·· reply
+/// ```
+#[test]
+fn a_reply_to_a_page_is_closed_to_a_member_whose_removal_the_writer_lacks() {
+    let mut world = World::start();
+    let ([owner, writer, removed], feed) = world.read_ahead_of_removal();
+    world.restart_device(writer, false);
+    assert_eq!(list_newest_texts(world.get_node(writer), feed, 1), ["secret"]);
+    let reply = world.publish_text(writer, feed, "reply");
+    world.network.run_for(Duration::from_millis(100));
+    assert_eq!(list_newest_texts(world.get_node(writer), feed, 1), ["reply"]);
+    let posts = world.read_feed(writer, feed);
+    let reply = posts.iter().find(|post| post.id() == reply).unwrap();
+    let epoch = posts.iter().find(|post| Some(&post.id()) == reply.header().get_epoch(0)).unwrap();
+    assert!(matches!(KeyPost::decode(epoch.body().bytes_or_empty()), Some(KeyPost::PrivateEpoch { .. })));
+
+    world.set_online(writer, true);
+    world.wait_until(owner, |node| list_newest_texts(node, feed, 1) == ["reply"]);
+    world.wait_until_settled(writer);
+    assert_eq!(world.count_key_posts(writer, feed), [4, 2, 0]);
+    assert_eq!(world.get_status(writer).access_warnings, []);
+    let posts = world.read_feed(writer, feed);
+    let store = world.get_node(removed).get_store_mut();
+    store.submit(feed, posts, tangle_store::Source(1)).unwrap();
+    world.network.request_flush(removed);
+    world.wait_for_post_count(removed, feed, 302);
+    assert_eq!(world.get_node(removed).decrypt_body(reply), Ok(Plaintext::AwaitingKey));
+}
+
+#[test]
+fn an_epoch_that_the_relays_lose_is_reported_until_the_user_dismisses_it() {
+    let mut world = World::start();
+    let ([owner, writer, removed], feed) = world.read_ahead_of_removal();
+    world.set_online(removed, false);
+    world.network.stop_node(owner, Stop::Kill);
+    world.relays.clone().into_iter().for_each(|relay| world.network.stop_node(relay, Stop::Kill).clear());
+    world.publish_text(writer, feed, "reply");
+    world.relays.clone().into_iter().for_each(|relay| world.start_relay(relay, Default::default()));
+    world.set_online(writer, true);
+    world.wait_until(writer, |node| !node.get_status().access_warnings.is_empty());
+    let owner_identity = world.read_feed(writer, feed)[0].identity();
+    let warnings = world.get_status(writer).access_warnings;
+    assert!(
+        matches!(&warnings[..], [AccessWarning::UnverifiedEpoch { members, .. }] if members.listed == [owner_identity])
+    );
+    assert_eq!(world.count_key_posts(writer, feed)[0], 2);
+
+    world.call(writer, |node, _| node.dismiss_member_warnings(feed, &[]));
+    world.network.run_for(Duration::from_secs(1));
+    assert_eq!((world.get_status(writer).access_warnings, world.count_key_posts(writer, feed)[0]), (vec![], 3));
+    assert_eq!(list_newest_texts(world.get_node(writer), feed, 2), ["", "reply"]);
 }
 
 #[test]

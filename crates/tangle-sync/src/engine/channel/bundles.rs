@@ -77,7 +77,7 @@ fn select_posts(
         PageSelection::First { post_count } => {
             let name = graph.find_name_post().filter(|&index| is_missing(index));
             let posts = graph.list_page_messages(None, horizon, post_count).into_iter().chain(name);
-            let grant = reader.and_then(|reader| graph.find_role_proof(&reader));
+            let grant = reader.and_then(|reader| graph.find_smallest_grant(&reader));
             let grant = grant.map(|index| Bundle { posts: Vec::new(), optional_groups: vec![vec![index]] });
             posts.map(create_bundle).chain(grant).collect()
         }
