@@ -123,10 +123,7 @@ impl Ledger {
                 }
                 entries.push((*tangle, post));
             }
-            let is_deletable = identity.map(|identity| (identity, *tangle)).is_some_and(|key| {
-                self.left_feeds.contains(&key)
-                    || self.full_hosts.contains(&host) && self.unfollowed_feeds.contains(&key)
-            });
+            let is_deletable = identity.is_some_and(|identity| self.may_delete_feed(host, identity, *tangle));
             if let Retention::UntilLeft = retention
                 && let Some(id) = previous.ids.difference(&log.ids).next()
             {
@@ -145,6 +142,12 @@ impl Ledger {
         logs.retain(|_, log| !log.entries.is_empty());
         self.logs.insert(host, logs);
         Ok(entries)
+    }
+
+    /// Tells whether the device of `identity` on `host` may delete its copy of `feed`.
+    pub fn may_delete_feed(&self, host: HostId, identity: IdentityId, feed: TangleId) -> bool {
+        self.left_feeds.contains(&(identity, feed))
+            || self.full_hosts.contains(&host) && self.unfollowed_feeds.contains(&(identity, feed))
     }
 
     /// Reads the entries on `host` again that had no body, or may have lost it to an erasure.

@@ -130,7 +130,7 @@ impl World {
         // Held posts are deleted with their feed.
         expected_verdicts.retain(|expected| {
             let feed = expected.post.tangle();
-            store.contains_tangle(&feed) || !self.ledger.left_feeds.contains(&(identity, feed))
+            store.contains_tangle(&feed) || !self.ledger.may_delete_feed(host, identity, feed)
         });
         for expected in expected_verdicts.iter_mut() {
             let Ok(verdict) =
