@@ -44,7 +44,7 @@ pub fn get_relay_key(host: HostId) -> SecretKey {
     SecretKey::from_bytes([200 + host.0 as u8; 32])
 }
 
-fn get_operator_key() -> SecretKey {
+pub fn get_operator_key() -> SecretKey {
     SecretKey::from_bytes([255; 32])
 }
 

@@ -9,7 +9,9 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use serde::{Deserialize, Serialize};
-use tangle_core::{KeyLevel, NetworkTicket, PublicKey, SecretKey, TangleId, decode_ticket, encode_ticket};
+use tangle_core::{
+    KeyLevel, NetworkTicket, PublicKey, SecretKey, SignedRoster, TangleId, decode_ticket, encode_ticket,
+};
 use tangle_sync::limits::DEVICE_KEEPALIVE;
 use tangle_sync::{ConnectionId, ControlMessage, Event, Frame, Hello, Io, MailboxId, Node, Time, send_control_message};
 
@@ -108,6 +110,9 @@ pub(in crate::node) struct ApprovalWait {
     secret_key: SecretKey,
     rng: ChaCha20Rng,
     dialer: Dialer,
+    ticket_addresses: Vec<String>,
+    /// That of the roster whose relays `dialer` has, or 0.
+    roster_version: u64,
     relay: Option<(ConnectionId, String)>,
     watch_time: Option<Duration>,
     deadline: Duration,
@@ -125,13 +130,35 @@ impl ApprovalWait {
         rng_seed: [u8; 32],
     ) -> Self {
         let (mut rng, mut dialer) = (ChaCha20Rng::from_seed(rng_seed), Dialer::default());
-        dialer.set_addresses(network.addresses, &[], &mut rng);
+        dialer.set_addresses(network.addresses.clone(), &[], &mut rng);
         let (relay, watch_time, pairing, pairing_connections, result) = Default::default();
-        Self { request, secret_key, rng, dialer, relay, watch_time, deadline, pairing, pairing_connections, result }
+        Self {
+            request,
+            secret_key,
+            rng,
+            dialer,
+            ticket_addresses: network.addresses,
+            roster_version: 0,
+            relay,
+            watch_time,
+            deadline,
+            pairing,
+            pairing_connections,
+            result,
+        }
     }
 
     pub fn get_result(&self) -> Option<&Result<PairingGrant>> {
         self.result.as_ref()
+    }
+
+    /// The ticket's relays may all be draining, and then only name the others.
+    fn handle_roster(&mut self, signed: &SignedRoster) {
+        let roster = signed.verify(&self.request.operator_key).ok();
+        let Some(roster) = roster.filter(|roster| roster.version > self.roster_version) else { return };
+        let addresses = roster.relays.iter().filter(|relay| !relay.is_draining).map(|relay| relay.address.clone());
+        self.dialer.set_addresses(addresses.collect(), &self.ticket_addresses, &mut self.rng);
+        self.roster_version = roster.version;
     }
 
     fn handle_offer(&mut self, now: Time, io: &mut dyn Io, message: &[u8]) {
@@ -174,12 +201,13 @@ impl Node for ApprovalWait {
                 self.pairing_connections.insert(*connection);
             }
             Event::Frame { connection, frame } if !self.pairing_connections.contains(connection) => {
-                if let Ok(Frame::Control(ControlMessage::MailboxMessage { message, .. })) =
-                    Frame::decode(*connection, frame)
-                {
-                    self.handle_offer(now, io, &message);
-                }
-                return;
+                return match Frame::decode(*connection, frame) {
+                    Ok(Frame::Control(ControlMessage::MailboxMessage { message, .. })) => {
+                        self.handle_offer(now, io, &message)
+                    }
+                    Ok(Frame::Control(ControlMessage::Roster(roster))) => self.handle_roster(&roster),
+                    _ => {}
+                };
             }
             Event::Closed { connection, reason } => {
                 if let Some((_, address)) = self.relay.take_if(|(relay, _)| relay == connection) {
