@@ -163,3 +163,15 @@ At c11a8b3, 10 of the seeds 10,000,000 to 10,029,999 fail, and none is traced.
 
 At 4971431, 18 of the seeds 11,000,000 to 11,059,999 failed. The files of the bugs name the seeds that were traced, as does
 [the list of false failures](bugs/simulator-false-failures.md).
+
+At d9c3842a, 9 of about the first 4,000 seeds from 31,000,000 failed.
+
+| Seeds | Cause | Outcome |
+| --- | --- | --- |
+| 31001520 | With two homes absent, a shared invite's reservation waited without end, and the request had no answer | Fixed |
+| 31003987 | An app ignored the roster, and all relays of its ticket were draining | Fixed |
+| 31000775 | One commit deleted a feed and stored a part of it again, which the check took for a loss. Behind that, the deletion had taken the feed's read markers | The check and the product are fixed |
+| 31000011 | The check counted a repair's commit behind a stalled disk as a loss | The check is fixed |
+| 31000176, 31003086 | The 60 s for an erasure began while the request of a failed restore kept the copy | The check now waits for that request's timeout first |
+| 31003425 | The check expected held posts to outlast a deletion on a full disk | The check is fixed |
+| 31000878, 31003323 | Two delays of relays | [Open](unconfirmed-findings.md) |
