@@ -374,6 +374,10 @@ pub const MAX_REMEMBERED_RUNS: usize = 256;
 pub const SCRUB_INTERVAL: Duration = Duration::from_secs(3600);
 /// The most tangles that are repaired or handed off in the background at one time.
 pub const MAX_BACKGROUND_TRANSFERS: usize = 64;
+/// A substitute's copy starts only while fewer transfers than this run, so that a home's repair always finds a slot.
+pub const MAX_SUBSTITUTE_TRANSFERS: usize = 56;
+/// An included home does not pace the fetch of this many posts from the only other available home.
+pub const MAX_URGENT_REPAIR_POSTS: u32 = 64;
 /// A handoff or a third copy starts only while fewer transfers than this run.
 pub const MAX_PACED_TRANSFERS: usize = 32;
 /// The bytes that a substitute fetches of tangles with a single copy. That takes about a quarter of a core.
@@ -398,6 +402,8 @@ pub const BACKGROUND_BYTES_PER_IDLE_SECOND: RangeInclusive<f64> = 2e6..=64e6;
 pub const TARGET_IDLE_SHARE: f64 = 0.25;
 /// What they also move in each second, so that they progress on a saturated loop.
 pub const MIN_BACKGROUND_BYTES_PER_SECOND: u64 = 64 << 10;
+/// The same while a save or a read waits for a copy.
+pub const MIN_URGENT_BYTES_PER_SECOND: u64 = 512 << 10;
 /// The period at which a relay wakes while a background transfer waits for those bytes.
 pub const BACKGROUND_GRANT_INTERVAL: Duration = Duration::from_millis(2);
 /// What the start of a background transfer costs for each post that it lacks, up to its first window.

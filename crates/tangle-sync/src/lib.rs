@@ -20,7 +20,7 @@ mod token_bucket;
 
 pub use clock::{ClockBounds, NetworkTime, is_clock_wrong};
 pub use engine::{
-    AcceptOptions, Admission, ConnectionStatistics, Engine, EngineEvent, OpenOptions, PageEvent, PageOptions,
+    AcceptOptions, Admission, ConnectionStatistics, Engine, EngineEvent, OpenOptions, Pacing, PageEvent, PageOptions,
     Readiness, Resumption, StreamOffsets, Upload, admit_all,
 };
 pub use keyed_slab::KeyedSlab;

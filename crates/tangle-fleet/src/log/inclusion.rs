@@ -103,8 +103,12 @@ impl FleetLog {
         let cut_relay = choose_cut_relay(&cut_times, now, &self.key, |key| self.is_behind(key));
         let can_propose = self.log.as_ref().is_some_and(|log| log.group.can_propose())
             && self.durable_position == Some(self.get_position());
+        // A leader with cut links first excludes itself, since a successor would start the delay again.
         let should_resign =
-            cut_relay == Some(self.key) || !self.local.is_writable || !self.is_steady || self.is_draining(&self.key);
+            !self.history.get_membership().find_member(&self.key).is_some_and(|member| member.is_included)
+                || !self.local.is_writable
+                || !self.is_steady
+                || self.is_draining(&self.key);
         let successor = (can_propose && should_resign && now >= self.inclusion.transfer_time)
             .then(|| self.choose_successor(&reports))
             .flatten();

@@ -40,13 +40,14 @@ impl Replication {
 
     fn start_transfers(&mut self, context: &mut Context) {
         let now = context.now.monotonic;
-        if self.transfers.get_next_timeout(true).is_none_or(|time| time > now) {
+        if self.transfers.get_next_timeout(|_| true).is_none_or(|time| time > now) {
             return;
         }
         let is_partitioned = self.epoch.is_isolated || context.mesh.is_healing();
         let cost_factor = if is_partitioned { ISOLATED_COST_FACTOR } else { 1 };
-        while let Some((tangle, kind)) =
-            self.transfers.start_next(now, cost_factor, context.engine.can_start_background_channel())
+        while let Some((tangle, kind)) = self
+            .transfers
+            .start_next(now, cost_factor, |is_preferred| context.engine.can_start_background_channel(is_preferred))
         {
             context.counters.repair_count += u64::from(kind != TransferKind::Handoff);
             if let Some(state) = self.tangles.find_state(&tangle).filter(|_| kind.is_background()) {
@@ -64,9 +65,9 @@ impl Replication {
 
     /// Returns when the background work must run next; [`Duration::ZERO`] if at once.
     pub fn get_next_timeout(&self, engine: &Engine) -> Option<Duration> {
-        let has_budget = engine.can_start_background_channel();
-        let awaits_grant =
-            engine.has_waiting_background_channel() || (!has_budget && self.transfers.get_next_timeout(true).is_some());
+        let has_budget = |is_preferred| engine.can_start_background_channel(is_preferred);
+        let awaits_grant = engine.has_waiting_background_channel()
+            || (!has_budget(false) && self.transfers.get_next_timeout(|_| true).is_some());
         let timeouts = [
             self.schedule.get_next_timeout(),
             self.get_batch_time(),

@@ -176,6 +176,7 @@ impl Replication {
         if !sends_posts {
             context.engine.set_receive_only(context.io, channel);
         }
+        self.set_local_pacing(context, (relay, channel), false);
         self.schedule.mark_due(tangle);
     }
 

@@ -247,7 +247,7 @@ impl Replication {
             RepairMessage::Pace { is_opener, channel_number, is_background } => {
                 if let Some(found) = context.mesh.get_connection(relay) {
                     let channel = ChannelId { connection: found.id, is_opener: !is_opener, number: channel_number };
-                    context.engine.set_background(channel, is_background);
+                    self.set_local_pacing(context, (relay, channel), is_background);
                 }
             }
             RepairMessage::Release(tangles) => tangles.iter().for_each(|tangle| self.handle_release(relay, tangle)),

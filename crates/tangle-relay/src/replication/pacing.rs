@@ -6,15 +6,17 @@
 use std::time::Duration;
 
 use tangle_core::TangleId;
-use tangle_sync::{ChannelId, Features};
+use tangle_sync::{ChannelId, Features, Pacing};
 
 use super::Replication;
 use super::message::RepairMessage;
 use crate::context::Context;
 use crate::limits::{
     BACKGROUND_BYTES_PER_IDLE_SECOND, BACKGROUND_GRANT_INTERVAL, BATCH_TANGLES, BUSY_BATCH_TANGLES,
-    IDLE_TIME_PER_TANGLE, MIN_BACKGROUND_BYTES_PER_SECOND, QUORUM_COUNT, TARGET_IDLE_SHARE, TICK_INTERVAL,
+    IDLE_TIME_PER_TANGLE, MIN_BACKGROUND_BYTES_PER_SECOND, MIN_URGENT_BYTES_PER_SECOND, QUORUM_COUNT,
+    TARGET_IDLE_SHARE, TICK_INTERVAL,
 };
+use crate::mesh::Mesh;
 use crate::placement::RelayId;
 
 #[derive(Clone, Copy)]
@@ -60,8 +62,12 @@ impl Pacer {
         }
         let idle_time = sample.idle_time.saturating_sub(previous.idle_time);
         self.unused_idle_time = (self.unused_idle_time + idle_time).min(IDLE_TIME_PER_TANGLE * BATCH_TANGLES as u32);
+        let min_rate = match context.engine.has_waiting_urgent_channel() {
+            true => MIN_URGENT_BYTES_PER_SECOND,
+            false => MIN_BACKGROUND_BYTES_PER_SECOND,
+        };
         let byte_count = idle_time.as_secs_f64() * self.bytes_per_idle_second
-            + (sample.time - previous.time).as_secs_f64() * MIN_BACKGROUND_BYTES_PER_SECOND as f64;
+            + (sample.time - previous.time).as_secs_f64() * min_rate as f64;
         context.engine.grant_background_bytes(Some(byte_count.ceil() as u64));
     }
 
@@ -84,17 +90,35 @@ impl Pacer {
 }
 
 impl Replication {
-    /// Sets whether the backlogs of the channel to `relay` wait for idle time, at both ends.
+    /// Sets the pacing of a replica channel at this end, and returns the previous one. A substitute needs whole tangles, and
+    /// after the loss of a zone more saves wait for those than the fleet can copy at once, so its channels are always paced.
+    pub(super) fn set_local_pacing(
+        &self,
+        context: &mut Context,
+        (relay, channel): (RelayId, ChannelId),
+        is_background: bool,
+    ) -> Option<Pacing> {
+        let homes = self.tangles.list_homes(context.mesh, &context.engine.get_tangle(channel)?);
+        let pacing = match is_background {
+            true => Pacing::Background,
+            false if homes.contains(&relay) && homes.contains(&RelayId::LOCAL) => Pacing::Unlimited,
+            false => Pacing::Urgent,
+        };
+        context.engine.set_pacing(channel, pacing)
+    }
+
+    /// Sets whether no device waits for the channel to `relay`, at both ends.
     pub(super) fn set_background(
         &self,
         context: &mut Context,
         (tangle, relay): (&TangleId, RelayId),
         is_background: bool,
     ) {
-        let channel = self.tangles.find_state(tangle).and_then(|state| state.get_channel(relay));
-        let Some(channel) = channel.filter(|&channel| context.engine.set_background(channel, is_background)) else {
+        let Some(channel) = self.tangles.find_state(tangle).and_then(|state| state.get_channel(relay)) else { return };
+        let previous = self.set_local_pacing(context, (relay, channel), is_background);
+        if previous.is_none_or(|previous| (previous == Pacing::Background) == is_background) {
             return;
-        };
+        }
         if context
             .mesh
             .get_connection(relay)
@@ -118,9 +142,11 @@ impl Replication {
         for replica in replicas.filter(|replica| replica.channel.is_some()) {
             let is_background = match is_served {
                 true => {
+                    let homes = self.tangles.list_homes(context.mesh, tangle);
                     replica.offer.is_none()
-                        && self.tangles.list_homes(context.mesh, tangle).contains(&RelayId::LOCAL)
-                        && self.is_spare_channel(context, tangle, replica.relay)
+                        && homes.contains(&RelayId::LOCAL)
+                        && !homes.contains(&replica.relay)
+                        && are_any_spare(context.mesh, tangle, &homes, &[replica.relay])
                 }
                 false => self.transfers.is_running_in_background(tangle),
             };
@@ -132,16 +158,15 @@ impl Replication {
         }
     }
 
-    /// Tells whether a save of `tangle` can count without the channel to `relay`, since one of its ends is a substitute
-    /// that does not act while two acting relays are available.
+    /// Tells whether a save of `tangle` can count without the channel to `relay`.
     pub(super) fn is_spare_channel(&self, context: &Context, tangle: &TangleId, relay: RelayId) -> bool {
-        let (mesh, ends) = (&*context.mesh, [RelayId::LOCAL, relay]);
-        let homes = self.tangles.list_homes(mesh, tangle);
-        if ends.iter().all(|end| homes.contains(end)) {
-            return false;
-        }
-        let acting = mesh.list_acting_with_homes(&tangle.0, &homes);
-        ends.iter().any(|end| !homes.contains(end) && !acting.contains(end))
-            && acting.iter().filter(|&&found| mesh.is_available(found)).count() >= QUORUM_COUNT
+        are_any_spare(context.mesh, tangle, &self.tangles.list_homes(context.mesh, tangle), &[RelayId::LOCAL, relay])
     }
+}
+
+/// Tells whether one of `relays` does not act for `tangle`, while two that do are available.
+fn are_any_spare(mesh: &Mesh, tangle: &TangleId, homes: &[RelayId], relays: &[RelayId]) -> bool {
+    let acting = mesh.list_acting_with_homes(&tangle.0, homes);
+    relays.iter().any(|relay| !acting.contains(relay))
+        && acting.iter().filter(|&&relay| mesh.is_available(relay)).count() >= QUORUM_COUNT
 }

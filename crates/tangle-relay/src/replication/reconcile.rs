@@ -13,8 +13,8 @@ use super::tangles::{ChangeFetch, Direction, LocalCopy, Replica, TangleState};
 use super::transfers::TransferKind;
 use crate::context::Context;
 use crate::limits::{
-    ESTIMATED_POST_BYTES, HANDOFF_DELAY, REPLICA_IDLE_TIMEOUT, REPLICA_RETRY_DELAY, SMALL_COPY_DELAY, SYNCING_TIMEOUT,
-    TICK_INTERVAL,
+    ESTIMATED_POST_BYTES, HANDOFF_DELAY, MAX_URGENT_REPAIR_POSTS, REPLICA_IDLE_TIMEOUT, REPLICA_RETRY_DELAY,
+    SMALL_COPY_DELAY, SYNCING_TIMEOUT, TICK_INTERVAL,
 };
 use crate::mesh::{CopyReason, Mesh};
 use crate::placement::{RelayId, RelaySet};
@@ -236,6 +236,11 @@ impl TangleState {
         let is_home_inventory = |peer: &Replica| peer.has_inventory_offer() && homes.contains(&peer.relay);
         match self.peers.iter().any(is_home_inventory) {
             true if homes.iter().all(|&home| mesh.is_available(home)) => (TransferKind::InventoryRepair, 0),
+            true if mesh.is_included(RelayId::LOCAL)
+                && offer.is_some_and(|offer| offer.count <= stored_count + MAX_URGENT_REPAIR_POSTS) =>
+            {
+                (TransferKind::UrgentRepair, 0)
+            }
             true => (TransferKind::SingleCopyRepair, 0),
             false if homes.contains(&RelayId::LOCAL) => (TransferKind::Repair, 0),
             false => (TransferKind::SubstituteRepair, 0),

@@ -11,8 +11,8 @@ use tangle_core::TangleId;
 use tangle_sync::{Rate, TokenBucket};
 
 use crate::limits::{
-    HANDOFF_RATE, MAX_BACKGROUND_TRANSFERS, MAX_PACED_TRANSFERS, SINGLE_COPY_RATE, SMALL_COPY_RATE, THIRD_COPY_RATE,
-    TRANSFER_COST_BYTES,
+    HANDOFF_RATE, MAX_BACKGROUND_TRANSFERS, MAX_PACED_TRANSFERS, MAX_SUBSTITUTE_TRANSFERS, SINGLE_COPY_RATE,
+    SMALL_COPY_RATE, THIRD_COPY_RATE, TRANSFER_COST_BYTES,
 };
 use crate::mesh::CopyReason;
 
@@ -22,6 +22,8 @@ const BATCH_DELAY: Duration = Duration::from_millis(80);
 /// In the order of their priority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum TransferKind {
+    /// An included home fetches a few posts that only one other reachable home has. It is not complete without them.
+    UrgentRepair,
     /// A home fetches what only one other reachable home has.
     SingleCopyRepair,
     /// A home fetches what another home's inventory offers. The other offers mostly repeat that.
@@ -37,13 +39,17 @@ pub(super) enum TransferKind {
 impl TransferKind {
     /// Tells whether the transfer waits for the idle time of both relays.
     pub fn is_background(self) -> bool {
-        self != Self::Repair
+        !matches!(self, Self::UrgentRepair | Self::Repair)
     }
 
     /// Returns the rate limit, and what a transfer of `byte_count` bytes costs against it.
     fn get_rate_and_cost(self, byte_count: u64) -> Option<(Rate, u64)> {
         Some(match self {
-            Self::SingleCopyRepair | Self::InventoryRepair | Self::Repair | Self::SubstituteRepair => return None,
+            Self::UrgentRepair
+            | Self::SingleCopyRepair
+            | Self::InventoryRepair
+            | Self::Repair
+            | Self::SubstituteRepair => return None,
             // One large tangle must not hold up the others that have a single copy.
             Self::Copy(CopyReason::SingleCopy) => {
                 (SINGLE_COPY_RATE, byte_count.min(SINGLE_COPY_RATE.burst_count) + TRANSFER_COST_BYTES)
@@ -54,10 +60,13 @@ impl TransferKind {
         })
     }
 
-    fn can_start(self, running_count: usize, has_budget: bool) -> bool {
-        let slot_count =
-            if self <= Self::Copy(CopyReason::SingleCopy) { MAX_BACKGROUND_TRANSFERS } else { MAX_PACED_TRANSFERS };
-        running_count < slot_count && (has_budget || !self.is_background())
+    fn can_start(self, running_count: usize, has_budget: impl Fn(bool) -> bool) -> bool {
+        let slot_count = match self {
+            _ if self <= Self::Repair => MAX_BACKGROUND_TRANSFERS,
+            _ if self <= Self::Copy(CopyReason::SingleCopy) => MAX_SUBSTITUTE_TRANSFERS,
+            _ => MAX_PACED_TRANSFERS,
+        };
+        running_count < slot_count && (!self.is_background() || has_budget(self <= Self::Repair))
     }
 }
 
@@ -110,12 +119,12 @@ impl Transfers {
     }
 
     /// Gives a slot to the next tangle that may have one. A paced copy costs `cost_factor` times its size.
-    /// A background transfer also needs `has_budget`.
+    /// A background transfer also needs `has_budget`, whose argument tells whether it goes ahead of the running ones.
     pub fn start_next(
         &mut self,
         now: Duration,
         cost_factor: u64,
-        has_budget: bool,
+        has_budget: impl Fn(bool) -> bool + Copy,
     ) -> Option<(TangleId, TransferKind)> {
         let running_count = self.running.len();
         for (&kind, queue) in self.queues.iter_mut().filter(|(kind, _)| kind.can_start(running_count, has_budget)) {
@@ -132,7 +141,7 @@ impl Transfers {
         None
     }
 
-    pub fn get_next_timeout(&self, has_budget: bool) -> Option<Duration> {
+    pub fn get_next_timeout(&self, has_budget: impl Fn(bool) -> bool + Copy) -> Option<Duration> {
         let waiting = self.queues.iter().filter(|(_, queue)| !queue.tangles.is_empty());
         let get_start_time = |(kind, queue): (&TransferKind, &Queue)| {
             kind.get_rate_and_cost(0)
@@ -153,7 +162,8 @@ mod tests {
         for tangle in &tangles[..2] {
             assert!(!transfers.request_slot(tangle, TransferKind::Copy(CopyReason::LongAbsence), byte_count));
         }
-        let start_next = |transfers: &mut Transfers, now| transfers.start_next(now, 1, true).map(|(tangle, _)| tangle);
+        let start_next =
+            |transfers: &mut Transfers, now| transfers.start_next(now, 1, |_| true).map(|(tangle, _)| tangle);
         assert_eq!(start_next(&mut transfers, now), Some(tangles[0]));
         transfers.request_slot(&tangles[2], TransferKind::Copy(CopyReason::SingleCopy), byte_count);
         assert_eq!(start_next(&mut transfers, now), Some(tangles[2]));

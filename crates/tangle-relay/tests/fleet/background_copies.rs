@@ -110,3 +110,27 @@ fn a_save_that_needs_a_copy_overtakes_the_other_copies() {
     println!("the saves took {save_times:?}");
     assert!(save_times.iter().all(|time| *time <= Duration::from_millis(1500)));
 }
+
+#[test]
+fn saves_that_need_many_copies_at_once_delay_no_other_save() {
+    let mut scenario = Scenario::start(|_| WORK_COST);
+    let writer = scenario.fleet.start_device();
+    let mut feeds = Vec::from_iter(
+        (0..20).map(|_| scenario.fleet.call_device(writer, |node, now| node.create_feed(now, "feed", true)).unwrap()),
+    );
+    feeds.retain(|feed| !scenario.fleet.rank_relays(feed)[..3].iter().any(|index| LOST_RELAYS.contains(index)));
+    scenario.fleet.wait_until_saved(writer);
+    let author = std::mem::replace(&mut scenario.author, writer);
+    scenario.large_feeds.iter().for_each(|&feed| _ = scenario.fleet.publish_post(author, feed, 100));
+    let (start_time, mut max_save_time) = (scenario.fleet.network.get_elapsed(), Duration::ZERO);
+    for feed in feeds.into_iter().cycle().take(200) {
+        max_save_time = max_save_time.max(scenario.save_post(feed));
+        scenario.fleet.network.run_for(Duration::from_millis(50));
+        if scenario.fleet.get_device(author).get_unsaved_count() == 0 {
+            break;
+        }
+    }
+    let duration = scenario.fleet.network.get_elapsed() - start_time;
+    println!("the saves with copies took {duration:?}, and the slowest other save {max_save_time:?}");
+    assert!(max_save_time <= Duration::from_millis(400) && duration <= Duration::from_secs(10));
+}

@@ -51,7 +51,7 @@ fn a_device_leaves_an_excluded_gateway_that_lacks_two_links() {
     let reader = start_pinned_reader(&mut fleet, &feeds, 0);
     fleet.network.heal_links();
     [1, 2].into_iter().for_each(|other| cut_link(&mut fleet, 0, other));
-    fleet.network.run_for(Duration::from_secs(15));
+    fleet.network.run_for(Duration::from_secs(10));
     assert_eq!(fleet.get_status(0).connection_count, 0);
     measure_reconnect(&mut fleet, reader);
 }

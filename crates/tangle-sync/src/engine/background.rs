@@ -1,23 +1,37 @@
-//! Pacing the channels that nobody waits for, such as a relay's copy to a substitute.
+//! Pacing the channels that copy whole tangles between relays.
 //!
-//! The owner grants bytes as its load permits. A background channel sends its next chunk, or widens its peer's window,
-//! only while the balance of that direction is positive. The waiting channels take turns.
+//! The owner grants bytes as its load permits. A paced channel sends its next chunk, or widens its peer's window, only
+//! while the balance of that direction is positive.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use tangle_store::Priority;
 
 use super::Engine;
 use super::channel::ChannelKey;
-use crate::limits::{BACKGROUND_BURST_BYTES, BACKGROUND_TURN_BYTES};
+use crate::limits::{BACKGROUND_BURST_BYTES, BACKGROUND_TURN_BYTES, URGENT_FREE_BYTES};
 use crate::message::ChannelId;
 use crate::node::Io;
+
+/// Whether a channel's backlogs wait for [`Engine::grant_background_bytes`], in the order of their priority.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Pacing {
+    Unlimited,
+    /// Somebody waits for the copy. Such channels finish one after the other, the oldest first.
+    Urgent,
+    /// Such channels take turns with what the urgent ones leave.
+    Background,
+}
+
+/// The position of a waiting channel: its pacing, and when it became urgent or began to wait.
+type Rank = (Pacing, u64);
 
 #[derive(Default)]
 pub(super) struct Account {
     /// `None` without a limit.
     balance_bytes: Option<i64>,
-    waiting: VecDeque<ChannelKey>,
+    waiting: BTreeMap<Rank, ChannelKey>,
+    waiting_ranks: BTreeMap<ChannelKey, Rank>,
     /// The channels that have left `waiting`, and have yet to take their turn.
     admitted: BTreeSet<ChannelKey>,
 }
@@ -27,15 +41,23 @@ impl Account {
         self.balance_bytes.is_none_or(|bytes| bytes > 0)
     }
 
-    fn is_free(&self) -> bool {
-        self.has_balance() && self.waiting.is_empty()
+    fn is_free(&self, rank: Rank) -> bool {
+        self.has_balance() && self.waiting.first_key_value().is_none_or(|(first_rank, _)| rank < *first_rank)
+    }
+
+    fn has_urgent_channel(&self) -> bool {
+        self.waiting.first_key_value().is_some_and(|((pacing, _), _)| *pacing == Pacing::Urgent)
     }
 
     /// Tells whether the channel may take a turn now. Otherwise it waits.
-    pub fn request_turn(&mut self, key: ChannelKey) -> bool {
-        let is_granted = self.admitted.remove(&key) || self.is_free();
-        if !is_granted && !self.waiting.contains(&key) {
-            self.waiting.push_back(key);
+    pub fn request_turn(&mut self, key: ChannelKey, rank: Rank) -> bool {
+        if self.waiting_ranks.contains_key(&key) {
+            return false;
+        }
+        let is_granted = self.admitted.remove(&key) || self.is_free(rank);
+        if !is_granted {
+            self.waiting.insert(rank, key);
+            self.waiting_ranks.insert(key, rank);
         }
         is_granted
     }
@@ -46,34 +68,45 @@ impl Account {
     }
 
     fn admit_next(&mut self) -> Option<ChannelKey> {
-        let has_balance = self.has_balance();
-        self.waiting.pop_front_if(|_| has_balance).inspect(|key| _ = self.admitted.insert(*key))
+        let key = *self.waiting.first_key_value().filter(|_| self.has_balance())?.1;
+        self.remove_channel(key);
+        self.admitted.insert(key);
+        Some(key)
     }
 
     /// Returns whether the channel was waiting.
     fn remove_channel(&mut self, key: ChannelKey) -> bool {
         self.admitted.remove(&key);
-        self.waiting.iter().position(|found| *found == key).and_then(|index| self.waiting.remove(index)).is_some()
+        self.waiting_ranks.remove(&key).and_then(|rank| self.waiting.remove(&rank)).is_some()
     }
 }
 
 #[derive(Default)]
 pub(super) struct BackgroundChannels {
-    keys: BTreeSet<ChannelKey>,
+    /// The paced channels, each with the rank that it got with its pacing.
+    ranks: BTreeMap<ChannelKey, Rank>,
+    rank_count: u64,
     pub output: Account,
     pub input: Account,
 }
 
 impl BackgroundChannels {
-    pub fn contains(&self, key: ChannelKey) -> bool {
-        self.keys.contains(&key)
+    fn create_rank(&mut self, pacing: Pacing) -> Rank {
+        self.rank_count += 1;
+        (pacing, self.rank_count)
+    }
+
+    /// Returns the rank for the next turn of a paced channel.
+    fn take_rank(&mut self, key: ChannelKey) -> Option<Rank> {
+        let rank = *self.ranks.get(&key)?;
+        Some(if rank.0 == Pacing::Urgent { rank } else { self.create_rank(rank.0) })
     }
 
     /// Returns whether the channel was waiting to send, and whether it was waiting to widen its window.
     pub fn remove_channel(&mut self, key: ChannelKey) -> (bool, bool) {
-        match self.keys.remove(&key) {
-            true => (self.output.remove_channel(key), self.input.remove_channel(key)),
-            false => (false, false),
+        match self.ranks.remove(&key) {
+            Some(_) => (self.output.remove_channel(key), self.input.remove_channel(key)),
+            None => (false, false),
         }
     }
 
@@ -83,19 +116,20 @@ impl BackgroundChannels {
 }
 
 impl Engine {
-    /// Makes the backlog of a channel wait for [`Self::grant_background_bytes`], or ends that. Returns whether this is a change.
-    pub fn set_background(&mut self, channel: ChannelId, is_background: bool) -> bool {
-        let key = self.channels.find_key(channel).filter(|&key| self.background.contains(key) != is_background);
-        let Some(key) = key else { return false };
-        if is_background {
-            return self.background.keys.insert(key);
+    /// Returns the previous pacing of the channel, if that is open.
+    pub fn set_pacing(&mut self, channel: ChannelId, pacing: Pacing) -> Option<Pacing> {
+        let key = self.channels.find_key(channel)?;
+        let previous = self.background.ranks.get(&key).map_or(Pacing::Unlimited, |rank| rank.0);
+        if previous != pacing {
+            let (has_output, has_input) = self.background.remove_channel(key);
+            self.resume_background_channels(has_output.then_some(key), has_input.then_some(key));
+            let rank = self.background.create_rank(pacing);
+            self.background.ranks.extend((pacing != Pacing::Unlimited).then_some((key, rank)));
         }
-        let (has_output, has_input) = self.background.remove_channel(key);
-        self.resume_background_channels(has_output.then_some(key), has_input.then_some(key));
-        true
+        Some(previous)
     }
 
-    /// Lets the background channels move `byte_count` further bytes in each direction, or with `None` any number.
+    /// Lets the paced channels move `byte_count` further bytes in each direction, or with `None` any number.
     pub fn grant_background_bytes(&mut self, byte_count: Option<u64>) {
         for account in [&mut self.background.output, &mut self.background.input] {
             let balance_bytes = account.balance_bytes.unwrap_or(BACKGROUND_BURST_BYTES);
@@ -104,9 +138,9 @@ impl Engine {
         }
     }
 
-    /// Tells whether a further background channel may be opened. The running ones go first.
-    pub fn can_start_background_channel(&self) -> bool {
-        self.background.input.is_free()
+    /// Tells whether a further background channel may be opened. The running ones go first, unless it `is_preferred`.
+    pub fn can_start_background_channel(&self, is_preferred: bool) -> bool {
+        self.background.input.is_free((Pacing::Background, if is_preferred { 0 } else { u64::MAX }))
     }
 
     /// Charges the first window of a new background channel, of which the peer will use `byte_count`.
@@ -116,6 +150,18 @@ impl Engine {
 
     pub fn has_waiting_background_channel(&self) -> bool {
         !self.background.output.waiting.is_empty() || !self.background.input.waiting.is_empty()
+    }
+
+    pub fn has_waiting_urgent_channel(&self) -> bool {
+        self.background.output.has_urgent_channel() || self.background.input.has_urgent_channel()
+    }
+
+    /// Returns whether a turn that sends a backlog is charged, or `None` if the channel must wait.
+    pub(super) fn request_output_turn(&mut self, key: ChannelKey) -> Option<bool> {
+        let Some(rank) = self.background.take_rank(key) else { return Some(false) };
+        let is_small =
+            || self.channels.get_active(key).is_none_or(|found| found.count_moved_bytes() < URGENT_FREE_BYTES);
+        ((rank.0 == Pacing::Urgent && is_small()) || self.background.output.request_turn(key, rank)).then_some(true)
     }
 
     /// Gives a turn to the first waiting channel of each direction with a balance.
@@ -133,20 +179,22 @@ impl Engine {
 
     /// Sends the channel's due `Ack` and requests for bodies, unless they would bring a backlog that must wait.
     pub(super) fn update_flow_control(&mut self, io: &mut dyn Io, key: ChannelKey, now: std::time::Duration) {
-        let is_paced = self.background.contains(key)
-            && self.channels.get_active(key).is_some_and(|channel| channel.is_receiving_backlog());
-        if is_paced && !self.background.input.request_turn(key) {
+        let has_backlog = || self.channels.get_active(key).is_some_and(|channel| channel.is_receiving_backlog());
+        let rank = self.background.take_rank(key).filter(|_| has_backlog());
+        if rank.is_some_and(|rank| !self.background.input.request_turn(key, rank)) {
             return;
         }
-        let (mut byte_count, has_limit) = (0, self.background.input.balance_bytes.is_some());
+        let has_small_window =
+            self.background.input.balance_bytes.is_some() && rank.is_some_and(|rank| rank.0 == Pacing::Background);
+        let mut byte_count = 0;
         self.run_channel(io, key, |channel, context| {
-            channel.set_paced_window(is_paced && has_limit);
+            channel.set_paced_window(has_small_window);
             let previous_limit = channel.get_receive_limit();
             let result = channel.update_flow_control(context, now);
             byte_count = channel.get_receive_limit() - previous_limit;
             result
         });
-        if is_paced {
+        if rank.is_some() {
             self.background.input.charge_turn(byte_count);
         }
     }

@@ -295,10 +295,10 @@ impl Engine {
                     self.close_tangle(io, &tangle, error.into());
                 }
                 if let Some((key, priority_index)) = channel {
-                    let is_paced = priority_index == Priority::Bulk as usize && self.background.contains(key);
-                    if is_paced && !self.background.output.request_turn(key) {
+                    let is_backlog = priority_index == Priority::Bulk as usize;
+                    let Some(is_paced) = (if is_backlog { self.request_output_turn(key) } else { Some(false) }) else {
                         continue;
-                    }
+                    };
                     let (mut post_count, mut byte_count) = (0, 0);
                     self.run_channel(io, key, |channel, context| {
                         channel.is_scheduled = false;
