@@ -1,7 +1,7 @@
 //! Restoring the copies of mailbox messages. After each change of its view, a relay offers the names of its messages
 //! to their active relays, which request those that they lack. Copies that are no longer needed simply expire.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,12 +16,22 @@ use crate::placement::RelayId;
 /// A pass over all mailboxes, in slices by the first byte of their IDs.
 #[derive(Default)]
 pub(super) struct MailboxScan {
+    /// Whether the next pass offers all mailboxes. Otherwise it offers those that one of `changed_relays` concerns.
     pub is_due: bool,
+    pub changed_relays: BTreeSet<RelayId>,
+    /// The changed relays of the running pass, or `None` if that offers all mailboxes.
+    filter: Option<BTreeSet<RelayId>>,
     earliest_start_time: Duration,
     /// The roster under which the last pass began.
     roster_version: u64,
     /// The next slice of the running pass.
     next_byte: Option<u8>,
+}
+
+impl MailboxScan {
+    fn has_changes(&self) -> bool {
+        self.is_due || !self.changed_relays.is_empty()
+    }
 }
 
 impl Mailboxes {
@@ -30,8 +40,16 @@ impl Mailboxes {
         let (scan, now) = (&mut self.scan, context.now.monotonic);
         let (roster_version, earliest_start_time) = (context.mesh.get_roster_version(), now + MAILBOX_OFFER_INTERVAL);
         scan.is_due |= scan.roster_version != roster_version;
-        if scan.is_due && scan.next_byte.is_none() && now >= scan.earliest_start_time {
-            *scan = MailboxScan { is_due: false, earliest_start_time, roster_version, next_byte: Some(0) };
+        if scan.has_changes() && scan.next_byte.is_none() && now >= scan.earliest_start_time {
+            let is_partial = !scan.is_due && !scan.changed_relays.contains(&RelayId::LOCAL);
+            let filter = is_partial.then(|| std::mem::take(&mut scan.changed_relays));
+            *scan = MailboxScan {
+                filter,
+                earliest_start_time,
+                roster_version,
+                next_byte: Some(0),
+                ..MailboxScan::default()
+            };
         }
         let mut names = Vec::new();
         while let Some(byte) = scan.next_byte.filter(|_| names.len() < BATCH_TANGLES) {
@@ -40,7 +58,11 @@ impl Mailboxes {
         }
         let mut offers = BTreeMap::<RelayId, Vec<MessageName>>::new();
         for names in names.chunk_by(|left, right| left.mailbox == right.mailbox) {
-            for relay in context.mesh.list_available(&names[0].mailbox, &mut CachedHomes::default()) {
+            let (mailbox, homes) = (&names[0].mailbox, &mut CachedHomes::default());
+            if scan.filter.as_ref().is_some_and(|relays| !context.mesh.is_affected(mailbox, homes, relays)) {
+                continue;
+            }
+            for relay in context.mesh.list_available(mailbox, homes) {
                 offers.entry(relay).or_default().extend(names);
             }
         }
@@ -58,7 +80,7 @@ impl Mailboxes {
     pub fn has_pending_offers(&self, mesh: &Mesh) -> bool {
         let scan = &self.scan;
         self.usage.get_total_bytes() > 0
-            && (scan.is_due || scan.next_byte.is_some() || scan.roster_version != mesh.get_roster_version())
+            && (scan.has_changes() || scan.next_byte.is_some() || scan.roster_version != mesh.get_roster_version())
     }
 
     pub fn announce_completions(&mut self, context: &mut Context) {

@@ -143,8 +143,8 @@ impl Home {
         self.mailboxes.usage.get_total_bytes()
     }
 
-    pub fn handle_view_change(&mut self) {
-        self.mailboxes.scan.is_due = true;
+    pub fn handle_relay_change(&mut self, relay: RelayId) {
+        self.mailboxes.scan.changed_relays.insert(relay);
     }
 
     pub fn is_copying_mailboxes(&self, mesh: &Mesh) -> bool {

@@ -1,5 +1,7 @@
 //! The relays that store and serve a tangle or mailbox, in this relay's view of the fleet.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use super::Mesh;
@@ -112,6 +114,12 @@ impl Mesh {
     /// Returns the first three available relays in the rank of `name`.
     pub fn list_available(&self, name: &[u8; 32], cache: &mut CachedHomes) -> RelaySet {
         self.select_relays(name, cache, |relay| self.is_available(relay))
+    }
+
+    /// Tells whether the loss or the return of one of `relays` can have changed the result of [`Self::list_available`].
+    pub fn is_affected(&self, name: &[u8; 32], cache: &mut CachedHomes, relays: &BTreeSet<RelayId>) -> bool {
+        let selected = self.select_relays(name, cache, |relay| self.is_available(relay) || relays.contains(&relay));
+        selected.iter().any(|relay| relays.contains(relay))
     }
 
     /// Like [`Self::list_available`], but a relay that was lost a moment ago keeps its rank. They keep their copies.

@@ -370,7 +370,7 @@ impl Roles {
                 }
             };
             self.gateway.handle_relay_change(relay);
-            self.home.handle_view_change();
+            self.home.handle_relay_change(relay);
             self.replication.handle_relay_change(context, relay);
         }
     }

@@ -5,6 +5,7 @@ use tangle_core::{Roster, RosterError, SignedRoster};
 use super::{ROSTER_KEY, Roles, provisional};
 use crate::context::Context;
 use crate::limits::ROSTER_SERIES_LENGTH;
+use crate::placement::RelayId;
 use crate::values::write_value;
 
 /// Tells whether `next`, which is newer than `present`, lacks one of its additions or removals. A reissued roster starts
@@ -66,7 +67,7 @@ impl Roles {
         provisional::record_replaced_roster(context.mesh, context.engine.get_store_mut(), &roster.roster);
         self.replication.adopt_roster(context, roster);
         self.handle_mesh_events(context);
-        self.home.handle_view_change();
+        self.home.handle_relay_change(RelayId::LOCAL);
         self.gateway.handle_roster_change(context);
         Ok(true)
     }
