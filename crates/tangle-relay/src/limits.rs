@@ -452,7 +452,9 @@ pub const TABLE_PAGE_BYTES: usize = 128 << 10;
 pub const TABLE_COMPARISON_INTERVAL: Duration = Duration::from_secs(5);
 /// How long after the last sign of an upgrade a relay applies no shared limit, so that it can first pull the sponsors.
 pub const UPGRADE_SETTLING_TIME: Duration = Duration::from_secs(5);
-/// How many feeds a tick or a load searches for members without a sponsor.
+/// How many feeds a tick or a load tries to search for members without a sponsor.
 pub const REVIEWED_FEEDS_PER_STEP: usize = 8;
+/// The members that it reviews in the first of those whose pages are in memory: about 2 ms.
+pub const REVIEWED_MEMBERS_PER_STEP: u32 = 128;
 /// How many tangles of an earlier release a tick or a load searches for identity logs.
 pub const SCANNED_TANGLES_PER_STEP: usize = 256;

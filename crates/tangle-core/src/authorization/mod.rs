@@ -129,7 +129,11 @@ impl Authority {
 
     /// Iterates over the subjects that have ever had a role, in the order of their first grants.
     pub fn iterate_members(&self) -> impl Iterator<Item = &Subject> {
-        (0..self.members.len()).map(|index| self.subjects.get(*self.members.get(index)))
+        (0..self.members.len()).map(|position| self.get_member(position))
+    }
+
+    pub fn get_member(&self, position: u32) -> &Subject {
+        self.subjects.get(*self.members.get(position))
     }
 
     /// Returns item `position` of [`Self::iterate_members`], without reading the earlier ones.

@@ -176,6 +176,12 @@ impl Graph {
         self.authority.iterate_members().filter_map(|subject| self.find_member(subject)).collect()
     }
 
+    /// Returns the members among `positions` of the identities that have ever had a role.
+    pub fn list_members_at(&self, positions: std::ops::Range<u32>) -> Vec<Member> {
+        let positions = positions.start..positions.end.min(self.get_granted_identity_count());
+        positions.filter_map(|position| self.find_member(self.authority.get_member(position))).collect()
+    }
+
     /// Returns the owner and the admins, in the log order of their first grants.
     pub fn list_admins(&self) -> Vec<Member> {
         let members = self.authority.iterate_admins().filter_map(|subject| self.find_member(subject));

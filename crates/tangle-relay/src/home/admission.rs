@@ -138,7 +138,7 @@ impl Admission {
         }
         for grant in &grants {
             let Kind::Grant { identities, .. } = grant.kind() else { continue };
-            self.network_policy.handle_grant(store, tangle, &grant.identity(), identities);
+            self.network_policy.handle_grant(store, policy.1, tangle, (&grant.identity(), identities))?;
             let subjects = identities.iter().copied().map(Some).chain([None]);
             let channels = subjects.filter_map(|subject| self.omitting_channels.remove(&(*tangle, subject)));
             self.outdated_channels.extend(channels.flatten().map(|channel| (*tangle, channel)));

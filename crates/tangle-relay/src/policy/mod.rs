@@ -74,8 +74,8 @@ pub(crate) struct NetworkPolicy {
     upgrade_end_time: Option<Duration>,
     /// The identities whose records may have overtaken those of their sponsors. Each comparison checks them again.
     incomplete_chains: BTreeSet<IdPrefix>,
-    /// The feeds that may have a member without a sponsor whose admin is vouched for.
-    unreviewed_feeds: BTreeSet<TangleId>,
+    /// The feeds that may have a member without a sponsor whose admin is vouched for, each with the next member's position.
+    unreviewed_feeds: BTreeMap<TangleId, u32>,
     /// The records of sponsors that this relay has created since the last tick.
     unsent_records: Vec<u8>,
     /// The channels whose uploads wait for their identity to be vouched for.
@@ -103,7 +103,7 @@ impl NetworkPolicy {
             upgrading_relays: BTreeSet::new(),
             upgrade_end_time: None,
             incomplete_chains: BTreeSet::new(),
-            unreviewed_feeds: BTreeSet::new(),
+            unreviewed_feeds: BTreeMap::new(),
             unsent_records: Vec::new(),
             refused_channels: BTreeMap::new(),
             outdated_channels: Vec::new(),

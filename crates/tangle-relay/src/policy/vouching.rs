@@ -9,10 +9,9 @@ use tangle_sync::{Refusal, RefusalCode, Upload};
 use super::NetworkPolicy;
 use super::ledger::Account;
 use super::sponsors::{Chain, create_next_record, find_chain, find_sponsor};
-use super::table::Table;
 use crate::limits::{
-    MAX_SPONSOR_DEPTH, NEW_TANGLE_COST_BYTES, POLICY_RETRY_DELAY, REVIEWED_FEEDS_PER_STEP, REVOCATION_RESERVE_FACTOR,
-    RelayLimits, SPONSORSHIP_COST_BYTES,
+    MAX_SPONSOR_DEPTH, NEW_TANGLE_COST_BYTES, POLICY_RETRY_DELAY, REVIEWED_FEEDS_PER_STEP, REVIEWED_MEMBERS_PER_STEP,
+    REVOCATION_RESERVE_FACTOR, RelayLimits, SPONSORSHIP_COST_BYTES,
 };
 
 /// The accounts that an admitted upload counts against.
@@ -107,38 +106,73 @@ impl NetworkPolicy {
         }
         self.outdated_channels.extend(self.refused_channels.remove(&identity).into_iter().flatten());
         self.granters.remove_feeds(store, &identity, &feeds);
-        self.unreviewed_feeds.extend(feeds);
+        self.unreviewed_feeds.extend(feeds.into_iter().map(|feed| (feed, 0)));
     }
 
-    /// Takes a committed grant of `admin` to `subjects`.
-    pub fn handle_grant(&mut self, store: &mut Store, feed: &TangleId, admin: &IdentityId, subjects: &[IdentityId]) {
-        let is_vouched =
-            |identity: &IdentityId| find_chain(&self.sponsors.table, store, identity.get_prefix()).is_some();
-        if subjects.iter().all(is_vouched) {
-            return;
+    /// Takes a committed grant of `admin` to `subjects`. It can be repeated after an error.
+    pub fn handle_grant(
+        &mut self,
+        store: &mut Store,
+        limits: &RelayLimits,
+        feed: &TangleId,
+        (admin, subjects): (&IdentityId, &[IdentityId]),
+    ) -> Result<(), StoreError> {
+        if subjects.iter().all(|subject| self.is_vouched(store, subject)) {
+            return Ok(());
         }
-        if is_vouched(admin) {
-            self.unreviewed_feeds.insert(*feed);
-        } else {
+        if !self.is_vouched(store, admin) {
             let admin = admin.get_prefix();
             self.granters.add_feed(store, &admin, feed);
             self.incomplete_chains.extend(find_sponsor(&self.sponsors.table, store, &admin).map(|_| admin));
+            return Ok(());
         }
+        self.review_members(store, limits, feed, subjects.to_vec())
     }
 
-    /// Gives a sponsor to each member of the unreviewed feeds who is not vouched for, and whose admin is.
+    fn is_vouched(&self, store: &Store, identity: &IdentityId) -> bool {
+        find_chain(&self.sponsors.table, store, identity.get_prefix()).is_some()
+    }
+
+    /// Gives a sponsor to each of `identities` who is a member of `feed` and not vouched for, and whose admin is.
+    fn review_members(
+        &mut self,
+        store: &mut Store,
+        limits: &RelayLimits,
+        feed: &TangleId,
+        mut identities: Vec<IdentityId>,
+    ) -> Result<(), StoreError> {
+        identities.retain(|identity| !self.is_vouched(store, identity));
+        let granters = store
+            .read_graph(feed, |graph| Vec::from_iter(identities.iter().map(|member| list_granters(graph, member))))?;
+        for (member, admins) in identities.iter().zip(granters) {
+            self.assign_sponsor(store, limits, (member.get_prefix(), 0), &admins);
+        }
+        Ok(())
+    }
+
+    /// Reviews the next members of the unreviewed feeds. If others remain, a [`StoreEvent::Loaded`](tangle_store::StoreEvent::Loaded) follows.
     pub(super) fn review_feeds(&mut self, store: &mut Store, limits: &RelayLimits) {
-        for feed in Vec::from_iter(self.unreviewed_feeds.iter().take(REVIEWED_FEEDS_PER_STEP).copied()) {
-            let Poll::Ready(result) =
-                store.try_read(|store| list_unvouched_members(&self.sponsors.table, store, &feed))
-            else {
-                continue;
+        let feeds =
+            self.unreviewed_feeds.iter().take(REVIEWED_FEEDS_PER_STEP).map(|(feed, position)| (*feed, *position));
+        for (feed, position) in Vec::from_iter(feeds) {
+            let end_position = position + REVIEWED_MEMBERS_PER_STEP;
+            let review = |store: &mut Store| {
+                let (members, count) = store.read_graph(&feed, |graph| {
+                    (graph.list_members_at(position..end_position), graph.get_granted_identity_count())
+                })?;
+                self.review_members(store, limits, &feed, members.into_iter().map(|member| member.identity).collect())?;
+                Ok(end_position < count)
             };
-            self.unreviewed_feeds.remove(&feed);
+            let Poll::Ready(result) = store.try_read(review) else { continue };
             // After a failed read, each member's next upload finds its sponsor.
-            for (member, admins) in result.unwrap_or_default() {
-                self.assign_sponsor(store, limits, (member.get_prefix(), 0), &admins);
+            match result.unwrap_or(false) {
+                true => self.unreviewed_feeds.insert(feed, end_position),
+                false => self.unreviewed_feeds.remove(&feed),
+            };
+            if !self.unreviewed_feeds.is_empty() {
+                _ = store.try_read(|store| store.yield_call(&feed));
             }
+            return;
         }
     }
 
@@ -216,18 +250,4 @@ impl NetworkPolicy {
     pub fn apply_charge(&mut self, store: &mut Store, charge: SharedCharge) {
         self.ledger.add_bytes(store, charge.accounts.into_iter(), charge.byte_count);
     }
-}
-
-/// Lists the members of `feed` that are not vouched for, each with its granters.
-fn list_unvouched_members(
-    sponsors: &Table,
-    store: &mut Store,
-    feed: &TangleId,
-) -> Result<Vec<(IdentityId, Vec<IdentityId>)>, StoreError> {
-    if !store.contains_tangle(feed) {
-        return Ok(Vec::new());
-    }
-    let members = store.read_graph(feed, Graph::list_members)?.into_iter().map(|member| member.identity);
-    let members = Vec::from_iter(members.filter(|member| find_chain(sponsors, store, member.get_prefix()).is_none()));
-    store.read_graph(feed, |graph| members.iter().map(|member| (*member, list_granters(graph, member))).collect())
 }

@@ -123,3 +123,19 @@ fn replication_ignores_the_limits() {
     fleet.network.call_node(fleet.hosts[2], |node: &mut RelayNode, now, io| node.set_options(now, io, options));
     fleet.wait_until(|fleet| fleet.get_post_count(2, &feeds[0]) == fleet.get_post_count(0, &feeds[0]));
 }
+
+#[test]
+fn vouching_for_an_admin_reaches_all_earlier_members_of_a_large_feed_within_a_second() {
+    let mut fleet = start_fleet(RelayLimits::default());
+    let (admin, feeds) = fleet.start_author(1);
+    let create_contact = |number: u32| {
+        let identity = IdentityId::from_bytes(blake3::hash(&number.to_le_bytes()).into());
+        identity.to_string().parse().unwrap()
+    };
+    let contacts = (0..1000).map(create_contact).collect();
+    fleet.call_device(admin, |node, now| node.grant_role(now, feeds[0], contacts, Role::Reader)).unwrap();
+    fleet.network.run_for(Duration::from_secs(2));
+    assert_eq!(fleet.get_status(0).policy.sponsored_count, 0);
+    fleet.list_identity(PolicyList::VouchedIdentities, admin);
+    assert!((0..3).all(|index| fleet.get_status(index).policy.sponsored_count == 1000));
+}
