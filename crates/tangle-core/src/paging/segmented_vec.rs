@@ -2,18 +2,18 @@
 
 use std::ops::{Index, IndexMut};
 
-const SEGMENT_LENGTH: usize = 1 << 10;
+const SEGMENT_LENGTH: usize = 128;
 
 /// Only the first segment grows, in small steps, which keeps a short vector small.
 #[derive(Clone)]
 pub(super) struct SegmentedVec<T> {
-    segments: Box<[Vec<T>]>,
+    segments: Vec<Vec<T>>,
     length: u32,
 }
 
 impl<T> Default for SegmentedVec<T> {
     fn default() -> Self {
-        Self { segments: Box::default(), length: 0 }
+        Self { segments: Vec::new(), length: 0 }
     }
 }
 
@@ -26,7 +26,10 @@ impl<T> SegmentedVec<T> {
     pub fn push(&mut self, element: T) {
         if (self.length as usize).is_multiple_of(SEGMENT_LENGTH) {
             let segment = Vec::with_capacity(SEGMENT_LENGTH.min(self.length as usize));
-            self.segments = std::mem::take(&mut self.segments).into_iter().chain([segment]).collect();
+            if self.segments.is_empty() {
+                self.segments.reserve_exact(1);
+            }
+            self.segments.push(segment);
         }
         let segment = &mut self.segments[self.length as usize / SEGMENT_LENGTH];
         if segment.len() == segment.capacity() {

@@ -44,7 +44,10 @@ impl EntryEncoder {
     pub fn encode_entry(&mut self, index: u32, entry: &Entry, output: &mut Vec<u8>) {
         let previous = self.0.fields.take();
         let entry = match entry {
-            Entry::Control(encoded) => return append_serialized(&(0u8, encoded), output),
+            Entry::Control(encoded) => {
+                append_serialized(&(0u8, encoded.len()), output);
+                return output.extend_from_slice(encoded);
+            }
             Entry::Content(entry) => entry,
         };
         let fields @ ContentFields { key_proof, role_proof, parent_count, link_count, .. } = entry.fields;
