@@ -65,7 +65,7 @@ pub const TICK_INTERVAL: Duration = Duration::from_millis(250);
 pub const SPARE_MEMORY_BYTES: usize = 256 << 20;
 pub const MEMORY_BYTES_PER_TANGLE: usize = 4608;
 pub const MIN_COLD_GRAPH_BYTES: usize = 8 << 20;
-/// All graphs together get this much more than is left of the spare memory.
+/// All graphs together get this much, and what is left of the spare memory while that saves evictions.
 pub const MIN_GRAPH_BYTES: usize = 96 << 20;
 /// A connection is closed if it is neither a peer connection nor a device's session after this long.
 pub const HELLO_TIMEOUT: Duration = Duration::from_secs(10);

@@ -74,7 +74,7 @@ fn check_files(disk: &Arc<dyn Disk>, files: &[FileName], depth: CheckDepth) -> R
         ..CheckReport::default()
     };
     for (&number, indexed) in &index.tangles {
-        let Some(reader) = TangleReader::new(index.tree.get_reader(), number, indexed.clone()) else { continue };
+        let Some(reader) = TangleReader::new(index.tree.get_reader(), number, *indexed.clone()) else { continue };
         let reader = TangleReader {
             erasures: index.list_durable_erasures(number),
             own_identity: index.get_own_identity(),

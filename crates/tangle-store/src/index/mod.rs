@@ -32,7 +32,8 @@ use crate::tree::{Cell, GLOBAL_SPACE, Memtable, MergeOutcome, MergeTask, Tree, b
 
 pub(crate) struct Index {
     pub header: Header,
-    pub tangles: BTreeMap<TangleNumber, IndexedTangle>,
+    /// Boxed, because ascending insertions leave the tree's nodes half empty.
+    pub tangles: BTreeMap<TangleNumber, Box<IndexedTangle>>,
     pub values: ValueMap,
     /// The size of all `Held` records.
     pub held_bytes: u64,
@@ -84,7 +85,7 @@ impl Index {
             let indexed: IndexedTangle = decode_row(value)?;
             self.held_bytes += indexed.held_records.iter().map(|location| u64::from(location.length)).sum::<u64>();
             self.tree.add_space(get_space(number));
-            self.tangles.insert(number, indexed);
+            self.tangles.insert(number, indexed.into());
         } else if let [VALUE_PREFIX, key @ ..] = key {
             self.values.insert(key, value.to_vec());
         }
@@ -201,7 +202,7 @@ impl Index {
         self.tangles.entry(tangle).or_insert_with(|| {
             self.header.next_tangle_number.0 = self.header.next_tangle_number.0.max(tangle.0.saturating_add(1));
             self.tree.add_space(get_space(tangle));
-            IndexedTangle::default()
+            Box::default()
         })
     }
 

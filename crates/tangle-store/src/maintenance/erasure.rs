@@ -112,7 +112,7 @@ pub(crate) fn erase_stale_records(
     index: &TreeReader,
     file: LogFile,
     header: &Header,
-    tangles: &BTreeMap<TangleNumber, IndexedTangle>,
+    tangles: &BTreeMap<TangleNumber, Box<IndexedTangle>>,
 ) -> io::Result<()> {
     let mut scanner = RecordScanner::new(file, header.marker, 0..header.files[&file].length);
     let (disk, mut overwrites) = (&*index.get_disk().disk, Vec::new());

@@ -1,16 +1,18 @@
 //! Keeps the open graphs within their memory budget: writes their changes, evicts their pages and closes them.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use tangle_core::{Graph, TangleId};
 
-use super::Store;
 use super::cold_graphs::{ColdGraphs, Coldness};
+use super::graph_budget::GraphBudget;
 use super::graph_queue::GraphQueue;
 use super::graph_writes::UnwrittenChanges;
 use super::held::StoredCounts;
 use super::page_source::RowPages;
+use super::{Store, TangleState};
 
 /// The most recently used graphs stay open whatever their size, so that many held posts are not read on every use.
 const MIN_OPEN_GRAPHS: usize = 4;
@@ -69,7 +71,7 @@ impl LoadedGraph {
 #[derive(Default)]
 pub(super) struct GraphCache {
     pub tangles: BTreeSet<TangleId>,
-    max_bytes: Option<usize>,
+    budget: GraphBudget,
     resident_bytes: usize,
     page_bytes: usize,
     /// The graphs with cached pages, in the order in which the clock algorithm visits them.
@@ -152,13 +154,14 @@ impl GraphCache {
 }
 
 impl Store {
-    /// Lowers the memory of the open graphs below `max_graph_memory_bytes`, until the next call.
-    pub fn set_graph_budget(&mut self, max_bytes: usize) {
-        self.graph_cache.max_bytes = Some(max_bytes);
+    /// Lowers the memory of the open graphs below `max_graph_memory_bytes`: to the start of `limits`, or up to their end
+    /// while evicted graphs are soon used again.
+    pub fn set_graph_budget(&mut self, limits: RangeInclusive<usize>) {
+        self.graph_cache.budget.set_limits(limits);
     }
 
     pub(super) fn get_graph_budget(&self) -> usize {
-        self.options.max_graph_memory_bytes.min(self.graph_cache.max_bytes.unwrap_or(usize::MAX))
+        self.options.max_graph_memory_bytes.min(self.graph_cache.budget.get_bytes())
     }
 
     /// Ends a turn: the calls between two times that the owner took all jobs.
@@ -167,8 +170,13 @@ impl Store {
         self.discard_damaged_pages();
         self.expire_prefetched_reads();
         while let Some(tangle) = self.graph_cache.changed_tangles.pop_first() {
-            let Some(loaded) = self.tangles.get_mut(&tangle).and_then(|state| state.loaded.as_mut()) else { continue };
+            let Some(TangleState { loaded: Some(loaded), eviction_mark, .. }) = self.tangles.get_mut(&tangle) else {
+                continue;
+            };
             self.graph_cache.measure_graph(loaded);
+            if let Some(mark) = eviction_mark.take() {
+                self.graph_cache.budget.record_return(mark, loaded.resident_bytes);
+            }
             self.write_graph_if_due(&tangle);
         }
         self.write_backlogs();
@@ -256,6 +264,9 @@ impl Store {
                 || self.has_parked_operations(&tangle)
             {
                 continue;
+            }
+            if let Some(TangleState { loaded: Some(loaded), eviction_mark, .. }) = self.tangles.get_mut(&tangle) {
+                *eviction_mark = Some(self.graph_cache.budget.record_eviction(loaded.resident_bytes));
             }
             if self.is_worth_writing(&tangle, self.options.max_replayed_records / 4) {
                 self.write_graph(&tangle, false);

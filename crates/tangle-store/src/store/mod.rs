@@ -9,6 +9,7 @@ mod disk_health;
 pub(crate) mod early_drops;
 mod first_appends;
 mod full_disk;
+mod graph_budget;
 mod graph_cache;
 mod graph_opening;
 mod graph_queue;
@@ -40,7 +41,8 @@ mod values;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use foldhash::HashMap;
+use foldhash::fast::RandomState;
+use indexmap::IndexMap;
 use tangle_core::{Checkpoint, IdentityId, TangleId};
 
 use self::commit::CommitQueue;
@@ -78,8 +80,8 @@ pub struct Store {
     index: Index,
     /// `None` while a disk job is in flight.
     writer: Option<LogWriter>,
-    /// Iteration order is random, and must not affect behaviour.
-    tangles: HashMap<TangleId, TangleState>,
+    /// The order is arbitrary, and must not affect behaviour. The vacant buckets of a hash map would double its memory.
+    tangles: IndexMap<TangleId, TangleState, RandomState>,
     next_tangle_number: TangleNumber,
     graph_cache: GraphCache,
     loads: Loads,
@@ -126,6 +128,7 @@ struct TangleState {
     /// `None` until something of the tangle is written.
     number: Option<TangleNumber>,
     loaded: Option<Box<LoadedGraph>>,
+    eviction_mark: Option<graph_budget::EvictionMark>,
     rows: Option<TangleRows>,
     /// `None` if no submission is pending.
     ingest: Option<Box<IngestQueue>>,
@@ -285,7 +288,7 @@ impl Store {
         self.unload_graph(tangle);
         self.damaged_tangles.remove(tangle);
         self.clear_rows(tangle);
-        self.tangles.remove(tangle);
+        self.tangles.swap_remove(tangle);
     }
 
     /// Returns `None` if the tangle with `number` has been dropped.
@@ -296,7 +299,7 @@ impl Store {
 
     /// Returns `None` if nothing of the tangle is durable.
     fn get_indexed(&self, tangle: &TangleId) -> Option<&IndexedTangle> {
-        self.index.tangles.get(&self.tangles.get(tangle)?.number?)
+        self.index.tangles.get(&self.tangles.get(tangle)?.number?).map(Box::as_ref)
     }
 
     /// Returns `None` if nothing of the tangle is durable.
@@ -305,7 +308,11 @@ impl Store {
     }
 
     fn create_reader(&self, number: TangleNumber) -> Option<TangleReader> {
-        let reader = TangleReader::new(self.index.tree.get_reader(), number, self.index.tangles.get(&number)?.clone())?;
+        let reader = TangleReader::new(
+            self.index.tree.get_reader(),
+            number,
+            IndexedTangle::clone(self.index.tangles.get(&number)?),
+        )?;
         Some(TangleReader {
             erasures: self.list_pending_erasures(number),
             pending_blobs: self.pending_blobs.get_snapshot(number),

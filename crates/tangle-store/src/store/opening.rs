@@ -63,7 +63,7 @@ impl Store {
         remove_unfinished_packs(&*disk, header.marker, &mut unused_files)?;
         create_reserve(&*disk, &options);
 
-        let get_state = |(&number, indexed): (_, &IndexedTangle)| {
+        let get_state = |number, indexed: &IndexedTangle| {
             let checkpoint = indexed.digest.map(|digest| Checkpoint { count: indexed.count, digest });
             Some((indexed.id?, TangleState { number: Some(number), checkpoint, ..TangleState::default() }))
         };
@@ -78,7 +78,7 @@ impl Store {
                 options.get_tree_options(TreeName::Rows, ROW_VERSION),
             )?),
             writer: Some(LogWriter::new(header.end, header.marker, tail, &options)),
-            tangles: index.tangles.iter().filter_map(get_state).collect(),
+            tangles: index.tangles.iter().filter_map(|(&number, indexed)| get_state(number, indexed)).collect(),
             next_tangle_number: header.next_tangle_number,
             graph_cache: Default::default(),
             loads: Default::default(),

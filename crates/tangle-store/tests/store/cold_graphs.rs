@@ -35,13 +35,19 @@ fn large_unwritten_changes_stay_within_their_budget_and_are_written_when_idle() 
 }
 
 #[test]
-fn the_owner_can_lower_the_budget_of_all_graphs() {
+fn the_budget_of_all_graphs_exceeds_its_minimum_only_for_those_that_are_used_again() {
+    const MIN_BYTES: usize = 100 << 10;
     let mut store = Store::open(create_disk(), StoreOptions::for_relay()).unwrap();
-    for feed in (0..40).map(|seed| Feed::new(seed, 1, 10)) {
-        ingest_posts(&mut store, feed.id, feed.get_posts(..));
+    store.set_graph_budget(MIN_BYTES..=10 * MIN_BYTES);
+    let feeds: Vec<_> = (0..60).map(|seed| Feed::new(seed, 3, 10)).collect();
+    feeds.iter().for_each(|feed| _ = ingest_posts(&mut store, feed.id, feed.get_posts(..SETUP_COUNT + 1)));
+    assert!((MIN_BYTES / 2..=MIN_BYTES).contains(&store.get_statistics().graph_memory_bytes));
+    assert!(!store.is_graph_open(&feeds[0].id));
+    for count in [2, 3] {
+        feeds.iter().for_each(|feed| _ = ingest_posts(&mut store, feed.id, feed.get_posts(..SETUP_COUNT + count)));
     }
-    let budget = store.get_statistics().graph_memory_bytes / 2;
-    store.set_graph_budget(budget);
-    (0..10).for_each(|_| _ = store.run_until_idle().unwrap());
-    assert!((budget / 2..=budget).contains(&store.get_statistics().graph_memory_bytes));
+    assert!(feeds.iter().all(|feed| store.is_graph_open(&feed.id)));
+    store.set_graph_budget(MIN_BYTES..=MIN_BYTES);
+    (0..20).for_each(|_| _ = store.run_until_idle().unwrap());
+    assert!(store.get_statistics().graph_memory_bytes <= MIN_BYTES);
 }
