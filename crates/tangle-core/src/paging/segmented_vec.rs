@@ -2,18 +2,18 @@
 
 use std::ops::{Index, IndexMut};
 
-const SEGMENT_LENGTH: usize = 128;
+const SEGMENT_LENGTH: usize = 256;
 
 /// Only the first segment grows, in small steps, which keeps a short vector small.
 #[derive(Clone)]
 pub(super) struct SegmentedVec<T> {
-    segments: Vec<Vec<T>>,
+    segments: Box<[Vec<T>]>,
     length: u32,
 }
 
 impl<T> Default for SegmentedVec<T> {
     fn default() -> Self {
-        Self { segments: Vec::new(), length: 0 }
+        Self { segments: Box::default(), length: 0 }
     }
 }
 
@@ -26,10 +26,7 @@ impl<T> SegmentedVec<T> {
     pub fn push(&mut self, element: T) {
         if (self.length as usize).is_multiple_of(SEGMENT_LENGTH) {
             let segment = Vec::with_capacity(SEGMENT_LENGTH.min(self.length as usize));
-            if self.segments.is_empty() {
-                self.segments.reserve_exact(1);
-            }
-            self.segments.push(segment);
+            self.segments = std::mem::take(&mut self.segments).into_iter().chain([segment]).collect();
         }
         let segment = &mut self.segments[self.length as usize / SEGMENT_LENGTH];
         if segment.len() == segment.capacity() {

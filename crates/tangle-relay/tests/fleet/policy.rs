@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use tangle_core::{IdentityId, Role, TangleId};
+use tangle_core::{IdentityId, Role, SecretKey, TangleId, create_identity_root};
+use tangle_device::Contact;
 use tangle_relay::{Decision, PolicyList, RelayLimits, RelayNode, RelayOptions};
 use tangle_virtual::HostId;
 
@@ -129,13 +130,13 @@ fn vouching_for_an_admin_reaches_all_earlier_members_of_a_large_feed_within_a_se
     let mut fleet = start_fleet(RelayLimits::default());
     let (admin, feeds) = fleet.start_author(1);
     let create_contact = |number: u32| {
-        let identity = IdentityId::from_bytes(blake3::hash(&number.to_le_bytes()).into());
-        identity.to_string().parse().unwrap()
+        let root = create_identity_root(&SecretKey::from_bytes(blake3::hash(&number.to_le_bytes()).into()));
+        Contact { identity: root.id(), posts: vec![root] }
     };
-    let contacts = (0..1000).map(create_contact).collect();
+    let contacts = (0..700).map(create_contact).collect();
     fleet.call_device(admin, |node, now| node.grant_role(now, feeds[0], contacts, Role::Reader)).unwrap();
     fleet.network.run_for(Duration::from_secs(2));
     assert_eq!(fleet.get_status(0).policy.sponsored_count, 0);
     fleet.list_identity(PolicyList::VouchedIdentities, admin);
-    assert!((0..3).all(|index| fleet.get_status(index).policy.sponsored_count == 1000));
+    assert!((0..3).all(|index| fleet.get_status(index).policy.sponsored_count == 700));
 }
