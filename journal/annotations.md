@@ -33,3 +33,13 @@ A flag after the existing announcement would be ignored by 90e0eba8, whose admin
 
 An approval could be a post that any admin's device acts on. A stolen key could then have an honest device sign the grant. It is local instead, and the approving device signs.
 A decline must be a post: otherwise each repetition of the request would be listed again on the other admins' devices.
+
+## Requests for private messages
+
+| Option | Result |
+| --- | --- |
+| A mailbox for each identity | Every device would watch one more mailbox at each reconnect, strangers could fill it, requests would expire, and it would not work without relays |
+| An annotation in the shared feed that names its recipient | Every member would learn who writes to whom |
+| The same, without a name | Chosen. Being in the feed proves the shared membership, and a removal ends the request. Each member's device tries each request once, and stores the result |
+
+The feed's name marks a conversation, because devices store names and so list feeds without opening their graphs. The two members are then checked in the graph.

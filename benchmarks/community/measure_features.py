@@ -55,7 +55,22 @@ def measure_reports(network: Network, post_format: int, report_count: int) -> No
         assert len(reports) == min(report_count, 20), reports
 
 
-MEASUREMENTS = {"purge": measure_purge, "reports": measure_reports}
+def measure_requests(network: Network, post_format: int, request_count: int) -> None:
+    feed, devices = create_feed(network, post_format)
+    (owner, sender, recipient), label = devices, f"format {post_format}, {request_count} requests"
+    for _ in range(request_count):
+        sender.call("POST", "/follow-requests", {"identity": "Owner", "feed": feed})
+    wait_for_convergence(feed, devices, 120)
+    for name in "first", "second":
+        requests = time_call(f"{label}, {name} list of another member", lambda: recipient.call("GET", "/requests"))
+        assert requests == {"requests": []}, requests
+    time_call(f"{label}, start", lambda: sender.call("POST", "/conversations", {"identity": "Member"}))
+    has_request = lambda: len(recipient.call("GET", "/requests")["requests"]) == 1  # noqa: E731
+    time_call(f"{label}, until its recipient lists it", lambda: wait_until(has_request, "the request"))
+    assert len(owner.call("GET", "/requests")["requests"]) == 1
+
+
+MEASUREMENTS = {"purge": measure_purge, "reports": measure_reports, "requests": measure_requests}
 
 if __name__ == "__main__":
     for post_format in 1, 2:

@@ -93,7 +93,7 @@ fn find_feed(node: &mut DeviceNode, query: &str, scope: Option<&[TangleId]>) -> 
     let (mut exact_matches, mut other_matches) = (Vec::new(), Vec::new());
     let query = &normalize_name(query);
     for feed in list_visible_feeds(node, scope) {
-        let name = node.get_feed_name(feed)?.as_deref().map(normalize_name);
+        let name = node.get_feed_title(feed)?.as_deref().map(normalize_name);
         if name.as_ref() == Some(query) {
             exact_matches.push(feed);
         } else if name.is_some_and(|name| name.to_lowercase() == query.to_lowercase()) || matches_prefix(&feed, query) {

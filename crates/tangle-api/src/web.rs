@@ -27,6 +27,7 @@ const FILES: &[(&str, &str)] = include_files![
     "js/blob-store.js",
     "js/change-search.js",
     "js/composer.js",
+    "js/contacts.js",
     "js/database.js",
     "js/devices.js",
     "js/dialog.js",

@@ -51,6 +51,14 @@ pub fn decode_name(post: &Post) -> Option<String> {
     ProfileRecord::decode(post).name
 }
 
+/// Returns the personal feed that the recovery key of `identity` has named in `graph`.
+pub(crate) fn find_personal_feed(graph: &Graph, identity: &IdentityId) -> Option<TangleId> {
+    let recovery_key = graph.list_keys(identity).first()?.key;
+    let posts = graph.iterate_identity_posts(identity).filter(|post| post.header().key == recovery_key);
+    let feeds = posts.filter_map(|post| Some((post.header().timestamp, ProfileRecord::decode(post).personal_feed?)));
+    feeds.min().map(|(_, feed)| feed)
+}
+
 /// Returns the display name that the posts of `identity` in `graph` give: the last in display order, which follows
 /// causality, of those that are not concurrent with the revocation of their key.
 pub fn get_display_name(graph: &Graph, identity: &IdentityId) -> Option<String> {

@@ -140,7 +140,8 @@ fn describe_feed(node: &mut DeviceNode, feed: TangleId, has_preview: bool) -> ta
     let last_post = if has_preview && overview.post_count > 0 { node.find_last_post(feed)? } else { None };
     Ok(Feed {
         id: feed.to_string(),
-        name: node.get_feed_name(feed)?.unwrap_or_default(),
+        name: node.get_feed_title(feed)?.unwrap_or_default(),
+        peer: node.find_peer(feed)?.map(|peer| peer.to_string()),
         role: overview.role.map(Into::into),
         is_removed: overview.is_removed,
         is_public: overview.is_public.unwrap_or(false),

@@ -4,6 +4,7 @@
 mod archives;
 mod attachments;
 mod changes;
+mod contacts;
 mod devices;
 mod events;
 mod explanations;
@@ -78,6 +79,13 @@ pub(crate) fn create_device_routes() -> OpenApiRouter<ApiState> {
         .routes(routes!(moderation::dismiss_report))
         .routes(routes!(moderation::list_removed_members))
         .routes(routes!(moderation::reinstate_member))
+        .routes(routes!(contacts::start_conversation))
+        .routes(routes!(contacts::follow_person))
+        .routes(routes!(contacts::list_requests))
+        .routes(routes!(contacts::accept_request))
+        .routes(routes!(contacts::decline_request))
+        .routes(routes!(contacts::list_blocks))
+        .routes(routes!(contacts::block_person, contacts::unblock_person))
         .routes(routes!(posts::set_visibility))
         .routes(routes!(posts::remove_post))
         .routes(routes!(changes::list_revoked_changes))

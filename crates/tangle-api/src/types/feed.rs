@@ -29,8 +29,11 @@ pub struct FeedList {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Feed {
     pub id: String,
-    /// Empty until the feed's root post arrives.
+    /// Empty until the feed's root post arrives. A conversation has the other person's name.
     pub name: String,
+    /// The other person's identity, if the feed is a private conversation.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub peer: Option<String>,
     pub role: Option<Role>,
     /// Whether the person has lost their role, other than by leaving. A members-only feed then gets no new posts.
     pub is_removed: bool,

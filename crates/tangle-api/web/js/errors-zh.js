@@ -153,6 +153,12 @@ export const chineseErrors = {
   not_a_report: () => "找不到这条举报。请刷新页面。",
   reason_too_large: () => "原因太长。请缩短后重试。",
   member_not_removed: () => "此人没有被管理员移除。请刷新页面。",
+  no_shared_feed: () => "你和此人没有共同的频道。请先加入同一个频道。",
+  own_identity: () => "这是你自己。请选择其他人。",
+  person_blocked: () => "你已屏蔽此人。请先取消屏蔽。",
+  no_personal_feed: () => "找不到此人的个人频道。请同步后重试。",
+  unknown_request: () => "这个请求已被处理。请刷新页面。",
+  no_feed_list: () => "本设备还没有收到你的频道列表。请同步后重试。",
   invite_unavailable: () => "目前能联系到的管理员设备都无法使用这个邀请。请求仍然有效，也可以索取新的邀请。",
   join_cancelled: () => "管理员答复之前，你已退出该频道。如需加入，请再次输入邀请码。",
 };

@@ -3,6 +3,7 @@
 /** @import { Feed, Status } from "./types.js" */
 import { callApi } from "./api.js";
 import { Composer } from "./composer.js";
+import { renderBlockButton } from "./contacts.js";
 import { runAction } from "./dialog.js";
 import { html, renderButton, renderIfChanged } from "./dom.js";
 import { messages } from "./i18n.js";
@@ -60,12 +61,12 @@ export class FeedPane {
   /** @type {(feed: Feed, status: Status) => Promise<number>} Returns the number of posts that stay unread. */
   async refresh(feed, status) {
     const role = status.is_revoked ? null : feed.role;
-    const [isMember, canWrite] = [role !== null, role !== null && role !== "reader"];
-    const rights = { identity: status.identity, isMember, canWrite, canHide: isAdmin(role) };
+    const [canReport, canWrite] = [role !== null && !feed.peer, role !== null && role !== "reader"];
+    const rights = { identity: status.identity, canReport, canWrite, canHide: isAdmin(role) && !feed.peer };
     const subtitle = [
       messages.postCount(feed.post_count),
       feed.backlog_count > 0 && messages.backlogCount(feed.backlog_count),
-      role && messages.levels[role],
+      feed.peer ? messages.conversation : role && messages.levels[role],
     ]
       .filter(Boolean)
       .join(" · ");
@@ -79,11 +80,13 @@ export class FeedPane {
         html("p", { class: "muted truncate" }, subtitle),
       ),
       renderButton(feed.is_muted ? messages.unmute : messages.mute, () => runAction(toggleMuting), "quiet"),
-      renderButton(messages.members, () => openMembers({ ...feed, role }, status.identity)),
-      isAdmin(role) && renderButton(messages.invite, () => openInvites(feed)),
+      feed.peer
+        ? renderBlockButton({ identity: feed.peer, name: feed.name }, "quiet")
+        : renderButton(messages.members, () => openMembers({ ...feed, role }, status.identity)),
+      rights.canHide && renderButton(messages.invite, () => openInvites(feed)),
     ]);
     this.#composer.setEnabled(rights.canWrite);
-    await refreshModerationBar(this.#moderationBar, feed.id, isAdmin(role) && status.level !== "app");
+    await refreshModerationBar(this.#moderationBar, feed.id, rights.canHide && status.level !== "app");
     await this.#timeline.refresh(rights);
 
     this.#recordVisiblePosts();

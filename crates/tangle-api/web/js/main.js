@@ -6,6 +6,7 @@ import { openApproval } from "./apps.js";
 import { backend } from "./backend.js";
 import { clearSearches } from "./change-search.js";
 import { renderUnsentPostBanner } from "./composer.js";
+import { listRequests } from "./contacts.js";
 import { describeError, runAction } from "./dialog.js";
 import { html, renderIfChanged, setChildren, suppressRepeatedClicks } from "./dom.js";
 import { draftEvents, listPendingPosts } from "./drafts.js";
@@ -17,7 +18,15 @@ import { explainPairingLink } from "./recovery.js";
 import { refreshers, requestRefresh, setRefreshOutcomeHandler } from "./refresh.js";
 import { changeBanners, refreshChangeBanners } from "./revocations.js";
 import { renderSetup } from "./setup.js";
-import { clearSidebar, getDistinctNames, openJoinForm, renderSidebar, showConnection, sidebar } from "./sidebar.js";
+import {
+  clearSidebar,
+  getDistinctNames,
+  openJoinForm,
+  renderSidebar,
+  showConnection,
+  showRequestCount,
+  sidebar,
+} from "./sidebar.js";
 import { findLinkedTicket, removeLinkedTicket } from "./ticket.js";
 import { isRecoveryUnconfirmed, renderAccessWarning, renderRecoveryBanner } from "./warnings.js";
 
@@ -122,6 +131,7 @@ async function refreshPage() {
   renderSidebar(status, feeds, feed?.id);
   const unreadCount = feeds.reduce((sum, feed) => sum + (feed.is_muted ? 0 : feed.unread_count), 0);
   document.title = unreadCount > 0 ? `(${unreadCount}) tangle` : "tangle";
+  showRequestCount((await listRequests()).length);
   await refreshChangeBanners(status, feeds);
 }
 

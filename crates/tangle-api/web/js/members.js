@@ -2,6 +2,7 @@
 
 /** @import { Feed, LapsedMember, Member, Role } from "./types.js" */
 import { callApi } from "./api.js";
+import { renderContactButton } from "./contacts.js";
 import { confirmAction, openDialog, renderLiveSection, runAction } from "./dialog.js";
 import { html, renderAvatar, renderButton } from "./dom.js";
 import { language, messages } from "./i18n.js";
@@ -50,10 +51,14 @@ export function openMembers(feed, ownIdentity) {
   /** @type {() => Promise<LapsedMember[]>} */
   const listLapsedMembers = async () => (await callApi("GET", `${path}/lapsed-members`)).members;
   /** @type {(member: Member) => HTMLElement} */
-  const renderPresentMember = (member) =>
-    isAdmin(feed.role) && member.role !== "owner" && member.identity !== ownIdentity
-      ? renderMember(member, ...renderRoleControls(path, member))
-      : renderMember(member, html("span", { class: "badge" }, messages.levels[member.role]));
+  const renderPresentMember = (member) => {
+    const isOther = member.identity !== ownIdentity;
+    const controls =
+      isAdmin(feed.role) && member.role !== "owner" && isOther
+        ? renderRoleControls(path, member)
+        : [html("span", { class: "badge" }, messages.levels[member.role])];
+    return renderMember(member, feed.role && isOther ? renderContactButton(feed.id, member) : null, controls);
+  };
   const leaveFeed = async () => {
     await callApi("POST", `${path}/leave`);
     dialog.close();
@@ -78,13 +83,13 @@ export function openMembers(feed, ownIdentity) {
   );
 }
 
-/** @type {(member: Member, ...controls: HTMLElement[]) => HTMLElement} */
-function renderMember(member, ...controls) {
+/** @type {(member: Member, contactButton: HTMLElement | null, controls: HTMLElement[]) => HTMLElement} */
+function renderMember(member, contactButton, controls) {
   return html(
     "div",
     { class: "row entry", "data-key": member.identity },
     renderAvatar(member.identity, member.name),
-    html("bdi", { class: "grow" }, member.name),
+    html("div", { class: "grow" }, html("bdi", {}, member.name), " ", contactButton),
     ...controls,
   );
 }

@@ -341,6 +341,28 @@ export const english = {
     `${name} gets the role ${role}, and the posts that were removed with them come back.`,
   /** @type {(count: number) => string} */
   missingPosts: (count) => `Posts that stay removed, because no reachable relay or device has a copy: ${count}.`,
+  contact: "Contact",
+  requestInstructions: "They first see a request, which they can accept or decline.",
+  sendMessage: "Write privately",
+  followPerson: "Follow their personal feed",
+  conversation: "Private",
+  requests: "Requests",
+  /** @type {(count: number) => string} */
+  requestCount: (count) => `Requests: ${count}`,
+  requestKinds: {
+    /** @type {(feed: string) => string} */
+    conversation: (feed) => `From ${feed}. Asks to write to you privately.`,
+    /** @type {(feed: string) => string} */
+    follow: (feed) => `From ${feed}. Asks to read your personal feed, with its earlier posts.`,
+  },
+  accept: "Accept",
+  block: "Block",
+  /** @type {(name: string) => string} */
+  blockWarning: (name) =>
+    `You get no more requests from ${name}. Your conversation ends, and they lose your personal feed. Their posts in shared feeds stay.`,
+  unblock: "Unblock",
+  blockedPeople: "Blocked",
+  noBlockedPeople: "You have blocked nobody.",
   verdicts: {
     valid: "Valid: the author's device and role were in force in everything that this post builds on.",
     held: "Held: an earlier post has not arrived.",

@@ -13,7 +13,7 @@ import { openReportForm } from "./moderation.js";
 
 const QUOTE_LENGTH = 200;
 
-/** @typedef {{identity: string, isMember: boolean, canWrite: boolean, canHide: boolean}} Rights */
+/** @typedef {{identity: string, canReport: boolean, canWrite: boolean, canHide: boolean}} Rights */
 /** @typedef {{startReply(post: Post): void, startEdit(post: Post): void, showPost(id: string): Promise<void>}} PostActions */
 
 /** @param {Post} post */
@@ -99,7 +99,7 @@ function renderActions(post, rights, actions) {
     rights.canHide && !isOwn && !isDeleted && !isRemoved && renderButton(messages.removePost, confirmRemoval, "quiet"),
     (isDeleted ? isOwn : isRemoved && rights.canHide) &&
       renderButton(messages.restorePost, () => runAction(restorePost), "quiet"),
-    rights.isMember &&
+    rights.canReport &&
       !rights.canHide &&
       !isOwn &&
       !getPlaceholder(post) &&

@@ -3,6 +3,7 @@
 /** @import { Feed, Status } from "./types.js" */
 import { callApi } from "./api.js";
 import { openApps } from "./apps.js";
+import { openBlockedPeople, openRequests } from "./contacts.js";
 import { openDevices } from "./devices.js";
 import { openForm, runAction } from "./dialog.js";
 import { html, renderAvatar, renderButton, renderField, renderIfChanged } from "./dom.js";
@@ -16,6 +17,7 @@ const JOIN_TIMEOUT_S = 3;
 
 const feedList = html("ul", { class: "feeds" });
 const footer = html("footer");
+const requestsButton = html("button", { type: "button", class: "primary", hidden: true, onclick: openRequests });
 const connectionText = html("p", { class: "muted connection" });
 
 export const sidebar = html(
@@ -35,6 +37,7 @@ export const sidebar = html(
     renderButton(messages.newFeed, openFeedForm, "grow"),
     renderButton(messages.join, () => openJoinForm(""), "grow"),
   ),
+  requestsButton,
   feedList,
   footer,
 );
@@ -46,8 +49,9 @@ export function renderSidebar(status, feeds, selectedId) {
   const getPriority = (feed) => (feed.is_muted ? 0 : 1 + Math.sign(feed.unread_count));
   const entries = feeds
     .toSorted((left, right) => getPriority(right) - getPriority(left) || right.last_arrival - left.last_arrival)
-    .map(({ id, unread_count, is_muted, last_post }) => ({
+    .map(({ id, peer, unread_count, is_muted, last_post }) => ({
       id,
+      peer,
       name: names.get(id) ?? "",
       unread_count,
       is_muted,
@@ -79,11 +83,18 @@ export function renderSidebar(status, feeds, selectedId) {
         { class: "row wrap" },
         renderButton(messages.devices, () => openDevices(status), "quiet"),
         renderButton(messages.apps, openApps, "quiet"),
+        renderButton(messages.blockedPeople, openBlockedPeople, "quiet"),
         renderButton(messages.rename, () => openNameForm(status.name), "quiet"),
         renderButton(status.is_online ? messages.goOffline : messages.goOnline, () => runAction(toggleOnline), "quiet"),
       ),
     ],
   );
+}
+
+/** @param {number} count */
+export function showRequestCount(count) {
+  requestsButton.hidden = count === 0;
+  requestsButton.textContent = messages.requestCount(count);
 }
 
 export function clearSidebar() {
@@ -100,14 +111,17 @@ export function showConnection(text) {
 export function getDistinctNames(feeds) {
   /** @type {Map<string, string[]>} */
   const idsByName = new Map();
-  for (const { id, name } of feeds) {
-    if (!idsByName.has(name)) idsByName.set(name, []);
-    idsByName.get(name)?.push(id);
+  for (const { id, name, peer } of feeds) {
+    // A badge tells a conversation from that person's own feed.
+    const key = `${peer ? "1" : "0"}${name}`;
+    if (!idsByName.has(key)) idsByName.set(key, []);
+    idsByName.get(key)?.push(id);
   }
   return new Map(
-    [...idsByName].flatMap(([name, ids]) =>
-      ids.sort().map((id, index) => [id, name && ids.length > 1 ? `${name} (${index + 1})` : name]),
-    ),
+    [...idsByName].flatMap(([key, ids]) => {
+      const name = key.slice(1);
+      return ids.sort().map((id, index) => [id, name && ids.length > 1 ? `${name} (${index + 1})` : name]);
+    }),
   );
 }
 
@@ -131,7 +145,7 @@ function describePost({ author_name, text, state, attachment_count }) {
 }
 
 /**
- * @param {Pick<Feed, "id" | "name" | "unread_count" | "is_muted"> & {preview: string, time: string}} feed
+ * @param {Pick<Feed, "id" | "name" | "peer" | "unread_count" | "is_muted"> & {preview: string, time: string}} feed
  * @param {boolean} isSelected
  */
 function renderFeedLink(feed, isSelected) {
@@ -150,6 +164,7 @@ function renderFeedLink(feed, isSelected) {
       "div",
       { class: "row" },
       html("bdi", { class: "grow truncate name" }, name),
+      feed.peer && html("span", { class: "badge" }, messages.conversation),
       feed.is_muted && html("span", { class: "badge" }, messages.muted),
       html("time", { class: "muted", "aria-hidden": "true" }, feed.time),
     ),

@@ -43,6 +43,7 @@ export interface AccessWarning {
 export interface Feed {
   id: string;
   name: string;
+  peer?: string;
   role: Role | null;
   is_removed: boolean;
   post_count: number;
@@ -77,6 +78,18 @@ export interface PostPage {
   posts: Post[];
   next: string | null;
   previous: string | null;
+}
+
+export interface Person {
+  identity: string;
+  name: string;
+}
+
+export interface IncomingRequest {
+  id: string;
+  kind: "conversation" | "follow";
+  sender: Person;
+  feed_name: string;
 }
 
 export interface Member {

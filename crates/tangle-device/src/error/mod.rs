@@ -11,6 +11,7 @@ mod app;
 mod archive;
 mod attachment;
 mod contact;
+mod conversation;
 mod disk;
 mod feed;
 mod invite;
@@ -27,6 +28,7 @@ pub use self::app::AppError;
 pub use self::archive::ArchiveError;
 pub use self::attachment::AttachmentError;
 pub use self::contact::ContactError;
+pub use self::conversation::ConversationError;
 pub use self::definition::{ErrorKind, ErrorParameters};
 pub use self::disk::DiskError;
 pub use self::feed::FeedError;
@@ -86,6 +88,7 @@ combine_errors! {
     Archive(ArchiveError),
     Attachment(AttachmentError),
     Contact(ContactError),
+    Conversation(ConversationError),
     Disk(DiskError),
     Feed(FeedError),
     Network(NetworkError),

@@ -6,6 +6,7 @@ mod attachments;
 mod changes;
 #[cfg(unix)]
 mod checks;
+mod contacts;
 mod directory;
 mod driver;
 mod feeds;

@@ -30,6 +30,8 @@ pub(super) enum Table {
     AnnotationProgress,
     /// By their subjects.
     Annotations,
+    /// By log index: what this device's keys open of a request.
+    OpenedRequests,
 }
 
 impl Table {

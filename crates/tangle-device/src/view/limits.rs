@@ -55,3 +55,7 @@ pub(super) const PURGE_BATCH_POST_COUNT: usize = 512;
 pub const PURGE_LIFETIME: std::time::Duration = std::time::Duration::from_hours(30 * 24);
 /// The purged posts that one page skips. It shows further ones as removed.
 pub const MAX_SKIPPED_POST_COUNT: usize = 50_000;
+/// The requests for a conversation or to follow that a list has.
+pub const MAX_LISTED_REQUESTS: usize = 200;
+/// The keys of one person to which a request is sealed, and with which a reader tries it.
+pub(super) const MAX_REQUEST_ENVELOPES: usize = 8;

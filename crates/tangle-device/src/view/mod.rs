@@ -6,6 +6,7 @@
 mod annotations;
 mod announced;
 mod attachments;
+mod contacts;
 mod cursor;
 mod deferred;
 mod events;
@@ -30,6 +31,7 @@ mod unread;
 mod write;
 
 pub use attachments::AttachmentId;
+pub use contacts::{ContactRequest, RequestKind};
 pub use cursor::{EventCursor, InvalidEventCursor};
 pub use lookup::{find_key, matches_prefix, normalize_name, select_unique_match};
 pub use moderation::{PurgeProgress, RemovedMember, Report};
@@ -41,6 +43,7 @@ pub use types::*;
 pub use write::encode_message;
 
 pub(crate) use self::announced::AnnouncedMessages;
+pub(crate) use self::contacts::Inbox;
 pub(crate) use self::deferred::DeferredEvents;
 pub(crate) use self::index::OutcomeCache;
 pub(crate) use self::moderation::{Purges, ReportTargets};

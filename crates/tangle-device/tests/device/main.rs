@@ -10,6 +10,7 @@ mod bodies;
 mod carried_files;
 mod clocks;
 mod connection;
+mod contacts;
 mod damage;
 mod encryption;
 mod erasure;

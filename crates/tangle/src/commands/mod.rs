@@ -6,6 +6,7 @@ mod archive;
 mod attachment;
 mod cluster;
 mod completions;
+mod contacts;
 mod daemon;
 mod demo;
 mod device;
@@ -42,6 +43,10 @@ pub enum Command {
     Hide(post::HideArgs),
     Report(feed::moderation::ReportArgs),
     Undo(undo::Args),
+    Message(contacts::MessageArgs),
+    Follow(contacts::FollowArgs),
+    Requests(contacts::RequestsArgs),
+    Block(contacts::BlockArgs),
     Feed(feed::Args),
     Device(device::Args),
     App(app::Args),
@@ -83,6 +88,10 @@ impl Command {
             Self::Hide(args) => post::run_hide(args, context).await,
             Self::Report(args) => feed::moderation::run_report(args, context).await,
             Self::Undo(args) => undo::run(args, context).await,
+            Self::Message(args) => contacts::run_message(args, context).await,
+            Self::Follow(args) => contacts::run_follow(args, context).await,
+            Self::Requests(args) => contacts::run_requests(args, context).await,
+            Self::Block(args) => contacts::run_block(args, context).await,
             Self::Feed(args) => feed::run(args, context).await,
             Self::Device(args) => device::run(args, context).await,
             Self::App(args) => app::run(args, context).await,

@@ -76,6 +76,7 @@ impl DeviceNode {
             self.outbox.handle_deletion(&mut self.context, feed);
             self.invites.handle_damage(&mut self.context, feed);
             self.purges.handle_renumbering(self.context.get_store_mut(), feed);
+            self.inbox.forget_feed(&feed);
             self.delete_read_marker(&feed);
             self.search.erase_feed(self.context.engine.get_store_mut(), &feed);
             self.eviction.handle_deletion(self.context.get_store_mut(), &feed);

@@ -60,6 +60,7 @@ impl DeviceNode {
                 self.reset_download(tangle);
                 self.invites.handle_damage(&mut self.context, tangle);
                 self.purges.handle_renumbering(self.context.get_store_mut(), tangle);
+                self.inbox.forget_feed(&tangle);
                 self.outbox.handle_repair(&mut self.context, tangle);
                 self.refresh_feed_list(now, tangle);
             }

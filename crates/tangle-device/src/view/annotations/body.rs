@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tangle_core::PostId;
+use tangle_core::{IdentityId, PostId};
 
 use super::sealed::SealedValue;
 use crate::node::values::encode_record;
@@ -17,6 +17,10 @@ pub(crate) enum Annotation {
     Report(SealedValue),
     /// Closes the annotation with this ID.
     Dismissal(PostId),
+    /// A request to one member, who alone can open it.
+    Request(SealedValue),
+    /// In the feed list. It has the person's name while they are blocked.
+    Block { identity: IdentityId, name: Option<String> },
 }
 
 impl Annotation {
@@ -41,6 +45,8 @@ mod tests {
         let cases: &[(Annotation, &[&[u8]])] = &[
             (Annotation::Report(sealed.clone()), &[&[0, 1, 1], &[1; 4], b"\x01e\x01c"]),
             (Annotation::Dismissal(id), &[&[1], &id.0]),
+            (Annotation::Request(sealed), &[&[2, 1, 1], &[1; 4], b"\x01e\x01c"]),
+            (Annotation::Block { identity: id, name: Some("n".into()) }, &[&[3], &id.0, b"\x01\x01n"]),
         ];
         for (annotation, fields) in cases {
             assert_eq!(annotation.encode(), [PREFIX, &fields.concat()].concat());

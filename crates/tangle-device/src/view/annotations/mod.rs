@@ -3,6 +3,7 @@
 //! They are encrypted like messages. Their index is in the feed's rows, and each read first extends it to the end of the log.
 
 mod body;
+mod registers;
 mod sealed;
 
 use serde::{Deserialize, Serialize};
@@ -17,13 +18,15 @@ use super::reader::FeedReader;
 use crate::{DeviceNode, Plaintext, Result};
 
 /// The key of the progress row. A release that indexes further variants takes a new one.
-const INDEX_VERSION: u8 = 1;
+const INDEX_VERSION: u8 = 2;
 
 /// What the annotations in one range of the index are about.
 #[derive(Clone, Copy)]
 pub(super) enum Subject {
     Reports,
     Dismissals(PostId),
+    Requests,
+    Blocks,
 }
 
 impl Subject {
@@ -31,6 +34,8 @@ impl Subject {
         match self {
             Self::Reports => vec![0],
             Self::Dismissals(id) => [&[1], &id.0[..]].concat(),
+            Self::Requests => vec![2],
+            Self::Blocks => vec![3],
         }
     }
 }
@@ -40,13 +45,15 @@ impl Subject {
 pub(super) struct Entry {
     /// Its log index.
     pub index: u32,
-    /// Absent for a sealed value, which is read from its post.
-    pub annotation: Option<Annotation>,
+    /// Present for an annotation that sets a register, with the hash of that one's name.
+    register: Option<([u8; 16], Annotation)>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
 struct Progress {
     scanned_count: u32,
+    /// Grows whenever a request is indexed.
+    request_count: u32,
     /// The `merge` posts whose bodies or keys have not arrived, ascending.
     unreadable_indexes: Vec<u32>,
 }
@@ -68,6 +75,13 @@ impl FeedReader<'_> {
         self.scan_rows(Table::Annotations, &subject.build_prefix())
     }
 
+    /// Returns a number that grows with the feed's requests, and whether all of its annotations are readable.
+    pub(super) fn count_requests(&mut self) -> Result<(u32, bool)> {
+        self.index_annotations()?;
+        let progress: Progress = self.get_row(Table::AnnotationProgress, &[INDEX_VERSION])?.unwrap_or_default();
+        Ok((progress.request_count, progress.unreadable_indexes.is_empty()))
+    }
+
     /// Returns the annotation of the `merge` post at `index`, if it has one and is readable.
     pub(super) fn read_annotation(&mut self, index: u32) -> Result<Option<Annotation>> {
         let post = self.read_posts(&[index])?.remove(0);
@@ -85,7 +99,8 @@ impl FeedReader<'_> {
         let (mut end, mut failure_count) = (progress.unreadable_indexes.len(), 0);
         while end > 0 && failure_count < MAX_UNREADABLE_RETRY_COUNT {
             let range = end.saturating_sub(READ_CHUNK_POST_COUNT)..end;
-            let remaining = self.index_merges(&progress.unreadable_indexes[range.clone()])?;
+            let remaining =
+                self.index_merges(&progress.unreadable_indexes[range.clone()], &mut progress.request_count)?;
             end = range.start;
             if remaining.len() == range.len() {
                 failure_count += range.len();
@@ -105,7 +120,7 @@ impl FeedReader<'_> {
                 )
             })?;
             let Some(last_index) = last_index else { break };
-            progress.unreadable_indexes.extend(self.index_merges(&merges)?);
+            progress.unreadable_indexes.extend(self.index_merges(&merges, &mut progress.request_count)?);
             progress.scanned_count = last_index + 1;
             self.put_row(Table::AnnotationProgress, &[INDEX_VERSION], Some(&progress));
         }
@@ -115,13 +130,14 @@ impl FeedReader<'_> {
     }
 
     /// Returns those of the `merge` posts at `indexes` that are unreadable so far.
-    fn index_merges(&mut self, indexes: &[u32]) -> Result<Vec<u32>> {
+    fn index_merges(&mut self, indexes: &[u32], request_count: &mut u32) -> Result<Vec<u32>> {
         let mut unreadable_indexes = Vec::new();
         for (post, &index) in self.read_posts(indexes)?.iter().zip(indexes) {
             match post.body().bytes().map(|body| self.context.decrypt_body(post, body.clone())).transpose()? {
                 None | Some(Plaintext::AwaitingKey) => unreadable_indexes.push(index),
                 Some(plaintext) => {
                     if let Some(annotation) = plaintext.into_bytes().and_then(|bytes| Annotation::decode(&bytes)) {
+                        *request_count += u32::from(matches!(annotation, Annotation::Request(_)));
                         self.insert_annotation(index, annotation)?;
                     }
                 }
@@ -134,9 +150,13 @@ impl FeedReader<'_> {
         let subject = match annotation {
             Annotation::Report(_) => Subject::Reports,
             Annotation::Dismissal(id) => Subject::Dismissals(id),
+            Annotation::Request(_) => Subject::Requests,
+            Annotation::Block { identity, .. } => {
+                return self.set_register((Subject::Blocks, &identity.0), index, annotation);
+            }
         };
         let key = [&subject.build_prefix()[..], &index.to_be_bytes()].concat();
-        self.put_row(Table::Annotations, &key, Some(&Entry { index, annotation: None }));
+        self.put_row(Table::Annotations, &key, Some(&Entry { index, register: None }));
         Ok(())
     }
 }

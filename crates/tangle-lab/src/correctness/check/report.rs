@@ -50,6 +50,7 @@ pub enum Promise {
     SavedFilesSurvive,
     ReadStateIsShared,
     ModerationApplies,
+    RequestsAreDelivered,
 }
 
 #[derive(Debug, Serialize)]

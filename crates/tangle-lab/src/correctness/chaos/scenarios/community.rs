@@ -112,3 +112,35 @@ pub fn run_moderation(scenario: &mut Scenario) -> Result<()> {
         .observe_value(subject("shown posts"), SPAM_POST_COUNT.into(), &readers, |user| count_posts(user, "original"));
     scenario.wait_until_replicated(&[&owner])
 }
+
+/// A sender starts a conversation while offline, and is killed. The recipient answers on one device while the other is off.
+pub fn run_conversation(scenario: &mut Scenario) -> Result<()> {
+    let subject = |name| (Promise::RequestsAreDelivered, name);
+    let (owner, mut sender, laptop) =
+        (scenario.start_person("owner")?, scenario.start_person("sender")?, scenario.start_person("laptop")?);
+    let mut phone = scenario.link_device("phone", &laptop, "standard")?;
+    scenario.create_unrecorded_feed(&owner, &[&sender, &laptop])?;
+    scenario.wait_until_replicated(&[&owner, &laptop])?;
+    sender.restart_with(&["--offline"])?;
+    let conversation = sender.call("POST", "/conversations", json!({ "identity": laptop.get_identity() }))?;
+    let path = format!("/feeds/{}/posts", conversation["id"].as_str().unwrap_or_default());
+    sender.call("POST", &path, json!({ "text": "hello" }))?;
+    scenario.kill_relays([0]);
+    scenario.wipe_and_heal_relays()?;
+    sender.restart_with(&[])?;
+    let list_kinds = |user: &User| user.list_field("/requests", "requests", "kind");
+    scenario.observe_value(subject("requests"), json!(["conversation"]), &[&laptop, &phone], list_kinds);
+    scenario.observe_value(subject("requests to others"), json!([]), &[&owner, &sender], list_kinds);
+
+    phone.device.process.kill();
+    let id = laptop.list_field("/requests", "requests", "id")?[0].as_str().unwrap_or_default().to_owned();
+    laptop.call("POST", &format!("/requests/{id}/acceptance"), Value::Null)?;
+    laptop.call("PUT", &format!("/blocks/{}", owner.get_identity()), Value::Null)?;
+    owner.call("POST", "/conversations", json!({ "identity": laptop.get_identity() }))?;
+    scenario.wait_until_replicated(&[&owner, &laptop])?;
+    phone.restart_with(&[])?;
+    let list_texts = |user: &User| user.list_field(&path, "posts", "text");
+    scenario.observe_value(subject("texts"), json!(["hello"]), &[&laptop, &phone], list_texts);
+    scenario.observe_value(subject("requests"), json!([]), &[&laptop, &phone], list_kinds);
+    Ok(())
+}

@@ -57,6 +57,7 @@ pub enum ScenarioName {
     Block,
     AppRequest,
     Moderation,
+    Conversation,
 }
 
 pub fn run_scenario(name: ScenarioName, harness: &Harness, seed: u64, history_path: &Path) -> Result<()> {
@@ -87,6 +88,7 @@ pub fn run_scenario(name: ScenarioName, harness: &Harness, seed: u64, history_pa
         ScenarioName::ReadMarkers => reading::run_read_markers,
         ScenarioName::AppRequest => credentials::run_app_request,
         ScenarioName::Moderation => community::run_moderation,
+        ScenarioName::Conversation => community::run_conversation,
     };
     let network =
         harness.start_network(if name == ScenarioName::Background { background::RELAY_COUNT } else { RELAY_COUNT })?;

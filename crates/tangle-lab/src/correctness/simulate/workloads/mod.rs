@@ -8,6 +8,7 @@ mod background;
 mod cascades;
 mod changes;
 mod clocks;
+mod contacts;
 mod degradation;
 mod device_damage;
 mod drafts;
@@ -99,7 +100,7 @@ const WORKLOADS: &[&Workload] = &[
 ];
 
 /// Each seed from [`FIRST_FEATURE_SEED`] on has at most one of these. They take no random draw, so lower seeds keep their traces.
-pub const FEATURE_WORKLOADS: &[&Workload] = &[&moderation::WORKLOAD];
+pub const FEATURE_WORKLOADS: &[&Workload] = &[&moderation::WORKLOAD, &contacts::WORKLOAD];
 const FIRST_FEATURE_SEED: u64 = 1000;
 /// One in this many of those seeds has each of them.
 const FEATURE_SEED_PERIOD: u64 = 10;
@@ -153,6 +154,7 @@ pub struct WorkloadState {
     cascades: cascades::State,
     changes: changes::State,
     clocks: clocks::State,
+    contacts: contacts::State,
     device_damage: device_damage::State,
     drafts: drafts::State,
     encryption: encryption::State,

@@ -1,0 +1,84 @@
+//! Conversations, following a person, and blocking. An interrupted call can be repeated.
+
+use tangle_core::{IdentityId, PostId, Role, TangleId};
+
+use super::Device;
+use crate::error::ConversationError;
+use crate::view::RequestKind;
+use crate::{AccessChange, DeviceNode, Result};
+
+impl Device {
+    /// Returns the conversation with `peer`. A new one is a request to them, in `shared_feed` or another feed of both.
+    pub async fn start_conversation(&self, peer: IdentityId, shared_feed: Option<TangleId>) -> Result<TangleId> {
+        let feed = self.call_and_commit(move |node, now| node.open_conversation(now, peer, shared_feed)).await?;
+        self.call_and_commit(move |node, now| node.grant_conversation(now, feed, peer)).await?;
+        self.call_and_commit(move |node, now| node.request_conversation(now, feed, shared_feed)).await?;
+        Ok(feed)
+    }
+
+    /// Follows the personal feed of `peer`, and asks them for a role in it. Returns that feed.
+    pub async fn follow_person(&self, peer: IdentityId, shared_feed: Option<TangleId>) -> Result<TangleId> {
+        let feed = self.call_and_commit(move |node, now| node.request_following(now, peer, shared_feed)).await?;
+        self.call_and_commit(move |node, now| node.follow_feed(now, feed).map(|()| feed)).await
+    }
+
+    /// Follows the conversation of the request `id`, or lets its sender read the personal feed. Returns that feed.
+    pub async fn accept_request(&self, id: PostId) -> Result<TangleId> {
+        let request = self.call(move |node, _| node.find_request(id)).await?;
+        if let RequestKind::Conversation(feed) = request.kind {
+            return self.follow_feed(feed).await.map(|()| feed);
+        }
+        let (shared_feed, sender, identity) = (request.feed, request.sender, self.get_identity());
+        let read = move |node: &mut DeviceNode, _| {
+            Ok((node.read_contact(shared_feed, sender)?, node.context.identity.personal_feed))
+        };
+        let (contact, feed) = self.call(read).await?;
+        let feed = feed.ok_or(ConversationError::NoPersonalFeed { identity })?;
+        self.change_access(AccessChange::Grant { feed, contacts: vec![contact], role: Role::Reader }).await?;
+        // Without this, the request would return after a removal.
+        self.call_and_commit(move |node, now| node.dismiss_request(now, &request).map(|()| feed)).await
+    }
+
+    pub async fn decline_request(&self, id: PostId) -> Result<()> {
+        self.call_and_commit(move |node, now| {
+            node.find_request(id).and_then(|request| node.dismiss_request(now, &request))
+        })
+        .await
+    }
+
+    /// A block hides the requests of `peer`, ends the conversations with them, and takes their role in the personal feed.
+    pub async fn set_blocked(&self, peer: IdentityId, is_blocked: bool) -> Result<()> {
+        self.call_and_commit(move |node, now| node.set_blocked(now, peer, is_blocked)).await?;
+        if !is_blocked {
+            return Ok(());
+        }
+        let list_feeds = move |node: &mut DeviceNode, _| {
+            let personal_feed = node.context.identity.personal_feed.filter(|feed| node.is_feed_followed(feed));
+            let mut feeds = Vec::new();
+            for feed in node.list_conversations(peer)?.into_iter().chain(personal_feed) {
+                let has_role = node.list_members(feed)?.iter().any(|member| member.identity == peer);
+                feeds.push((feed, node.get_role(feed)? == Some(Role::Owner), has_role, Some(feed) != personal_feed));
+            }
+            Ok(feeds)
+        };
+        for (feed, is_owner, has_role, is_conversation) in self.call(list_feeds).await? {
+            if is_owner && has_role {
+                self.change_access(AccessChange::Remove { feed, identities: vec![peer], is_cascading: false }).await?;
+            }
+            match (is_conversation, is_owner) {
+                (true, true) => self.unfollow_feed(feed).await?,
+                (true, false) => self.leave_or_unfollow(feed).await?,
+                (false, _) => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// A `standard` key may not give up a role.
+    async fn leave_or_unfollow(&self, feed: TangleId) -> Result<()> {
+        match self.leave_feed(feed).await {
+            Err(error) if error.get_kind() == crate::ErrorKind::Forbidden => self.unfollow_feed(feed).await,
+            result => result.map(drop),
+        }
+    }
+}

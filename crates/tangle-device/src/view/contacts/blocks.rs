@@ -1,0 +1,62 @@
+//! The people whom this person has blocked.
+
+use std::collections::BTreeMap;
+
+use tangle_core::{IdentityId, TangleId};
+use tangle_sync::Time;
+
+use crate::error::{AccessError, ConversationError};
+use crate::view::annotations::{Annotation, Subject};
+use crate::{DeviceNode, Result};
+
+impl DeviceNode {
+    /// Lists the feed lists that this device has. A later one overrides an earlier one.
+    pub(in crate::view) fn list_stored_feed_lists(&self) -> Vec<TangleId> {
+        let lists = self.context.identity.feed_lists.iter().copied();
+        lists.filter(|list| self.get_store().contains_tangle(list)).collect()
+    }
+
+    /// Returns the feed list that takes the person's annotations.
+    pub(in crate::view) fn select_feed_list(&self) -> Result<TangleId> {
+        if !self.context.identity.is_live_device() {
+            return Err(AccessError::NotLiveDevice.into());
+        }
+        Ok(self.list_stored_feed_lists().pop().ok_or(ConversationError::NoFeedList)?)
+    }
+
+    /// Returns the blocked people, with the names that they had then.
+    pub fn list_blocked_people(&mut self) -> Result<BTreeMap<IdentityId, String>> {
+        let mut people = BTreeMap::new();
+        for list in self.list_stored_feed_lists() {
+            for register in self.read_feed(list, |reader| reader.list_registers(Subject::Blocks))? {
+                match register.annotation {
+                    Annotation::Block { identity, name: Some(name) } => people.insert(identity, name),
+                    Annotation::Block { identity, name: None } => people.remove(&identity),
+                    _ => None,
+                };
+            }
+        }
+        Ok(people)
+    }
+
+    /// Blocks or unblocks `identity` on all of the person's devices. [`Device::set_blocked`](crate::Device::set_blocked)
+    /// also ends their conversations.
+    pub fn set_blocked(&mut self, now: Time, identity: IdentityId, is_blocked: bool) -> Result<()> {
+        if identity == self.get_identity() {
+            return Err(ConversationError::OwnIdentity.into());
+        }
+        let list = self.select_feed_list()?;
+        if self.list_blocked_people()?.contains_key(&identity) == is_blocked {
+            return Ok(());
+        }
+        let feeds = if is_blocked { self.list_feeds_of(identity)? } else { Vec::new() };
+        let name = feeds.first().map(|&feed| self.read_feed(feed, |reader| reader.get_name(&identity))).transpose()?;
+        let registers = self.read_feed(list, |reader| reader.list_registers(Subject::Blocks))?;
+        let previous = registers.into_iter().find(
+            |register| matches!(register.annotation, Annotation::Block { identity: other, .. } if other == identity),
+        );
+        let annotation = Annotation::Block { identity, name: is_blocked.then(|| name.unwrap_or_default()) };
+        let parents = previous.map_or_else(Vec::new, |register| register.parents);
+        self.publish_annotations(now, list, (&[annotation], &parents), None).map(drop)
+    }
+}

@@ -1,0 +1,118 @@
+//! People start conversations, ask to follow, answer and block. Only its recipient lists a request, and a person's devices
+//! end with the same requests and blocks.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, ensure};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use tangle_core::{IdentityId, Kind};
+use tangle_device::DeviceNode;
+use tangle_device::view::RequestKind;
+use tangle_virtual::HostId;
+
+use super::Workload;
+use crate::correctness::simulate::machine::Machine;
+use crate::correctness::simulate::world::World;
+
+pub const WORKLOAD: Workload = Workload {
+    name: "contacts",
+    actions: &[(20, start_conversation), (12, ask_to_follow), (10, answer_request), (8, toggle_block)],
+    set_up: World::link_device,
+    check_convergence: check_requests,
+    ..Workload::DEFAULT
+};
+
+/// The sender, the recipient and the kind of every request that a call may have signed.
+#[derive(Default)]
+pub struct State(Vec<(IdentityId, IdentityId, RequestKind)>);
+
+fn choose_device_and_person(world: &mut World) -> Option<(HostId, IdentityId, IdentityId)> {
+    let host = world.choose_host(Machine::is_awake_device)?;
+    Some((
+        host,
+        world.network.get_node::<DeviceNode>(host).get_identity(),
+        world.people.choose(&mut world.rng)?.identity,
+    ))
+}
+
+fn start_conversation(world: &mut World) -> Result<()> {
+    let Some((host, identity, peer)) = choose_device_and_person(world) else { return Ok(()) };
+    let open = |node: &mut DeviceNode, now| node.open_conversation(now, peer, None);
+    let Some(feed) = world.call_device("open_conversation", host, open) else { return Ok(()) };
+    let grant = |node: &mut DeviceNode, now| {
+        node.grant_conversation(now, feed, peer)?;
+        let list_grants = |graph: &tangle_core::Graph| {
+            let grants =
+                graph.iterate_control_posts(0..graph.len()).filter(|post| matches!(post.kind(), Kind::Grant { .. }));
+            Vec::from_iter(grants.map(|post| post.id()))
+        };
+        Ok(node.get_store_mut().read_uncommitted_graph(&feed, list_grants)?)
+    };
+    let Some(grants) = world.call_device("grant_conversation", host, grant) else { return Ok(()) };
+    world.explicit_grants.extend(grants);
+    world.state.contacts.0.push((identity, peer, RequestKind::Conversation(feed)));
+    world.call_device("request_conversation", host, |node, now| node.request_conversation(now, feed, None));
+    world.publish_texts(host, feed, &[20]);
+    Ok(())
+}
+
+fn ask_to_follow(world: &mut World) -> Result<()> {
+    let Some((host, identity, peer)) = choose_device_and_person(world) else { return Ok(()) };
+    world.state.contacts.0.push((identity, peer, RequestKind::Follow));
+    world.call_device("request_following", host, |node, now| node.request_following(now, peer, None));
+    Ok(())
+}
+
+fn answer_request(world: &mut World) -> Result<()> {
+    let (Some(host), is_accepted) = (world.choose_host(Machine::is_awake_device), world.rng.random()) else {
+        return Ok(());
+    };
+    world.call_device("answer_request", host, |node, now| match node.list_requests()?.pop() {
+        Some(request) => match request.kind {
+            RequestKind::Conversation(feed) if is_accepted => node.follow_feed(now, feed),
+            _ => node.dismiss_request(now, &request),
+        },
+        None => Ok(()),
+    });
+    Ok(())
+}
+
+fn toggle_block(world: &mut World) -> Result<()> {
+    let Some((host, _, peer)) = choose_device_and_person(world) else { return Ok(()) };
+    world.call_device("set_blocked", host, |node, now| {
+        let is_blocked = node.list_blocked_people()?.contains_key(&peer);
+        node.set_blocked(now, peer, !is_blocked)
+    });
+    Ok(())
+}
+
+fn check_requests(world: &mut World) -> Result<()> {
+    let (history, mut states) = (world.ledger.model.list_control_posts(), BTreeMap::new());
+    for host in world.list_hosts(Machine::is_awake_device) {
+        let identity = world.network.get_node::<DeviceNode>(host).get_identity();
+        if !world.can_read(host, identity, &history, &history) {
+            continue;
+        }
+        let (node, address) = (world.network.get_node::<DeviceNode>(host), &world.machines[host.0].address);
+        let (requests, blocked) = (node.list_requests()?, BTreeSet::from_iter(node.list_blocked_people()?.into_keys()));
+        for request in &requests {
+            let is_sent = world.state.contacts.0.contains(&(request.sender, identity, request.kind));
+            ensure!(is_sent && !blocked.contains(&request.sender), "{address} lists {request:?}");
+            *world.outcome.counts.entry("checked_contacts").or_default() += 1;
+        }
+        // The devices of a removed member have different parts of the feed, and a key revocation can leave a gap.
+        let is_revoked = |post: &tangle_core::Post| {
+            post.tangle() == identity
+                || matches!(post.kind(), Kind::Revoke { identities, .. } if identities.contains(&identity))
+        };
+        let state = (BTreeSet::from_iter(requests.iter().map(|request| request.id)), blocked);
+        let expected = states.entry(identity).or_insert_with(|| state.clone());
+        let is_exempt = world.ledger.model.list_revocations().iter().any(is_revoked);
+        ensure!(
+            is_exempt || *expected == state,
+            "{address} has the requests and blocks {state:?}, another device {expected:?}"
+        );
+    }
+    Ok(())
+}
