@@ -219,6 +219,10 @@ pub const MAILBOX_COST_FACTOR: u64 = 256;
 pub const OVERLOAD_RETRY_DELAY: Duration = Duration::from_secs(1);
 pub const POLICY_RETRY_DELAY: Duration = Duration::from_secs(60);
 
+/// A home caches the live keys of up to this many identity logs, at about 250 bytes each, that have at most this many posts.
+pub const MAX_CACHED_IDENTITY_LOGS: usize = 50_000;
+pub const MAX_CACHED_IDENTITY_LOG_ENTRIES: u32 = 64;
+
 /// The filter of revoked keys takes at most 16 MiB. With 3 million keys, it matches 1.1% of the others.
 pub const REVOKED_KEY_BUCKET_COUNT: u16 = 4096;
 pub const MAX_BUCKET_FINGERPRINTS: usize = 2048;

@@ -8,6 +8,7 @@ use foldhash::HashMap;
 use tangle_core::{Graph, IdentityId, KeyProof, PrincipalError, PublicKey};
 use tangle_sync::{ConnectionId, Reader, Readiness, RefusalCode, decode_key_proof};
 
+use super::live_keys::LiveKeyCache;
 use super::{Client, list_clients_on};
 use crate::context::Context;
 use crate::limits::{OVERLOAD_RETRY_DELAY, POLICY_RETRY_DELAY};
@@ -24,12 +25,22 @@ struct Watch {
     answer: Option<Option<Reader>>,
 }
 
+impl Watch {
+    /// Sends `reader` unless that was the last answer.
+    fn send_answer(&mut self, context: &mut Context, client: Client, reader: Option<Reader>) {
+        if self.answer.replace(reader.clone()).as_ref() != Some(&reader) {
+            client.send_response(context, SessionResponse::Authenticated(reader));
+        }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Authenticator {
     watches: BTreeMap<Client, Watch>,
     clients: HashMap<IdentityId, Vec<Client>>,
     /// The clients whose last answer was [`Reader::UnconfirmedKey`].
     unconfirmed_clients: BTreeSet<Client>,
+    live_keys: LiveKeyCache,
 }
 
 impl Authenticator {
@@ -95,10 +106,18 @@ impl Authenticator {
             return;
         }
         let Watch { identity, key, .. } = *watch;
+        let checkpoint = context.engine.get_store_mut().refresh_checkpoint(&identity).filter(|_| is_confirmed);
+        if let Some(principal) =
+            checkpoint.and_then(|found| self.live_keys.find_principal(identity, &found.digest, key))
+        {
+            watch.key_proof = Box::default();
+            return watch.send_answer(context, client, Some(Reader::Key(principal.into())));
+        }
         let key_proof = decode_key_proof(&watch.key_proof, &identity, &key).ok().flatten();
         let authenticate = |log: &Graph| {
             let (is_key_logged, proof) = (log.get_principal(&key) != Err(PrincipalError::Unknown), key_proof.as_ref());
             let issuers = if is_confirmed { Vec::new() } else { list_issuers(log, key, proof) };
+            self.live_keys.add_log(log);
             (!log.is_feed()).then(|| (Reader::authenticate(identity, key, log, proof), is_key_logged, issuers))
         };
         // The end of the load answers the identity's clients again.
@@ -119,9 +138,7 @@ impl Authenticator {
                 if is_key_logged {
                     watch.key_proof = Box::default();
                 }
-                if watch.answer.replace(reader.clone()).as_ref() != Some(&reader) {
-                    client.send_response(context, SessionResponse::Authenticated(reader));
-                }
+                watch.send_answer(context, client, reader);
             }
             Ok(None) => {
                 let reason = format!("{identity} is a feed, not an identity");

@@ -11,6 +11,7 @@ mod evidence;
 mod grace_period;
 mod grant_lookups;
 mod link_offers;
+mod live_keys;
 mod live_writers;
 mod mailbox;
 mod mailbox_confirmations;

@@ -42,7 +42,7 @@ impl Replication {
                 (context.now.monotonic, context.mesh.fleet.get_history().get_view()),
                 &tangle,
                 (channel, id),
-                local_readiness,
+                (local_readiness, readiness),
             );
             votes.into_iter().for_each(|(voter, vote)| self.handle_vote(context, voter, vote));
             // The gateway has asked only the homes.
@@ -188,8 +188,8 @@ impl Replication {
     fn update_read(&mut self, context: &mut Context, tangle: &TangleId, channel: ChannelId) {
         let (mesh, now) = (&*context.mesh, context.now.monotonic);
         let Some(read) = self.reads.find_reads(tangle).and_then(|found| found.reads.get(&channel)) else { return };
-        let (votes, local_readiness, timeout) =
-            (read.list_votes(), read.local_readiness, read.start_time + SYNCING_TIMEOUT);
+        let (votes, local_readiness, previous_readiness, timeout) =
+            (read.list_votes(), read.local_readiness, read.readiness, read.start_time + SYNCING_TIMEOUT);
         let is_possible = || {
             let homes = mesh.get_homes(&tangle.0, &mut self.tangles.get_or_add_state(tangle).homes).clone();
             let voters = homes.iter().copied().chain(mesh.list_acting_substitutes(&tangle.0, &homes));
@@ -208,9 +208,14 @@ impl Replication {
             _ if self.is_answer_current(mesh, tangle, &votes) => Readiness::Current,
             _ => pending_readiness,
         };
+        if readiness <= previous_readiness {
+            return;
+        }
         context.engine.raise_readiness(context.io, channel, readiness);
         if readiness == Readiness::Current {
             self.reads.remove_read(tangle, channel);
+        } else if let Some(read) = self.reads.find_reads(tangle).and_then(|found| found.reads.get_mut(&channel)) {
+            read.readiness = readiness;
         }
     }
 

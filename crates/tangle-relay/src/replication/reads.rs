@@ -24,6 +24,8 @@ pub(super) struct Read {
     pub request_view: u64,
     /// The readiness of this relay's own copy when it was last evaluated.
     pub local_readiness: Readiness,
+    /// The readiness that the channel has.
+    pub readiness: Readiness,
     /// The stamps of the votes, each with whether the voter's log is committed here. A voter has at most one of each kind.
     votes: SmallVec<[(RelayId, Stamp, bool); 4]>,
 }
@@ -83,7 +85,7 @@ impl ReadTable {
         (now, request_view): (Duration, u64),
         tangle: &TangleId,
         (channel, id): (ChannelId, u64),
-        local_readiness: Readiness,
+        (local_readiness, readiness): (Readiness, Readiness),
     ) -> Vec<(RelayId, StampedVote)> {
         self.read_count += 1;
         let read = Read {
@@ -92,6 +94,7 @@ impl ReadTable {
             start_time: now,
             request_view,
             local_readiness,
+            readiness,
             votes: SmallVec::new(),
         };
         self.tangles.entry(*tangle).or_default().reads.insert(channel, read);

@@ -184,3 +184,33 @@ fn a_relay_that_returns_from_a_partition_sends_a_revoked_key_no_post_of_the_othe
 fn a_partitioned_home_sends_a_revoked_key_no_post() {
     assert_eq!(count_reads_of_partitioned_laptop(0, true), 0, "the revoked key read a post");
 }
+
+#[test]
+fn a_reconnect_opens_no_identity_log_and_still_notices_a_revocation() {
+    let mut fleet = Fleet::start(3);
+    let (author, feeds) = fleet.start_author(1);
+    let phone = fleet.start_follower(&feeds);
+    let laptop = fleet.pair_device(phone, true);
+    fleet.network.run_for(CONVERGENCE_TIMEOUT);
+    [phone, laptop]
+        .into_iter()
+        .for_each(|device| fleet.network.cut_links([1, 2].map(|index| (device, fleet.hosts[index]))));
+    let (identity, key) = (fleet.get_device(laptop).get_identity(), fleet.get_device(laptop).get_key());
+    for _ in 0..2 {
+        fleet.set_online(laptop, false);
+        fleet.network.run_for(CONVERGENCE_TIMEOUT);
+        fleet.get_node(0).get_store_mut().release_caches();
+        fleet.set_online(laptop, true);
+        fleet.wait_until_device_is_current(laptop);
+    }
+    assert!(!fleet.get_node(0).get_store().is_graph_open(&identity));
+
+    fleet.set_online(laptop, false);
+    fleet.call_device(phone, |node, now| node.revoke_keys(now, &[key])).unwrap();
+    fleet.wait_until_saved(phone);
+    fleet.publish_post(author, feeds[0], 10);
+    fleet.set_online(laptop, true);
+    fleet.network.run_for(CONVERGENCE_TIMEOUT);
+    assert_eq!(fleet.count_shown_posts(phone, &feeds), 1);
+    assert_eq!(fleet.get_device(laptop).get_feed(feeds[0]).map_or(0, |feed| feed.post_count), 0);
+}
