@@ -32,13 +32,15 @@ pub(super) struct Subscribers(KeyedSlab<TangleId, TangleSubscribers>);
 #[derive(Default)]
 struct TangleSubscribers {
     ungrouped: BTreeSet<ChannelKey>,
-    /// Ascending by connection. Most tangles have one or two, for which a tree node would take ten times the memory.
+    /// In no order. A feed of a large fleet has one for most relays, and nearly every reconnect adds or removes one.
     groups: Vec<BroadcastGroup>,
+    /// The connection of each group, so that a search reads few cache lines.
+    connections: SmallVec<[ConnectionId; 2]>,
 }
 
 impl TangleSubscribers {
-    fn find_group(&self, connection: ConnectionId) -> std::result::Result<usize, usize> {
-        self.groups.binary_search_by_key(&connection, |group| group.connection)
+    fn find_group(&self, connection: ConnectionId) -> Option<usize> {
+        self.connections.iter().position(|other| *other == connection)
     }
 }
 
@@ -67,14 +69,15 @@ impl Subscribers {
     pub fn remove_channel(&mut self, tangle: &TangleId, connection: ConnectionId, key: ChannelKey) {
         let Some(subscribers) = self.0.get_mut(tangle) else { return };
         if !subscribers.ungrouped.remove(&key)
-            && let Ok(index) = subscribers.find_group(connection)
+            && let Some(index) = subscribers.find_group(connection)
         {
             let members = &mut subscribers.groups[index].members;
             if let Ok(member_index) = members.binary_search(&key) {
                 members.remove(member_index);
             }
             if members.is_empty() {
-                subscribers.groups.remove(index);
+                subscribers.groups.swap_remove(index);
+                subscribers.connections.swap_remove(index);
             }
         }
         if subscribers.ungrouped.is_empty() && subscribers.groups.is_empty() {
@@ -97,13 +100,13 @@ impl Subscribers {
 
     pub fn get_group(&mut self, tangle: &TangleId, connection: ConnectionId) -> Option<&mut BroadcastGroup> {
         let subscribers = self.0.get_mut(tangle)?;
-        subscribers.find_group(connection).ok().map(|index| &mut subscribers.groups[index])
+        subscribers.find_group(connection).map(|index| &mut subscribers.groups[index])
     }
 
     /// Moves a channel into the group of `connection`, unless that has posts to send. Returns whether it did.
     pub fn try_join_group(&mut self, tangle: &TangleId, connection: ConnectionId, key: ChannelKey) -> bool {
         let Some(subscribers) = self.0.get_mut(tangle) else { return false };
-        let index = subscribers.find_group(connection).unwrap_or_else(|index| {
+        let index = subscribers.find_group(connection).unwrap_or_else(|| {
             let group = BroadcastGroup {
                 connection,
                 members: SmallVec::new(),
@@ -111,8 +114,13 @@ impl Subscribers {
                 bulk_end_index: 0,
                 queue: VecDeque::new(),
             };
-            subscribers.groups.reserve_exact(1);
-            subscribers.groups.insert(index, group);
+            let index = subscribers.groups.len();
+            // Most tangles have one group.
+            if index == subscribers.groups.capacity() {
+                subscribers.groups.reserve_exact(1 + index / 8);
+            }
+            subscribers.groups.push(group);
+            subscribers.connections.push(connection);
             index
         });
         let BroadcastGroup { members, queue, .. } = &mut subscribers.groups[index];
