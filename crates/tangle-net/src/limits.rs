@@ -63,6 +63,8 @@ pub const NARROW_LINK_LIFETIME: Duration = Duration::from_secs(600);
 /// Once TCP has connected, a client waits for QUIC's answer for another eighth of that time, within these bounds.
 pub const MAX_TCP_RACE_DELAY: Duration = Duration::from_millis(50);
 pub const MIN_TCP_RACE_DELAY: Duration = Duration::from_millis(5);
+/// The lower bound after a connection that started on QUIC. A busy server would otherwise compute most handshakes twice.
+pub const WORKING_QUIC_RACE_DELAY: Duration = Duration::from_millis(25);
 
 /// A client's longest keepalive interval while it is on QUIC. Many NATs forget a UDP flow after 30 s.
 pub const MAX_QUIC_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
@@ -143,6 +145,9 @@ pub const MAX_POOLED_HANDSHAKES: usize = 32;
 /// The most inbound connections that wait for the start of their handshakes, and for how long. The oldest are refused.
 pub const MAX_WAITING_ARRIVALS: usize = 4096;
 pub const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The rate at which those are told why. The others only get a reset, which costs half as much.
+pub const ARRIVAL_REFUSAL_RATE: Rate = Rate::per_second(100, 100);
 
 /// While one of them has waited for this long, no connection starts on QUIC.
 pub const ARRIVAL_BACKLOG_TIME: Duration = Duration::from_millis(20);

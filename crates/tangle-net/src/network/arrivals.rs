@@ -9,7 +9,9 @@ use std::time::Duration;
 use tangle_sync::{ConnectionId, TokenBucket};
 
 use super::{Network, ReadQueue};
-use crate::limits::{ARRIVAL_BACKLOG_TIME, ARRIVAL_TIMEOUT, MAX_WAITING_ARRIVALS, PAUSED_HANDSHAKE_RATE};
+use crate::limits::{
+    ARRIVAL_BACKLOG_TIME, ARRIVAL_REFUSAL_RATE, ARRIVAL_TIMEOUT, MAX_WAITING_ARRIVALS, PAUSED_HANDSHAKE_RATE,
+};
 use crate::session::{JOIN_PREFIX_BYTES, is_join_message};
 
 /// The inbound connections whose first bytes have arrived and are unread.
@@ -20,6 +22,7 @@ pub(super) struct Arrivals {
     /// See [`Io::set_handshakes_paused`](tangle_sync::Io::set_handshakes_paused).
     pub is_paused: bool,
     paused_budget: TokenBucket,
+    refusal_budget: TokenBucket,
 }
 
 impl Arrivals {
@@ -75,7 +78,8 @@ impl Network {
             let Some(connection) = self.connections.get(&id) else { continue };
             let (remote_ip, is_abandoned) = (connection.remote_ip, connection.is_read_closed);
             if let Some(socket) = self.take_connection(id).filter(|_| !is_abandoned) {
-                self.refuse_socket(socket, remote_ip);
+                let is_explained = self.arrivals.refusal_budget.take_tokens(1, ARRIVAL_REFUSAL_RATE, self.now).is_ok();
+                self.refuse_socket(is_explained.then_some(socket), remote_ip);
             }
         }
     }

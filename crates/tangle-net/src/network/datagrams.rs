@@ -54,6 +54,8 @@ pub(super) struct QuicSockets {
     pub pause_end_time: Duration,
     /// Whether TCP has answered the last first flight sooner than QUIC.
     pub is_tcp_preferred: bool,
+    /// Whether QUIC has answered it sooner. Both are false before the first answer.
+    pub has_answered: bool,
     unvalidated_bucket: TokenBucket,
 }
 
@@ -67,6 +69,7 @@ impl QuicSockets {
             scheduled_writes: BTreeSet::new(),
             pause_end_time: Duration::ZERO,
             is_tcp_preferred: false,
+            has_answered: false,
             unvalidated_bucket: TokenBucket::default(),
         }
     }

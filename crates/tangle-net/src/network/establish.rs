@@ -89,12 +89,13 @@ impl Network {
         self.arm_timer(id);
     }
 
-    pub(super) fn refuse_socket(&self, mut socket: TcpStream, remote_ip: IpAddr) {
+    /// Counts a refusal, and writes its reason to `socket` if there is one.
+    pub(super) fn refuse_socket(&self, socket: Option<TcpStream>, remote_ip: IpAddr) {
         let refused_count = self.counters.refused_count.fetch_add(1, Ordering::Relaxed) + 1;
         if refused_count.is_power_of_two() {
             tracing::warn!(%remote_ip, refused_count, "refused a connection at a limit of connections or handshakes");
         }
-        let written_bytes = socket.write(&REFUSAL_PREAMBLE).unwrap_or(0);
+        let written_bytes = socket.and_then(|mut socket| socket.write(&REFUSAL_PREAMBLE).ok()).unwrap_or(0);
         self.counters.bytes_sent.fetch_add(written_bytes as u64, Ordering::Relaxed);
     }
 
@@ -104,7 +105,7 @@ impl Network {
             return tracing::debug!(%remote_ip, "refused an IPv6 connection from another network");
         }
         if !self.limiter.try_acquire(remote_ip) {
-            return self.refuse_socket(socket, remote_ip);
+            return self.refuse_socket(Some(socket), remote_ip);
         }
         let id = self.allocate_id();
         let result = Session::new(self.settings.session_config.clone(), Role::Server { is_address_validated: true })

@@ -18,6 +18,7 @@ use crate::connection::Phase;
 use crate::dial::{Dial, register_socket};
 use crate::limits::{
     MAX_QUIC_DURATION, MAX_TCP_RACE_DELAY, MIN_TCP_RACE_DELAY, QUIC_ANSWER_TIMEOUT, QUIC_WRITE_CHUNK_BYTES,
+    WORKING_QUIC_RACE_DELAY,
 };
 use crate::quic::{JoinRegistration, QuicStream};
 use crate::session::JoinToken;
@@ -111,7 +112,8 @@ impl Network {
             None if path.is_chosen => {}
             None => {
                 // The kernel answers a SYN sooner than the server's event loop answers a datagram.
-                let delay = ((self.now - path.stream.start_time) / 8).clamp(MIN_TCP_RACE_DELAY, MAX_TCP_RACE_DELAY);
+                let min_delay = if self.quic.has_answered { WORKING_QUIC_RACE_DELAY } else { MIN_TCP_RACE_DELAY };
+                let delay = ((self.now - path.stream.start_time) / 8).clamp(min_delay, MAX_TCP_RACE_DELAY);
                 path.tcp_state = TcpState::Unused { race_time: self.now + delay };
             }
         }
@@ -175,7 +177,7 @@ impl Network {
     fn choose_quic(&mut self, id: ConnectionId) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         let Some(path) = connection.quic.as_mut().filter(|path| !path.is_chosen) else { return };
-        self.quic.is_tcp_preferred = false;
+        (self.quic.is_tcp_preferred, self.quic.has_answered) = (false, true);
         (path.is_chosen, connection.unsent_bytes) = (true, Vec::new());
         connection.remote_ip = path.remote_address.ip().to_canonical();
         connection.handshake_start_time = path.stream.start_time;
@@ -192,7 +194,7 @@ impl Network {
     pub(super) fn choose_tcp(&mut self, id: ConnectionId) {
         if self.connections.get(&id).and_then(|connection| connection.quic.as_ref()).is_some_and(|path| !path.is_chosen)
         {
-            self.quic.is_tcp_preferred = true;
+            (self.quic.is_tcp_preferred, self.quic.has_answered) = (true, false);
             self.end_quic(id);
         }
     }
