@@ -34,9 +34,9 @@ struct Window {
 }
 
 impl Window {
-    fn has_room(&mut self, now: Duration, size: usize) -> bool {
+    fn has_room(&mut self, now: Duration, (size, timeout): (usize, Duration)) -> bool {
         // A home answers nothing on a channel that lacks its votes.
-        while self.unread.pop_front_if(|(_, time)| *time + OPEN_WINDOW_TIMEOUT <= now).is_some() {}
+        while self.unread.pop_front_if(|(_, time)| *time + timeout <= now).is_some() {}
         self.unread.len() < size
     }
 }
@@ -48,13 +48,14 @@ pub(super) struct OpenWindows {
     blocked: BTreeSet<ConnectionId>,
     reopened: BTreeSet<ConnectionId>,
     waiting_count: usize,
-    size_override: Option<usize>,
+    limit_override: Option<(usize, Duration)>,
 }
 
 impl OpenWindows {
-    fn get_size(&self, mesh: &Mesh) -> usize {
+    /// Returns a window's size, and the timeout of its entries.
+    fn get_limits(&self, mesh: &Mesh) -> (usize, Duration) {
         let share = MAX_UNREAD_OPENS / mesh.get_roster().roster.relays.len().max(1);
-        self.size_override.unwrap_or(share.max(MIN_OPEN_WINDOW))
+        self.limit_override.unwrap_or((share.max(MIN_OPEN_WINDOW), OPEN_WINDOW_TIMEOUT))
     }
 
     pub fn check_capacity(&self, context: &mut Context) -> Result<(), Refusal> {
@@ -97,8 +98,8 @@ impl OpenWindows {
 
     /// Returns the next `Open` for which `peer_connection` has room.
     fn pop_open(&mut self, context: &Context, peer_connection: ConnectionId) -> Option<(RouteId, WaitingOpen)> {
-        let (size, window) = (self.get_size(context.mesh), self.windows.get_mut(&peer_connection)?);
-        let (number, open) = window.has_room(context.now.monotonic, size).then(|| window.waiting.pop_first())??;
+        let (limits, window) = (self.get_limits(context.mesh), self.windows.get_mut(&peer_connection)?);
+        let (number, open) = window.has_room(context.now.monotonic, limits).then(|| window.waiting.pop_first())??;
         window.unread.push_back((number, context.now.monotonic));
         self.waiting_count -= 1;
         Some((RouteId { peer_connection, number }, open))
@@ -106,8 +107,8 @@ impl OpenWindows {
 }
 
 impl Gateway {
-    pub fn override_open_window(&mut self, size: usize) {
-        self.open_windows.size_override = Some(size);
+    pub fn override_open_window(&mut self, size: usize, timeout: Duration) {
+        self.open_windows.limit_override = Some((size, timeout));
     }
 
     /// Sends the `Open` of a new route now, or once its home has room.
@@ -121,9 +122,9 @@ impl Gateway {
         // The local home reads at once. Only an `Open` without a hint has a bounded size, and few have one.
         if id.peer_connection != ConnectionId::LOOPBACK && open.hint.is_empty() {
             let (windows, now) = (&mut self.open_windows, context.now.monotonic);
-            let (size, window) =
-                (windows.get_size(context.mesh), windows.windows.entry(id.peer_connection).or_default());
-            if !window.waiting.is_empty() || !window.has_room(now, size) {
+            let (limits, window) =
+                (windows.get_limits(context.mesh), windows.windows.entry(id.peer_connection).or_default());
+            if !window.waiting.is_empty() || !window.has_room(now, limits) {
                 let Open { tangle, count, digest, window_log2, will_send_synced, features, hint: _ } = open;
                 let open = Open { tangle, count, digest, window_log2, will_send_synced, features, hint: &[] };
                 window.waiting.insert(id.number, WaitingOpen { device_connection, open, reader, salt });

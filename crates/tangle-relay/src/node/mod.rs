@@ -178,7 +178,7 @@ impl RelayNode {
     #[must_use]
     pub fn with_minimal_read_limits(mut self) -> Self {
         self.read_batcher.rate_override = Some(tangle_sync::Rate::per_second(200, 1));
-        self.roles.gateway.override_open_window(2);
+        self.roles.gateway.override_open_window(2, TICK_INTERVAL);
         self
     }
 
