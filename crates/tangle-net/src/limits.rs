@@ -56,7 +56,7 @@ pub const QUIC_WRITE_CHUNK_BYTES: usize = 16 << 10;
 pub const MAX_FIRST_WINDOW_BYTES: u64 = 448 << 10;
 pub const MAX_FIRST_WINDOW_RATE: u64 = 10_000_000;
 
-/// The addresses whose first windows keep to the rate that was measured after an overflow, and for how long.
+/// The clients whose first windows keep to the rate that was measured after an overflow, and for how long.
 pub const MAX_NARROW_LINKS: usize = 10_000;
 pub const NARROW_LINK_LIFETIME: Duration = Duration::from_secs(600);
 

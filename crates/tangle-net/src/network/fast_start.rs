@@ -21,7 +21,7 @@ use crate::limits::{
     WORKING_QUIC_RACE_DELAY,
 };
 use crate::quic::{JoinRegistration, QuicStream};
-use crate::session::JoinToken;
+use crate::session::{JoinToken, PeerInfo};
 
 /// The use of the TCP socket while a connection has a QUIC path.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -120,13 +120,17 @@ impl Network {
         self.schedule_write(id);
     }
 
-    /// Lets a TCP socket join an inbound connection. The caller has not yet sent the answer that gives the client the
-    /// token.
-    pub(super) fn register_join_token(&mut self, id: ConnectionId) {
+    /// Lets a TCP socket join an inbound connection, and bounds its first window. The caller has not yet sent the answer
+    /// that gives the client the token.
+    pub(super) fn prepare_quic_answer(&mut self, id: ConnectionId) {
         if let Some(connection) = self.connections.get_mut(&id).filter(|connection| connection.is_inbound)
             && let Some(path) = &mut connection.quic
-            && let Some(token) = path.join_token.or_else(|| connection.session.derive_early_join_token())
+            && let early_client = connection.session.get_early_client()
+            && let Some(token) = path.join_token.or_else(|| early_client.map(PeerInfo::derive_join_token))
         {
+            if let Some((client, endpoint)) = early_client.zip(self.quic.endpoints.get(&get_endpoint_id(id, true))) {
+                path.stream.identify_client(self.now, client.key, endpoint);
+            }
             path.join_registration.get_or_insert_with(|| self.quic.register_join_token(token, id));
         }
     }

@@ -244,7 +244,7 @@ impl Network {
                 connection.phase = Phase::Open;
                 self.update_tcp_state(id);
             }
-            self.register_join_token(id);
+            self.prepare_quic_answer(id);
             self.schedule_write(id);
             self.arm_timer(id);
         } else if let Some(frame) = connection.session.create_due_acknowledgement(self.now) {

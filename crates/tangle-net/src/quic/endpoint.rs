@@ -12,8 +12,9 @@ use quinn_udp::UdpSocketState;
 use socket2::{Domain, Socket, Type};
 use tangle_sync::ConnectionId;
 
+use super::narrow_links::NarrowLinks;
 use super::{QuicConfig, QuicStream, to_instant};
-use crate::limits::{MAX_NARROW_LINKS, NARROW_LINK_LIFETIME, UDP_BUFFER_BYTES};
+use crate::limits::UDP_BUFFER_BYTES;
 
 /// Where a datagram belongs.
 #[allow(clippy::large_enum_variant, reason = "the large variant is the common one")]
@@ -27,8 +28,7 @@ pub(crate) struct QuicEndpoint {
     socket_state: UdpSocketState,
     pub(super) endpoint: Endpoint,
     connection_ids: HashMap<ConnectionHandle, ConnectionId>,
-    /// The measured rate, and its expiry time, of each address whose downlink has overflowed.
-    narrow_links: HashMap<IpAddr, (u64, Duration)>,
+    pub(super) narrow_links: NarrowLinks,
 }
 
 impl QuicEndpoint {
@@ -63,7 +63,7 @@ impl QuicEndpoint {
             socket_state,
             endpoint,
             connection_ids: HashMap::default(),
-            narrow_links: HashMap::default(),
+            narrow_links: NarrowLinks::default(),
         })
     }
 
@@ -98,18 +98,7 @@ impl QuicEndpoint {
         let is_address_validated = incoming.remote_address_validated();
         let (handle, connection) = self.endpoint.accept(incoming, to_instant(now), &mut Vec::new(), None).ok()?;
         self.connection_ids.insert(handle, id);
-        let link =
-            self.narrow_links.get(&connection.remote_address().ip()).filter(|(_, expiry_time)| now < *expiry_time);
-        let mut stream = QuicStream::new(handle, connection, now, is_address_validated);
-        stream.max_first_rate = link.map_or(u64::MAX, |(rate, _)| *rate);
-        Some(stream)
-    }
-
-    pub(super) fn record_overflow(&mut self, now: Duration, address: IpAddr, bytes_per_second: u64) {
-        if self.narrow_links.len() >= MAX_NARROW_LINKS {
-            self.narrow_links.clear();
-        }
-        self.narrow_links.insert(address, (bytes_per_second, now + NARROW_LINK_LIFETIME));
+        Some(QuicStream::new(handle, connection, now, is_address_validated))
     }
 
     pub fn ignore_connection(&mut self, incoming: Incoming) {

@@ -9,6 +9,7 @@ mod congestion;
 mod endpoint;
 mod handshake;
 mod join;
+mod narrow_links;
 mod stream;
 
 use std::sync::LazyLock;

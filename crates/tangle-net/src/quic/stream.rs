@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quinn_proto::{Connection, ConnectionEvent, ConnectionHandle, Dir, Event, Side, StreamEvent, StreamId};
+use tangle_core::PublicKey;
 
 use super::congestion::{ArrivalMeter, CongestionWindow, MIN_WINDOW_BYTES, Rates};
 use super::{Arrival, QuicEndpoint, to_instant};
@@ -54,8 +55,12 @@ pub(crate) struct QuicStream {
     probe_times: [Duration; 2],
     arrival_meter: ArrivalMeter,
     rates: Arc<Rates>,
-    /// Bounds the first window if the last one to this address was too fast.
-    pub(super) max_first_rate: u64,
+    /// The rate at which the client's first datagrams arrived.
+    arrival_rate: u64,
+    /// Bounds the first window if the last one to this client was too fast.
+    max_first_rate: u64,
+    /// Known at a server once it has read the first flight.
+    client_key: Option<PublicKey>,
 }
 
 fn get_stream_id() -> StreamId {
@@ -90,7 +95,9 @@ impl QuicStream {
             lost_packet_count: 0,
             probe_times: [Duration::MAX; 2],
             arrival_meter: ArrivalMeter::default(),
+            arrival_rate: 0,
             max_first_rate: u64::MAX,
+            client_key: None,
             rates: controller.expect("the configuration has this controller").rates,
         }
     }
@@ -111,12 +118,26 @@ impl QuicStream {
             && self.connection.is_handshaking()
             && let Some(rate) = arrival.timestamp.and_then(|time| self.arrival_meter.record_datagram(time, length))
         {
-            self.rates.is_first_window_measured.store(rate > self.max_first_rate, Ordering::Relaxed);
-            self.rates.first_window.store(rate.min(self.max_first_rate), Ordering::Relaxed);
+            self.arrival_rate = rate;
+            self.update_first_window();
         }
         self.connection.streams().accept(Dir::Bi);
         self.unanswered_time = None;
         self.send_allowance = self.send_allowance.map(|allowance| allowance + length);
+    }
+
+    /// A server calls it before it writes its answer to the first flight.
+    pub fn identify_client(&mut self, now: Duration, key: PublicKey, endpoint: &QuicEndpoint) {
+        self.client_key = Some(key);
+        if let Some(rate) = endpoint.narrow_links.find_rate(now, &(self.connection.remote_address().ip(), key)) {
+            self.max_first_rate = rate;
+            self.update_first_window();
+        }
+    }
+
+    fn update_first_window(&self) {
+        self.rates.is_first_window_measured.store(self.arrival_rate > self.max_first_rate, Ordering::Relaxed);
+        self.rates.first_window.store(self.arrival_rate.min(self.max_first_rate), Ordering::Relaxed);
     }
 
     /// Only the session's handshake proves the address. One forged datagram can hold both of QUIC's handshake packets.
@@ -226,8 +247,8 @@ impl QuicStream {
         self.connection.close(to_instant(now), 0_u8.into(), Bytes::new());
         let sent_bytes = if self.is_lost { 0 } else { self.send_packets(now, endpoint, buffer) };
         endpoint.remove_connection(self.handle);
-        if let rate @ 1.. = self.rates.overflow.load(Ordering::Relaxed) {
-            endpoint.record_overflow(now, self.connection.remote_address().ip(), rate);
+        if let (rate @ 1.., Some(key)) = (self.rates.overflow.load(Ordering::Relaxed), self.client_key) {
+            endpoint.narrow_links.record_overflow(now, (self.connection.remote_address().ip(), key), rate);
         }
         sent_bytes
     }

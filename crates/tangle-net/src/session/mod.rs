@@ -171,10 +171,10 @@ impl Session {
         self.is_authenticated
     }
 
-    /// Returns the join token at a server that has answered a client with early data. That client may join before its
-    /// confirmation of the handshake has arrived.
-    pub(crate) fn derive_early_join_token(&self) -> Option<JoinToken> {
-        self.handshake.as_ref()?.early_client.as_ref().map(|(peer, _)| peer.derive_join_token())
+    /// Returns the client at a server that has answered its early data. That client may join before its confirmation of the
+    /// handshake has arrived.
+    pub(crate) fn get_early_client(&self) -> Option<&PeerInfo> {
+        self.handshake.as_ref()?.early_client.as_ref().map(|(peer, _)| peer)
     }
 
     pub(crate) fn is_early_client(&self) -> bool {
