@@ -12,6 +12,7 @@ One thread made every socket write, so a relay delivered no more with eight core
 | **Shards that own connections and their fan-out** | Kept. The relay's thread sends each shard one copy of a post and a list of channels |
 | Connections stay on a shard once the loop has been busy | ff9fd34. A relay that waited for a core looked busy. With 40 devices a relay, the shards then took 28% of its CPU |
 | **Connections move by CPU time, in both directions** | Kept. The same `bench city` made 9,700 deliveries per CPU-second instead of 5,600, in one run each on a busy machine |
+| **Only if writes to devices are a quarter of the loop's work** | Kept. In a fleet of 40 relays with 10,000 devices each, every wave of reconnects moved the connections, at a tenth of the loop's time, and the shards' wake-ups then kept the process above 40% |
 | Key exchanges on a pool while the loop is busy | Kept. The loop's part of a reconnect fell from 735 to 554 µs, together with the shards' writes |
 | One relay process for each core | Measured below. It shards homes by tangle, and needs no code |
 | One store and engine for each shard, in one relay | Not built. Inventories, claims of completeness, epochs and progress reports are per relay, so relays with different numbers of shards would have to split and merge all of them |

@@ -193,6 +193,8 @@ pub const MAX_SHARDS: usize = 32;
 pub const MIN_SHARD_CONNECTIONS: usize = 16;
 /// Connections move to the shards once the relay's thread has used this share of a core for this long.
 pub const SHARDING_CPU_SHARE: f64 = 0.6;
+/// At least this share of its work must have been writing to devices.
+pub const SHARDING_WRITE_SHARE: f64 = 0.25;
 pub const SHARDING_WINDOW: Duration = Duration::from_millis(200);
 /// They return once the whole process has used less than this share for this long.
 pub const UNSHARDING_CPU_SHARE: f64 = 0.4;

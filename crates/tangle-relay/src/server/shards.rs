@@ -137,7 +137,7 @@ impl ShardDriver for ShardThreads {
     }
 
     fn needs_shards(&mut self, now: Time) -> bool {
-        self.load.update(now.monotonic)
+        self.load.update(now.monotonic, self.queues.relay.get_counters())
     }
 
     fn detach_connection(
