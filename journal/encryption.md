@@ -75,4 +75,16 @@ make deliveries slower still.
 | A round trip to the home between two slots | Not built. It needs a message that is ordered behind the channel's posts, from every member |
 | **A device signs its share of the open requests, drawn at random, and waits for their save** | Chosen. The answers slow down with the network, and cover different requests |
 
-**What remains.** If a single request is open and deliveries take over 4 s, each online holder still answers it once.
+With 15 holders whose commits take 4 s, 15 requests got 242 answers before, and get at most 60 (`slow_members_do_not_each_answer_every_request`).
+
+**What remains.** The city was repeated only with dev builds at a load average of 155 on 32 cores, and both runs were stopped before their end. They
+are no comparison with the release builds above, but show that the duplicates have not ended.
+
+| Build | Requests | Answers | For each |
+| --- | ---: | ---: | ---: |
+| Before, release | 784 | 32,931 | 42 |
+| Paced by saves | 1,335 | 25,916 | 19 |
+| Also silent while the feed's received posts await their commit. Not kept | 1,239 | 18,581 | 15 |
+
+A likely cause is that a starved device's answers are saved sooner than it receives the others'. Why there are so many requests is not traced. If a single request
+is open and deliveries take over 4 s, each online holder answers it once.
