@@ -64,7 +64,8 @@ impl RowCodec for VerifiedPost {
             (PostDecoder::new(), Vec::with_capacity(<Self as super::Row>::PAGE_ROW_COUNT as usize));
         while !input.is_empty() {
             decoder.reset();
-            decoder.decode_into(&bytes.slice_ref(take_value(&mut input)?), &mut posts).ok()?;
+            // A body would otherwise keep the whole page allocated.
+            decoder.decode_into(&Bytes::copy_from_slice(take_value(&mut input)?), &mut posts).ok()?;
         }
         Some(posts.into_iter().map(Self::from_trusted_storage).collect())
     }

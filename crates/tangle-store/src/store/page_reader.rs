@@ -67,7 +67,7 @@ fn resolve_references(log: &TangleReader, references: &PostReferences) -> io::Re
             return Err(io::Error::new(io::ErrorKind::InvalidData, format!("log entry {index} is damaged")));
         }
     }
-    Ok(page.into_boxed_slice().into())
+    Ok(page.into())
 }
 
 impl Store {

@@ -12,6 +12,7 @@ mod merge;
 mod reader;
 mod rebuild;
 mod run;
+mod schedule;
 mod space;
 #[cfg(test)]
 mod tests;
@@ -77,6 +78,8 @@ pub(crate) struct Tree {
     /// Lowered when a merge fills the disk.
     max_merge_bytes: u64,
     garbage_bytes: u64,
+    /// The argument with which `start_merge` last found nothing due, until the tree changes. A node asks in every turn.
+    idle_max_bytes: Option<u64>,
     has_unfrozen_removal: bool,
     /// Files that the manifest on disk may need, until the next one is durable.
     orphans: Vec<FileName>,
@@ -127,6 +130,7 @@ impl Tree {
             merges: Vec::new(),
             max_merge_bytes: u64::MAX,
             garbage_bytes: 0,
+            idle_max_bytes: None,
             has_unfrozen_removal: false,
             orphans: Vec::new(),
             flushed_memtables: Vec::new(),
@@ -176,7 +180,7 @@ impl Tree {
     pub fn remove_space(&mut self, space: Space, estimated_bytes: u64) {
         Arc::make_mut(&mut self.spaces).remove_space(space);
         self.garbage_bytes += estimated_bytes;
-        self.has_unfrozen_removal = true;
+        (self.has_unfrozen_removal, self.idle_max_bytes) = (true, None);
     }
 
     /// Returns whether a flush would let a merge free much space.
@@ -186,7 +190,7 @@ impl Tree {
 
     /// Has `start_merge` merge all runs, which drops the rows that flushed ones have replaced.
     pub fn request_full_merge(&mut self) {
-        self.min_oldest_run = self.next_run;
+        (self.min_oldest_run, self.idle_max_bytes) = (self.next_run, None);
     }
 
     pub fn is_full_merge_pending(&self) -> bool {
@@ -254,26 +258,9 @@ impl Tree {
         self.create_task(merge, header)
     }
 
-    /// Returns the next step of a merge of at most `max_bytes`, if one is due. A run is merged with all newer ones
-    /// once they are as large as it, so the number of runs and the rewrites of a row are logarithmic.
-    pub fn start_merge(&mut self, max_bytes: u64) -> Option<MergeTask> {
-        let live_spaces = self.flushed_spaces.clone()?;
-        let max_bytes = max_bytes.min(self.max_merge_bytes);
-        let is_full_merge_due = self.has_much_garbage() || self.is_full_merge_pending();
-        let full_count = (is_full_merge_due && !self.has_frozen_rows()).then_some(self.version.runs.len());
-        let totals = (1..).zip(self.iterate_run_totals()).take_while(|(_, (_, total))| *total <= max_bytes);
-        let due = totals.filter(|(count, (bytes, total))| *total >= 2 * bytes || Some(*count) == full_count).last();
-        // The smaller merge goes first. Otherwise a large run would be rewritten for each small merge that waits below it.
-        let waiting_bytes = self.merges.last().map_or(u64::MAX, Merge::get_input_bytes);
-        let merge = match due.filter(|(_, (_, total))| *total < waiting_bytes) {
-            Some((run_count, _)) => self.create_merge(Vec::new(), run_count, live_spaces),
-            None => self.merges.pop_if(|merge| merge.get_input_bytes() <= max_bytes)?,
-        };
-        Some(self.create_task(merge, self.header.clone()))
-    }
-
     /// After an error the tree is as before the merge, and frozen rows stay frozen.
     pub fn finish_task(&mut self, MergeOutcome { merge, result }: MergeOutcome) -> io::Result<()> {
+        self.idle_max_bytes = None;
         match result {
             Ok(None) => self.merges.push(merge),
             Ok(Some(Manifest { header, runs, value_files })) => {
@@ -302,6 +289,7 @@ impl Tree {
 
     /// Cancels the unfinished merges of more than `max_bytes`.
     pub fn abandon_merges(&mut self, max_bytes: u64) {
+        self.idle_max_bytes = None;
         let abandoned = self.merges.extract_if(.., |merge| merge.get_input_bytes() > max_bytes);
         abandoned.for_each(|merge| self.retired.push_front((Weak::new(), vec![merge.get_output_name()])));
     }
@@ -323,16 +311,6 @@ impl Tree {
     pub fn take_obsolete_files(&mut self) -> Vec<FileName> {
         let pop_unused = || self.retired.pop_front_if(|(version, _)| version.strong_count() == 0);
         std::iter::from_fn(pop_unused).flat_map(|(_, files)| files).collect()
-    }
-
-    /// Yields the size of each run that is newer than all unfinished merges, and the total size up to it.
-    fn iterate_run_totals(&self) -> impl Iterator<Item = (u64, u64)> {
-        let first_busy_run = self.merges.last().map(|merge| &merge.inputs.runs[0]);
-        self.version.runs.iter().take_while(move |run| Some(*run) != first_busy_run).scan(0, |total, run| {
-            let byte_count = self.version.measure_run(run);
-            *total += byte_count;
-            Some((byte_count, *total))
-        })
     }
 
     fn create_merge(&mut self, memtables: Vec<Arc<Memtable>>, run_count: usize, live_spaces: Arc<SpaceSet>) -> Merge {
@@ -358,7 +336,7 @@ impl Tree {
 
     fn install_version(&mut self, version: Version, obsolete_files: Vec<FileName>) {
         self.retired.push_back((Arc::downgrade(&self.version), obsolete_files));
-        self.version = Arc::new(version);
+        (self.version, self.idle_max_bytes) = (Arc::new(version), None);
         *self.reader.current.lock().unwrap_or_else(PoisonError::into_inner) = self.version.clone();
     }
 }

@@ -235,3 +235,18 @@ fn reads_of_a_space_skip_the_runs_without_it_also_after_a_restart() {
     assert_eq!(disk.get_read_count() - first_read, 3, "one block, and the value twice");
     assert!(tree.get_row(900_001, &[1]).unwrap().is_some());
 }
+
+#[test]
+fn a_large_tree_copies_each_value_once() {
+    const BATCH_BYTES: u64 = 200_000;
+    let disk = Arc::new(MemoryDisk::new());
+    let mut tree = open_retaining_tree(&disk, 8 * BATCH_BYTES);
+    (0..40).for_each(|batch| write_batch(&mut tree, &disk, 1, 100 * batch));
+    let first_run = tree.get_next_run_number();
+    for batch in 40..140 {
+        write_batch(&mut tree, &disk, 1, 100 * batch);
+        assert!(tree.version.runs.len() <= 15, "{} runs", tree.version.runs.len());
+    }
+    let merge_count = tree.get_next_run_number() - first_run - 100;
+    assert!(merge_count <= 16, "{merge_count} merges for 100 flushes");
+}

@@ -142,8 +142,8 @@ impl Store {
             keys.filter(|key| !self.commits.values.contains_key(*key)).filter_map(parse_erasure_key).peekable();
         let is_backing_off = self.maintenance.backoff_commit_count > 0;
         let is_delayed =
-            if is_backing_off { self.maintenance.has_erasure_failed } else { self.may_have_second_copies() };
-        let number = pending.peek().filter(|_| !is_delayed)?.0;
+            || if is_backing_off { self.maintenance.has_erasure_failed } else { self.may_have_second_copies() };
+        let number = pending.peek().filter(|_| !is_delayed())?.0;
         let erasures: Vec<_> = pending
             .take_while(|(other, _)| *other == number)
             .take(MAX_STEP_ERASURES)
