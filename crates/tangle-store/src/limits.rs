@@ -37,6 +37,8 @@ pub const MAX_READ_AHEAD_PAGES: u32 = 256;
 pub const REPLAY_STEP_ENTRIES: u32 = 8192;
 /// A graph's changes are written to its pages when they take this much memory.
 pub const MAX_UNWRITTEN_GRAPH_BYTES: usize = 1 << 20;
+/// The store asks for no bulk posts while this many bytes of rows wait behind a maintenance task.
+pub const MAX_UNFLUSHED_ROW_BYTES: usize = 24 << 20;
 /// The slices that travel in a stream with one post. The receiver asks for any others.
 pub const MAX_CARRIED_SLICE_BYTES: usize = 400 << 10;
 /// How long homes and the author's devices keep the bytes of a deleted or removed post by default.

@@ -93,6 +93,7 @@ impl Store {
     pub fn needs_posts(&self, priority: Priority) -> bool {
         // While the disk fails, the owner should learn of that from `submit`.
         self.verification.needs_posts(priority)
+            && (priority == Priority::Live || !self.is_row_flush_behind())
             && !matches!(self.check_capacity(priority == Priority::Live), Err(StoreError::Busy { .. }))
     }
 

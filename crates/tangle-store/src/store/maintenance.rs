@@ -11,6 +11,7 @@ use super::stale_values::StaleValueRemoval;
 use crate::StoreEvent;
 use crate::disk::{Disk, FileName, TreeName, is_out_of_space};
 use crate::job::Task;
+use crate::limits::MAX_UNFLUSHED_ROW_BYTES;
 use crate::tree::MergeTask;
 
 /// A clean shutdown flushes the index if the next start would otherwise replay more than this.
@@ -79,6 +80,11 @@ impl Store {
         let task = self.start_removal().or_else(|| self.start_writing_task())?;
         self.maintenance.is_running = true;
         Some(Task::Maintain(task))
+    }
+
+    /// It is true only while a task is in flight, whose result makes the owner ask again.
+    pub(super) fn is_row_flush_behind(&self) -> bool {
+        self.maintenance.is_running && self.rows.tree.get_unfrozen_bytes() >= MAX_UNFLUSHED_ROW_BYTES
     }
 
     pub(super) fn finish_maintenance_task(&mut self, completion: Completion) {

@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tangle_store::{Lane, RowKey, Store, StoreOptions};
+use tangle_store::{Lane, Priority, RowKey, Store, StoreOptions};
 
 use crate::support::*;
 
@@ -54,4 +54,22 @@ fn rows_do_not_outlive_their_tangle() {
     for store in [store, open_store(&Arc::new(disk.copy_contents()))] {
         assert_eq!(store.get_row_reader(&feed.id).get_row(&[1, 5]).unwrap(), None);
     }
+}
+
+#[test]
+fn bulk_posts_wait_while_the_flush_of_rows_is_far_behind() {
+    let (feed, value) = (Feed::new(1, 2, 10), Bytes::from(vec![1; 1 << 20]));
+    let mut store = open_store(&create_disk());
+    ingest_posts(&mut store, feed.id, feed.get_posts(..));
+    let put_megabytes = |store: &mut Store, keys: std::ops::Range<u8>| {
+        store.put_rows(&feed.id, 5, keys.map(|key| (RowKey::from_slice(&[200, key]), Some(value.clone()))));
+        [Priority::Live, Priority::Bulk].map(|priority| store.needs_posts(priority))
+    };
+    put_megabytes(&mut store, 0..1);
+    let flush = store.poll_job().unwrap();
+    assert_eq!(flush.lane(), Lane::Maintenance);
+    assert_eq!(put_megabytes(&mut store, 1..20), [true, true]);
+    assert_eq!(put_megabytes(&mut store, 20..26), [true, false]);
+    store.complete_job(flush.run());
+    assert!(store.needs_posts(Priority::Bulk));
 }
