@@ -12,10 +12,19 @@ use tangle_sync::{AcceptOptions, ChannelId, Features, Open, Reader, Readiness, S
 use super::Replication;
 use super::inventory::has_prefix;
 use super::message::{Ballot, ChannelOffset, Currentness, Vote};
-use super::reads::{Read, StampedVote};
+use super::reads::{Read, StampedVote, VoteList};
 use crate::context::Context;
 use crate::limits::{MAX_PENDING_VOTES, QUORUM_COUNT, SYNCING_TIMEOUT, UNANSWERED_VOTE_TIMEOUT, VOTE_RETRY_DELAY};
 use crate::placement::RelayId;
+
+const MAX_INSUFFICIENT_VOTE_LISTS: usize = 8;
+
+/// What one pass over the reads of a tangle has computed. A feed that cannot become current has a read for each follower.
+#[derive(Default)]
+struct Evaluation {
+    is_quorum_possible: Option<bool>,
+    insufficient_votes: Vec<VoteList>,
+}
 
 impl Replication {
     /// Answers a device's `Open`, which the gateway `relay` has passed on.
@@ -52,7 +61,7 @@ impl Replication {
             {
                 self.outbox.get_batch(voter).vote_requests.push((tangle, Ballot::Read(id)));
             }
-            self.update_read(context, &tangle, channel);
+            self.update_read(context, &tangle, channel, &mut Evaluation::default());
         }
     }
 
@@ -154,10 +163,11 @@ impl Replication {
     }
 
     fn record_vote(&mut self, context: &mut Context, voter: RelayId, (vote, stamp): &StampedVote, has_posts: bool) {
+        let mut evaluation = Evaluation::default();
         for channel in self.reads.list_channels(&vote.tangle, vote.ballot) {
             if let Some(read) = self.reads.find_reads(&vote.tangle).and_then(|found| found.reads.get_mut(&channel)) {
                 read.add_vote(voter, *stamp, has_posts);
-                self.update_read(context, &vote.tangle, channel);
+                self.update_read(context, &vote.tangle, channel, &mut evaluation);
             }
         }
     }
@@ -185,7 +195,13 @@ impl Replication {
         }
     }
 
-    fn update_read(&mut self, context: &mut Context, tangle: &TangleId, channel: ChannelId) {
+    fn update_read(
+        &mut self,
+        context: &mut Context,
+        tangle: &TangleId,
+        channel: ChannelId,
+        evaluation: &mut Evaluation,
+    ) {
         let (mesh, now) = (&*context.mesh, context.now.monotonic);
         let Some(read) = self.reads.find_reads(tangle).and_then(|found| found.reads.get(&channel)) else { return };
         let (votes, local_readiness, previous_readiness, timeout) =
@@ -196,16 +212,26 @@ impl Replication {
             let connected_count = voters.filter(|&voter| mesh.get_connection(voter).is_some()).count();
             mesh.is_available(RelayId::LOCAL) && connected_count >= QUORUM_COUNT.min(homes.len())
         };
-        let pending_readiness = if now < timeout && { is_possible }() {
+        let pending_readiness = if now < timeout && *evaluation.is_quorum_possible.get_or_insert_with(is_possible) {
             get_unconfirmed_readiness(local_readiness)
         } else {
             Readiness::Stale
+        };
+        let mut is_current = || {
+            if evaluation.insufficient_votes.contains(&votes) {
+                return false;
+            }
+            let is_current = self.is_answer_current(mesh, tangle, &votes);
+            if !is_current && evaluation.insufficient_votes.len() < MAX_INSUFFICIENT_VOTE_LISTS {
+                evaluation.insufficient_votes.push(votes.clone());
+            }
+            is_current
         };
         let readiness = match local_readiness {
             Readiness::Syncing => Readiness::Syncing,
             // Without a vote, only a network's single relay can answer.
             _ if votes.is_empty() && mesh.get_expected_copy_count() > 1 => pending_readiness,
-            _ if self.is_answer_current(mesh, tangle, &votes) => Readiness::Current,
+            _ if is_current() => Readiness::Current,
             _ => pending_readiness,
         };
         if readiness <= previous_readiness {
@@ -224,8 +250,9 @@ impl Replication {
         for read in self.reads.find_reads(tangle).into_iter().flat_map(|found| found.reads.values_mut()) {
             read.local_readiness = read.local_readiness.max(local_readiness);
         }
+        let mut evaluation = Evaluation::default();
         for channel in self.reads.list_channels(tangle, self.reads.get_ballot()) {
-            self.update_read(context, tangle, channel);
+            self.update_read(context, tangle, channel, &mut evaluation);
         }
     }
 

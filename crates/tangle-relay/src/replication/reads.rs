@@ -14,6 +14,8 @@ use crate::limits::{MAX_EARLY_VOTES, MAX_PARKED_VOTES, VOTE_RETRY_DELAY};
 use crate::placement::{RelayId, RelaySet};
 
 pub(super) type StampedVote = (Vote, Stamp);
+/// The stamps of the votes on one read, each with whether the voter's log is committed here.
+pub(super) type VoteList = SmallVec<[(Stamp, bool); 4]>;
 
 pub(super) struct Read {
     id: u64,
@@ -36,7 +38,7 @@ impl Read {
         self.votes.push((relay, stamp, has_posts));
     }
 
-    pub fn list_votes(&self) -> SmallVec<[(Stamp, bool); 4]> {
+    pub fn list_votes(&self) -> VoteList {
         self.votes.iter().map(|&(_, stamp, has_posts)| (stamp, has_posts)).collect()
     }
 
