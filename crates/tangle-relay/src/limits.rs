@@ -156,7 +156,12 @@ pub const MAX_CONCURRENT_SETUPS: usize = 1024;
 pub const TARGET_SETUP_TIME: Duration = Duration::from_millis(500);
 /// An unfinished setup stops counting against the limit after this long.
 pub const SETUP_TIMEOUT: Duration = Duration::from_secs(2);
-/// A session that has waited for one to two times this long is refused. It exceeds the timeout of a peer connection.
+/// The transport starts few handshakes while as many sessions wait as start in this time, and at least this many.
+pub const SETUP_QUEUE_TIME: Duration = Duration::from_secs(8);
+pub const MIN_SETUP_QUEUE_LENGTH: usize = 256;
+/// A session that has waited for this long is refused.
+pub const MAX_SETUP_WAIT: Duration = Duration::from_secs(12);
+/// So is one during whose wait no setup has finished for one to two times this long. It exceeds the timeout of a peer connection.
 pub const SETUP_QUEUE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The most sessions that await their authentication. Further devices are told to retry.
 pub const MAX_PENDING_SESSIONS: usize = 8192;

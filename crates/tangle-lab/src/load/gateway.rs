@@ -239,9 +239,7 @@ impl Gateway {
     }
 
     pub fn handle_queued(&mut self) {
-        if let Some(link) = self.link.as_mut().filter(|link| !link.is_welcomed)
-            && self.unanswered_count < MAX_STALL_DOUBLINGS
-        {
+        if let Some(link) = self.link.as_mut().filter(|link| !link.is_welcomed) {
             (self.unanswered_count, link.stall_time) = (MAX_STALL_DOUBLINGS, None);
         }
     }

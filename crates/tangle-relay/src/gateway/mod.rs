@@ -111,12 +111,13 @@ impl Gateway {
             return self.refuse_session(context, connection, RefusalCode::SizeLimit, reason, POLICY_RETRY_DELAY);
         }
         context.io.get_shards().watch_send_queue(connection);
+        // A session may wait for seconds, and needs no heartbeats meanwhile either.
+        if let Frame::Control(ControlMessage::Background(is_background)) = frame {
+            return self.set_background(context, connection, is_background);
+        }
         let Some(frame) = self.defer_frame(context, connection, frame, length) else { return };
         match frame {
             Frame::Channel { channel, body } if !channel.is_opener => self.forward_to_home(context, channel, &body),
-            Frame::Control(ControlMessage::Background(is_background)) => {
-                self.set_background(context, connection, is_background)
-            }
             Frame::Control(message) => self.handle_request(context, connection, message, length),
             Frame::Unknown => {}
             _ => self.refuse_session(

@@ -1,7 +1,8 @@
 //! Limiting the sessions whose authentication and channels await the homes, so that those finish under overload.
 //!
 //! Further sessions wait before they cost any home anything. A refused device would dial its next relay at once, and so
-//! would one without an answer after 0.75 s. So a gateway whose setups finish tells its waiting devices to stay.
+//! would one without an answer after 0.75 s. So a gateway whose setups finish tells its waiting devices to stay, and
+//! serves them in order: each then costs one handshake, however long it waits.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -11,13 +12,15 @@ use tangle_sync::{ConnectionId, ControlMessage, RefusalCode, Salt, send_control_
 use super::Gateway;
 use crate::context::Context;
 use crate::limits::{
-    MAX_CONCURRENT_SETUPS, MIN_CONCURRENT_SETUPS, OVERLOAD_RETRY_DELAY, SETUP_QUEUE_TIMEOUT, SETUP_TIMEOUT,
-    TARGET_SETUP_TIME,
+    AUTHENTICATION_TIMEOUT, MAX_CONCURRENT_SETUPS, MAX_SETUP_WAIT, MIN_CONCURRENT_SETUPS, MIN_SETUP_QUEUE_LENGTH,
+    OVERLOAD_RETRY_DELAY, SETUP_QUEUE_TIME, SETUP_QUEUE_TIMEOUT, SETUP_TIMEOUT, TARGET_SETUP_TIME,
 };
 
 const MIN_ANSWER_TIMEOUT: Duration = Duration::from_millis(100);
-/// The first tick after this wait announces it, which is before the device's first timeout.
-const ANNOUNCED_WAIT: Duration = Duration::from_millis(200);
+/// The first tick after each of these waits announces it, which is before the device's timeout.
+const ANNOUNCED_WAITS: [Duration; 3] = [Duration::from_millis(200), Duration::from_secs(4), Duration::from_secs(8)];
+/// A setup stops counting once one that started this much later has finished. Its own homes are late then, not all.
+const OVERTAKING_TIME: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 struct Setup {
@@ -47,14 +50,16 @@ pub(super) struct SetupLimiter {
     arrival_order: BTreeSet<(Duration, ConnectionId)>,
     /// When the last [`MAX_CONCURRENT_SETUPS`] setups finished, ascending.
     finish_times: VecDeque<Duration>,
-    /// The sessions that arrived before this time have been told that they are queued.
-    announced_arrival_time: Duration,
+    /// The latest start of a setup that has had the answers to half of its channels.
+    answered_start_time: Duration,
+    /// When sessions were last told that they are queued.
+    announcement_time: Duration,
 }
 
 impl SetupLimiter {
     /// Starts the session's setup, or queues it at the limit. The random `salt` of its `Hello` provides the jitter.
     pub fn add_session(&mut self, now: Duration, connection: ConnectionId, salt: &Salt) {
-        if self.has_capacity(now) {
+        if self.queued.is_empty() && self.has_capacity(now) {
             self.running.insert(connection, Setup { start_time: now, ..Setup::default() });
         } else {
             self.queued.insert(connection, (now, 1.0 + f64::from(salt[0]) / 256.0));
@@ -99,6 +104,9 @@ impl SetupLimiter {
         update(setup);
         // The local home authenticates a session before its `Open`s are read. The next tick finishes one that has none.
         if setup.is_finished(now) && setup.open_count > 0 {
+            if 2 * setup.answer_count >= setup.open_count {
+                self.answered_start_time = self.answered_start_time.max(setup.start_time);
+            }
             self.running.remove(&connection);
             self.record_finish(now);
         }
@@ -116,31 +124,30 @@ impl SetupLimiter {
         self.running.len() < MIN_CONCURRENT_SETUPS.max(self.count_recent_finishes(now))
     }
 
-    /// Tells whether as many sessions wait as can start before their timeouts. A further handshake would be wasted.
+    /// Tells whether as many sessions wait as start within [`SETUP_QUEUE_TIME`]. A further handshake might be wasted.
     fn is_queue_full(&self, now: Duration) -> bool {
-        let factor = SETUP_QUEUE_TIMEOUT.div_duration_f64(TARGET_SETUP_TIME) as usize;
-        !self.queued.is_empty()
-            && self.queued.len() >= factor * MIN_CONCURRENT_SETUPS.max(self.count_recent_finishes(now))
+        let factor = SETUP_QUEUE_TIME.div_duration_f64(TARGET_SETUP_TIME) as usize;
+        self.queued.len() >= MIN_SETUP_QUEUE_LENGTH && self.queued.len() >= factor * self.count_recent_finishes(now)
     }
 
     fn count_recent_finishes(&self, now: Duration) -> usize {
         self.finish_times.len() - self.finish_times.partition_point(|time| *time + TARGET_SETUP_TIME < now)
     }
 
-    /// Returns each waiting session once, and none while no setup finishes: the gateway may be cut off from the homes.
-    fn take_unannounced_sessions(&mut self, now: Duration) -> Vec<ConnectionId> {
+    /// Returns the sessions that have reached one of [`ANNOUNCED_WAITS`], and none while no setup finishes: the gateway may
+    /// be cut off from the homes.
+    fn take_unannounced_sessions(&mut self, now: Duration) -> BTreeSet<ConnectionId> {
         if self.count_recent_finishes(now) == 0 {
-            return Vec::new();
+            return BTreeSet::new();
         }
-        let end_time = now.saturating_sub(ANNOUNCED_WAIT);
-        let start_time = std::mem::replace(&mut self.announced_arrival_time, end_time);
-        let sessions = self.arrival_order.iter().rev().take_while(|(time, _)| *time >= start_time);
-        sessions.filter(|(time, _)| *time < end_time).map(|(_, connection)| *connection).collect()
+        let previous_time = std::mem::replace(&mut self.announcement_time, now);
+        let get_bound = |time: Duration, wait| (time.saturating_sub(wait), ConnectionId(0));
+        let list_sessions = |wait| self.arrival_order.range(get_bound(previous_time, wait)..get_bound(now, wait));
+        ANNOUNCED_WAITS.into_iter().flat_map(list_sessions).map(|(_, connection)| *connection).collect()
     }
 
-    /// Starts the newest waiting session, whose device is the least likely to give up before the setup ends.
     fn start_next_setup(&mut self, now: Duration) -> Option<ConnectionId> {
-        let &(_, connection) = self.arrival_order.last().filter(|_| self.has_capacity(now))?;
+        let &(_, connection) = self.arrival_order.first().filter(|_| self.has_capacity(now))?;
         self.remove_session(connection);
         self.running.insert(connection, Setup { start_time: now, ..Setup::default() });
         Some(connection)
@@ -150,9 +157,13 @@ impl SetupLimiter {
     fn handle_tick(&mut self, now: Duration) -> Vec<(ConnectionId, Duration)> {
         let finished_count = self.running.extract_if(.., |_, setup| setup.is_finished(now)).count();
         (0..finished_count).for_each(|_| self.record_finish(now));
-        self.running.retain(|_, setup| now < setup.start_time + SETUP_TIMEOUT);
-        let expired =
-            self.queued.iter().filter(|(_, (time, jitter))| now >= *time + SETUP_QUEUE_TIMEOUT.mul_f64(*jitter));
+        let is_overtaken = |setup: &Setup| setup.start_time + OVERTAKING_TIME < self.answered_start_time;
+        self.running.retain(|_, setup| now < setup.start_time + SETUP_TIMEOUT && !is_overtaken(setup));
+        let finish_time = self.finish_times.back().copied().unwrap_or_default();
+        let is_expired = |(time, jitter): &(Duration, f64)| {
+            now >= (*time + MAX_SETUP_WAIT).min(finish_time.max(*time) + SETUP_QUEUE_TIMEOUT.mul_f64(*jitter))
+        };
+        let expired = self.queued.iter().filter(|(_, entry)| is_expired(entry));
         expired.map(|(connection, (_, jitter))| (*connection, OVERLOAD_RETRY_DELAY.mul_f64(*jitter))).collect()
     }
 }
@@ -160,6 +171,7 @@ impl SetupLimiter {
 impl Gateway {
     pub(super) fn start_queued_setups(&mut self, context: &mut Context) {
         while let Some(connection) = self.setups.start_next_setup(context.now.monotonic) {
+            self.pending_sessions.insert(connection, context.now.monotonic + AUTHENTICATION_TIMEOUT);
             self.reroute_session(context, connection, &BTreeSet::new());
         }
         context.io.set_handshakes_paused(self.setups.is_queue_full(context.now.monotonic));
@@ -173,5 +185,55 @@ impl Gateway {
         for connection in self.setups.take_unannounced_sessions(context.now.monotonic) {
             send_control_message(context.io, connection, &ControlMessage::Queued);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::limits::TICK_INTERVAL;
+
+    /// Queues `session_count` sessions at once, each of which takes `get_setup_time` of its number. Returns the order of
+    /// their starts, the time of the last, and how many were refused.
+    fn run_burst(session_count: u64, get_setup_time: impl Fn(u64) -> Duration) -> (Vec<u64>, Duration, usize) {
+        let (mut limiter, start_time) = (SetupLimiter::default(), Duration::from_secs(100));
+        (0..session_count).for_each(|index| limiter.add_session(start_time, ConnectionId(index), &[index as u8; 32]));
+        let mut started = Vec::from_iter(limiter.running.keys().map(|connection| (start_time, *connection)));
+        let (mut now, mut refusal_count) = (start_time, 0);
+        while !limiter.queued.is_empty() {
+            now += Duration::from_millis(10);
+            for &(_, connection) in started.iter().filter(|(time, id)| *time + get_setup_time(id.0) == now) {
+                limiter.record_open(connection);
+                limiter.record_answer(now, connection);
+                limiter.record_authentication(now, connection);
+            }
+            if now.as_millis().is_multiple_of(TICK_INTERVAL.as_millis()) {
+                let refused = limiter.handle_tick(now);
+                refused.iter().for_each(|(connection, _)| limiter.remove_session(*connection));
+                refusal_count += refused.len();
+            }
+            started.extend(std::iter::from_fn(|| limiter.start_next_setup(now)).map(|connection| (now, connection)));
+        }
+        (started.iter().map(|(_, connection)| connection.0).collect(), now - start_time, refusal_count)
+    }
+
+    #[test]
+    fn a_queue_that_advances_is_served_in_order_without_a_refusal() {
+        let (order, duration, refusal_count) = run_burst(1000, |_| Duration::from_millis(600));
+        assert!(order.is_sorted() && duration > 2 * SETUP_QUEUE_TIMEOUT, "{duration:?}");
+        assert_eq!((order.len(), refusal_count), (1000, 0));
+    }
+
+    #[test]
+    fn setups_whose_own_homes_are_late_hold_up_no_others() {
+        let get_setup_time = |index: u64| Duration::from_millis(if index % 10 < 3 { 60_000 } else { 100 });
+        let (_, duration, refusal_count) = run_burst(3000, get_setup_time);
+        assert!(duration < Duration::from_secs(5) && refusal_count == 0, "{duration:?}, {refusal_count}");
+    }
+
+    #[test]
+    fn a_queue_that_does_not_advance_is_refused() {
+        let (order, duration, refusal_count) = run_burst(1000, |_| Duration::from_secs(60));
+        assert!(duration <= 2 * SETUP_QUEUE_TIMEOUT && order.len() + refusal_count == 1000, "{duration:?}");
     }
 }

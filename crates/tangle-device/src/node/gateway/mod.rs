@@ -35,6 +35,8 @@ use super::{Context, take_due_timer};
 pub const STALL_TIMEOUT: Duration = Duration::from_secs(4);
 /// The same for the `Welcome`, which takes one round trip between relays.
 pub const WELCOME_TIMEOUT: Duration = Duration::from_millis(750);
+/// For this long after `Hello`, each `Queued` restarts that wait.
+const MAX_QUEUED_TIME: Duration = Duration::from_secs(10);
 /// Each timeout doubles with each replacement that does not help, up to this many times.
 pub const MAX_STALL_DOUBLINGS: u32 = 3;
 /// A relay that refused the connection is not tried for its retry time, up to this long, even if all others fail.
@@ -338,7 +340,9 @@ impl Gateway {
                 }
             }
             // Each further relay would spend a handshake on this device, and queue it too.
-            ControlMessage::Queued if session.key_status.is_none() && self.unanswered_count < MAX_STALL_DOUBLINGS => {
+            ControlMessage::Queued
+                if session.key_status.is_none() && now.monotonic < session.hello_time + MAX_QUEUED_TIME =>
+            {
                 (self.unanswered_count, session.wait) = (MAX_STALL_DOUBLINGS, Wait::None);
             }
             ControlMessage::Clock(_) | ControlMessage::Queued => {}
