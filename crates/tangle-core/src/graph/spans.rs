@@ -65,6 +65,12 @@ impl Graph {
         self.get_index(id).filter(has_sequence).filter(|&index| self.get_author(index).1 == *key)
     }
 
+    /// Returns the entry that precedes entry `index` in its key's chain.
+    pub fn find_previous_post(&self, index: u32) -> Option<u32> {
+        let references = self.get_references(index)?;
+        self.find_chain_post(&references.previous?, &self.get_author(index).1, references.sequence - 1)
+    }
+
     /// Tells whether the path from the head of `span` ends at entry `index`.
     pub fn is_in_span(&self, index: u32, span: &Span) -> bool {
         self.find_span_path(index, span).is_some()

@@ -7,7 +7,7 @@ use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 use tangle_core::{Graph, IdPrefix};
 
-use super::format_2::OrderHeads;
+use super::format_2::{Head, ReadSpans, decode_heads, encode_heads};
 use crate::limits::MAX_READ_MARKER_HEADS;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,7 +16,7 @@ pub(crate) struct ReadMarker {
     ranges: Vec<Range<u32>>,
     /// The last of those entries. If the log has another one there, a repair has renumbered it.
     anchor: IdPrefix,
-    /// The heads of `ranges`, in log order.
+    /// The encoded [`Head`]s of `ranges`, in log order.
     heads: Vec<IdPrefix>,
     /// Heads from other devices that have not been found in the log, the oldest first.
     pending_heads: Vec<IdPrefix>,
@@ -50,12 +50,13 @@ impl ReadMarker {
 
     /// Takes in another device's `heads`, for [`resolve_heads`](Self::resolve_heads).
     pub fn add_pending_heads(&mut self, heads: &[IdPrefix]) {
-        for head in &heads[..heads.len().min(2 * MAX_READ_MARKER_HEADS)] {
-            if !self.heads.contains(head) && !self.pending_heads.contains(head) {
-                self.pending_heads.push(*head);
+        let (own_heads, mut pending_heads) = (decode_heads(&self.heads), decode_heads(&self.pending_heads));
+        for head in decode_heads(heads).into_iter().take(2 * MAX_READ_MARKER_HEADS) {
+            if !own_heads.contains(&head) && !pending_heads.contains(&head) {
+                pending_heads.push(head);
             }
         }
-        keep_newest(&mut self.pending_heads);
+        self.pending_heads = encode_heads(pending_heads);
     }
 
     pub fn clear_pending_heads(&mut self) {
@@ -75,15 +76,20 @@ impl ReadMarker {
         if self.ranges.last().is_some_and(is_renumbered) {
             self.discard_indexes();
         }
-        let mut indexes = Vec::new();
-        self.pending_heads.retain(|head| find_post(graph, head).inspect(|index| indexes.push(*index)).is_none());
-        self.mark_pasts(graph, indexes);
+        let (mut heads, mut found_heads) = (decode_heads(&self.pending_heads), Vec::new());
+        heads.retain(|head| find_head(graph, head).inspect(|found| found_heads.push(*found)).is_none());
+        self.pending_heads = encode_heads(heads);
+        if graph.do_heads_cover_log() {
+            self.mark_pasts(graph, found_heads.into_iter().map(|(index, _)| index).collect());
+        } else {
+            self.mark_spans(graph, found_heads, 0);
+        }
     }
 
     /// Marks the posts at `indexes` and their causal pasts.
     pub fn mark_pasts(&mut self, graph: &Graph, mut indexes: Vec<u32>) {
         if !graph.do_heads_cover_log() {
-            return self.mark_by_order(graph, indexes.into_iter(), 0);
+            return self.mark_spans(graph, indexes.into_iter().map(|index| (index, 1)).collect(), 0);
         }
         indexes.retain(|&index| !self.is_read(index));
         let Some(&last) = indexes.iter().max() else { return };
@@ -101,8 +107,7 @@ impl ReadMarker {
             return;
         }
         if !graph.do_heads_cover_log() {
-            let indexes = self.list_unread_ranges(count).into_iter().flatten();
-            return self.mark_by_order(graph, indexes.filter(|&index| graph.is_content(index)), count);
+            return self.mark_spans(graph, Vec::new(), count);
         }
         let mut heads = graph.list_prefix_heads(count);
         // A head of the prefix that was read before, and was no head then, has a read child beyond the prefix.
@@ -114,16 +119,18 @@ impl ReadMarker {
         self.extend_ranges(graph, RangeSet::from_iter(std::iter::once(0..count)), heads);
     }
 
-    /// In post format 2, marks the first `count` entries, and what the heads and the further `indexes` stand for. Such a
+    /// In post format 2, marks the first `count` entries, and what the heads and `new_heads` stand for. Such a
     /// post can arrive after its head, so this visits every unread entry.
-    fn mark_by_order(&mut self, graph: &Graph, indexes: impl Iterator<Item = u32>, count: u32) {
-        let mut heads = OrderHeads::default();
-        heads.add_heads(graph, self.iterate_heads(graph).chain(indexes));
+    fn mark_spans(&mut self, graph: &Graph, new_heads: Vec<(u32, u32)>, count: u32) {
+        let heads = decode_heads(&self.heads).into_iter().filter_map(|head| find_head(graph, &head));
+        let mut spans = ReadSpans::from_heads(graph, heads.chain(new_heads));
+        let messages = self.list_unread_ranges(count).into_iter().flatten().filter(|&index| graph.is_content(index));
         self.extend_ranges(graph, RangeSet::from_iter((count > 0).then_some(0..count)), Vec::new());
-        self.extend_ranges(
-            graph,
-            heads.select_covered(graph, self.list_unread_ranges(graph.len())),
-            heads.list_indexes(),
+        spans.add_messages(graph, messages.collect(), |index| self.is_read(index));
+        let (covered, heads) = spans.resolve_spans(graph, self.list_unread_ranges(graph.len()));
+        self.extend_ranges(graph, covered, Vec::new());
+        self.heads = encode_heads(
+            heads.into_iter().map(|(index, first_sequence)| Head { prefix: get_prefix(graph, index), first_sequence }),
         );
     }
 
@@ -135,9 +142,14 @@ impl ReadMarker {
         ranges.extend(self.ranges.iter().cloned());
         self.ranges = ranges.into_iter().collect();
         self.anchor = self.ranges.last().map_or_else(IdPrefix::default, |last| get_prefix(graph, last.end - 1));
-        self.heads = heads.into_iter().map(|index| get_prefix(graph, index)).collect();
-        keep_newest(&mut self.heads);
+        self.heads =
+            encode_heads(heads.into_iter().map(|index| Head { prefix: get_prefix(graph, index), first_sequence: 1 }));
     }
+}
+
+/// Returns the entry of `head`, and its first sequence.
+fn find_head(graph: &Graph, head: &Head) -> Option<(u32, u32)> {
+    Some((find_post(graph, &head.prefix)?, head.first_sequence))
 }
 
 fn get_prefix(graph: &Graph, index: u32) -> IdPrefix {
@@ -151,10 +163,6 @@ fn find_post(graph: &Graph, prefix: &IdPrefix) -> Option<u32> {
     })
 }
 
-fn keep_newest(heads: &mut Vec<IdPrefix>) {
-    heads.drain(..heads.len().saturating_sub(MAX_READ_MARKER_HEADS));
-}
-
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeSet;
@@ -163,19 +171,17 @@ mod tests {
     use rand::seq::{IndexedRandom, SliceRandom};
     use rand::{Rng, SeedableRng};
     use rand_chacha::ChaCha8Rng;
-    use tangle_core::{Composer, Kind, PostId, VerifiedPost};
+    use tangle_core::{Composer, Kind, PostFormat, PostId};
 
     use super::*;
     use crate::node::Context;
 
     /// Returns copies of one random DAG, each in another arrival order.
-    fn create_graphs(context: &mut Context, rng: &mut ChaCha8Rng) -> Vec<Graph> {
-        let root = context.identity.personal_feed.unwrap();
-        let log = context
-            .get_store_mut()
-            .read_uncommitted_graph(&root, |graph| graph.list_identity_posts(&graph.get_author(0).0));
-        let root_post = context.get_store_mut().read_uncommitted_graph(&root, |graph| graph.get_root().cloned());
-        let mut posts: Vec<VerifiedPost> = log.unwrap().into_iter().chain(root_post.unwrap()).collect();
+    fn create_graphs(context: &mut Context, format: PostFormat, rng: &mut ChaCha8Rng) -> Vec<Graph> {
+        let (secret_key, identity_log) = (&context.secret_key, &context.identity.log);
+        let mut composer = Composer { secret_key, identity_log, timestamp: 0, rng: &mut context.rng };
+        let composition = composer.compose_root_in_format(format, true, Bytes::new()).unwrap();
+        let (root, mut posts) = (composition.tangle, composition.posts);
         let mut initial = Graph::new(root);
         initial.insert(posts.clone());
         let mut writers = vec![initial; 4];
@@ -206,9 +212,11 @@ mod tests {
     #[test]
     fn a_marker_is_the_union_of_the_prefixes_that_reached_it() {
         let context = &mut Context::create_for_test(1);
-        for seed in 0..40 {
+        for (format, seed) in
+            [PostFormat::V1, PostFormat::V2].into_iter().flat_map(|format| (0..40).map(move |seed| (format, seed)))
+        {
             let rng = &mut ChaCha8Rng::seed_from_u64(seed);
-            let graphs = create_graphs(context, rng);
+            let graphs = create_graphs(context, format, rng);
             let (mut markers, mut expected) = (vec![ReadMarker::default(); 3], vec![BTreeSet::new(); 3]);
             for _ in 0..30 {
                 let [device, other] = [(); 2].map(|()| *[0, 1, 2].choose(rng).unwrap());
@@ -227,7 +235,7 @@ mod tests {
                 let unread = list_messages(graph, marker.list_unread_ranges(graph.len()).into_iter().flatten());
                 assert_eq!(&list_messages(graph, 0..graph.len()) - &unread, expected[device], "seed {seed}");
                 let heads = Vec::from_iter(marker.iterate_heads(graph));
-                assert_eq!(graph.list_maximal(&heads), heads, "seed {seed}");
+                assert!(format == PostFormat::V2 || graph.list_maximal(&heads) == heads, "seed {seed}");
             }
             // A repair gives the same posts other indexes.
             markers[0].resolve_heads(&Graph::new(graphs[0].tangle()));

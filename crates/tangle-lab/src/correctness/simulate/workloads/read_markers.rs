@@ -67,24 +67,14 @@ fn check_read_states(world: &mut World) -> Result<()> {
             let marked = world.state.read_markers.0.entry(identity).or_default();
             let is_history =
                 |id: &PostId| is_public || grants.iter().any(|grant| world.ledger.model.is_ancestor(id, grant));
-            // In post format 2, a marked message stands for its key's earlier ones, and a grant for all earlier ones.
-            let find_position = |id: &PostId| {
-                let header = world.ledger.model.get_valid_post(id).filter(|post| post.tangle() == feed)?.header();
-                Some((header.key, header.get_order()?))
+            // In post format 2, no message is an ancestor of a grant, so the history is what sorts before it.
+            let find_order = |id: &PostId| {
+                world.ledger.model.get_valid_post(id).filter(|post| post.tangle() == feed)?.header().get_order()
             };
-            let is_message =
-                |id: &&PostId| world.ledger.model.get_valid_post(id).is_some_and(|post| *post.kind() == Kind::Content);
-            let is_implied = |id: &PostId| {
-                find_position(id).is_some_and(|(key, order)| {
-                    grants.iter().filter_map(find_position).any(|grant| order <= grant.1)
-                        || marked
-                            .iter()
-                            .filter(is_message)
-                            .filter_map(find_position)
-                            .any(|other| key == other.0 && order <= other.1)
-                })
+            let is_earlier = |id: &PostId| {
+                find_order(id).is_some_and(|order| grants.iter().filter_map(find_order).any(|grant| order <= grant))
             };
-            let unexpected = state.1.iter().find(|id| !marked.contains(id) && !is_history(id) && !is_implied(id));
+            let unexpected = state.1.iter().find(|id| !marked.contains(id) && !is_history(id) && !is_earlier(id));
             ensure!(unexpected.is_none(), "{address} has {unexpected:?} as read, which no device has marked");
             let expected = states.entry(identity).or_insert_with(|| state.clone());
             ensure!(
