@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tangle_core::{
-    Header, IdentityId, Kind, PartSlice, Post, PostId, SecretKey, Signature, TangleId, VerifiedPost, sign_post,
+    Format2Fields, Header, IdentityId, Kind, PartSlice, Post, PostId, SecretKey, Signature, TangleId, VerifiedPost,
+    sign_post,
 };
 
 #[derive(Clone)]
@@ -18,6 +19,12 @@ impl Draft {
     /// Panics if `header` is not well formed.
     pub fn new(header: Header, body: Bytes, secret_key: Arc<SecretKey>) -> Self {
         Self { post: Post::new(header, body, Signature([0; 64])).expect("a generated post is well formed"), secret_key }
+    }
+
+    /// Returns the post in format 2.
+    pub fn with_fields(self, fields: Format2Fields) -> Self {
+        let header = Header { format_2: Some(Box::new(fields)), ..self.post.header().clone() };
+        Self::new(header, self.post.body().bytes_or_empty().clone(), self.secret_key)
     }
 
     pub fn with_slices(self, slices: Vec<PartSlice>) -> Self {

@@ -1,13 +1,16 @@
 //! A feed with many writers, open branches, and grants and revocations spread over the branches.
 
+use std::collections::HashMap;
+
 use bytes::Bytes;
 use rand::seq::index::sample;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tangle_core::limits::MAX_SUBJECTS;
-use tangle_core::{IdentityId, Kind, PostId, Role, TangleId};
+use tangle_core::{Format2Fields, IdentityId, Kind, PostFormat, PostId, Role, TangleId};
 use tangle_device::body::Body;
 
+use super::chains::{Chain, create_fields};
 use super::{Author, Draft, FeedBuilder, Person, START_TIME_MS};
 
 /// One writer in this many is an admin. Admins sign the grants and revocations and are never revoked.
@@ -22,6 +25,8 @@ pub struct FeedShape {
     pub parent_count: usize,
     pub body_bytes: usize,
     pub is_public: bool,
+    /// In format 2, a post cites only the grants of its author and its subject.
+    pub format: PostFormat,
 }
 
 impl Default for FeedShape {
@@ -33,6 +38,7 @@ impl Default for FeedShape {
             parent_count: 1,
             body_bytes: 200,
             is_public: false,
+            format: PostFormat::V1,
         }
     }
 }
@@ -69,6 +75,9 @@ pub struct FeedGenerator {
     branches: Vec<Branch>,
     /// The number of posts on all branches.
     post_count: usize,
+    /// In format 2: the chains by key proof, and the grants by subject.
+    chains: HashMap<PostId, Chain>,
+    grants: HashMap<IdentityId, PostId>,
     timestamp: u64,
     rng: ChaCha8Rng,
 }
@@ -81,16 +90,28 @@ impl FeedGenerator {
         let writers: Vec<Person> =
             (0..shape.writer_count).map(|_| Person::generate(shape.devices_per_writer, &mut rng)).collect();
         let (mut builder, root) = FeedBuilder::new(&owner, shape.is_public, [0; 16], START_TIME_MS, Bytes::new());
-        let (feed, mut trunk) = (root.id(), root.id());
+        let is_sparse = shape.format == PostFormat::V2;
+        let root = if is_sparse { root.with_fields(create_fields(START_TIME_MS)) } else { root };
+        let (feed, mut trunk, mut grants) = (root.id(), root.id(), HashMap::new());
         let mut drafts = [owner.log.clone(), vec![root]].concat();
 
         let admin_count = shape.writer_count.div_ceil(WRITERS_PER_ADMIN);
         let (admins, others) = writers.split_at(admin_count);
-        let groups = admins.chunks(MAX_SUBJECTS).map(|group| (Role::Admin, group));
+        let subject_count = if is_sparse { 1 } else { MAX_SUBJECTS };
+        let groups = admins.chunks(subject_count).map(|group| (Role::Admin, group));
         let mut live_writers = Vec::new();
-        for (role, group) in groups.chain(others.chunks(MAX_SUBJECTS).map(|group| (Role::Writer, group))) {
-            let grant = builder.grant_role(group.iter().map(|person| &person.log[..]), role);
+        for (role, group) in groups.chain(others.chunks(subject_count).map(|group| (Role::Writer, group))) {
+            let grant = match is_sparse {
+                true => draft_sparse_grant(
+                    &owner.devices[0].with_role(feed, feed),
+                    group[0].identity,
+                    role,
+                    vec![group[0].get_head()],
+                ),
+                false => builder.grant_role(group.iter().map(|person| &person.log[..]), role),
+            };
             trunk = grant.id();
+            grants.extend(group.iter().map(|person| (person.identity, trunk)));
             drafts.extend(group.iter().flat_map(|person| person.log.iter().cloned()).chain([grant]));
             let list_authors =
                 |person: &Person| person.devices.iter().map(|device| device.with_role(feed, trunk)).collect();
@@ -99,13 +120,44 @@ impl FeedGenerator {
         let branches = vec![Branch { head: trunk, previous: trunk, guests: Vec::new() }; shape.branch_count];
         let timestamp = START_TIME_MS;
         (
-            Self { feed, owner, writers, shape, live_writers, admin_count, branches, post_count: 0, timestamp, rng },
+            Self {
+                feed,
+                owner,
+                writers,
+                shape,
+                live_writers,
+                admin_count,
+                branches,
+                post_count: 0,
+                chains: HashMap::new(),
+                grants,
+                timestamp,
+                rng,
+            },
             drafts,
         )
     }
 
     pub fn list_heads(&self) -> Vec<PostId> {
         self.branches.iter().map(|branch| branch.head).collect()
+    }
+
+    /// Returns the owner's grants of `writer` to `identities`.
+    pub fn grant_writers(&self, identities: Vec<IdentityId>) -> Vec<Draft> {
+        let (owner, role) = (self.get_owner_author(), Role::Writer);
+        if self.shape.format == PostFormat::V2 {
+            return identities
+                .into_iter()
+                .map(|identity| draft_sparse_grant(&owner, identity, role, Vec::new()))
+                .collect();
+        }
+        vec![owner.draft_post(
+            Kind::Grant { identities, role },
+            START_TIME_MS,
+            vec![self.branches[0].head],
+            Vec::new(),
+            Bytes::new(),
+        )]
     }
 
     /// Returns the owner's device as an author in the feed.
@@ -206,6 +258,36 @@ impl FeedGenerator {
         self.rng.fill(&mut text[..]);
         let text: String = text.iter().map(|byte| char::from(b'a' + byte % 26)).collect();
         let body = if kind.is_control() { Bytes::new() } else { Body::from_text(text).encode() };
-        author.draft_post(kind, self.timestamp, parents, Vec::new(), body)
+        match self.shape.format {
+            PostFormat::V1 => author.draft_post(kind, self.timestamp, parents, Vec::new(), body),
+            PostFormat::V2 => self.draft_sparse_post(author, kind, body),
+        }
     }
+
+    fn draft_sparse_post(&mut self, author: &Author, kind: Kind, body: Bytes) -> Draft {
+        let (mut parents, chain) =
+            (Vec::from_iter(author.role_proof), self.chains.entry(author.key_proof).or_default());
+        let fields = match &kind {
+            Kind::Content => chain.create_fields(self.timestamp),
+            Kind::Revoke { identities, .. } => {
+                parents.push(self.grants[&identities[0]]);
+                Format2Fields { operation: Some(self.rng.random()), ..create_fields(self.timestamp) }
+            }
+            _ => create_fields(self.timestamp),
+        };
+        let draft = author.draft_post(kind.clone(), self.timestamp, parents, Vec::new(), body).with_fields(fields);
+        match kind {
+            Kind::Content => chain.0.push(draft.id()),
+            Kind::Grant { identities, .. } => _ = self.grants.insert(identities[0], draft.id()),
+            _ => {}
+        }
+        draft
+    }
+}
+
+fn draft_sparse_grant(owner: &Author, identity: IdentityId, role: Role, links: Vec<PostId>) -> Draft {
+    let kind = Kind::Grant { identities: vec![identity], role };
+    owner
+        .draft_post(kind, START_TIME_MS, vec![owner.tangle], links, Bytes::new())
+        .with_fields(create_fields(START_TIME_MS))
 }

@@ -5,6 +5,7 @@
 
 mod adversarial;
 mod builder;
+pub mod chains;
 mod community;
 mod draft;
 mod epochs;

@@ -39,6 +39,9 @@ pub struct Args {
     writer_count: u32,
     #[arg(long, default_value_t = 2000, value_parser = clap::value_parser!(u32).range(1..))]
     branch_count: u32,
+    /// The post format. The posts of format 2 are sparse.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=2))]
+    format: u8,
     /// Run one part alone.
     #[arg(long)]
     only: Option<Part>,
@@ -91,7 +94,7 @@ impl History {
     /// Passes each generated part to `on_drafts` too.
     fn generate(args: &Args, scale: usize, mut on_drafts: impl FnMut(Vec<Draft>)) -> anyhow::Result<Self> {
         let (writer_count, branch_count) = (args.writer_count as usize, args.branch_count as usize);
-        let shape = FeedShape { writer_count, branch_count, ..FeedShape::default() };
+        let shape = FeedShape { writer_count, branch_count, format: args.format.try_into()?, ..FeedShape::default() };
         let (mut generator, setup) = FeedGenerator::new(shape, args.seed);
         let mut graph = Graph::new(generator.feed);
         let parts = (0..scale).map(|_| generator.generate_posts(args.history_count, args.control_count));
@@ -114,7 +117,7 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let cpu = (args.only != Some(Part::Relays)).then(|| measure_cpu(&args, &history)).transpose()?;
     output.print_report(&Report {
         post_count: args.post_count,
-        branch_count: history.graph.get_head_count(),
+        branch_count: if args.format == 1 { history.graph.get_head_count() } else { args.branch_count as usize },
         cpu,
         convergence,
     })

@@ -3,14 +3,13 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use bytes::Bytes;
 use clap::ValueEnum;
 use serde::Serialize;
-use tangle_core::{Graph, Kind, PostId, Role};
+use tangle_core::{Graph, PostId};
 use tangle_harness::{Device, Harness, Network};
 
 use super::{Args, History, Variant};
-use crate::history::{Draft, FeedShape, START_TIME_MS, sign_drafts};
+use crate::history::{Draft, FeedShape, sign_drafts};
 use crate::load::upload_posts;
 use crate::processes::create_harness;
 
@@ -62,8 +61,7 @@ impl Setup {
         let mut drafts = Vec::new();
         let generator = History::generate(args, 1, |part| drafts.extend(part))?.generator;
         let identities = vec![phone.account.identity.parse()?, follower.account.identity.parse()?];
-        let (kind, parents) = (Kind::Grant { identities, role: Role::Writer }, generator.list_heads()[..1].to_vec());
-        drafts.push(generator.get_owner_author().draft_post(kind, START_TIME_MS, parents, Vec::new(), Bytes::new()));
+        drafts.extend(generator.grant_writers(identities));
 
         let (feed, history) = (generator.feed.to_string(), History { graph: Graph::new(generator.feed), generator });
         let mut setup = Self { harness, network, phone, follower, history, feed, content_count: 0 };

@@ -9,11 +9,12 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tangle_core::limits::MAX_SUBJECTS;
 use tangle_core::{
-    Header, IdentityId, KeyLevel, Kind, PostId, Role, SecretKey, TangleId, VerifiedPost, create_identity_root,
-    sign_consent, sign_post,
+    Header, IdentityId, KeyLevel, Kind, PostFormat, PostId, Role, SecretKey, TangleId, VerifiedPost,
+    create_identity_root, sign_consent, sign_post,
 };
 
 use super::cases::{Case, Peers, Sides};
+use crate::history::chains::{Chain, create_fields};
 
 pub const BODY_BYTES: usize = 200;
 const START_UNIX_MS: u64 = 1_750_000_000_000;
@@ -29,11 +30,25 @@ struct Device {
     key_proof: PostId,
 }
 
+/// What the next post of a branch continues: its last post in format 1, and the chain of its device in format 2.
+#[derive(Clone)]
+struct BranchHead {
+    id: PostId,
+    chains: Vec<Chain>,
+}
+
+impl BranchHead {
+    fn add_post(&mut self, device: usize, id: PostId) {
+        self.id = id;
+        self.chains[device].0.push(id);
+    }
+}
+
 struct Branch {
     identity: IdentityId,
     devices: Vec<Device>,
     role_proof: PostId,
-    head: PostId,
+    head: BranchHead,
     /// The shared history has no post of this branch from this step on.
     end_step: u64,
 }
@@ -42,11 +57,13 @@ struct Branch {
 struct TimedPost {
     step: u64,
     branch: usize,
+    device: usize,
     post: VerifiedPost,
 }
 
 pub struct History {
     pub feed: TangleId,
+    format: PostFormat,
     /// The identity posts, the root and the grants.
     setup: Vec<VerifiedPost>,
     content: Vec<TimedPost>,
@@ -56,9 +73,15 @@ pub struct History {
 
 impl History {
     /// Signs a feed with `post_count` posts, control posts included, on `thread_count` threads.
-    pub fn generate(post_count: usize, branch_count: usize, seed: u64, thread_count: usize) -> Result<Self> {
+    pub fn generate(
+        format: PostFormat,
+        post_count: usize,
+        branch_count: usize,
+        seed: u64,
+        thread_count: usize,
+    ) -> Result<Self> {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
-        let mut history = Self::create_members(branch_count, rng)?;
+        let mut history = Self::create_members(format, branch_count, rng)?;
         let min_post_count = history.setup.len() + 2 * branch_count;
         anyhow::ensure!(post_count >= min_post_count, "{branch_count} branches need at least {min_post_count} posts");
         let step_count = (post_count - history.setup.len()) as u64;
@@ -78,7 +101,7 @@ impl History {
             for index in (first..branch_count).step_by(thread_count) {
                 let (branch, rng) = (&history.branches[index], &mut ChaCha8Rng::seed_from_u64(seed));
                 rng.set_stream(1 + index as u64);
-                let mut head = branch.head;
+                let mut head = branch.head.clone();
                 for &step in &steps_by_branch[index] {
                     let device = rng.random_range(0..branch.devices.len());
                     posts.push(history.sign_content(index, device, &mut head, step, rng)?);
@@ -92,67 +115,75 @@ impl History {
         // Reallocating in log order makes the many passes over the posts sequential.
         history.content =
             history.content.iter().map(|timed| TimedPost { post: timed.post.detach(), ..*timed }).collect();
-        history.content.iter().for_each(|timed| history.branches[timed.branch].head = timed.post.id());
+        history
+            .content
+            .iter()
+            .for_each(|timed| history.branches[timed.branch].head.add_post(timed.device, timed.post.id()));
         Ok(history)
     }
 
-    fn create_members(branch_count: usize, rng: &mut ChaCha8Rng) -> Result<Self> {
+    fn create_members(format: PostFormat, branch_count: usize, rng: &mut ChaCha8Rng) -> Result<Self> {
         let mut setup = Vec::new();
         let (owner, owner_devices) = create_identity(1, &mut setup, rng)?;
         let Device { key, key_proof } = &owner_devices[0];
         let mut header = Header {
             links: vec![*key_proof],
             kind: Kind::FeedRoot { is_public: false, nonce: rng.random() },
+            format_2: (format == PostFormat::V2).then(|| Box::new(create_fields(0))),
             ..build_header(None, owner, key, *key_proof)
         };
         setup.push(sign_post(header.clone(), Bytes::new(), key)?);
         let feed = setup[setup.len() - 1].id();
         (header.tangle, header.role_proof, header.parents) = (Some(feed), Some(feed), vec![feed]);
         let device_count = (KEY_COUNT / branch_count).clamp(2, MAX_DEVICES_PER_WRITER);
-        let mut branches = Vec::new();
+        let (mut branches, subject_count) = (Vec::new(), if format == PostFormat::V2 { 1 } else { MAX_SUBJECTS });
         while branches.len() < branch_count {
-            let writers = (0..MAX_SUBJECTS.min(branch_count - branches.len()))
+            let writers = (0..subject_count.min(branch_count - branches.len()))
                 .map(|_| create_identity(device_count, &mut setup, rng))
                 .collect::<Result<Vec<_>>>()?;
             header.links = writers.iter().map(|(_, devices)| devices[device_count - 1].key_proof).collect();
             header.kind =
                 Kind::Grant { identities: writers.iter().map(|writer| writer.0).collect(), role: Role::Writer };
             let grant = sign_post(header.clone(), Bytes::new(), key)?;
-            let (role_proof, head) = (grant.id(), grant.id());
+            let (role_proof, head) =
+                (grant.id(), BranchHead { id: grant.id(), chains: vec![Chain::default(); device_count] });
             branches.extend(writers.into_iter().map(|(identity, devices)| Branch {
                 identity,
                 devices,
                 role_proof,
-                head,
+                head: head.clone(),
                 end_step: 0,
             }));
-            header.parents = vec![head];
+            header.parents = vec![if format == PostFormat::V2 { feed } else { role_proof }];
             setup.push(grant);
         }
-        Ok(Self { feed, setup, content: Vec::new(), branches })
+        Ok(Self { feed, format, setup, content: Vec::new(), branches })
     }
 
     fn sign_content(
         &self,
         branch: usize,
         device: usize,
-        head: &mut PostId,
+        head: &mut BranchHead,
         step: u64,
         rng: &mut ChaCha8Rng,
     ) -> Result<TimedPost> {
         let Branch { identity, devices, role_proof, .. } = &self.branches[branch];
         let Device { key, key_proof } = &devices[device];
+        let (timestamp, is_sparse) =
+            (START_UNIX_MS + step * STEP_MS + rng.random_range(0..STEP_MS), self.format == PostFormat::V2);
         let header = Header {
-            timestamp: START_UNIX_MS + step * STEP_MS + rng.random_range(0..STEP_MS),
-            parents: vec![*head],
+            timestamp,
+            parents: vec![if is_sparse { *role_proof } else { head.id }],
+            format_2: is_sparse.then(|| Box::new(head.chains[device].create_fields(timestamp))),
             role_proof: Some(*role_proof),
             ..build_header(Some(self.feed), *identity, key, *key_proof)
         };
         let mut body = vec![0; BODY_BYTES];
         rng.fill(&mut body[..]);
         let post = sign_post(header, body.into(), key)?;
-        *head = post.id();
-        Ok(TimedPost { step, branch, post })
+        head.add_post(device, post.id());
+        Ok(TimedPost { step, branch, device, post })
     }
 
     /// Returns the opener's and the acceptor's posts in their arrival orders.
@@ -179,7 +210,7 @@ impl History {
             steps.sort_unstable();
         }
         let mut surplus = [Vec::new(), Vec::new()];
-        let mut heads: Vec<[PostId; 2]> = self.branches.iter().map(|branch| [branch.head; 2]).collect();
+        let mut heads: Vec<_> = self.branches.iter().map(|branch| [branch.head.clone(), branch.head.clone()]).collect();
         for (index, step) in steps.into_iter().enumerate() {
             let side = match case.sides {
                 Sides::Opener => 0,

@@ -36,6 +36,9 @@ pub struct Args {
     jobs: Option<std::num::NonZeroUsize>,
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// The post format. The posts of format 2 are sparse.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=2))]
+    format: u8,
 }
 
 #[derive(Serialize)]
@@ -78,7 +81,8 @@ fn run_cases(args: &Args) -> Result<Report> {
         list_cases().into_iter().zip(0..).filter(|(case, _)| case.get_name().contains(&args.filter)).collect();
     ensure!(!cases.is_empty(), "no case name contains {:?}", args.filter);
     let core_count = std::thread::available_parallelism()?.get();
-    let history = History::generate(args.posts, args.branches as usize, args.seed, core_count.min(8))?;
+    let history =
+        History::generate(args.format.try_into()?, args.posts, args.branches as usize, args.seed, core_count.min(8))?;
     let next_case = AtomicUsize::new(0);
     let run_worker = |_| {
         let mut reports = Vec::new();
@@ -149,7 +153,7 @@ mod tests {
 
     #[test]
     fn every_case_with_a_difference_of_100_converges_on_a_small_feed() {
-        let args = Args { posts: 3000, branches: 100, filter: "100/".to_owned(), jobs: None, seed: 1 };
+        let args = Args { posts: 3000, branches: 100, filter: "100/".to_owned(), jobs: None, seed: 1, format: 1 };
         let report = run_cases(&args).unwrap();
         assert!(report.cases.len() >= 24 && report.forked_key_cases.len() == 1);
         for case in &report.cases {
