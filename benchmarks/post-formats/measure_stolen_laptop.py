@@ -20,9 +20,13 @@ os.environ.update(TANGLE_LISTEN="127.0.0.1:0", TANGLE_NO_DISCOVERY="true")
 
 def measure_revocation(post_format: int, post_count: int) -> dict[str, float]:
     with Network(3) as network:
-        phone, member, reader = (network.create_person(name) for name in ("Wu", "Zhao", "Li"))
+        phone, member, reader = (
+            network.create_person(name) for name in ("Wu", "Zhao", "Li")
+        )
         laptop = network.link_device(phone)
-        feed = phone.call("POST", "/feeds", {"name": "Garden", "format": post_format})["id"]
+        feed = phone.call("POST", "/feeds", {"name": "Garden", "format": post_format})[
+            "id"
+        ]
         phone.add_members(feed, [member, reader])
         wait_for_convergence(feed, [phone, laptop, member, reader], TIMEOUT_S)
         laptop.publish_backlog(feed, post_count)
@@ -31,7 +35,15 @@ def measure_revocation(post_format: int, post_count: int) -> dict[str, float]:
             device.set_online(False)
         laptop.publish_backlog(feed, post_count)
         export = network.directory / "export"
-        run_command("tangle", "export", export, "--feed", feed, "--data-dir", laptop.data_directory)
+        run_command(
+            "tangle",
+            "export",
+            export,
+            "--feed",
+            feed,
+            "--data-dir",
+            laptop.data_directory,
+        )
         run_command("tangle", "import", export, "--data-dir", member.data_directory)
 
         start = time.monotonic()
@@ -39,9 +51,17 @@ def measure_revocation(post_format: int, post_count: int) -> dict[str, float]:
         revocation_s = time.monotonic() - start
         member.set_online(True)
         convergence_s = wait_for_convergence(feed, [phone, member, reader], TIMEOUT_S)
-        labels = [post["concurrent_with_revocation"] for post in reader.read_timeline(feed)]
-        require(labels == [False] * post_count + [True] * post_count, f"{sum(labels)} of {len(labels)} have a label")
-        return {"revocation_s": round(revocation_s, 3), "convergence_s": round(convergence_s, 3)}
+        labels = [
+            post["concurrent_with_revocation"] for post in reader.read_timeline(feed)
+        ]
+        require(
+            labels == [False] * post_count + [True] * post_count,
+            f"{sum(labels)} of {len(labels)} have a label",
+        )
+        return {
+            "revocation_s": round(revocation_s, 3),
+            "convergence_s": round(convergence_s, 3),
+        }
 
 
 for _ in range(RUN_COUNT):

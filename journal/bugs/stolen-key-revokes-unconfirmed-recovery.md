@@ -19,7 +19,10 @@ device gets the new key together with its own revocation, and signs no more.
 A thief who changes the program, or who gets the key in a direct sync, can still revoke it on old parents. The Rust test of that
 name is an expected failure. Repeating the recovery ends it, also on the revoked device.
 
-**Why no fix exists without the phrase.** A `revoke_key` is valid unless its past cancels its signer, and that past need hold only the
+**Format 2 ends it,** by the rule of generations: `a_stolen_key_cannot_revoke_a_recovery_of_format_2`. Earlier releases cannot read that `add_key`, so it
+needs `init --recover --format 2`, and the default stays open.
+
+**Why format 1 has no fix without the phrase.** A `revoke_key` is valid unless its past cancels its signer, and that past need hold only the
 two `add_key` posts. So the new key is safe only if its `add_key` has the stolen key's revocation in its past, which needs the stolen
 key's `add_key` there too. An offline recovery has neither, and cannot sign for parents that it does not know. A second key that the
 first adds later lapses by R3. Publishing nothing until the phrase is typed again would protect the key, but leave the thief in

@@ -31,20 +31,27 @@ impl Caller {
 
     /// Returns the feeds that the caller is limited to, if any.
     pub fn get_scope(&self) -> Option<Vec<TangleId>> {
-        self.app.as_ref().map(|app| app.scope.clone())
+        self.app.as_ref().map(|app| self.device.get_successors().expand_feeds(&app.scope))
     }
 
     /// Returns the feed whose ID, ID prefix or name is `query`. A whole ID need not be known to the device.
+    /// For a converted feed, that is its successor.
     pub async fn resolve_feed(&self, query: &str) -> ApiResult<TangleId> {
         let (query, scope) = (query.trim().to_owned(), self.get_scope());
         if let Ok(feed) = query.parse() {
             if scope.is_some_and(|scope| !scope.contains(&feed)) {
                 return Err(ApiError::forbidden(format!("feed {feed} is not in the scope of this app's key")));
             }
-            return Ok(feed);
+            return Ok(self.device.get_successors().resolve_feed(feed));
         }
         let result = self.device.call(move |node, _| find_feed(node, &query, scope.as_deref())).await;
         result.map_err(|error| ApiError::from(error).with_hint("`tangle feed list` shows the feeds' names and IDs"))
+    }
+
+    /// Like [`resolve_feed`](Self::resolve_feed), and lists a followed predecessor first.
+    pub async fn resolve_tangles(&self, query: &str) -> ApiResult<Vec<TangleId>> {
+        let feed = self.resolve_feed(query).await?;
+        Ok(self.device.call(move |node, _| Ok(node.list_feed_tangles(feed))).await?)
     }
 
     /// Returns the tangle and the ID of the post whose ID or ID prefix is `query`.
@@ -84,7 +91,9 @@ pub(crate) fn list_visible_feeds(node: &DeviceNode, scope: Option<&[TangleId]>) 
     let is_being_created = |feed: &TangleId| {
         store.has_uncommitted_writes() && store.get_committed_log(feed).is_empty() && node.count_unsaved_posts(feed) > 0
     };
-    feeds.retain(|feed| scope.is_none_or(|scope| scope.contains(feed)) && !is_being_created(feed));
+    feeds.retain(|feed| {
+        scope.is_none_or(|scope| scope.contains(feed)) && !is_being_created(feed) && !node.is_secondary_tangle(feed)
+    });
     feeds
 }
 
@@ -96,13 +105,16 @@ fn find_feed(node: &mut DeviceNode, query: &str, scope: Option<&[TangleId]>) -> 
         let name = node.get_feed_title(feed)?.as_deref().map(normalize_name);
         if name.as_ref() == Some(query) {
             exact_matches.push(feed);
-        } else if name.is_some_and(|name| name.to_lowercase() == query.to_lowercase()) || matches_prefix(&feed, query) {
+        } else if name.is_some_and(|name| name.to_lowercase() == query.to_lowercase())
+            || node.list_feed_tangles(feed).iter().any(|tangle| matches_prefix(tangle, query))
+        {
             other_matches.push(feed);
         }
     }
     // Warnings name unfollowed feeds too, by a prefix of their IDs.
     if exact_matches.is_empty() && other_matches.is_empty() && scope.is_none() {
-        other_matches.extend(node.list_unfollowed_feeds().into_iter().filter(|feed| matches_prefix(feed, query)));
+        let unfollowed = node.list_unfollowed_feeds().into_iter().filter(|feed| matches_prefix(feed, query));
+        other_matches.extend(unfollowed.map(|feed| node.get_successors().resolve_feed(feed)));
     }
     select_unique_match("feed", query, if exact_matches.is_empty() { other_matches } else { exact_matches })
 }

@@ -23,6 +23,9 @@ pub(crate) fn describe_warning(node: &mut DeviceNode, warning: Warning) -> Acces
         Warning::LapsedMembers { feed, members } => describe_members(node, Code::LapsedMembers, feed, &members),
         Warning::SuspectMembers { feed, members } => describe_members(node, Code::SuspectMembers, feed, &members),
         Warning::UnverifiedEpoch { feed, members } => describe_members(node, Code::UnverifiedEpoch, feed, &members),
+        Warning::UnconvertedMembers { feed, members } => {
+            describe_members(node, Code::UnconvertedMembers, feed, &members)
+        }
         Warning::IncompleteRecovery => create_warning(Code::IncompleteRecovery),
     };
     warning.detail = format_detail(&warning);
@@ -50,7 +53,9 @@ fn describe_members(
     feed: TangleId,
     members: &Subjects<IdentityId>,
 ) -> AccessWarning {
-    let mut names = node.list_names(feed, &members.listed).unwrap_or_default().into_iter();
+    // Only the predecessor knows a person who has no role in the successor.
+    let tangle = if code == Code::UnconvertedMembers { node.list_feed_tangles(feed)[0] } else { feed };
+    let mut names = node.list_names(tangle, &members.listed).unwrap_or_default().into_iter();
     let describe_person = |identity: &IdentityId| Person {
         identity: identity.to_string(),
         name: names.next().unwrap_or_else(|| shorten_id(identity)),
@@ -90,6 +95,9 @@ fn format_detail(warning: &AccessWarning) -> String {
             "Nobody else can read your new posts in {feed_name} yet. You have read posts by {names} whose key the relays \
              do not confirm, so this device may lack a member's removal."
         ),
+        Code::UnconvertedMembers => {
+            format!("A device that lacks the conversion of {feed_name} has changed the roles of {names}. That has no effect yet.")
+        }
         Code::IncompleteRecovery => {
             "The recovery is incomplete: the recovery phrase was not used on all that the relays have. A stolen `manage` \
              device may be able to revoke this one, and some texts may stay encrypted."

@@ -34,7 +34,7 @@ pub use change::{
 pub use codec::{
     DecodeError, Dictionary, PostDecoder, PostEncoder, UnsupportedPost, decode_posts, encode_posts, encode_slices,
 };
-pub use compose::{ComposeError, Composer, Composition, Removal, RequiredAncestors, prefetch_composition};
+pub use compose::{ComposeError, Composer, Composition, Removal, RequiredAncestors, RootTerms, prefetch_composition};
 pub use envelope::{open_envelope, seal_envelope};
 pub use graph::*;
 pub use id::{IdPrefix, IdentityId, PostId, TangleId};

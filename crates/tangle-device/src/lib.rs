@@ -29,7 +29,7 @@ pub use handle::{FilePool, mount_file_pool};
 pub use handle::{RepairRequest, create_export_file};
 pub use node::{
     AccessChange, AccessChangeId, AccessReport, AccessWarning, DeviceNode, Enrollment, EnrollmentNode, ImportId,
-    Membership, NodeOptions, PairingGrant, Plaintext, RecoveryRequest, RestoreProgress, Subjects, SyncId,
+    Membership, NodeOptions, PairingGrant, Plaintext, RecoveryRequest, RestoreProgress, Subjects, Successors, SyncId,
     get_invite_network,
 };
 pub use node::{AppRequest, Draft, LostAction, RepairReport};

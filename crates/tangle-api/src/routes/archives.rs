@@ -29,7 +29,7 @@ const CHUNK_BYTES: usize = 256 * 1024;
 )]
 pub async fn export_feeds(caller: Caller, Query(query): Query<ExportQuery>) -> ApiResult<impl IntoResponse> {
     let feeds = match query.feed {
-        Some(feed) => vec![caller.resolve_feed(&feed).await?],
+        Some(feed) => caller.resolve_tangles(&feed).await?,
         None => Vec::new(),
     };
     let checked_feeds = feeds.clone();

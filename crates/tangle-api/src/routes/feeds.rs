@@ -69,7 +69,10 @@ pub async fn change_feed(
 ) -> ApiResult<Json<Feed>> {
     let feed = caller.resolve_feed(&feed).await?;
     if let Some(is_muted) = request.is_muted {
-        caller.device.call_and_commit(move |node, _| node.set_muted(feed, is_muted)).await?;
+        let set_muted = move |node: &mut DeviceNode, _| {
+            node.list_feed_tangles(feed).into_iter().try_for_each(|tangle| node.set_muted(tangle, is_muted))
+        };
+        caller.device.call_and_commit(set_muted).await?;
     }
     get_feed(caller, Path(feed.to_string())).await
 }
@@ -83,7 +86,9 @@ pub async fn change_feed(
 )]
 pub async fn follow_feed(caller: Caller, Path(feed): Path<String>) -> ApiResult<Json<Feed>> {
     let feed = caller.resolve_feed(&feed).await?;
-    caller.device.follow_feed(feed).await?;
+    for tangle in caller.device.get_successors().list_tangles(feed).into_iter().rev() {
+        caller.device.follow_feed(tangle).await?;
+    }
     get_feed(caller, Path(feed.to_string())).await
 }
 
@@ -95,22 +100,39 @@ pub async fn follow_feed(caller: Caller, Path(feed): Path<String>) -> ApiResult<
     responses((status = 204))
 )]
 pub async fn unfollow_feed(caller: Caller, Path(feed): Path<String>) -> ApiResult<StatusCode> {
-    caller.device.unfollow_feed(caller.resolve_feed(&feed).await?).await?;
+    for tangle in caller.resolve_tangles(&feed).await? {
+        caller.device.unfollow_feed(tangle).await?;
+    }
     Ok(StatusCode::NO_CONTENT)
 }
 
 /// Gives up the person's role and stops following.
 #[utoipa::path(post, path = "/v1/feeds/{feed}/leave", params(("feed" = String, Path)), responses((status = 204)))]
 pub async fn leave_feed(caller: Caller, Path(feed): Path<String>) -> ApiResult<StatusCode> {
-    caller.device.leave_feed(caller.resolve_feed(&feed).await?).await?;
+    for tangle in caller.resolve_tangles(&feed).await?.into_iter().rev() {
+        caller.device.leave_feed(tangle).await?;
+    }
     Ok(StatusCode::NO_CONTENT)
+}
+
+/// Converts an own feed to the experimental post format 2. The feed gets a new ID, and the earlier one keeps working.
+#[utoipa::path(
+    post,
+    path = "/v1/feeds/{feed}/conversion",
+    params(("feed" = String, Path)),
+    responses((status = 200, body = Feed))
+)]
+pub async fn convert_feed(caller: Caller, Path(feed): Path<String>) -> ApiResult<Json<Feed>> {
+    let successor = caller.device.convert_feed(caller.resolve_feed(&feed).await?).await?;
+    get_feed(caller, Path(successor.to_string())).await
 }
 
 /// Lists the IDs of the first 1,000 unread posts, in arrival order.
 #[utoipa::path(get, path = "/v1/feeds/{feed}/read-marker", params(("feed" = String, Path)), responses((status = 200, body = IdsResponse)))]
 pub async fn list_unread_posts(caller: Caller, Path(feed): Path<String>) -> ApiResult<Json<IdsResponse>> {
     let feed = caller.resolve_feed(&feed).await?;
-    let ids = caller.device.call(move |node, _| node.get_feed(feed).and_then(|_| node.list_unread_posts(feed))).await?;
+    let ids =
+        caller.device.call(move |node, _| node.get_feed(feed).and_then(|_| node.list_unread_feed_posts(feed))).await?;
     Ok(Json(IdsResponse { ids: format_ids(&ids) }))
 }
 
@@ -126,18 +148,20 @@ pub async fn mark_read(
     let last_id = last_id.map_err(|error| ApiError::invalid_input(format!("through is not a post ID: {error}")))?;
     let move_marker = move |node: &mut DeviceNode, _| {
         node.get_feed(feed)?;
-        match last_id {
-            Some(id) => node.mark_read_through(feed, id),
-            None => node.mark_read(feed),
-        }
+        node.mark_feed_read(feed, last_id)
     };
     caller.device.call_and_commit(move_marker).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
 fn describe_feed(node: &mut DeviceNode, feed: TangleId, has_preview: bool) -> tangle_device::Result<Feed> {
-    let overview = node.get_overview(feed)?;
-    let last_post = if has_preview && overview.post_count > 0 { node.find_last_post(feed)? } else { None };
+    let (overview, tangles) = (node.get_feed_overview(feed)?, node.list_feed_tangles(feed));
+    let (mut held_count, mut missing_count) = (0, 0);
+    for tangle in &tangles {
+        held_count += node.get_store_mut().get_held_count(tangle)? as u64;
+        missing_count += node.count_missing_texts(*tangle)?;
+    }
+    let last_post = if has_preview && overview.post_count > 0 { node.find_last_feed_post(feed)? } else { None };
     Ok(Feed {
         id: feed.to_string(),
         name: node.get_feed_title(feed)?.unwrap_or_default(),
@@ -146,10 +170,11 @@ fn describe_feed(node: &mut DeviceNode, feed: TangleId, has_preview: bool) -> ta
         is_removed: overview.is_removed,
         is_public: overview.is_public.unwrap_or(false),
         format: overview.format.map(Into::into),
+        predecessor: node.get_successors().find_predecessor(&feed).map(|predecessor| predecessor.to_string()),
         is_followed: node.is_feed_followed(&feed),
         post_count: overview.post_count,
         unread_count: overview.unread_count,
-        is_muted: node.is_muted(&feed),
+        is_muted: tangles.iter().any(|tangle| node.is_muted(tangle)),
         last_post: last_post.map(|post| PostPreview {
             id: post.id.to_string(),
             identity: post.identity.to_string(),
@@ -159,13 +184,13 @@ fn describe_feed(node: &mut DeviceNode, feed: TangleId, has_preview: bool) -> ta
             state: post.state.into(),
             attachment_count: post.attachments.len(),
         }),
-        held_count: node.get_store_mut().get_held_count(&feed)? as u64,
-        missing_count: node.count_missing_texts(feed)?,
-        backlog_count: node.get_backlog_count(&feed),
-        last_arrival: node.get_store().get_last_arrival(&feed),
+        held_count,
+        missing_count,
+        backlog_count: tangles.iter().map(|tangle| node.get_backlog_count(tangle)).sum(),
+        last_arrival: tangles.iter().map(|tangle| node.get_store().get_last_arrival(tangle)).fold(0, u64::max),
         head_count: overview.head_count,
         digest: overview.digest,
         has_newest_page: node.has_newest_page(&feed),
-        is_current: node.is_tangle_current(&feed),
+        is_current: tangles.iter().all(|tangle| node.is_tangle_current(tangle)),
     })
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::http::StatusCode;
-use tangle_device::InviteOptions;
+use tangle_device::{ErrorKind, InviteOptions};
 
 use crate::caller::Caller;
 use crate::convert::convert_all;
@@ -43,7 +43,10 @@ pub async fn create_invite(
     responses((status = 200, body = InviteList))
 )]
 pub async fn list_invites(caller: Caller, Path(feed): Path<String>) -> ApiResult<Json<InviteList>> {
-    let invites = caller.device.list_feed_invites(caller.resolve_feed(&feed).await?).await?;
+    let mut invites = Vec::new();
+    for tangle in caller.resolve_tangles(&feed).await? {
+        invites.extend(caller.device.list_feed_invites(tangle).await?);
+    }
     Ok(Json(InviteList { invites: convert_all(invites) }))
 }
 
@@ -55,8 +58,14 @@ pub async fn list_invites(caller: Caller, Path(feed): Path<String>) -> ApiResult
     responses((status = 204))
 )]
 pub async fn withdraw_invite(caller: Caller, Path((feed, id)): Path<(String, String)>) -> ApiResult<StatusCode> {
-    caller.device.withdraw_feed_invite(caller.resolve_feed(&feed).await?, id).await?;
-    Ok(StatusCode::NO_CONTENT)
+    let mut result = Ok(());
+    for tangle in caller.resolve_tangles(&feed).await? {
+        result = caller.device.withdraw_feed_invite(tangle, id.clone()).await;
+        if !result.as_ref().is_err_and(|error| matches!(error.get_kind(), ErrorKind::NotFound | ErrorKind::Forbidden)) {
+            break;
+        }
+    }
+    Ok(result.map(|()| StatusCode::NO_CONTENT)?)
 }
 
 /// Follows an invite's feed and asks its admins for the role. A refusal within `timeout_s` is a 409.

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use axum::Json;
 use axum::http::StatusCode;
 use tangle_core::{IdentityId, LapsedGrant, TangleId};
-use tangle_device::{AccessChange, AccessReport, Membership, parse_contacts};
+use tangle_device::{AccessChange, AccessReport, ErrorKind, Membership, parse_contacts};
 
 use crate::caller::Caller;
 use crate::error::{ApiError, ApiResult};
@@ -64,14 +64,30 @@ pub async fn revoke_members(
         caller.device.call(move |node, _| node.check_admin(feed)).await?;
     }
     let change = AccessChange::Remove { feed, identities: identities.clone(), is_cascading: request.cascade };
-    let report = change_access(&caller, change).await?;
+    let mut report = change_access(&caller, change).await?;
+    let tangles = caller.resolve_tangles(&feed.to_string()).await?;
+    if let (&[predecessor, _], true) = (&tangles[..], request.cascade) {
+        // The cascade of the predecessor ends the members that were added there. It may have nobody left to remove.
+        let change = AccessChange::Remove { feed: predecessor, identities: identities.clone(), is_cascading: true };
+        match caller.device.change_access(change).await {
+            Err(error) if matches!(error.get_kind(), ErrorKind::NotFound | ErrorKind::Forbidden) => {}
+            result => {
+                let members = result?.into_iter().flat_map(|earlier| earlier.removed_members);
+                report.removed_members.extend(members.map(|member| Membership { feed, ..member }));
+                let mut listed = BTreeSet::new();
+                report.removed_members.retain(|member| listed.insert((member.feed, member.identity)));
+            }
+        }
+    }
     let mut response = describe_change(&caller, feed, &report).await?;
     if request.remove_posts {
         // A cascade only demotes a member who has another role.
         let members = BTreeSet::from_iter(caller.device.list_members(feed).await?.iter().map(|member| member.identity));
         let subjects = identities.into_iter().chain(report.removed_members.iter().map(|member| member.identity));
         let subjects = Vec::from_iter(&BTreeSet::from_iter(subjects) - &members);
-        response.removed_post_count = caller.device.purge_posts(feed, subjects).await?;
+        for tangle in tangles {
+            response.removed_post_count += caller.device.purge_posts(tangle, subjects.clone()).await?;
+        }
     }
     Ok(response)
 }

@@ -66,6 +66,7 @@ pub(crate) fn create_device_routes() -> OpenApiRouter<ApiState> {
         .routes(routes!(feeds::change_feed))
         .routes(routes!(feeds::follow_feed, feeds::unfollow_feed))
         .routes(routes!(feeds::leave_feed))
+        .routes(routes!(feeds::convert_feed))
         .routes(routes!(feeds::list_unread_posts, feeds::mark_read))
         .routes(routes!(members::grant_role))
         .routes(routes!(members::revoke_members))

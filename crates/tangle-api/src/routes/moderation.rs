@@ -1,5 +1,7 @@
 //! Requests to join that wait for an admin, reports, and undoing a member's removal.
 
+use std::collections::BTreeMap;
+
 use axum::Json;
 use axum::http::StatusCode;
 use tangle_core::{IdentityId, TangleId};
@@ -37,9 +39,19 @@ pub async fn decide_join_requests(
     JsonBody(request): JsonBody<JoinDecisionRequest>,
 ) -> ApiResult<Json<JoinRequestList>> {
     let feed = caller.resolve_feed(&feed).await?;
-    let applications = caller.device.list_join_applications(feed).await?;
-    let identities = request.identities.iter().map(|query| find_applicant(&applications, query.trim()));
-    caller.device.decide_joins(feed, identities.collect::<Result<_, _>>()?, request.is_approved).await?;
+    let (tangles, applications): (Vec<_>, Vec<_>) = list_applications(&caller, feed).await?.into_iter().unzip();
+    let mut decisions = BTreeMap::<_, Vec<_>>::new();
+    for query in &request.identities {
+        let identity = find_applicant(&applications, query.trim())?;
+        let position = applications.iter().position(|application| application.identity == identity);
+        decisions.entry(position.map_or(feed, |position| tangles[position])).or_default().push(identity);
+    }
+    if decisions.is_empty() {
+        decisions.insert(feed, Vec::new());
+    }
+    for (tangle, identities) in decisions {
+        caller.device.decide_joins(tangle, identities, request.is_approved).await?;
+    }
     describe_join_requests(&caller, feed).await
 }
 
@@ -69,7 +81,10 @@ pub async fn report_post(
 )]
 pub async fn list_reports(caller: Caller, Path(feed): Path<String>) -> ApiResult<Json<ReportList>> {
     let feed = caller.resolve_feed(&feed).await?;
-    let reports = caller.device.read_committed(move |node: &mut DeviceNode| node.list_reports(feed)).await?;
+    let mut reports = Vec::new();
+    for tangle in caller.resolve_tangles(&feed.to_string()).await? {
+        reports.extend(caller.device.read_committed(move |node: &mut DeviceNode| node.list_reports(tangle)).await?);
+    }
     let describe_report = |report: view::Report| Report {
         id: report.id.to_string(),
         reporter: Person { identity: report.reporter.to_string(), name: report.reporter_name },
@@ -137,8 +152,18 @@ async fn describe_join_requests(caller: &Caller, feed: TangleId) -> ApiResult<Js
         role: role.into(),
         received_at: received_ms,
     };
-    let applications = caller.device.list_join_applications(feed).await?;
-    Ok(Json(JoinRequestList { requests: applications.into_iter().map(describe_request).collect() }))
+    let applications = list_applications(caller, feed).await?.into_iter().map(|(_, application)| application);
+    Ok(Json(JoinRequestList { requests: applications.map(describe_request).collect() }))
+}
+
+/// Lists the requests to join `feed`, each with the tangle of its invite.
+async fn list_applications(caller: &Caller, feed: TangleId) -> ApiResult<Vec<(TangleId, JoinApplication)>> {
+    let mut applications = Vec::new();
+    for tangle in caller.resolve_tangles(&feed.to_string()).await? {
+        applications
+            .extend(caller.device.list_join_applications(tangle).await?.into_iter().map(|other| (tangle, other)));
+    }
+    Ok(applications)
 }
 
 /// `query` is an identity, a prefix of one, or a name with or without its suffix.

@@ -77,7 +77,7 @@ pub async fn list_posts(
     let cursor = parse_cursor(&query)?;
     let limit = query.limit.unwrap_or(DEFAULT_PAGE_POST_COUNT) as usize;
     let omits_purged = query.omit_purged.unwrap_or(false);
-    let read_page = move |node: &mut DeviceNode| node.list_filtered_posts(feed, cursor, limit, omits_purged);
+    let read_page = move |node: &mut DeviceNode| node.list_feed_posts(feed, cursor, limit, omits_purged);
     if let PageCursor::Before(before) = cursor {
         caller.device.fetch_page(feed, before, limit).await?;
     }
@@ -231,7 +231,7 @@ async fn publish_posts(
 fn resolve_reply_target(node: &mut DeviceNode, feed: TangleId, query: &str) -> tangle_device::Result<PostId> {
     match query.trim().parse() {
         Ok(id) if !node.is_feed_followed(&feed) && !node.get_store().contains_tangle(&feed) => Ok(id),
-        _ => Ok(node.find_post(query, Some(&[feed]))?.1),
+        _ => Ok(node.find_post(query, Some(&node.list_feed_tangles(feed)))?.1),
     }
 }
 

@@ -18,8 +18,11 @@ pub async fn search_posts(caller: Caller, Query(query): Query<SearchQuery>) -> A
         None => (caller.get_scope(), None),
     };
     let feeds = caller.device.call(move |node, _| match feed {
-        Some(feed) => node.check_followed(&feed).map(|()| vec![feed]),
-        None => Ok(list_visible_feeds(node, scope.as_deref())),
+        Some(feed) => node.check_followed(&feed).map(|()| node.list_feed_tangles(feed)),
+        None => Ok(list_visible_feeds(node, scope.as_deref())
+            .into_iter()
+            .flat_map(|feed| node.list_feed_tangles(feed))
+            .collect()),
     });
     let after = query.after.filter(|after| !after.is_empty()).map(|after| after.parse()).transpose()?;
     let limit = query.limit.unwrap_or(DEFAULT_SEARCH_POST_COUNT) as usize;

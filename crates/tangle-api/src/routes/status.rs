@@ -28,7 +28,7 @@ pub async fn get_status(caller: Caller, Query(query): Query<StatusQuery>) -> Api
             |node: &mut _, _| Ok(warnings.into_iter().map(|warning| describe_warning(node, warning)).collect());
         status.access_warnings = caller.device.call(describe).await?;
     }
-    let Some(app) = caller.app else {
+    let Some(app) = &caller.app else {
         let add_transfers = move |node: &mut DeviceNode, now| {
             let is_uploading = node.is_renaming() || node.is_uploading() || node.is_delivering_revocations();
             let transfers = Transfers {
@@ -48,7 +48,7 @@ pub async fn get_status(caller: Caller, Query(query): Query<StatusQuery>) -> Api
         };
         return Ok(Json(caller.device.call(add_transfers).await?));
     };
-    let scope = app.scope.clone();
+    let scope = caller.get_scope().unwrap_or_default();
     let count_unsaved =
         move |node: &mut DeviceNode, _| Ok(scope.iter().map(|feed| node.count_unsaved_posts(feed)).sum());
     let unsaved_count = caller.device.call(count_unsaved).await?;

@@ -33,6 +33,8 @@ pub enum AccessWarningCode {
     PendingRemoval,
     /// `members` lost their roles as a side effect of a revocation.
     LapsedMembers,
+    /// The roles of `members` were changed in the predecessor of a converted feed, and need an admin's decision.
+    UnconvertedMembers,
     /// A revoked key of the person added `members`, and this device learned of it only after the revocation.
     SuspectMembers,
     /// The recovery phrase has not revoked every earlier `manage` key, or has not opened every feed.

@@ -41,6 +41,9 @@ pub struct Feed {
     /// The post format, once the feed's root post has arrived.
     #[serde(default)]
     pub format: Option<u8>,
+    /// The ID that the feed had before its conversion. The posts from that time have it as their `feed`.
+    #[serde(default)]
+    pub predecessor: Option<String>,
     pub is_followed: bool,
     /// The number of shown content posts.
     pub post_count: u64,

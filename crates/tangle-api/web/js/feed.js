@@ -87,6 +87,7 @@ export class FeedPane {
     ]);
     this.#composer.setEnabled(rights.canWrite);
     await refreshModerationBar(this.#moderationBar, feed.id, rights.canHide && status.level !== "app");
+    this.#timeline.predecessorId = feed.predecessor;
     await this.#timeline.refresh(rights);
 
     this.#recordVisiblePosts();

@@ -102,12 +102,13 @@ async function refreshPage() {
   followedFeedIds = feeds.map(({ id }) => id);
   await refreshOutbox(status.identity, followedFeedIds);
   showUnsentPosts();
-  const feed = feeds.find(({ id }) => id === selectedId);
+  const feed = feeds.find(({ id, predecessor }) => selectedId && [id, predecessor].includes(selectedId));
   if (pane?.feedId !== feed?.id) replacePane(feed && new FeedPane(feed.id, status.identity));
   const warnings = listWarnings(status, feed);
   // A refusal can arrive much later, so it is shown whichever feed is selected.
   const shownJoins = joins.filter(
-    (join) => join.state === "refused" || (join.state === "pending" && join.feed === feed?.id),
+    (join) =>
+      join.state === "refused" || (join.state === "pending" && [feed?.id, feed?.predecessor].includes(join.feed)),
   );
   const offersRecovery = backend.isBrowserDevice && isRecoveryUnconfirmed(status);
   const accessWarnings = status.access_warnings.filter(({ code }) => !offersRecovery || code !== "incomplete_recovery");

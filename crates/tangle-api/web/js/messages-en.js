@@ -246,6 +246,8 @@ export const english = {
     pending_key_revocation: (names, _, count) =>
       `${names} can still read and post in ${count} ${count === 1 ? "feed" : "feeds"}: the relays do not have the revocation yet.`,
     pending_removal: (names, feed) => `The relays do not have your change yet, so ${feed} is still open to ${names}.`,
+    unconverted_members: (names, feed) =>
+      `A device that lacks the conversion of ${feed} has changed the roles of ${names}. That has no effect yet.`,
     lapsed_members: (names, feed) => `A revocation also ended the roles of these members of ${feed}: ${names}.`,
     suspect_members: (names, feed) => `A revoked device of yours gave roles in ${feed} to ${names}.`,
     unverified_epoch: (names, feed) =>

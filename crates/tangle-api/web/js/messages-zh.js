@@ -208,6 +208,7 @@ export const chinese = {
   accessWarnings: {
     pending_key_revocation: (names, _, count) => `中继尚未收到撤销记录，${names} 仍可在 ${count} 个频道中阅读和发帖。`,
     pending_removal: (names, feed) => `中继尚未收到你的更改，${names} 在 ${feed} 中仍保有原来的权限。`,
+    unconverted_members: (names, feed) => `一台尚未收到 ${feed} 格式转换的设备更改了 ${names} 的角色。该更改尚未生效。`,
     lapsed_members: (names, feed) => `一次撤销使 ${feed} 的这些成员也失去了角色：${names}。`,
     suspect_members: (names, feed) => `你的一台已撤销的设备在 ${feed} 中向 ${names} 授予了角色。`,
     unverified_epoch: (names, feed) =>

@@ -72,7 +72,9 @@ export function openSearch() {
     const feeds = (await callApi("GET", "/feeds")).feeds;
     const version = JSON.stringify([query, limit, feeds.map((feed) => [feed.digest, feed.missing_count])]);
     if (lastSearch?.[0] === version) return lastSearch[1];
-    const results = { query, posts: [], names: [...getDistinctNames(feeds)], hasMore: false, notice: "" };
+    const names = getDistinctNames(feeds);
+    for (const { id, predecessor } of feeds) if (predecessor) names.set(predecessor, names.get(id) ?? "");
+    const results = { query, posts: [], names: [...names], hasMore: false, notice: "" };
     if (!query) return results;
     try {
       const page = await callApi("GET", `/search?${new URLSearchParams({ q: query, limit: String(limit) })}`);

@@ -26,6 +26,8 @@ export class Timeline {
   #isPinned = true;
   #scrollTop = 0;
   #feedId;
+  /** @type {string | null} The `feed` of the posts from before a conversion. */
+  predecessorId = null;
   #actions;
 
   #list = html("div", { class: "posts" });
@@ -139,7 +141,9 @@ export class Timeline {
     for (const { id } of this.#page.posts) ids.delete(id);
     const results = await Promise.allSettled([...ids].map((id) => callApi("GET", `/posts/${id}`)));
     return results.flatMap((result) =>
-      result.status === "fulfilled" && result.value.feed === this.#feedId ? result.value : [],
+      result.status === "fulfilled" && [this.#feedId, this.predecessorId].includes(result.value.feed)
+        ? result.value
+        : [],
     );
   }
 

@@ -29,6 +29,7 @@ export interface AccessWarning {
     | "pending_removal"
     | "lapsed_members"
     | "suspect_members"
+    | "unconverted_members"
     | "incomplete_recovery"
     | "unverified_epoch";
   feed: string | null;
@@ -49,6 +50,7 @@ export interface Feed {
   post_count: number;
   unread_count: number;
   is_muted: boolean;
+  predecessor: string | null;
   last_post: (Pick<Post, "id" | "author_name" | "timestamp" | "text" | "state"> & { attachment_count: number }) | null;
   missing_count: number;
   backlog_count: number;

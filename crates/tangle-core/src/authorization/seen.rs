@@ -158,13 +158,13 @@ impl Authority {
     }
 
     /// Returns the feed that this one was converted from.
-    pub(super) fn get_predecessor(&self) -> Option<TangleId> {
+    pub fn get_predecessor(&self) -> Option<TangleId> {
         self.seen_index.as_ref()?;
         self.get_post(self.find_control(&self.tangle)?).header().format_2.as_ref()?.predecessor
     }
 
     /// Tells whether the generation of `subject_grant` lets the key of `signer_grant` revoke it.
-    pub(super) fn may_revoke_generation(&self, signer_grant: u32, subject_grant: u32) -> bool {
+    pub fn may_revoke_generation(&self, signer_grant: u32, subject_grant: u32) -> bool {
         let find_generation = |grant| self.iterate_chain(grant).find(|&grant| self.get_grant(grant).depth <= 1);
         let [signer, subject] = [signer_grant, subject_grant]
             .map(|grant| self.get_grant(find_generation(grant).expect("a proof chain ends with a root")));

@@ -4,6 +4,8 @@
 //! sparse, and a `control_merge` is dense. A grant or revocation becomes a dense post, and a sparse one that names it as its
 //! context. Other sparse posts cite only the latter.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use rand::Rng;
 
@@ -67,7 +69,7 @@ pub(super) fn prefetch_message(feed: &Graph, identity_log: &Graph, key: &PublicK
 type Edges = (Vec<PostId>, Vec<PostId>);
 
 /// The state between the posts of one composition.
-struct Sequence<'a> {
+pub(super) struct Sequence<'a> {
     feed: &'a Graph,
     identity_log: &'a Graph,
     key: PublicKey,
@@ -115,8 +117,10 @@ impl<'a> Composer<'a> {
                     },
                     Kind::Content => sequence.sign_content(kind, body, None)?,
                     Kind::Grant { .. } => sequence.sign_grant(kind, Format2Fields::default(), body)?,
-                    Kind::Revoke { .. } => sequence.sign_revocation(kind, Some(self.rng.random()), body)?,
-                    Kind::KeyNotice => sequence.sign_revocation(kind, None, body)?,
+                    Kind::Revoke { .. } => {
+                        sequence.sign_revocation(kind, Some(self.rng.random()), body, &BTreeSet::new())?
+                    }
+                    Kind::KeyNotice => sequence.sign_revocation(kind, None, body, &BTreeSet::new())?,
                     kind => sequence.sign_dense(kind, Default::default(), body)?,
                 };
                 sequence.signer.composition.ids.push(id);
@@ -145,7 +149,7 @@ impl<'a> Composer<'a> {
 }
 
 impl<'a> Sequence<'a> {
-    fn new(feed: &'a Graph, identity_log: &'a Graph, signer: Signer<'a>, required: RequiredAncestors<'a>) -> Self {
+    pub fn new(feed: &'a Graph, identity_log: &'a Graph, signer: Signer<'a>, required: RequiredAncestors<'a>) -> Self {
         let role_grant = signer.role_proof.and_then(|proof| feed.authority.find_role_grant(&proof, &signer.identity));
         Self {
             feed,
@@ -165,7 +169,7 @@ impl<'a> Sequence<'a> {
     }
 
     /// Joins several revocations in one post, whose receipt then covers them all.
-    fn finish(mut self) -> Result<Composition, ComposeError> {
+    pub fn finish(mut self) -> Result<Composition, ComposeError> {
         if self.revocations.len() > 1 {
             let (kind, body) = ((Kind::ControlMerge, Format2Fields::default()), ControlField::Batch.encode_mark());
             self.signer.sign_with_fields(kind, body, &[], self.revocations, Vec::new())?;
@@ -205,7 +209,7 @@ impl<'a> Sequence<'a> {
 
     /// Returns the dense grant, which only the revocations that format 1 would honor can cancel. The sparse one is the subject's
     /// role proof.
-    fn sign_grant(&mut self, kind: Kind, fields: Format2Fields, body: Bytes) -> Result<PostId, ComposeError> {
+    pub fn sign_grant(&mut self, kind: Kind, fields: Format2Fields, body: Bytes) -> Result<PostId, ComposeError> {
         let dense_id = self.sign_dense(kind.clone(), fields.clone(), body)?;
         let Kind::Grant { identities, .. } = &kind else { unreachable!("`kind` is a grant") };
         let (subject, empty_log) = (identities[0], Graph::new(identities[0]));
@@ -214,7 +218,7 @@ impl<'a> Sequence<'a> {
         let own_posts = NeededPosts::select_for_grant(self.identity_log, Some(&self.key));
         let citation = Citation::for_grant(self.feed, self.role_grant, &own_posts, &subject_log);
         let (parents, links) = citation.into_parents_and_links();
-        let body = ControlField::DenseContext.append_id(&[], &dense_id).expect("an empty body takes any field");
+        let body = ControlField::DenseContext.encode_id(&dense_id);
         let id = self.signer.sign_with_fields((kind, fields), body, &[], parents, links)?;
         self.control_heads.push(id);
         self.sparse_grants.insert(subject, id);
@@ -222,11 +226,12 @@ impl<'a> Sequence<'a> {
     }
 
     /// Signs a sparse `revoke` with `operation`, or a sparse `key_notice`. A `body` that cannot name a context stays as it is.
-    fn sign_revocation(
+    pub fn sign_revocation(
         &mut self,
         kind: Kind,
         operation: Option<[u8; 32]>,
         body: Bytes,
+        dropped_ids: &BTreeSet<PostId>,
     ) -> Result<PostId, ComposeError> {
         let context = match self.revocation_context {
             Some(context) => context,
@@ -236,13 +241,13 @@ impl<'a> Sequence<'a> {
         let (feed, identity) = (self.feed, self.signer.identity);
         let (listing, citation, new_grant) = match &kind {
             Kind::Revoke { identities, .. } => (
-                create_listing(feed, &identities[0], |_| true),
+                create_listing(feed, &identities[0], |_| true, dropped_ids),
                 Citation::for_removal(feed, self.role_grant, &identities[0]).with_links([self.signer.key_proof]),
                 // The grant of a demotion must not arrive after its `revoke`.
                 self.sparse_grants.get(&identities[0]).copied(),
             ),
             _ => (
-                create_listing(feed, &identity, |key| self.identity_log.get_principal(key).is_err()),
+                create_listing(feed, &identity, |key| self.identity_log.get_principal(key).is_err(), dropped_ids),
                 Citation::new(feed, self.role_grant)
                     .with_links(NeededPosts::select(self.identity_log, Some(&self.key)).list_heads()),
                 None,
@@ -301,9 +306,7 @@ impl<'a> Sequence<'a> {
         let (feed, target_id) = (self.feed, self.feed.get_id(target));
         let earlier =
             parents.iter().chain(self.required.parents).filter(|&&parent| feed.get_target(parent) == Some(target));
-        let mut ids = Vec::from_iter(
-            std::collections::BTreeSet::from_iter(earlier).into_iter().map(|&parent| feed.get_id(parent)),
-        );
+        let mut ids = Vec::from_iter(BTreeSet::from_iter(earlier).into_iter().map(|&parent| feed.get_id(parent)));
         ids.extend(self.changes.iter().rfind(|change| change.0 == target).map(|change| change.1));
         while ids.len() >= MAX_PARENTS_OF_ONE_CLASS {
             let merged = [target_id].into_iter().chain(ids.drain(..MAX_PARENTS_OF_ONE_CLASS - 1)).collect();

@@ -132,7 +132,10 @@ fn draft_grant(feed: &Graph, identities: Vec<IdentityId>, role: Role, body: Byte
     drafts
 }
 
-fn build_identity_logs<'a>(identities: impl Iterator<Item = &'a IdentityId>, posts: &[VerifiedPost]) -> Vec<Graph> {
+pub(super) fn build_identity_logs<'a>(
+    identities: impl Iterator<Item = &'a IdentityId>,
+    posts: &[VerifiedPost],
+) -> Vec<Graph> {
     let mut posts_by_identity: BTreeMap<IdentityId, Vec<VerifiedPost>> = BTreeMap::new();
     for post in posts.iter().filter(|post| post.kind().is_in_identity_log()) {
         posts_by_identity.entry(post.tangle()).or_default().push(post.clone());

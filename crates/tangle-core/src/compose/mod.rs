@@ -2,6 +2,7 @@
 //! post that would be rejected given everything that the device holds.
 
 mod ancestors;
+mod conversion;
 mod format_2;
 mod membership;
 mod short_copies;
@@ -16,7 +17,7 @@ use rand::{Rng, RngCore};
 use self::ancestors::{Ancestors, sample_parents};
 pub use self::membership::Removal;
 use self::signer::Signer;
-pub(crate) use self::sparse::AdminRevocationCache;
+pub(crate) use self::sparse::{AdminRevocationCache, Lateness};
 use crate::limits::{MAX_LINKS, SAMPLED_PARENT_COUNT};
 use crate::{
     Format2Fields, FormatError, Graph, IdentityId, Kind, Order, PostFormat, PostId, PublicKey, Rejection, Role,
@@ -55,6 +56,15 @@ impl Composition {
         }
         self
     }
+}
+
+/// What the root of a feed fixes.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RootTerms {
+    pub is_public: bool,
+    pub format: PostFormat,
+    /// In format 2: the feed that is converted to this one.
+    pub predecessor: Option<TangleId>,
 }
 
 /// What feed posts must have in their past, beyond what every post of an honest device has. In format 2, an encrypted post
@@ -155,6 +165,17 @@ impl<'a> Composer<'a> {
         Ok(signer.composition)
     }
 
+    /// Composes the `add_key` of a recovery in version 2, so that only a key of this or a later recovery can revoke its subject.
+    pub fn compose_protected_key(&mut self, kind: Kind, body: Bytes) -> Result<Composition, ComposeError> {
+        let mut composition = self.compose_identity_post(kind, body.clone())?;
+        let mut header = composition.posts.pop().expect("the last post is the `add_key`").header().clone();
+        header.format_2 = Some(Box::default());
+        let post = crate::sign_post(header, body, self.secret_key)?;
+        composition.ids = vec![post.id()];
+        composition.posts.push(post);
+        Ok(composition)
+    }
+
     /// Composes the root of a new feed, which the result's `tangle` names.
     pub fn compose_feed_root(&mut self, is_public: bool, body: Bytes) -> Result<Composition, ComposeError> {
         self.compose_root_in_format(PostFormat::V1, is_public, body)
@@ -167,7 +188,12 @@ impl<'a> Composer<'a> {
         is_public: bool,
         body: Bytes,
     ) -> Result<Composition, ComposeError> {
-        let log = self.identity_log;
+        self.compose_root(RootTerms { is_public, format, predecessor: None }, body)
+    }
+
+    /// Like [`Composer::compose_feed_root`], for any `terms`.
+    pub fn compose_root(&mut self, terms: RootTerms, body: Bytes) -> Result<Composition, ComposeError> {
+        let (log, RootTerms { is_public, format, predecessor }) = (self.identity_log, terms);
         let key_grant = self.find_live_key_grant(log)?;
         log.authority.get_actor(key_grant).check_feed_root()?;
         let mut signer = self.create_signer(log.tangle(), log.authority.get_grant_control(key_grant).id, None);
@@ -178,7 +204,8 @@ impl<'a> Composer<'a> {
         }
         signer.order = (format == PostFormat::V2).then(|| Order::compute_next(None, self.timestamp));
         let kind = Kind::FeedRoot { is_public, nonce: self.rng.random() };
-        let id = signer.sign_one((kind, Format2Fields::default()), body, Vec::new(), links)?;
+        let id =
+            signer.sign_one((kind, Format2Fields { predecessor, ..Default::default() }), body, Vec::new(), links)?;
         Ok(Composition { tangle: id, posts: signer.composition.posts, ids: vec![id] })
     }
 

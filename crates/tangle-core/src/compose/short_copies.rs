@@ -10,9 +10,7 @@ use bytes::Bytes;
 
 use super::signer::Signer;
 use super::{ComposeError, Composition};
-use crate::{
-    Graph, Header, IdentityId, KeyLevel, Kind, Post, PostFormat, PostId, PublicKey, RemovalCause, Role, SecretKey,
-};
+use crate::{Graph, Header, IdentityId, KeyLevel, Kind, Post, PostFormat, PostId, PublicKey, Role, SecretKey};
 
 impl Graph {
     /// Composes a copy of the `revoke` or `revoke_key` entry `index`, which `secret_key` signed. The last of the result's
@@ -160,7 +158,7 @@ impl Graph {
             let grant = Kind::Grant { identities: identities.clone(), role };
             parents = vec![signer.sign_with_merges(grant, Bytes::new(), &[], parents, std::mem::take(&mut links))?];
         }
-        let body = RemovalCause::decode(original).map(RemovalCause::encode).unwrap_or_default();
+        let body = original.body().bytes_or_empty().clone();
         signer.sign_with_merges(Kind::Revoke { identities, kept_role }, body, &[], parents, links)?;
         Ok(())
     }

@@ -87,11 +87,16 @@ impl CausalPast<'_> {
         members.map(|subject| subject.get_identity()).collect()
     }
 
-    /// Returns the keys to which an epoch of `feed` is sealed for `member` of `audience`: the usable identity epoch, or
-    /// without one the device keys, and the live app keys with `feed` in scope.
-    pub fn list_recipient_keys(&self, feed: &TangleId, member: &IdentityId, audience: &Audience) -> Vec<PublicKey> {
+    /// Returns the keys to which an epoch of a feed is sealed for `member` of `audience`: the usable identity epoch, or
+    /// without one the device keys, and the live app keys with one of the feed's `scope_ids` in scope.
+    pub fn list_recipient_keys(
+        &self,
+        scope_ids: &[TangleId],
+        member: &IdentityId,
+        audience: &Audience,
+    ) -> Vec<PublicKey> {
         let controls = self.list_identity_controls(member);
-        let mut app_keys = self.list_live_keys(&controls, Some(feed));
+        let mut app_keys = self.list_live_keys(&controls, Some(scope_ids));
         if let Audience::Key(_, key) = audience {
             if app_keys.contains(key) {
                 return vec![*key];
@@ -130,12 +135,14 @@ impl CausalPast<'_> {
         epochs.into_iter().map(|(_, epoch)| epoch).rfind(|epoch| epoch.public_key.is_usable())
     }
 
-    /// Returns the app keys that have `app_feed` in scope or, without `app_feed`, all other keys.
-    fn list_live_keys(&self, controls: &[u32], app_feed: Option<&TangleId>) -> Vec<PublicKey> {
+    /// Returns the app keys that have one of `scope_ids` in scope or, for `None`, all other keys.
+    fn list_live_keys(&self, controls: &[u32], scope_ids: Option<&[TangleId]>) -> Vec<PublicKey> {
         let authority = &self.graph.authority;
         let get_level = |grant| authority.get_grant(grant).get_level();
-        let is_selected = |&grant: &u32| match app_feed {
-            Some(feed) => get_level(grant) == KeyLevel::App && authority.get_scope(grant).contains(feed),
+        let is_selected = |&grant: &u32| match scope_ids {
+            Some(ids) => {
+                get_level(grant) == KeyLevel::App && ids.iter().any(|id| authority.get_scope(grant).contains(id))
+            }
             None => get_level(grant) > KeyLevel::App,
         };
         let grants = controls.iter().filter_map(|&control| authority.get_key_grant(control)).filter(is_selected);

@@ -38,6 +38,14 @@ impl Graph {
         !self.authority.is_cancelled(grant, self.history)
     }
 
+    /// In an identity log, tells whether `subject` is of a recovery of version 2 that the key `signer` cannot revoke.
+    pub fn is_key_protected(&self, signer: &PublicKey, subject: &PublicKey) -> bool {
+        self.select_key_grant(&self.tangle, signer).is_some_and(|signer| {
+            self.iterate_key_grants(&self.tangle, subject)
+                .any(|grant| !self.authority.may_revoke_generation(signer, grant))
+        })
+    }
+
     /// In an identity log, returns what a live key may act as.
     pub fn get_principal(&self, key: &PublicKey) -> Result<Principal, PrincipalError> {
         let grant = self.select_key_grant(&self.tangle, key).ok_or(PrincipalError::Unknown)?;
@@ -69,7 +77,7 @@ impl Graph {
         if self.is_public() {
             return ReadAccess::Full;
         }
-        if principal.level == KeyLevel::App && !principal.scope.contains(&self.tangle) {
+        if principal.level == KeyLevel::App && !self.is_in_scope(&principal.scope) {
             return ReadAccess::None;
         }
         let grants = self.iterate_role_grants(&principal.identity);
@@ -137,7 +145,7 @@ impl Graph {
         let is_allowed = key_grant.map(|grant| authority.get_actor(grant)).is_some_and(|actor| match actor.level {
             level if self.is_identity_log() => level > KeyLevel::App,
             KeyLevel::Recovery => false,
-            KeyLevel::App if !actor.scope.contains(&self.tangle) => false,
+            KeyLevel::App if !self.is_in_scope(actor.scope) => false,
             _ => role >= Some(Role::Writer),
         });
         if is_allowed { WriteStatus::Allowed } else { WriteStatus::NotGranted }

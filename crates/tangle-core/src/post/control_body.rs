@@ -23,6 +23,10 @@ pub enum ControlField {
     Batch = 4,
     /// Marks a `control_merge` whose parents are the revocations about admins.
     Summary = 5,
+    /// In the owner's `key_notice` in a feed of format 1: the feed that it is converted to.
+    Successor = 6,
+    /// The grant or revocation that this one copies from the other tangle of a converted feed.
+    Source = 7,
 }
 
 impl ControlField {
@@ -35,8 +39,13 @@ impl ControlField {
             .then(|| [&MARKER_BODY[..], fields, &[self as u8], &id.0].concat().into())
     }
 
+    /// Returns the body that consists of this field.
+    pub(crate) fn encode_id(self, id: &PostId) -> Bytes {
+        self.append_id(&[], id).expect("an empty body takes any field")
+    }
+
     /// Returns the ID in this field of the body of `post`.
-    pub(crate) fn find_id(self, post: &Post) -> Option<PostId> {
+    pub fn find_id(self, post: &Post) -> Option<PostId> {
         let fields = post.body().bytes_or_empty().strip_prefix(&MARKER_BODY[..])?.as_chunks::<FIELD_BYTES>().0;
         fields.iter().find(|field| field[0] == self as u8)?.last_chunk().copied().map(PostId)
     }

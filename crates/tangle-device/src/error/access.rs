@@ -39,6 +39,15 @@ define_error! {
         RecoveryNotRepeated => (Conflict, "recovery_not_repeated"),
         #[error("the posts were exchanged, but some feeds stay encrypted until a sync is given the recovery phrase")]
         PhraseRequired => (Conflict, "recovery_phrase_required"),
+        #[error("only the owner of feed {feed} can convert it")]
+        NotOwner { feed: TangleId } => (Forbidden, "not_owner"),
+        #[error("the name of feed {feed} has not reached this device; sync it first")]
+        UnknownFeedName { feed: TangleId } => (Conflict, "unknown_feed_name"),
+        #[error(
+            "the feed is not converted, because no relay has taken its successor {successor}; every relay needs this release, \
+             and the status names any refusal; then repeat the command"
+        )]
+        SuccessorNotUploaded { successor: TangleId } => (Conflict, "successor_not_uploaded"),
         #[error("the recovery phrase is not that of identity {identity}")]
         ForeignPhrase { identity: IdentityId } => (InvalidInput, "foreign_recovery_phrase"),
         #[error("key {key} cannot be kept, because it is not a live key of the identity")]

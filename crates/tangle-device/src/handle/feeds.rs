@@ -134,7 +134,7 @@ impl Device {
         Ok(())
     }
 
-    async fn catch_up_on_feed(&self, feed: TangleId) -> Result<()> {
+    pub(super) async fn catch_up_on_feed(&self, feed: TangleId) -> Result<()> {
         self.catch_up(move |node| !node.is_feed_followed(&feed) || node.is_tangle_synced(&feed)).await.map(drop)
     }
 }

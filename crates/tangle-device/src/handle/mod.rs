@@ -7,6 +7,7 @@ mod changes;
 #[cfg(unix)]
 mod checks;
 mod contacts;
+mod conversion;
 mod directory;
 mod driver;
 mod feeds;
@@ -62,6 +63,7 @@ struct SharedState {
     listen_address: Option<SocketAddr>,
     counters: Arc<TrafficCounters>,
     stream_counter: Arc<()>,
+    successors: crate::Successors,
 }
 
 impl Device {

@@ -27,7 +27,15 @@ impl Device {
 
     /// Undoes the removal of `identity`: restores the posts that were removed with it or later, and grants its role again.
     pub async fn reinstate_member(&self, feed: TangleId, identity: IdentityId) -> Result<UndoReport> {
-        let (role, removals) = self.call_and_commit(move |node, _| node.prepare_reinstatement(feed, identity)).await?;
+        let prepare = move |node: &mut DeviceNode, _| {
+            let (role, mut removals) = node.prepare_reinstatement(feed, identity)?;
+            if let [predecessor, _] = node.list_feed_tangles(feed)[..] {
+                // A member who has joined the successor may never have had a role there.
+                removals.extend(node.prepare_reinstatement(predecessor, identity).into_iter().flat_map(|(_, ids)| ids));
+            }
+            Ok((role, removals))
+        };
+        let (role, removals) = self.call_and_commit(prepare).await?;
         let report = if removals.is_empty() { UndoReport::default() } else { self.undo_changes(removals).await? };
         let contacts = vec![Contact { identity, posts: Vec::new() }];
         self.change_access(AccessChange::Grant { feed, contacts, role }).await.map(|_| report)

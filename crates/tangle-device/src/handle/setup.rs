@@ -170,6 +170,7 @@ impl Device {
         }
         Ok(Self(Arc::new(SharedState {
             stream_counter: Arc::default(),
+            successors: node.get_successors().clone(),
             identity: node.get_identity(),
             key: node.get_key(),
             data_directory: data_directory.to_owned(),

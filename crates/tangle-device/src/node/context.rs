@@ -234,6 +234,15 @@ impl Context {
         Ok(ids[0])
     }
 
+    /// Like [`Self::sign_identity_post`], for an `add_key` of version 2 that adds this device's key.
+    pub fn sign_protected_key(&mut self, now: Time, recovery_key: &SecretKey, kind: Kind) -> Result<()> {
+        let body = self.build_add_key_body(self.key, &[]);
+        self.sign_posts(now, self.identity.id, Some(recovery_key), |composer, _| {
+            composer.compose_protected_key(kind, body)
+        })
+        .map(drop)
+    }
+
     /// Takes in the identity log's new posts.
     pub fn refresh_identity(&mut self) -> Result<()> {
         let clone_if_longer = |log: &Graph| (log.len() > self.identity.log.len()).then(|| log.clone());

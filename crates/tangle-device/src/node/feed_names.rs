@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use rand::Rng;
-use tangle_core::{Composition, Graph, PostFormat, TangleId};
+use tangle_core::{Composition, Graph, RootTerms, TangleId};
 use tangle_store::Store;
 use tangle_sync::Time;
 
@@ -34,9 +34,9 @@ pub(super) struct UnnamedFeed {
 }
 
 impl UnnamedFeed {
-    pub fn create(context: &mut Context, now: Time, name: &str, format: PostFormat) -> Result<Self> {
+    pub fn create(context: &mut Context, now: Time, name: &str, terms: RootTerms) -> Result<Self> {
         let salted_name = [&context.rng.random::<[u8; SALT_BYTES]>()[..], &encode_feed_name(name)].concat();
-        Ok(Self { root: compose_root(context, now, (false, format), commit_to_name(&salted_name))?, salted_name })
+        Ok(Self { root: compose_root(context, now, terms, commit_to_name(&salted_name))?, salted_name })
     }
 
     pub fn post_name(self, context: &mut Context, now: Time) -> Result<TangleId> {
@@ -46,29 +46,16 @@ impl UnnamedFeed {
     }
 }
 
-pub(super) fn create_named_feed(
-    context: &mut Context,
-    now: Time,
-    name: &str,
-    is_public: bool,
-    format: PostFormat,
-) -> Result<TangleId> {
-    if !is_public {
-        return UnnamedFeed::create(context, now, name, format)?.post_name(context, now);
+pub(super) fn create_named_feed(context: &mut Context, now: Time, name: &str, terms: RootTerms) -> Result<TangleId> {
+    if !terms.is_public {
+        return UnnamedFeed::create(context, now, name, terms)?.post_name(context, now);
     }
-    let root = compose_root(context, now, (true, format), encode_feed_name(name))?;
+    let root = compose_root(context, now, terms, encode_feed_name(name))?;
     Ok(context.insert_composition(root)?[0])
 }
 
-fn compose_root(
-    context: &mut Context,
-    now: Time,
-    (is_public, format): (bool, PostFormat),
-    body: Bytes,
-) -> Result<Composition> {
-    context.compose_posts(now, context.identity.id, None, |composer, _| {
-        composer.compose_root_in_format(format, is_public, body)
-    })
+fn compose_root(context: &mut Context, now: Time, terms: RootTerms, body: Bytes) -> Result<Composition> {
+    context.compose_posts(now, context.identity.id, None, |composer, _| composer.compose_root(terms, body))
 }
 
 fn commit_to_name(salted_name: &[u8]) -> Bytes {

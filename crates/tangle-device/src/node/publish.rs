@@ -169,7 +169,8 @@ impl DeviceNode {
         let name = check_name("feed name", name)?;
         self.feed_list.check_capacity(&mut self.context, 1)?;
         self.check_key_status()?;
-        let feed = super::feed_names::create_named_feed(&mut self.context, now, name, is_public, format)?;
+        let terms = tangle_core::RootTerms { is_public, format, predecessor: None };
+        let feed = super::feed_names::create_named_feed(&mut self.context, now, name, terms)?;
         self.follow_feed(now, feed)?;
         Ok(feed)
     }

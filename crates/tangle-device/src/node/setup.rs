@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tangle_core::{
-    Graph, IdentityId, KeyLevel, Kind, NetworkTicket, PublicKey, SecretKey, SignedRoster, TangleId, VerifiedPost,
-    create_identity_root, sign_consent,
+    Graph, IdentityId, KeyLevel, Kind, NetworkTicket, PostFormat, PublicKey, SecretKey, SignedRoster, TangleId,
+    VerifiedPost, create_identity_root, sign_consent,
 };
 use tangle_store::{Store, StoreError};
 use tangle_sync::Time;
@@ -78,7 +78,7 @@ impl DeviceNode {
         let recovery_key = phrase.derive_recovery_key();
         let root = create_identity_root(&recovery_key);
         let mut node = Self::initialize(store, Self::derive_device_key(&seed), vec![root], network, None, options)?;
-        node.add_own_key(now, &recovery_key)?;
+        node.add_own_key(now, &recovery_key, PostFormat::V1)?;
         node.create_first_feeds(now, &recovery_key, Some(name))?;
         Ok((node, phrase))
     }
@@ -247,16 +247,17 @@ impl DeviceNode {
         Ok(node)
     }
 
-    pub(super) fn add_own_key(&mut self, now: Time, recovery_key: &SecretKey) -> Result<()> {
+    pub(super) fn add_own_key(&mut self, now: Time, recovery_key: &SecretKey, format: PostFormat) -> Result<()> {
         let (key, level) = (self.context.key, KeyLevel::Manage);
         let consent =
             sign_consent(&self.context.secret_key, &self.context.identity.id, &recovery_key.public_key(), level, &[]);
-        self.post_as_recovery_key(
-            now,
-            recovery_key,
-            Kind::AddKey { key, level, scope: Vec::new(), consent },
-            Bytes::new(),
-        )
+        let kind = Kind::AddKey { key, level, scope: Vec::new(), consent };
+        if format == PostFormat::V1 {
+            return self.post_as_recovery_key(now, recovery_key, kind, Bytes::new());
+        }
+        let result = self.context.sign_protected_key(now, recovery_key, kind);
+        self.propagate_changes(now);
+        result
     }
 
     /// Creates the feed list, and with `name` the personal feed. A recovery has no `name`: the identity has its own.

@@ -7,6 +7,7 @@ mod annotations;
 mod announced;
 mod attachments;
 mod contacts;
+mod converted;
 mod cursor;
 mod deferred;
 mod events;

@@ -49,7 +49,8 @@ impl Cursor {
         let max_text_bytes =
             (MAX_STREAM_TEXT_BYTES / Arc::strong_count(&self.stream_counter)).clamp(1, MAX_EVENT_BATCH_TEXT_BYTES);
         let read = |node: &mut DeviceNode| {
-            node.list_limited_events(self.position.clone(), self.feeds.as_deref(), max_text_bytes)
+            let tangles = self.feeds.as_ref().map(|feeds| node.get_successors().expand_feeds(feeds));
+            node.list_limited_events(self.position.clone(), tangles.as_deref(), max_text_bytes)
         };
         let Some(result) = tangle_store::Store::try_step(node, |node| node.read_with_barrier(read)) else {
             self.is_behind = false;

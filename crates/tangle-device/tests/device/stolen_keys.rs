@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tangle_core::{Composer, Composition, Graph, KeyLevel, Kind, PostFormat, Role, TangleId};
-use tangle_device::{AccessChange, AccessWarning};
+use tangle_core::{Composer, Composition, Graph, Header, KeyLevel, Kind, PostFormat, Role, TangleId, sign_post};
+use tangle_device::{AccessChange, AccessWarning, RecoveryRequest};
 use tangle_relay::limits::{IDENTITY_POST_BYTES_PER_DAY, REVOCATION_IDENTITY_POST_BYTES_PER_DAY};
 use tangle_virtual::HostId;
 
@@ -160,10 +160,11 @@ fn a_device_with_a_long_identity_log_removes_members_by_its_first_posts_in_a_fee
 }
 
 /// Returns a stolen `manage` device, and one that was recovered without a network and is about to connect.
-fn start_deferred_recovery(world: &mut World) -> (HostId, HostId) {
+fn start_deferred_recovery(world: &mut World, key_format: PostFormat) -> (HostId, HostId) {
     let (stolen, phrase) = world.add_person_with(Some(world.ticket.clone()));
     world.wait_until_settled(stolen);
-    let (recovered, ticket) = (world.recover_identity(&phrase, None, &[]), world.ticket.clone());
+    let request = RecoveryRequest { key_format, ..RecoveryRequest::new(phrase, None) };
+    let (recovered, ticket) = (world.recover_with_request(request), world.ticket.clone());
     world.restart_device(recovered, true);
     world.call(recovered, |node, _| node.set_network(ticket)).unwrap();
     (stolen, recovered)
@@ -172,22 +173,19 @@ fn start_deferred_recovery(world: &mut World) -> (HostId, HostId) {
 #[test]
 fn a_stolen_device_gets_the_key_of_a_deferred_recovery_only_with_its_own_revocation() {
     let mut world = World::start();
-    let (stolen, recovered) = start_deferred_recovery(&mut world);
+    let (stolen, recovered) = start_deferred_recovery(&mut world, PostFormat::V1);
     world.network.set_disk_delay(recovered, Duration::from_millis(400));
     world.wait_until(stolen, |node| node.list_keys().len() > 1);
     assert!(world.get_status(stolen).is_revoked);
     world.wait_until_settled(recovered);
 }
 
-/// An expected failure: journal/bugs/stolen-key-revokes-unconfirmed-recovery.md.
-#[test]
-#[should_panic(expected = "the recovered key is revoked")]
-fn stolen_key_backdates_revocation_of_recovery() {
+fn check_backdated_revocation_of_recovery(key_format: PostFormat) {
     // root <- add(stolen) <------- revoke(stolen)
     //     \<- add(recovered) <---/
     // The thief's revoke(recovered) has both `add_key` posts as parents, and not revoke(stolen).
     let mut world = World::start();
-    let (stolen, recovered) = start_deferred_recovery(&mut world);
+    let (stolen, recovered) = start_deferred_recovery(&mut world, key_format);
     world.wait_until_settled(recovered);
     let (identity, key) = (world.get_node(recovered).get_identity(), world.get_node(recovered).get_key());
     let (secret_key, mut identity_log) = (&world.get_secret_key(stolen), Graph::new(identity));
@@ -196,8 +194,55 @@ fn stolen_key_backdates_revocation_of_recovery() {
     identity_log.insert(posts);
     sign_directly(&mut world, stolen, secret_key, identity, |composer, _| {
         let mut composer = Composer { identity_log: &identity_log, rng: composer.rng, ..*composer };
-        composer.compose_identity_post(Kind::RevokeKey { keys: vec![key] }, Bytes::new()).unwrap()
+        // A changed program does not check its posts.
+        let merge = composer.compose_identity_post(Kind::IdentityMerge, Bytes::new()).unwrap().posts.remove(0);
+        let header = Header { kind: Kind::RevokeKey { keys: vec![key] }, ..merge.header().clone() };
+        let post = sign_post(header, Bytes::new(), secret_key).unwrap();
+        Composition { tangle: identity, ids: vec![post.id()], posts: vec![post] }
     });
     world.network.run_for(TIMEOUT);
     assert!(!world.get_status(recovered).is_revoked, "the recovered key is revoked");
+    let keys = [secret_key.public_key(), key];
+    assert_eq!(
+        world.read_at_relays(identity, |log| keys.map(|key| log.get_principal(&key).is_ok())),
+        [[false, true]; 3]
+    );
+    let feed = world.create_feed(recovered);
+    let reader = world.add_person();
+    world.add_member(recovered, feed, reader, Role::Reader);
+    world.publish(recovered, feed, 1).unwrap();
+    world.wait_for_post_count(reader, feed, 1);
+}
+
+/// An expected failure: journal/bugs/stolen-key-revokes-unconfirmed-recovery.md.
+#[test]
+#[should_panic(expected = "the recovered key is revoked")]
+fn stolen_key_backdates_revocation_of_recovery() {
+    check_backdated_revocation_of_recovery(PostFormat::V1);
+}
+
+#[test]
+fn a_stolen_key_cannot_revoke_a_recovery_of_format_2() {
+    check_backdated_revocation_of_recovery(PostFormat::V2);
+}
+
+#[test]
+fn the_later_of_two_offline_recoveries_of_format_2_needs_the_phrase_again() {
+    let mut world = World::start();
+    let (stolen, phrase) = world.add_person_with(Some(world.ticket.clone()));
+    world.wait_until_settled(stolen);
+    let create_request =
+        |network| RecoveryRequest { key_format: PostFormat::V2, ..RecoveryRequest::new(phrase.clone(), network) };
+    let hosts = [(); 2].map(|()| {
+        let (host, ticket) = (world.recover_with_request(create_request(None)), world.ticket.clone());
+        world.restart_device(host, true);
+        world.call(host, |node, _| node.set_network(ticket)).unwrap();
+        world.network.run_for(TIMEOUT);
+        host
+    });
+    assert!(world.get_status(stolen).is_revoked);
+    assert!(world.get_status(hosts[1]).access_warnings.contains(&AccessWarning::IncompleteRecovery));
+    let last = world.recover_with_request(create_request(Some(world.ticket.clone())));
+    world.network.run_for(TIMEOUT);
+    assert_eq!([hosts[0], hosts[1], last].map(|host| world.get_status(host).is_revoked), [true, true, false]);
 }

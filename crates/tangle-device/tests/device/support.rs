@@ -260,7 +260,10 @@ impl World {
         kept_keys: &[PublicKey],
     ) -> HostId {
         let kept_keys = kept_keys.iter().map(PublicKey::to_string).collect();
-        let request = RecoveryRequest { kept_keys, ..RecoveryRequest::new(phrase.clone(), network) };
+        self.recover_with_request(RecoveryRequest { kept_keys, ..RecoveryRequest::new(phrase.clone(), network) })
+    }
+
+    pub fn recover_with_request(&mut self, request: RecoveryRequest) -> HostId {
         let host = self.add_host();
         self.enroll_device(host, |now, store, key, seed| {
             EnrollmentNode::start_recovery(now, store, key, request, seed)

@@ -56,7 +56,6 @@ fn is_live_new_key(graph: &Graph, posts: &[Post], revoked_authors: &BTreeSet<Aut
     identity_posts.extend(verify_posts(posts.iter().filter(is_usable).cloned().collect()).0);
     let mut log = Graph::new(identity);
     log.insert(identity_posts);
-    let is_in_scope =
-        |principal: Principal| principal.level > KeyLevel::App || principal.scope.contains(&graph.tangle());
+    let is_in_scope = |principal: Principal| principal.level > KeyLevel::App || graph.is_in_scope(&principal.scope);
     log.get_principal(&key).is_ok_and(is_in_scope)
 }

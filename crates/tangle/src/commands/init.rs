@@ -5,7 +5,7 @@ use std::io::{BufRead, IsTerminal};
 use anyhow::{Context as _, anyhow};
 use serde_json::json;
 use tangle_api::types::{AccessWarningCode, DeviceKey};
-use tangle_core::NetworkTicket;
+use tangle_core::{NetworkTicket, PostFormat};
 use tangle_device::{AccessWarning, Device, DeviceOptions, PendingIdentity, RecoveryPhrase, RecoveryRequest};
 
 use super::feed::{format_join, join_feed};
@@ -62,6 +62,9 @@ pub struct Args {
     /// With --network, in the data directory of such a recovery: join although the network has never had the identity.
     #[arg(long, conflicts_with_all = ["name", "link"])]
     defer_revocation: bool,
+    /// With --recover: 2 is experimental; no earlier key can then revoke the new one, and earlier releases show none of its posts
+    #[arg(long, conflicts_with_all = ["name", "link"], value_parser = clap::value_parser!(u8).range(1..=2))]
+    format: Option<u8>,
     #[command(flatten, next_help_heading = "Options of --link, which takes the history from a device nearby")]
     peers: PeerOptions,
 }
@@ -77,7 +80,9 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     let device = if args.recover {
         let phrase = read_phrase_text()?.parse()?;
         let (kept_keys, is_first_network) = (args.keep, args.defer_revocation);
-        let request = RecoveryRequest { kept_keys, is_first_network, ..RecoveryRequest::new(phrase, network) };
+        let key_format = if args.format == Some(2) { PostFormat::V2 } else { PostFormat::V1 };
+        let request =
+            RecoveryRequest { kept_keys, is_first_network, key_format, ..RecoveryRequest::new(phrase, network) };
         let device = Device::recover_with_request(&directory, request, options).await?;
         let warnings = device.get_status().await?.access_warnings;
         if warnings.contains(&AccessWarning::IncompleteRecovery) && !args.defer_revocation {

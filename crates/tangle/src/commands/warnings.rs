@@ -89,6 +89,10 @@ pub fn format_access_warning(warning: &AccessWarning) -> String {
         AccessWarningCode::UnverifiedEpoch => {
             format!("Sync directly with one of them. To write to all known members anyway: tangle feed dismiss {feed}")
         }
+        AccessWarningCode::UnconvertedMembers => {
+            let ids = Vec::from_iter(warning.members.iter().map(|member| member.identity.as_str())).join(" ");
+            format!("Decide with `tangle feed grant {feed}` or `tangle feed revoke {feed}`, for: {ids}")
+        }
         AccessWarningCode::IncompleteRecovery => {
             "To complete it, run `tangle init --recover --network TICKET` on this data directory.".to_owned()
         }

@@ -11,7 +11,7 @@ use crate::authorization::{NONE, Proofs};
 type Endings = Rc<[u32]>;
 
 /// Its arguments and results are control indexes.
-pub(super) struct Lateness<'a> {
+pub(crate) struct Lateness<'a> {
     feed: &'a Graph,
     /// By key grant and role grant: the revocations in the log that end either.
     endings: RefCell<HashMap<[u32; 2], Endings>>,

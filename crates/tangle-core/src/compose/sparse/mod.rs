@@ -12,7 +12,7 @@ mod seen_lists;
 pub(crate) use self::admin_revocations::AdminRevocationCache;
 use self::admin_revocations::AdminRevocations;
 pub(super) use self::identity_posts::NeededPosts;
-use self::lateness::Lateness;
+pub(crate) use self::lateness::Lateness;
 pub(super) use self::role_proof::{find_dense_proof, select_sparse_proof};
 pub(super) use self::seen_lists::{Listing, create_listing};
 use crate::authorization::{ControlSet, Proofs};
@@ -125,7 +125,7 @@ impl Graph {
     }
 
     /// Returns the revocations in the log that cancel `grant`.
-    fn list_logged_cancellers(&self, grant: u32) -> Vec<u32> {
+    pub(crate) fn list_logged_cancellers(&self, grant: u32) -> Vec<u32> {
         let mut cancellers = self.authority.list_cancellers(grant, 0);
         cancellers.retain(|&canceller| self.contains_control_index(canceller));
         cancellers

@@ -19,11 +19,13 @@ pub(in crate::compose) struct Listing {
     pub adopted: Option<PostId>,
 }
 
-/// Lists the posts of those keys of `identity` that are `is_selected`. Control posts are kept only of a present or former admin.
+/// Lists the posts of those keys of `identity` that are `is_selected`. Control posts are kept only of a present or former admin,
+/// and not those in `dropped_ids`.
 pub(in crate::compose) fn create_listing(
     feed: &Graph,
     identity: &IdentityId,
     is_selected: impl Fn(&PublicKey) -> bool,
+    dropped_ids: &BTreeSet<PostId>,
 ) -> Listing {
     let mut listing = Listing { spans: feed.list_spans(identity, &is_selected), ..Listing::default() };
     if feed.has_been_admin(identity) {
@@ -32,7 +34,7 @@ pub(in crate::compose) fn create_listing(
         crate::visit_past_faults(Vec::from_iter(feed.iterate_posts_by(identity)), |index| {
             let post =
                 feed.get_control_post(index).filter(|post| is_kept(post.kind()) && is_selected(&post.header().key));
-            listing.kept.extend(post.map(|post| post.id()));
+            listing.kept.extend(post.map(|post| post.id()).filter(|id| !dropped_ids.contains(id)));
         });
     }
     if let Some(inherited) = find_adoptable_listing(feed, identity, &listing) {

@@ -27,6 +27,8 @@ pub struct CascadeInputs<'a> {
     pub records: &'a [&'a CascadeRecord],
     /// Maps the entries of grants to those of the invites that they answer.
     pub invited_grants: &'a BTreeMap<u32, u32>,
+    /// The entries of the grants that copy a live one from the other tangle of a converted feed. They derive from nothing here.
+    pub inherited_grants: &'a BTreeSet<u32>,
     /// The subjects and the signer of a command. Its `id` differs from those of `records`.
     pub request: Option<&'a CascadeRecord>,
 }
@@ -62,7 +64,8 @@ impl<'a> CascadeInputs<'a> {
     /// Returns inputs without records, invites or a request.
     pub fn new(identity_log: &'a Graph) -> Self {
         static NO_INVITES: BTreeMap<u32, u32> = BTreeMap::new();
-        Self { identity_log, records: &[], invited_grants: &NO_INVITES, request: None }
+        static NO_GRANTS: BTreeSet<u32> = BTreeSet::new();
+        Self { identity_log, records: &[], invited_grants: &NO_INVITES, inherited_grants: &NO_GRANTS, request: None }
     }
 }
 
@@ -124,7 +127,7 @@ impl Graph {
             },
             ignores_repetitions: scope == Scope::Requested,
         };
-        Provenance::new(self, inputs.invited_grants, Box::new(find_key_origin), rules)
+        Provenance::new(self, inputs, Box::new(find_key_origin), rules)
     }
 
     /// Returns the admin grants that the cascades against admins have ended, or those that the request is to end.
@@ -335,7 +338,7 @@ impl<'a> CascadePlan<'a> {
                 is_trusted: &|grant, _| self.cascaded.find_grant_origin(grant).is_none(),
                 ignores_repetitions: false,
             };
-            Provenance::new(self.feed, self.inputs.invited_grants, Box::new(find_key_origin), rules)
+            Provenance::new(self.feed, self.inputs, Box::new(find_key_origin), rules)
         })
     }
 }

@@ -1,10 +1,10 @@
 //! Which posts derive from a set of keys and admins: by their proofs, by the invites that they answer, and transitively.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
 
 use foldhash::HashMap;
 
+use super::CascadeInputs;
 use crate::authorization::get_present;
 use crate::{Graph, IdentityId, PostId, PublicKey, Role};
 
@@ -29,7 +29,7 @@ pub(super) struct Rules<'a> {
 /// It visits only the admin grants in advance. A post's origin depends on its causal past, and not on the order of arrival.
 pub(super) struct Provenance<'a> {
     feed: &'a Graph,
-    invited_grants: &'a BTreeMap<u32, u32>,
+    inputs: CascadeInputs<'a>,
     find_key_origin: Box<FindKeyOrigin<'a>>,
     subject_grants: HashMap<u32, Origin>,
     derived_admin_grants: HashMap<u32, Origin>,
@@ -42,13 +42,13 @@ pub(super) struct Provenance<'a> {
 impl<'a> Provenance<'a> {
     pub fn new(
         feed: &'a Graph,
-        invited_grants: &'a BTreeMap<u32, u32>,
+        inputs: CascadeInputs<'a>,
         find_key_origin: Box<FindKeyOrigin<'a>>,
         rules: Rules,
     ) -> Self {
         let mut provenance = Self {
             feed,
-            invited_grants,
+            inputs,
             find_key_origin,
             subject_grants: rules.subject_grants,
             derived_admin_grants: HashMap::default(),
@@ -80,7 +80,8 @@ impl<'a> Provenance<'a> {
 
     pub fn find_grant_origin(&self, grant: u32) -> Option<Origin> {
         get_present(self.feed.authority.get_grant(grant).proof)?;
-        self.find_post_origin(self.feed.get_original_grant(self.feed.get_grant_index(grant)))
+        let index = self.feed.get_original_grant(self.feed.get_grant_index(grant));
+        if self.inputs.inherited_grants.contains(&index) { None } else { self.find_post_origin(index) }
     }
 
     /// Any admin's device may sign the grant for an invite, so such a grant also derives from the invite.
@@ -88,7 +89,7 @@ impl<'a> Provenance<'a> {
         if let Some(origin) = self.origin_cache.borrow().get(&index) {
             return *origin;
         }
-        let mut causes = [index].into_iter().chain(self.invited_grants.get(&index).copied());
+        let mut causes = [index].into_iter().chain(self.inputs.invited_grants.get(&index).copied());
         let origin = causes.find_map(|cause| {
             (self.find_key_origin)(&self.feed.get_author(cause), index).or_else(|| self.find_role_origin(cause))
         });

@@ -41,7 +41,7 @@ impl RemovalCause {
             Self::Subject(id) => (ControlField::CascadeSubject, id),
             Self::Addition(id) => (ControlField::CascadeAddition, id),
         };
-        field.append_id(&[], &id).expect("an empty body takes any field")
+        field.encode_id(&id)
     }
 
     pub fn decode(post: &Post) -> Option<Self> {

@@ -75,7 +75,7 @@ impl Theft {
         let invited_grants =
             &self.invites.iter().map(|(grant, invite)| (get_index(grant), get_index(invite))).collect();
         let (identity_log, records) = (&self.peer.logs[&self.owner.identity], &Vec::from_iter(records));
-        read(&feed.plan_cascades(CascadeInputs { identity_log, records, invited_grants, request: None }))
+        read(&feed.plan_cascades(CascadeInputs { records, invited_grants, ..CascadeInputs::new(identity_log) }))
     }
 
     fn list_due_removals(&self, feed: &Graph, records: &[CascadeRecord]) -> BTreeMap<IdentityId, Option<Role>> {

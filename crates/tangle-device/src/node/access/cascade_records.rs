@@ -142,13 +142,15 @@ impl OwnRecords {
         let unrecorded = Vec::from_iter(
             unrecorded.map(|(id, admins)| CascadeRecord { id, ..create_request(context, &[], &admins) }),
         );
+        let inherited_grants = &super::conversion::list_inherited_grants(context, feed)?;
         let identity_log = &context.identity.log;
         Ok(context.engine.get_store_mut().read_uncommitted_graph(&feed, |graph| {
             let other_admins = graph.list_all_time_admins().into_iter().filter(|admin| *admin != identity_log.tangle());
             let posts = other_admins.flat_map(|admin| graph.iterate_identity_posts(&admin));
             let other_records = Vec::from_iter(posts.filter_map(decode_cascade_record));
             let records = &Vec::from_iter(other_records.iter().chain(&unrecorded).chain(&self.0));
-            let inputs = CascadeInputs { identity_log, records, invited_grants: &invited_grants, request };
+            let inputs =
+                CascadeInputs { identity_log, records, invited_grants: &invited_grants, inherited_grants, request };
             read(&graph.plan_cascades(inputs), graph)
         })?)
     }

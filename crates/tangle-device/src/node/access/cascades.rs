@@ -192,6 +192,13 @@ impl DeviceNode {
     }
 
     fn is_download_awaited(&mut self, now: Time, feed: &TangleId) -> bool {
+        // The other tangle of a converted feed has the originals of copied grants.
+        let partner = self.access.conversions.find_partner(feed).filter(|partner| self.is_feed_followed(partner));
+        if partner.is_some_and(|partner| {
+            self.is_relay_expected() && !self.subscriptions.is_synced(&partner) && !self.is_feed_refused(&partner)
+        }) {
+            return true;
+        }
         let is_partial = PARTIAL_DOWNLOADS.get(self.get_store(), &feed.0).is_some();
         let is_synced = self.subscriptions.is_synced(feed);
         if is_partial && is_synced {

@@ -1,10 +1,12 @@
 //! Roles and keys: signing their changes (`members`, `keys`, `recovery`) in the right sequence (`changes`), carrying
 //! revocations into every feed (`notices`) and to every home (`delivery`), finding their side effects (`reviews`,
-//! `feed_lookups`, `feed_discovery`), and recording and carrying out cascades (`cascade_records`, `cascades`).
+//! `feed_lookups`, `feed_discovery`), recording and carrying out cascades (`cascade_records`, `cascades`), and converted feeds
+//! (`conversion`).
 
 mod cascade_records;
 mod cascades;
 mod changes;
+mod conversion;
 mod delivery;
 mod feed_discovery;
 mod feed_lookups;
@@ -29,6 +31,7 @@ use tangle_store::Store;
 use tangle_sync::Time;
 
 pub(super) use self::cascade_records::decode_cascade_record;
+pub use self::conversion::Successors;
 pub(super) use self::members::check_grantable;
 pub(crate) use self::members::check_identity_count;
 pub(super) use self::short_revocation::compose_revocations;
@@ -43,6 +46,7 @@ pub(super) struct Access {
     feed_discovery: feed_discovery::FeedDiscovery,
     feed_lookups: feed_lookups::FeedLookups,
     pending_cascades: cascades::PendingCascades,
+    pub conversions: conversion::Conversions,
     pub notices: notices::Notices,
     pub deliveries: delivery::Deliveries,
     reviews: reviews::Reviews,
@@ -56,6 +60,7 @@ impl Access {
             feed_discovery: feed_discovery::FeedDiscovery::load(store),
             feed_lookups: Default::default(),
             pending_cascades: cascades::PendingCascades::load(store),
+            conversions: conversion::Conversions::load(store),
             notices: Default::default(),
             deliveries: delivery::Deliveries::load(store),
             reviews: reviews::Reviews::load(store),
@@ -80,6 +85,7 @@ impl Access {
         [
             self.changes.get_next_timeout(),
             self.notices.get_next_timeout(),
+            self.conversions.get_next_timeout(),
             self.deliveries.get_next_timeout(),
             self.feed_discovery.get_next_timeout(),
             self.feed_lookups.get_next_timeout(),
@@ -95,6 +101,7 @@ impl Access {
         warnings.extend(self.deliveries.list_warnings(context, feed_list, &self.notices));
         if context.identity.is_live_device() {
             warnings.extend(self.reviews.list_warnings());
+            warnings.extend(self.conversions.list_warnings());
         }
         warnings
     }
@@ -106,6 +113,7 @@ impl Access {
             Vec::from_iter(posts.filter(|post| post.tangle() == tangle).cloned())
         })?;
         self.deliveries.handle_control_posts(context, tangle, &posts);
+        self.conversions.handle_control_posts(tangle, &posts);
         if tangle == context.identity.id {
             self.feed_discovery.handle_identity_posts(context, &posts);
         }

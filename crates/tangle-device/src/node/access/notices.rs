@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use bytes::Bytes;
 use tangle_core::{Composition, Graph, KeyLevel, Kind, PostId, TangleId};
 use tangle_sync::Time;
 
+use super::conversion::{find_awaited_successor, find_upheld_successor};
 use crate::Result;
 use crate::error::{ErrorKind, log_failure};
 use crate::node::Context;
@@ -108,14 +108,22 @@ impl Notices {
         self.scheduled.append(&mut self.parked);
     }
 
-    pub fn post_due_notices(&mut self, context: &mut Context, now: Time, is_current: impl Fn(&TangleId) -> bool) {
+    /// The notice in a converted feed also waits until the successor `is_settled`, so that it can name that.
+    pub fn post_due_notices(
+        &mut self,
+        context: &mut Context,
+        now: Time,
+        is_current: impl Fn(&TangleId) -> bool,
+        is_settled: impl Fn(&TangleId) -> bool,
+    ) {
         while let Some(&(_, feed)) = self.scheduled.first().filter(|(time, _)| *time <= now.monotonic) {
             self.scheduled.pop_first();
             if self.pending.get(&feed).is_none_or(|time| *time > now.monotonic) {
                 continue;
             }
             let result = tangle_store::Store::try_step(context, |context| {
-                match is_current(&context.identity.id) && is_current(&feed) {
+                let successor = find_awaited_successor(context, feed)?;
+                match is_current(&context.identity.id) && is_current(&feed) && successor.iter().all(&is_settled) {
                     true => self.post_notices(context, now, &[feed]).map(drop),
                     false => link_revocations(context, now, feed),
                 }
@@ -172,7 +180,9 @@ fn has_unchecked_revocation(context: &Context, feed: &TangleId) -> bool {
         Kind::RevokeKey { keys } => keys.as_slice(),
         _ => &[],
     }));
-    keys.iter().any(|info| subjects.contains(&info.key) && (info.level > KeyLevel::App || info.scope.contains(feed)))
+    let predecessor = super::conversion::find_claimed_predecessor(context, feed);
+    let is_in_scope = |scope: &[TangleId]| scope.iter().any(|id| id == feed || Some(*id) == predecessor);
+    keys.iter().any(|info| subjects.contains(&info.key) && (info.level > KeyLevel::App || is_in_scope(&info.scope)))
 }
 
 fn is_notice_due(context: &mut Context, feed: TangleId) -> Result<bool> {
@@ -195,9 +205,8 @@ fn compose_due_notice(context: &mut Context, now: Time, feed: TangleId) -> Resul
     if !is_notice_due(context, feed)? {
         return Ok(None);
     }
-    match context.compose_posts(now, feed, None, |composer, graph| {
-        composer.compose_feed_post(graph, Kind::KeyNotice, Bytes::new())
-    }) {
+    let successor = find_upheld_successor(context, feed)?;
+    match context.compose_posts(now, feed, None, |composer, graph| composer.compose_key_notice(graph, successor)) {
         // Only a later control post can change that, and it schedules another check.
         Err(error) if error.get_kind() == ErrorKind::Forbidden => {
             tracing::warn!(%feed, %error, "cannot post a key notice");
@@ -209,6 +218,7 @@ fn compose_due_notice(context: &mut Context, now: Time, feed: TangleId) -> Resul
 
 #[cfg(test)]
 mod tests {
+    use bytes::Bytes;
     use tangle_core::{SecretKey, sign_consent};
 
     use super::*;
@@ -232,7 +242,7 @@ mod tests {
             let now = Time { monotonic: Duration::from_secs(second), ..Default::default() };
             add_and_revoke_key(&mut context, second as u8);
             notices.schedule_all_feeds(&context, now, &feed_list, false);
-            notices.post_due_notices(&mut context, now, |_| true);
+            notices.post_due_notices(&mut context, now, |_| true, |_| true);
             assert_eq!(is_notice_due(&mut context, feed).unwrap(), now.monotonic < DEFERRAL);
         }
     }

@@ -6,6 +6,7 @@
 //! the timestamps that the recovery key signed.
 //!
 //! An earlier key can revoke the new one only once it has its `add_key`. So the relays get that together with the revocations.
+//! An `add_key` of version 2 is out of every earlier key's reach.
 
 use std::collections::BTreeSet;
 
@@ -91,6 +92,12 @@ impl Recovery {
         }
         let (earlier, later): (Vec<_>, Vec<_>) =
             list_concurrent_recoveries(context).into_iter().partition(|recovery| !recovery.is_later);
+        let is_protected = |other: &ConcurrentRecovery| context.identity.log.is_key_protected(&context.key, &other.key);
+        if !self.has_missed_manage_key
+            && earlier.iter().any(|other| is_protected(other) && context.identity.log.get_principal(&other.key).is_ok())
+        {
+            self.mark_incomplete(context);
+        }
         let superseded_keys = if is_complete {
             earlier.iter().map(|recovery| recovery.key).collect()
         } else if later.iter().any(|recovery| recovery.has_seen_other_keys) {
@@ -98,7 +105,7 @@ impl Recovery {
         } else {
             return self.revoke_deferred_keys(context, now, &later);
         };
-        sign_key_revocations(context, now, None, list_live_descendant_keys(context, superseded_keys)).map(drop)
+        revoke_unprotected_keys(context, now, list_live_descendant_keys(context, superseded_keys))
     }
 
     /// Revokes the live keys, except the kept ones, those of `later_recoveries`, and those that a remaining key added
@@ -139,7 +146,7 @@ impl Recovery {
             }
         }
         self.store_state(context);
-        sign_key_revocations(context, now, None, revoked_keys).map(drop)
+        revoke_unprotected_keys(context, now, revoked_keys)
     }
 
     /// Takes the end of a download of the identity log. If that `is_current`, it stops revoking keys that arrive.
@@ -165,6 +172,12 @@ impl Recovery {
         HAS_MISSED_MANAGE_KEY.put(context.get_store_mut(), &self.has_missed_manage_key);
         context.record_change();
     }
+}
+
+/// Only the phrase revokes the keys of a concurrent recovery of version 2.
+fn revoke_unprotected_keys(context: &mut Context, now: Time, mut keys: Vec<PublicKey>) -> Result<()> {
+    keys.retain(|key| !context.identity.log.is_key_protected(&context.key, key));
+    sign_key_revocations(context, now, None, keys).map(drop)
 }
 
 /// Another recovery, whose `add_key` does not have this device's in its past, nor the reverse.

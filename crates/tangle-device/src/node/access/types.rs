@@ -141,6 +141,8 @@ pub enum AccessWarning {
     /// A revoked key of the person added `members`, and this device learned of it only after the revocation. Or a cascade
     /// that the person has not endorsed would remove them.
     SuspectMembers { feed: TangleId, members: Subjects<IdentityId> },
+    /// The roles of `members` have changed in the predecessor of the converted `feed`, and an admin must repeat or overrule that.
+    UnconvertedMembers { feed: TangleId, members: Subjects<IdentityId> },
     /// The recovery phrase has not revoked every earlier `manage` key, and such a key can revoke this device. Or it has
     /// not opened every feed. Recovering again, in the same store and with a network, ends that.
     IncompleteRecovery,

@@ -209,6 +209,10 @@ impl DeviceNode {
         match *event {
             EngineEvent::Synced { tangle, status, .. } => {
                 self.access.notices.handle_synced(&self.context, tangle);
+                if let Some(partner) = self.access.conversions.find_partner(&tangle) {
+                    self.access.notices.handle_synced(&self.context, partner);
+                }
+                self.access.conversions.schedule_review(tangle);
                 self.advance_cascades(now);
                 self.lift_orphaned_bans(&tangle);
                 if tangle == self.context.identity.id {

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tangle_core::{
-    KeyInfo, KeyLevel, NetworkTicket, PublicKey, SecretKey, SignedRoster, VerifiedPost, create_identity_root,
-    derive_identity_id,
+    KeyInfo, KeyLevel, NetworkTicket, PostFormat, PublicKey, SecretKey, SignedRoster, VerifiedPost,
+    create_identity_root, derive_identity_id,
 };
 use tangle_store::{MemoryDisk, Store, StoreOptions};
 use tangle_sync::{Event, Io, Node, Time};
@@ -27,11 +27,20 @@ pub struct RecoveryRequest {
     pub replaced_key: Option<SecretKey>,
     /// Whether a device that is replaced in place may join a network that has never had the identity.
     pub is_first_network: bool,
+    /// The version of the new key's `add_key`. With 2, no earlier key can revoke it, and earlier releases hold all of its posts.
+    pub key_format: PostFormat,
 }
 
 impl RecoveryRequest {
     pub fn new(phrase: RecoveryPhrase, network: Option<NetworkTicket>) -> Self {
-        Self { phrase, network, kept_keys: Vec::new(), replaced_key: None, is_first_network: false }
+        Self {
+            phrase,
+            network,
+            kept_keys: Vec::new(),
+            replaced_key: None,
+            is_first_network: false,
+            key_format: PostFormat::V1,
+        }
     }
 
     /// Returns `store` if it is empty, or if it belongs to a device of the identity that needs a recovery.
@@ -101,7 +110,7 @@ impl LogFetch {
             check_kept_keys(&log.list_keys(&identity), &kept_keys)?;
         }
         let (phrase, posts) = (request.phrase.clone(), log.list_identity_posts(&identity));
-        Ok(RecoveryPlan { phrase, posts, is_log_current, network, roster, kept_keys })
+        Ok(RecoveryPlan { phrase, posts, is_log_current, network, roster, kept_keys, key_format: request.key_format })
     }
 }
 
@@ -134,6 +143,7 @@ pub(super) struct RecoveryPlan {
     network: Option<NetworkTicket>,
     roster: Option<SignedRoster>,
     kept_keys: Vec<PublicKey>,
+    key_format: PostFormat,
 }
 
 impl RecoveryPlan {
@@ -145,7 +155,7 @@ impl RecoveryPlan {
         secret_key: SecretKey,
         options: NodeOptions,
     ) -> Result<DeviceNode> {
-        let Self { phrase, posts, is_log_current, network, roster, kept_keys } = self;
+        let Self { phrase, posts, is_log_current, network, roster, kept_keys, key_format } = self;
         let recovery_key = phrase.derive_recovery_key();
         let mut node = DeviceNode::initialize_or_replace(store, secret_key, posts, network, roster, options)?;
         // A long log fills the write queue. After a crash here the new key is not live, so the recovery must be repeated.
@@ -153,7 +163,7 @@ impl RecoveryPlan {
         node.commit_blocking(now)?;
         node.context.keyring.set_recovery_key(Some(recovery_key.clone()));
         node.access.recovery.revoke_earlier_keys(&mut node.context, now, &recovery_key, &kept_keys, is_log_current)?;
-        node.add_own_key(now, &recovery_key)?;
+        node.add_own_key(now, &recovery_key, key_format)?;
         if node.context.identity.feed_lists.is_empty() {
             node.create_first_feeds(now, &recovery_key, None)?;
         }

@@ -27,7 +27,9 @@ struct Target {
 /// Returns `None` unless this device may post in the members-only `feed`. It posts only with [`SealingRight::Members`].
 pub(super) fn share_due_epochs(context: &mut Context, now: Time, feed: TangleId) -> Result<Option<SealingRight>> {
     let (identity, own_key) = (context.identity.id, context.key);
-    let is_in_scope = context.identity.principal.as_ref().is_ok_and(|principal| principal.scope.contains(&feed));
+    let ids = context.get_store_mut().read_uncommitted_graph(&feed, Graph::list_scope_ids)?;
+    let is_in_scope =
+        context.identity.principal.as_ref().is_ok_and(|principal| ids.iter().any(|id| principal.scope.contains(id)));
     let is_member = |graph: &Graph| graph.is_feed() && !graph.is_public() && graph.get_role(&identity).is_some();
     if !(context.identity.is_live_device() || is_in_scope)
         || !context.get_store_mut().read_uncommitted_graph(&feed, is_member)?
@@ -118,11 +120,12 @@ fn select_unserved_targets(
 fn list_targets(context: &mut Context, row: &EpochRow) -> Result<(Vec<(PostId, Audience)>, u32)> {
     let (feed, identity, own_key) = (row.epoch.origin.tangle, context.identity.id, context.key);
     // An application on this device reads through the device's key.
+    let ids = context.get_store_mut().read_uncommitted_graph(&feed, Graph::list_scope_ids)?;
     let mut paired_apps = context.identity.log.list_keys(&identity);
     paired_apps.retain(|app| {
         app.added_by == own_key
             && app.revoked_by.is_none()
-            && app.scope.contains(&feed)
+            && ids.iter().any(|id| app.scope.contains(id))
             && !context.is_local_key(&app.key)
     });
     context.read_own_posts(&feed, |graph, is_local_key| {
@@ -138,9 +141,9 @@ fn list_targets(context: &mut Context, row: &EpochRow) -> Result<(Vec<(PostId, A
                 Kind::Grant { .. } if !graph.is_sparse_grant(index) => {
                     post.header().key == own_key || (is_own_epoch && !graph.is_in_past(row.index, index))
                 }
-                Kind::AddKey { key, scope, .. } if is_own_epoch && scope.contains(&feed) && !is_local_key(key) => {
+                Kind::AddKey { key, scope, .. } if is_own_epoch && graph.is_in_scope(scope) && !is_local_key(key) => {
                     let audience = Audience::Key(post.identity(), *key);
-                    graph.get_next_past().list_recipient_keys(&feed, &post.identity(), &audience) == [*key]
+                    graph.get_next_past().list_recipient_keys(&ids, &post.identity(), &audience) == [*key]
                 }
                 _ => false,
             })

@@ -90,9 +90,9 @@ impl Context {
                 KeyPost::PrivateEpoch { .. } => return (list_private_recipients(graph, &row.epoch.origin), Vec::new()),
                 _ => Audience::AllMembers,
             };
-            let past = graph.get_past(index);
+            let (past, ids) = (graph.get_past(index), graph.list_scope_ids());
             let list_keys =
-                |member| past.list_recipient_keys(&feed, &member, &audience).into_iter().map(move |key| (member, key));
+                |member| past.list_recipient_keys(&ids, &member, &audience).into_iter().map(move |key| (member, key));
             let recipients = past.list_audience_members(&audience).into_iter().flat_map(list_keys).collect();
             (recipients, graph.get_parents(index).to_vec())
         })?;

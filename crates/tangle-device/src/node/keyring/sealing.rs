@@ -141,7 +141,9 @@ impl Context {
     pub fn start_encrypted_feed(&mut self, now: Time, mut root: Composition, body: &[u8]) -> Result<TangleId> {
         let (feed, identity, secret) = (root.tangle, self.identity.id, EpochSecret::generate(&mut self.rng));
         let epoch = Epoch::from_secret(EpochOrigin { tangle: feed, identity, key: self.key }, &secret);
-        let keys = self.identity.log.get_next_past().list_recipient_keys(&feed, &identity, &Audience::AllMembers);
+        let predecessor = root.posts[0].header().format_2.as_ref().and_then(|fields| fields.predecessor);
+        let ids = Vec::from_iter([feed].into_iter().chain(predecessor));
+        let keys = self.identity.log.get_next_past().list_recipient_keys(&ids, &identity, &Audience::AllMembers);
         let recipients = keys.into_iter().map(|key| (identity, key)).collect();
         let parts = build_key_parts((&epoch, &secret), Bytes::new(), recipients).map_err(ComposeError::from)?;
         let announcement = KeyPost::Epoch { commitment: epoch.commitment, parts: parts.root };
@@ -256,9 +258,10 @@ impl Context {
         let keys = store.read_uncommitted_graph(&feed, |graph| {
             let logs = identity_logs.iter().chain([own_log]);
             let logs = BTreeMap::from_iter(logs.map(|log| (log.tangle(), graph.merge_identity_log(log))));
+            let ids = graph.list_scope_ids();
             let list_keys = |&member: &IdentityId| {
                 let past = logs.get(&member).map_or(graph, |log| log).get_next_past();
-                past.list_recipient_keys(&feed, &member, audience).into_iter().map(move |key| (member, key))
+                past.list_recipient_keys(&ids, &member, audience).into_iter().map(move |key| (member, key))
             };
             members.iter().flat_map(list_keys).collect()
         })?;

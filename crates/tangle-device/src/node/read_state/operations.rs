@@ -95,7 +95,10 @@ impl DeviceNode {
         {
             return Ok(());
         }
-        let follow_ms = self.feed_list.find_follow_time(&mut self.context, &feed)?;
+        // A member follows the successor of a converted feed only once the device is online.
+        let predecessor = self.get_store_mut().read_graph(&feed, Graph::get_predecessor)?;
+        let first_feed = predecessor.filter(|predecessor| self.is_feed_followed(predecessor)).unwrap_or(feed);
+        let follow_ms = self.feed_list.find_follow_time(&mut self.context, &first_feed)?;
         let follow_ms = follow_ms.unwrap_or(self.context.clock.get_time_ms(now));
         let (prefix, mut record) = (feed.get_prefix(), FeedRecord::load(self.get_store(), &feed.get_prefix()));
         record.marker = self.get_store_mut().read_graph(&feed, |graph| {

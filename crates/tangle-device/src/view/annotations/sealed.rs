@@ -33,7 +33,7 @@ fn get_prefix(key: &PublicKey) -> [u8; 4] {
 pub(crate) fn list_person_keys(feed: &Graph, identity: &IdentityId) -> Vec<PublicKey> {
     // No app has the identity's ID as its key.
     let audience = Audience::Key(*identity, PublicKey(identity.0));
-    feed.get_next_past().list_recipient_keys(&feed.tangle(), identity, &audience)
+    feed.get_next_past().list_recipient_keys(&[], identity, &audience)
 }
 
 impl SealedValue {

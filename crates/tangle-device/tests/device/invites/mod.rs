@@ -5,6 +5,7 @@ mod approvals;
 mod cascade_records;
 mod cascades;
 mod clocks;
+mod conversion;
 mod departures;
 mod forged_cascades;
 mod history;

@@ -51,6 +51,7 @@ pub enum Promise {
     ReadStateIsShared,
     ModerationApplies,
     RequestsAreDelivered,
+    ConversionKeepsFeed,
 }
 
 #[derive(Debug, Serialize)]

@@ -156,7 +156,7 @@ fn list_permitted_recipients(model: &ReferenceModel, post: &Post, past: &History
         let key = match post.kind() {
             _ if identity != tangle && !model.has_live_role(tangle, identity, past) => return None,
             Kind::IdentityRoot => post.header().key,
-            Kind::AddKey { key, scope, .. } if scope.is_empty() || scope.contains(&tangle) => *key,
+            Kind::AddKey { key, scope, .. } if scope.is_empty() || model.is_in_scope(scope, tangle) => *key,
             _ => {
                 let key = IdentityEpoch::decode(post)?.public_key;
                 return is_usable(model, &post.id(), past, Some(identity)).then_some(key);

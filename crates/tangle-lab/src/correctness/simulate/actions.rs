@@ -144,7 +144,7 @@ impl World {
         Ok(())
     }
 
-    fn create_feed(&mut self) -> Result<()> {
+    pub fn create_feed(&mut self) -> Result<()> {
         let (Some(owner), is_public) = (self.choose_host(Machine::is_awake_device), self.rng.random_ratio(1, 4)) else {
             return Ok(());
         };

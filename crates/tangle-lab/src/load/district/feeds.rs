@@ -62,7 +62,7 @@ fn create_feed(
     let origin = EpochOrigin { tangle: id, identity: owner.identity, key: owner.secret_key.public_key() };
     let epoch = Epoch::from_secret(origin, &secret);
     let recipients = members.iter().map(|&member| people[member].identity).flat_map(|identity| {
-        past.list_recipient_keys(&id, &identity, &Audience::AllMembers).into_iter().map(move |key| (identity, key))
+        past.list_recipient_keys(&[id], &identity, &Audience::AllMembers).into_iter().map(move |key| (identity, key))
     });
     let parts = build_key_parts((&epoch, &secret), Bytes::new(), recipients.collect()).expect("2,000 envelopes fit");
     let body = KeyPost::Epoch { commitment: epoch.commitment, parts: parts.root }.encode();

@@ -54,6 +54,10 @@ enum Command {
         #[arg(long, value_parser = clap::value_parser!(u8).range(1..=2))]
         format: Option<u8>,
     },
+    /// Convert a feed that you own to the experimental post format 2; this cannot be undone, and members need this release
+    Convert {
+        feed: String,
+    },
     /// List the feeds that you follow
     List,
     /// Show a feed's full ID, your role and its state
@@ -124,6 +128,7 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     let start_context = Context { is_offline: context.is_offline || is_reviewing_invites, ..context.clone() };
     let run_command = async |session: &Session| match args.command {
         Command::Create { name, public, format } => create_feed(session, name, public, format).await,
+        Command::Convert { feed } => convert_feed(session, &feed).await,
         Command::List => list_feeds(session).await,
         Command::Show { feed } => show_feed(session, &feed).await,
         Command::Read { feed } => reading::mark_read(session, &feed).await,
@@ -196,6 +201,13 @@ async fn create_feed(session: &Session, name: String, is_public: bool, format: O
     session.output.print_result(&feed, || {
         let access = if is_public { "public" } else { "members-only" };
         format!("Created the {access} feed {} ({}).", escape_line(&request.name), shorten_id(&feed.id))
+    })
+}
+
+async fn convert_feed(session: &Session, feed: &str) -> anyhow::Result<()> {
+    let feed: Feed = session.client.call(Method::POST, &format!("{}/conversion", get_feed_path(feed))).await?;
+    session.output.print_result(&feed, || {
+        format!("{} has post format 2, and the ID {}.", format_feed_name(&feed), shorten_id(&feed.id))
     })
 }
 

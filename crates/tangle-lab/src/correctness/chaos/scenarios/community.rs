@@ -144,3 +144,41 @@ pub fn run_conversation(scenario: &mut Scenario) -> Result<()> {
     scenario.observe_value(subject("requests"), json!([]), &[&laptop, &phone], list_kinds);
     Ok(())
 }
+
+/// An owner converts a feed while offline, and is killed. Meanwhile an admin removes a member, and posts in the predecessor.
+pub fn run_conversion(scenario: &mut Scenario) -> Result<()> {
+    let subject = |name| (Promise::ConversionKeepsFeed, name);
+    let (mut owner, mut admin, removed) =
+        (scenario.start_person("owner")?, scenario.start_person("admin")?, scenario.start_person("removed")?);
+    let feed = scenario.create_unrecorded_feed(&owner, &[&admin, &removed])?;
+    let path = format!("/feeds/{feed}");
+    owner.call("POST", &format!("{path}/grants"), json!({ "identities": [admin.get_identity()], "role": "admin" }))?;
+    owner.call("POST", &format!("{path}/posts?wait=saved"), json!({ "text": "earlier" }))?;
+    scenario.fleet.harness.wait_until_converged(&feed, &[&owner.device, &admin.device], STEP_TIMEOUT)?;
+    owner.restart_with(&["--offline"])?;
+    owner.call("POST", &format!("{path}/conversion"), Value::Null)?;
+    admin.call("POST", &format!("{path}/revocations"), json!({ "identities": [removed.get_identity()] }))?;
+    admin.call("POST", &format!("{path}/posts?wait=saved"), json!({ "text": "concurrent" }))?;
+    scenario.wait_until_replicated(&[&admin])?;
+    scenario.kill_relays([0]);
+    scenario.wipe_and_heal_relays()?;
+    owner.restart_with(&[])?;
+    admin.restart_with(&[])?;
+    let read_format = |user: &User| Ok(user.call("GET", &path, Value::Null)?["format"].clone());
+    scenario.observe_value(subject("format"), json!(2), &[&owner, &admin], read_format);
+    let list_roles = |user: &User| user.list_field(&format!("{path}/members"), "members", "role");
+    scenario.observe_value(subject("roles"), json!(["owner", "admin"]), &[&owner, &admin], list_roles);
+    admin.call("POST", &format!("{path}/posts?wait=saved"), json!({ "text": "later" }))?;
+    let list_texts = |user: &User| {
+        let texts = user.list_field(&format!("{path}/posts"), "posts", "text")?;
+        Ok(texts
+            .as_array()
+            .into_iter()
+            .flatten()
+            .filter(|text| !text.to_string().contains("upgrade"))
+            .cloned()
+            .collect())
+    };
+    scenario.observe_value(subject("texts"), json!(["earlier", "concurrent", "later"]), &[&owner, &admin], list_texts);
+    scenario.wait_until_replicated(&[&owner, &admin])
+}

@@ -58,6 +58,7 @@ pub enum ScenarioName {
     AppRequest,
     Moderation,
     Conversation,
+    Conversion,
 }
 
 pub fn run_scenario(name: ScenarioName, harness: &Harness, seed: u64, history_path: &Path) -> Result<()> {
@@ -89,6 +90,7 @@ pub fn run_scenario(name: ScenarioName, harness: &Harness, seed: u64, history_pa
         ScenarioName::AppRequest => credentials::run_app_request,
         ScenarioName::Moderation => community::run_moderation,
         ScenarioName::Conversation => community::run_conversation,
+        ScenarioName::Conversion => community::run_conversion,
     };
     let network =
         harness.start_network(if name == ScenarioName::Background { background::RELAY_COUNT } else { RELAY_COUNT })?;

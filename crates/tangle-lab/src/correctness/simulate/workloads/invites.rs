@@ -258,8 +258,9 @@ fn find_objection(
 fn check_admissions(world: &mut World, host: HostId, entries: &[Entry]) -> Result<()> {
     for (feed, grant) in entries {
         let Kind::Grant { identities, role } = grant.kind() else { continue };
-        // A sparse grant repeats a dense one, which is checked.
+        // A sparse grant repeats a dense one, which is checked. The `conversion` workload compares a copy with its original.
         if find_dense_context(grant).is_some()
+            || tangle_core::ControlField::Source.find_id(grant).is_some()
             || world.explicit_grants.contains(&grant.id())
             || !world.state.invites.checked_grants.insert(grant.id())
         {

@@ -9,6 +9,7 @@ mod cascades;
 mod changes;
 mod clocks;
 mod contacts;
+mod conversion;
 mod degradation;
 mod device_damage;
 mod drafts;
@@ -100,7 +101,7 @@ const WORKLOADS: &[&Workload] = &[
 ];
 
 /// Each seed from [`FIRST_FEATURE_SEED`] on has at most one of these. They take no random draw, so lower seeds keep their traces.
-pub const FEATURE_WORKLOADS: &[&Workload] = &[&moderation::WORKLOAD, &contacts::WORKLOAD];
+pub const FEATURE_WORKLOADS: &[&Workload] = &[&moderation::WORKLOAD, &contacts::WORKLOAD, &conversion::WORKLOAD];
 const FIRST_FEATURE_SEED: u64 = 1000;
 /// One in this many of those seeds has each of them.
 const FEATURE_SEED_PERIOD: u64 = 10;
@@ -155,6 +156,7 @@ pub struct WorkloadState {
     changes: changes::State,
     clocks: clocks::State,
     contacts: contacts::State,
+    conversion: conversion::State,
     device_damage: device_damage::State,
     drafts: drafts::State,
     encryption: encryption::State,

@@ -1,0 +1,61 @@
+//! A feed of format 1 is converted by naming a **successor** of format 2, which is a tangle of its own. The earlier one, the
+//! **predecessor**, keeps its posts and its rules. `docs/format-2.md` describes this.
+
+mod plan;
+mod roles;
+
+pub use self::plan::{ConversionPlan, GrantCopy, RemovalCopy, RoleCopies};
+pub use self::roles::RoleSummary;
+use super::Graph;
+use crate::{ControlField, IdentityId, PostFormat, TangleId};
+
+impl Graph {
+    /// Returns the feed that the root claims to be converted from. Only that feed's own posts prove the claim.
+    pub fn get_predecessor(&self) -> Option<TangleId> {
+        self.authority.get_predecessor().filter(|_| self.is_feed())
+    }
+
+    /// Tells whether an app key with `scope` may act in this feed.
+    pub fn is_in_scope(&self, scope: &[TangleId]) -> bool {
+        scope.contains(&self.tangle) || self.get_predecessor().is_some_and(|feed| scope.contains(&feed))
+    }
+
+    /// Lists the IDs by which the scope of an app key can name this feed.
+    pub fn list_scope_ids(&self) -> Vec<TangleId> {
+        [self.tangle].into_iter().chain(self.get_predecessor()).collect()
+    }
+
+    pub fn get_owner(&self) -> Option<IdentityId> {
+        self.get_root().filter(|_| self.is_feed()).map(|root| root.identity())
+    }
+
+    /// Lists the control indexes of the owner's key notices in a feed of format 1.
+    fn list_owner_notices(&self) -> Vec<u32> {
+        let owner = self.get_owner().filter(|_| self.format() == PostFormat::V1);
+        let subject = owner.and_then(|owner| self.authority.find_subject(&self.tangle, &owner.0));
+        let notices = subject.into_iter().flat_map(|subject| &subject.get_details().notices).copied();
+        notices.filter(|&notice| self.authority.sets.contains(self.history, notice)).collect()
+    }
+
+    /// Tells whether a key notice of the owner names a successor, with any key.
+    pub fn has_conversion_notice(&self) -> bool {
+        let has_successor = |notice| ControlField::Successor.find_id(self.authority.get_post(notice)).is_some();
+        self.list_owner_notices().into_iter().any(has_successor)
+    }
+
+    /// Returns the successor that the last of the owner's key notices names whose own key no notice has revoked.
+    ///
+    /// So a revoked key converts no feed. The notice that revokes an honest converting key names the successor again.
+    pub fn find_successor(&self) -> Option<TangleId> {
+        let (authority, notices) = (&self.authority, self.list_owner_notices());
+        let find_id = |notice: u32| ControlField::Successor.find_id(authority.get_post(notice));
+        let has_live_key = |&notice: &u32| {
+            let key_grant = authority.get_control(notice).proofs.key_grant;
+            self.is_live(key_grant)
+                || !notices.iter().any(|&other| authority.is_cancelled(key_grant, authority.get_control(other).history))
+        };
+        let conversions = notices.iter().copied().filter(|&notice| find_id(notice).is_some()).filter(has_live_key);
+        let get_index = |notice: u32| authority.get_control(notice).log_index;
+        find_id(conversions.max_by(|&left, &right| self.compare_display_order(get_index(left), get_index(right)))?)
+    }
+}

@@ -1,0 +1,149 @@
+//! The grants of one tangle of a converted feed, in a form that can be compared with those of the other.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::compose::Lateness;
+use crate::{ControlField, Graph, IdentityId, Kind, Member, PostId, PublicKey, Role, visit_past_faults};
+
+/// The grants of all members but the owner. A sparse grant is merged into its dense one.
+#[derive(Default)]
+pub struct RoleSummary {
+    pub(super) owner: Option<IdentityId>,
+    pub(super) members: BTreeMap<IdentityId, MemberSummary>,
+}
+
+#[derive(Default)]
+pub(super) struct MemberSummary {
+    pub role: Option<Role>,
+    /// In log order.
+    pub grants: Vec<GrantSummary>,
+}
+
+pub(super) struct GrantSummary {
+    pub id: PostId,
+    pub role: Role,
+    pub author: (IdentityId, PublicKey),
+    /// The grant of the other tangle that this one copies.
+    pub source: Option<PostId>,
+    /// For `admin`: the other identities with seniority over it.
+    pub seniors: BTreeSet<IdentityId>,
+    /// Empty while it is live.
+    pub cancellers: Vec<CancellerSummary>,
+}
+
+pub(super) struct CancellerSummary {
+    pub id: PostId,
+    pub author: (IdentityId, PublicKey),
+    /// Whether it names the member, and does not only make the grant lapse.
+    pub is_direct: bool,
+    /// Whether it copies a revocation of the other tangle, or its author's own revocation had not seen it.
+    pub is_copy_or_late: bool,
+    /// Whether its key is revoked, and no notice has decided yet whether it is late.
+    pub awaits_notice: bool,
+}
+
+impl GrantSummary {
+    pub fn is_live(&self) -> bool {
+        self.cancellers.is_empty()
+    }
+
+    /// Tells whether one of `self` and `other`, which is in the other tangle, copies the other.
+    pub fn is_paired_with(&self, other: &Self) -> bool {
+        self.source == Some(other.id) || other.source == Some(self.id)
+    }
+}
+
+impl RoleSummary {
+    pub(super) fn get_role(&self, identity: &IdentityId) -> Option<Role> {
+        if self.owner == Some(*identity) { Some(Role::Owner) } else { self.members.get(identity)?.role }
+    }
+
+    /// Lists the grants of this tangle that only copy a live original of `other`. They do not derive from the key that signed
+    /// them, so a cascade against that key spares them. Unless `is_other_complete`, a missing original counts as live.
+    pub fn list_inherited_grants(&self, other: &Self, is_other_complete: bool) -> BTreeSet<PostId> {
+        let is_inherited = |identity: &IdentityId, grant: &GrantSummary| {
+            let mut originals = other.members.get(identity).into_iter().flat_map(|member| &member.grants);
+            match originals.find(|original| Some(original.id) == grant.source) {
+                Some(original) => original.is_live() && original.source.is_none() && original.role >= grant.role,
+                None => grant.source.is_some() && !is_other_complete,
+            }
+        };
+        let grants =
+            self.members.iter().flat_map(|(identity, member)| member.grants.iter().map(move |grant| (identity, grant)));
+        grants.filter(|(identity, grant)| is_inherited(identity, grant)).map(|(_, grant)| grant.id).collect()
+    }
+}
+
+impl Graph {
+    /// It visits every grant.
+    pub fn summarize_roles(&self) -> RoleSummary {
+        let (owner, lateness, mut members) = (self.get_owner(), &Lateness::new(self), BTreeMap::new());
+        visit_past_faults(self.authority.iterate_members(), |subject| {
+            let (identity, mut grants) = (subject.get_identity(), Vec::new());
+            let get_index = |grant: u32| self.authority.get_grant_control(grant).log_index;
+            let (sparse_grants, dense_grants): (Vec<u32>, Vec<u32>) =
+                self.iterate_role_grants(&identity).partition(|&grant| self.is_sparse_grant(get_index(grant)));
+            let live_grants = sparse_grants.into_iter().filter(|&grant| self.is_live(grant));
+            let live_originals =
+                BTreeSet::from_iter(live_grants.map(|grant| self.get_original_grant(get_index(grant))));
+            for grant in dense_grants {
+                grants.push(self.summarize_grant(lateness, grant, live_originals.contains(&get_index(grant))));
+            }
+            if Some(identity) != owner && !grants.is_empty() {
+                members.insert(identity, MemberSummary { role: self.get_role(&identity), grants });
+            }
+        });
+        RoleSummary { owner, members }
+    }
+
+    fn summarize_grant(&self, lateness: &Lateness, grant: u32, has_live_copy: bool) -> GrantSummary {
+        let (authority, role) = (&self.authority, self.authority.get_grant(grant).get_role());
+        let get_post = |grant: u32| authority.get_post(authority.get_grant(grant).control);
+        let (post, subject) = (get_post(grant), authority.get_grant_subject(grant).get_identity());
+        let list_seniors = |grant: u32| {
+            let listed = get_post(grant).header().format_2.iter().flat_map(|fields| fields.seniors.iter().copied());
+            listed.chain([get_post(grant).identity()])
+        };
+        let summarize_canceller = |canceller: u32| {
+            let (post, key_grant) = (authority.get_post(canceller), authority.get_control(canceller).proofs.key_grant);
+            let is_notice = |ending: u32| *authority.get_post(ending).kind() == Kind::KeyNotice;
+            let is_resignation = post.identity() == subject;
+            CancellerSummary {
+                id: post.id(),
+                author: (post.identity(), post.header().key),
+                is_direct: matches!(post.kind(), Kind::Revoke { identities, .. } if identities.contains(&subject)),
+                is_copy_or_late: ControlField::Source.find_id(post).is_some() || lateness.is_late(canceller),
+                awaits_notice: !is_resignation
+                    && !self.is_live(key_grant)
+                    && !lateness.iterate_endings(canceller).any(is_notice),
+            }
+        };
+        let cancellers = if has_live_copy { Vec::new() } else { self.list_logged_cancellers(grant) };
+        GrantSummary {
+            id: post.id(),
+            role,
+            author: (post.identity(), post.header().key),
+            source: ControlField::Source.find_id(post),
+            seniors: authority.iterate_chain(grant).filter(|_| role == Role::Admin).flat_map(list_seniors).collect(),
+            cancellers: cancellers.into_iter().map(summarize_canceller).collect(),
+        }
+    }
+
+    /// Lists the grants that `author` has signed, each with its subject and role.
+    pub fn list_issued_grants(&self, author: &IdentityId) -> Vec<(PostId, Member)> {
+        let posts = self.iterate_posts_by(author).take_while(|_| self.has_been_admin(author));
+        let describe_grant = |post: &crate::VerifiedPost| match post.kind() {
+            Kind::Grant { identities, role } => Some((post.id(), Member { identity: identities[0], role: *role })),
+            _ => None,
+        };
+        posts.filter_map(|index| describe_grant(self.get_control_post(index)?)).collect()
+    }
+
+    /// Returns the highest role of `identity` that is live in the past of entry `index`.
+    pub fn find_role_before(&self, index: u32, identity: &IdentityId) -> Option<Role> {
+        let (authority, history) = (&self.authority, self.get_history(index));
+        let grant =
+            authority.find_highest_grant(authority.iterate_grants(&self.tangle, &identity.0, history), history)?;
+        Some(authority.get_grant(grant).get_role())
+    }
+}

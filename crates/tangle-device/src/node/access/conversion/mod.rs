@@ -1,0 +1,221 @@
+//! Converted feeds: finding and following their two tangles (`links`), keeping the roles equal (`copies`), and the owner's
+//! command (`command`). The node's other methods treat the two as separate feeds.
+
+mod command;
+mod copies;
+mod links;
+mod successors;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tangle_core::{ControlField, IdentityId, TangleId, VerifiedPost};
+use tangle_store::Store;
+use tangle_sync::Time;
+
+pub(super) use self::copies::list_inherited_grants;
+pub(super) use self::links::{find_awaited_successor, find_upheld_successor};
+pub use self::successors::Successors;
+use super::{AccessWarning, Subjects};
+use crate::error::log_failure;
+use crate::node::DeviceNode;
+use crate::node::values::{Setting, Table};
+
+/// By predecessor.
+const LINKS: Table<Link> = Table::new("successor/1/");
+/// By successor.
+const CLAIMS: Table<Claim> = Table::new("predecessor/1/");
+/// Whether the feeds that an earlier release stored have been searched for conversions.
+const ARE_FEEDS_SEARCHED: Setting<bool> = Setting::new("conversion-search/1");
+
+/// What the owner's key notices in a feed of format 1 say.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Link {
+    successor: Option<TangleId>,
+    state: LinkState,
+    /// The number of successors that this device has followed for the feed, and whether the present one is among them.
+    follow_count: u32,
+    has_followed: bool,
+    /// Whether this device has had all grants of both tangles.
+    has_caught_up: bool,
+    /// Whether this device has converted the feed, and has yet to tell the devices of earlier releases.
+    needs_announcement: bool,
+    unconfirmed_members: BTreeSet<IdentityId>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+enum LinkState {
+    /// No notice names a successor, or the named tangle is none.
+    #[default]
+    Invalid,
+    /// The successor's root has not arrived, or the person has a role only in the predecessor.
+    Pending,
+    Confirmed,
+}
+
+/// What the root of a feed of format 2 says.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Claim {
+    predecessor: TangleId,
+    /// Whether this device has followed the predecessor for the claim.
+    has_followed: bool,
+    /// Whether the predecessor is being downloaded for a person who has joined the successor.
+    is_pending: bool,
+}
+
+/// Returns the predecessor that the root of `feed` names, also once `feed` is deleted.
+pub(super) fn find_claimed_predecessor(context: &crate::node::Context, feed: &TangleId) -> Option<TangleId> {
+    Some(CLAIMS.get(context.get_store(), &feed.0)?.predecessor)
+}
+
+pub(in crate::node) struct Conversions {
+    links: BTreeMap<TangleId, Link>,
+    claims: BTreeMap<TangleId, Claim>,
+    successors: Successors,
+    /// The tangles that the next flush reviews.
+    due_tangles: BTreeSet<TangleId>,
+    /// By predecessor: when this device signs the copies that it has left to other devices.
+    takeover_times: BTreeMap<TangleId, Duration>,
+    /// `None` until the search has started.
+    unsearched_feeds: Option<Vec<TangleId>>,
+}
+
+impl Conversions {
+    pub fn load(store: &Store) -> Self {
+        let links = BTreeMap::from_iter(LINKS.list(store).into_iter().map(|(feed, link)| (TangleId::from(feed), link)));
+        let successors = Successors::default();
+        for (feed, link) in links.iter().filter(|(_, link)| link.state == LinkState::Confirmed) {
+            successors.set_successor(*feed, link.successor);
+        }
+        Self {
+            due_tangles: links.keys().copied().collect(),
+            links,
+            claims: CLAIMS.list(store).into_iter().map(|(feed, claim)| (feed.into(), claim)).collect(),
+            successors,
+            takeover_times: BTreeMap::new(),
+            unsearched_feeds: ARE_FEEDS_SEARCHED.get(store).map(|_| Vec::new()),
+        }
+    }
+
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        if self.due_tangles.is_empty() { self.takeover_times.values().min().copied() } else { Some(Duration::ZERO) }
+    }
+
+    pub fn list_warnings(&self) -> impl Iterator<Item = AccessWarning> {
+        self.links.values().filter(|link| !link.unconfirmed_members.is_empty()).filter_map(|link| {
+            let members = Subjects::from_distinct(link.unconfirmed_members.iter());
+            Some(AccessWarning::UnconvertedMembers { feed: link.successor?, members })
+        })
+    }
+
+    /// Returns the other tangle of the converted feed that `tangle` belongs to, or claims to.
+    pub fn find_partner(&self, tangle: &TangleId) -> Option<TangleId> {
+        let successor = self.links.get(tangle).and_then(|link| link.successor);
+        let find_linker = || Some(*self.links.iter().find(|(_, link)| link.successor == Some(*tangle))?.0);
+        successor.or_else(find_linker).or_else(|| Some(self.claims.get(tangle)?.predecessor))
+    }
+
+    /// Returns the predecessor that `tangle` names, or else `tangle`.
+    fn resolve_claim(&self, tangle: TangleId) -> TangleId {
+        self.claims.get(&tangle).map_or(tangle, |claim| claim.predecessor)
+    }
+
+    /// Reviews `tangle` in the next flush if a conversion names it.
+    pub fn schedule_review(&mut self, tangle: TangleId) {
+        if self.links.contains_key(&tangle)
+            || self.claims.contains_key(&tangle)
+            || self.links.values().any(|link| link.successor == Some(tangle))
+            || self.claims.values().any(|claim| claim.predecessor == tangle)
+        {
+            self.due_tangles.insert(tangle);
+        }
+    }
+
+    /// Takes the new control `posts` of `tangle`.
+    pub fn handle_control_posts(&mut self, tangle: TangleId, posts: &[VerifiedPost]) {
+        let names_feed = |post: &VerifiedPost| {
+            post.header().format_2.as_ref().is_some_and(|fields| fields.predecessor.is_some())
+                || post.kind().is_revocation() && ControlField::Successor.find_id(post).is_some()
+        };
+        if posts.iter().any(names_feed) {
+            self.due_tangles.insert(tangle);
+        } else if !posts.is_empty() {
+            self.schedule_review(tangle);
+        }
+    }
+
+    fn store_link(&mut self, store: &mut Store, feed: TangleId, link: Link) {
+        if self.links.get(&feed) != Some(&link) {
+            LINKS.put(store, &feed.0, &link);
+            self.links.insert(feed, link);
+        }
+    }
+
+    fn store_claim(&mut self, store: &mut Store, feed: TangleId, claim: Claim) {
+        if self.claims.insert(feed, claim) != Some(claim) {
+            CLAIMS.put(store, &feed.0, &claim);
+        }
+    }
+}
+
+impl DeviceNode {
+    /// Returns the converted feeds of this device. The result stays current.
+    pub fn get_successors(&self) -> &Successors {
+        &self.access.conversions.successors
+    }
+
+    /// Tells whether a list of feeds omits `tangle`, because it shows the other tangle of that converted feed.
+    pub fn is_secondary_tangle(&self, tangle: &TangleId) -> bool {
+        let Conversions { links, claims, successors, .. } = &self.access.conversions;
+        let is_pending_successor = |link: &Link| link.successor == Some(*tangle) && link.state == LinkState::Pending;
+        let is_pending_predecessor = |claim: &Claim| claim.predecessor == *tangle && claim.is_pending;
+        successors.resolve_feed(*tangle) != *tangle
+            || links
+                .iter()
+                .any(|(feed, link)| is_pending_successor(link) && link.has_followed && self.is_feed_followed(feed))
+            || claims.iter().any(|(feed, claim)| is_pending_predecessor(claim) && self.is_feed_followed(feed))
+    }
+
+    pub(in crate::node) fn advance_conversions(&mut self, now: Time) {
+        self.search_stored_feeds();
+        let Conversions { due_tangles, takeover_times, .. } = &mut self.access.conversions;
+        let takeovers =
+            BTreeSet::from_iter(takeover_times.extract_if(.., |_, time| *time <= now.monotonic).map(|(feed, _)| feed));
+        for tangle in &std::mem::take(due_tangles) | &takeovers {
+            let is_takeover = takeovers.contains(&tangle);
+            self.review_links(now, tangle);
+            self.run_step(now, tangle, "announce a conversion", move |node, now| {
+                node.announce_conversion(now, node.access.conversions.resolve_claim(tangle))
+            });
+            self.run_step(now, tangle, "copy roles", move |node, now| {
+                node.sign_role_copies(now, node.access.conversions.resolve_claim(tangle), is_takeover)
+            });
+        }
+    }
+
+    /// An earlier release stores a conversion like any other key notice.
+    fn search_stored_feeds(&mut self) {
+        let (conversions, context) = (&mut self.access.conversions, &mut self.context);
+        let is_first_call = conversions.unsearched_feeds.is_none();
+        let feeds =
+            conversions.unsearched_feeds.get_or_insert_with(|| self.feed_list.followed.iter().copied().collect());
+        if feeds.is_empty() && !is_first_call {
+            return;
+        }
+        while let Some(&feed) = feeds.last() {
+            let read = |context: &mut crate::node::Context| {
+                crate::Result::Ok(
+                    context.get_store_mut().read_uncommitted_graph(&feed, |graph| graph.has_conversion_notice())?,
+                )
+            };
+            // The end of the load causes another flush.
+            let Some(result) = Store::try_step(context, read) else { return };
+            conversions
+                .due_tangles
+                .extend(log_failure("search for a conversion", result).unwrap_or(true).then_some(feed));
+            feeds.pop();
+        }
+        ARE_FEEDS_SEARCHED.put(context.get_store_mut(), &true);
+    }
+}

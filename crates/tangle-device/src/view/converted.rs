@@ -1,0 +1,96 @@
+//! Reads a converted feed as one: the predecessor's messages come before the successor's. For any other feed, each method
+//! equals the one for a single tangle.
+
+use tangle_core::{PostId, TangleId};
+
+use super::{FeedOverview, Page, PageCursor, RenderedPost};
+use crate::{DeviceNode, Result};
+
+impl DeviceNode {
+    /// Lists the followed tangles of `feed` in display order. The last is `feed`, followed or not.
+    pub fn list_feed_tangles(&self, feed: TangleId) -> Vec<TangleId> {
+        let predecessor = self.get_successors().find_predecessor(&feed).filter(|other| self.is_feed_followed(other));
+        predecessor.into_iter().chain([feed]).collect()
+    }
+
+    /// Returns the predecessor of `feed` if that has the post `id`.
+    fn find_predecessor_with(&mut self, feed: TangleId, id: &PostId) -> Result<Option<TangleId>> {
+        let [predecessor, _] = self.list_feed_tangles(feed)[..] else { return Ok(None) };
+        Ok(self.get_store_mut().read_graph(&predecessor, |graph| graph.get_index(id))?.map(|_| predecessor))
+    }
+
+    /// Like [`DeviceNode::list_filtered_posts`].
+    pub fn list_feed_posts(
+        &mut self,
+        feed: TangleId,
+        cursor: PageCursor,
+        limit: usize,
+        omits_purged: bool,
+    ) -> Result<Page> {
+        let [predecessor, _] = self.list_feed_tangles(feed)[..] else {
+            return self.list_filtered_posts(feed, cursor, limit, omits_purged);
+        };
+        let (PageCursor::After(id) | PageCursor::Before(id)) = cursor;
+        let is_in_predecessor =
+            id.map(|id| self.find_predecessor_with(feed, &id)).transpose()?.map(|found| found.is_some());
+        let (first, continuation) = match (cursor, is_in_predecessor) {
+            (PageCursor::After(_), None | Some(true)) => (predecessor, Some((feed, PageCursor::After(None)))),
+            (PageCursor::After(_), Some(false)) => (feed, None),
+            (PageCursor::Before(_), None | Some(false)) => (feed, Some((predecessor, PageCursor::Before(None)))),
+            (PageCursor::Before(_), Some(true)) => (predecessor, None),
+        };
+        let mut page = self.list_filtered_posts(first, cursor, limit, omits_purged)?;
+        let Some((second, cursor)) = continuation.filter(|_| !page.has_more) else { return Ok(page) };
+        let remaining_count = limit - page.posts.len();
+        let rest = self.list_filtered_posts(second, cursor, remaining_count.max(1), omits_purged)?;
+        page.has_more = rest.has_more || rest.posts.len() > remaining_count;
+        let posts = rest.posts.into_iter().take(remaining_count);
+        if second == feed {
+            page.posts.extend(posts);
+            page.last_arrived_id = rest.last_arrived_id;
+        } else {
+            page.posts.splice(..0, posts);
+        }
+        Ok(page)
+    }
+
+    /// Like [`DeviceNode::get_overview`].
+    pub fn get_feed_overview(&mut self, feed: TangleId) -> Result<FeedOverview> {
+        let new = self.get_overview(feed)?;
+        let [predecessor, _] = self.list_feed_tangles(feed)[..] else { return Ok(new) };
+        let old = self.get_overview(predecessor)?;
+        Ok(FeedOverview {
+            post_count: old.post_count + new.post_count,
+            unread_count: old.unread_count + new.unread_count,
+            digest: PostId(blake3::hash((old.digest + &new.digest).as_bytes()).into()).to_string(),
+            ..new
+        })
+    }
+
+    /// Like [`DeviceNode::find_last_post`].
+    pub fn find_last_feed_post(&mut self, feed: TangleId) -> Result<Option<RenderedPost>> {
+        let tangles = self.list_feed_tangles(feed).into_iter();
+        tangles.rev().find_map(|tangle| self.find_last_post(tangle).transpose()).transpose()
+    }
+
+    /// Like [`DeviceNode::list_unread_posts`].
+    pub fn list_unread_feed_posts(&mut self, feed: TangleId) -> Result<Vec<PostId>> {
+        let lists = self.list_feed_tangles(feed).into_iter().map(|tangle| self.list_unread_posts(tangle));
+        let mut ids = lists.collect::<Result<Vec<_>>>()?.concat();
+        ids.truncate(super::limits::MAX_PAGE_POST_COUNT);
+        Ok(ids)
+    }
+
+    /// Like [`DeviceNode::mark_read_through`], or without `last_id` like [`DeviceNode::mark_read`].
+    pub fn mark_feed_read(&mut self, feed: TangleId, last_id: Option<PostId>) -> Result<()> {
+        let mut tangles = self.list_feed_tangles(feed);
+        if let Some(id) = last_id {
+            if let Some(predecessor) = self.find_predecessor_with(feed, &id)? {
+                return self.mark_read_through(predecessor, id);
+            }
+            self.mark_read_through(feed, id)?;
+            tangles.pop();
+        }
+        tangles.into_iter().try_for_each(|tangle| self.mark_read(tangle))
+    }
+}
