@@ -42,6 +42,7 @@ pub use types::*;
 pub mod gateway_policy {
     pub use crate::limits::RECEIPT_RETRY_INTERVAL;
     pub use crate::node::gateway::{
-        Dialer, MAX_STALL_DOUBLINGS, MIN_MOVE_INTERVAL, STALL_TIMEOUT, Timeouts, WELCOME_TIMEOUT,
+        Dialer, MAX_STALL_DOUBLINGS, MIN_MOVE_INTERVAL, PROBE_TIMEOUT, STALL_TIMEOUT, StallAdvice, Timeouts,
+        WELCOME_TIMEOUT,
     };
 }

@@ -149,6 +149,8 @@ pub const MAX_WAITING_OPENS: usize = 128 << 10;
 /// A device's first answers wait for those of its other channels, for up to this long and up to this size.
 pub const ANSWER_BATCH_DELAY: Duration = Duration::from_millis(25);
 pub const ANSWER_BATCH_BYTES: usize = 8 << 10;
+/// Without a leader, the stalled devices of a gateway that reaches this many relays do not move among those.
+pub const MIN_LARGE_PARTITION_RELAYS: usize = 8;
 /// The bounds of the number of sessions that a gateway sets up concurrently.
 pub const MIN_CONCURRENT_SETUPS: usize = 64;
 pub const MAX_CONCURRENT_SETUPS: usize = 1024;

@@ -35,6 +35,10 @@ impl FleetLog {
         self.announcement.as_ref().is_some_and(|found| found.role == Role::Voter { has_lost_quorum: true })
     }
 
+    pub fn has_leader(&self) -> bool {
+        self.find_leader().is_some()
+    }
+
     pub fn get_status(&self, now: Duration) -> FleetStatus {
         let (leader, membership) = (self.find_leader(), self.history.get_membership());
         let voters = leader.iter().flat_map(|(_, voters)| *voters).filter(|&&voter| !self.is_voter_destroyed(voter));

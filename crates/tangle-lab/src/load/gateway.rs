@@ -6,10 +6,12 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 use tangle_core::PublicKey;
 use tangle_device::gateway_policy::{
-    Dialer, MAX_STALL_DOUBLINGS, MIN_MOVE_INTERVAL, STALL_TIMEOUT, Timeouts, WELCOME_TIMEOUT,
+    Dialer, MAX_STALL_DOUBLINGS, MIN_MOVE_INTERVAL, PROBE_TIMEOUT, STALL_TIMEOUT, StallAdvice, Timeouts,
+    WELCOME_TIMEOUT,
 };
 use tangle_sync::{
-    ConnectionId, ConnectionInfo, ControlMessage, DisconnectReason, Refusal, RefusalCode, Salt, send_control_message,
+    ConnectionId, ConnectionInfo, ControlMessage, DisconnectReason, Features, Refusal, RefusalCode, Salt,
+    send_control_message,
 };
 
 use super::client::Context;
@@ -34,6 +36,13 @@ struct Link {
     /// The time without progress from which the device looks for another gateway.
     stall_time: Option<Duration>,
     timeouts: Timeouts,
+    features: Features,
+    stall_advice: StallAdvice,
+    /// Whether the gateway has advised the device to leave.
+    must_leave: bool,
+    /// The attempts at the relays that the gateway cannot reach, and when they end.
+    probes: Vec<(ConnectionId, usize)>,
+    probe_deadline: Option<Duration>,
 }
 
 /// What the session must do after a call.
@@ -91,7 +100,8 @@ impl Gateway {
     }
 
     pub fn get_next_timeout(&self, now: Duration) -> Option<Duration> {
-        let link_times = self.link.iter().flat_map(|link| [link.stall_time, link.move_time]).flatten();
+        let link_times =
+            self.link.iter().flat_map(|link| [link.stall_time, link.move_time, link.probe_deadline]).flatten();
         let attempt_time = self.dialer.as_ref().and_then(|dialer| dialer.next_attempt_time);
         link_times.filter(|time| *time > now).chain(attempt_time).min()
     }
@@ -106,12 +116,20 @@ impl Gateway {
         let Some(link) = self.link.as_mut().filter(|link| link.is_established) else {
             return self.dial_relay(context);
         };
+        if link.probe_deadline.take_if(|deadline| *deadline <= now).is_some() {
+            link.cancel_probes(context);
+            send_control_message(context.io, link.connection, &ControlMessage::RelaysUnreachable);
+        }
+        let has_timed_out = is_waiting && link.is_stalled(context) && !link.must_leave;
+        if has_timed_out && link.stall_advice.request_advice(context.io, link.connection, link.features) {
+            link.stall_time = None;
+        }
         let (timeout, count) = match link.is_welcomed {
-            true => (STALL_TIMEOUT, self.replacement_count),
+            true => (STALL_TIMEOUT, self.replacement_count + link.stall_advice.stay_count),
             false => (WELCOME_TIMEOUT, self.unanswered_count),
         };
         if !is_waiting || context.keeps_gateway() {
-            (link.stall_time, self.replacement_count) = (None, 0);
+            (link.stall_time, link.stall_advice, link.must_leave, self.replacement_count) = Default::default();
         } else if link.stall_time.is_none() {
             let timeout = timeout * (1 << count.min(MAX_STALL_DOUBLINGS));
             let timeout = timeout.mul_f64(context.rng.random_range(1.0..1.5)) + link.timeouts.get_stall_extension();
@@ -176,6 +194,11 @@ impl Gateway {
 
     /// A device leaves its gateway only if that still needs replacement when another has answered.
     pub fn handle_connected(&mut self, context: &mut Context, id: ConnectionId, info: &ConnectionInfo) -> LinkChange {
+        if let Some(&(_, index)) = self.link.iter().flat_map(|link| &link.probes).find(|(probe, _)| *probe == id) {
+            self.relay_index = index;
+            self.disconnect(context, false);
+            return LinkChange::Replaced;
+        }
         let Some(&(_, relay_index)) = self.attempts.iter().find(|(attempt, _)| *attempt == id) else {
             return LinkChange::None;
         };
@@ -190,7 +213,8 @@ impl Gateway {
                 return LinkChange::None;
             }
             previous => {
-                if let Some(link) = previous {
+                if let Some(mut link) = previous {
+                    link.cancel_probes(context);
                     let count = if link.is_welcomed { &mut self.replacement_count } else { &mut self.unanswered_count };
                     *count += u32::from(link.is_stalled(context));
                     context.io.close(link.connection);
@@ -219,7 +243,8 @@ impl Gateway {
         tracing::debug!(%reason, "a connection has ended");
         context.forget_connection(id);
         self.attempts.retain(|(attempt, _)| *attempt != id);
-        let (link, now) = (self.link.take_if(|link| link.connection == id), context.now);
+        let (mut link, now) = (self.link.take_if(|link| link.connection == id), context.now);
+        link.iter_mut().for_each(|link| link.cancel_probes(context));
         let dialer = self.get_dialer(context);
         if !dialer.handle_closed(now, id, reason, context.rng)
             && let Some(link) = &link
@@ -231,9 +256,27 @@ impl Gateway {
         if link.is_some() { LinkChange::Replaced } else { LinkChange::None }
     }
 
-    pub fn handle_welcome(&mut self) {
+    pub fn handle_stall_advice(&mut self, now: Duration, should_stay: bool) {
+        if let Some(link) = &mut self.link
+            && link.stall_advice.handle_advice(should_stay)
+        {
+            (link.stall_time, link.must_leave) = (Some(now), true);
+        }
+    }
+
+    pub fn start_probes(&mut self, context: &mut Context, keys: &[PublicKey]) {
+        let (Some(link), relays) = (&mut self.link, &context.options.relays) else { return };
+        link.cancel_probes(context);
+        link.probe_deadline = Some(context.now.monotonic + PROBE_TIMEOUT);
+        let indexes = (0..relays.len()).filter(|index| keys.contains(&relays[*index].key) && !context.keeps_gateway());
+        for index in Vec::from_iter(indexes) {
+            link.probes.push((context.connect(&relays[index], false), index));
+        }
+    }
+
+    pub fn handle_welcome(&mut self, features: Features) {
         if let Some(link) = &mut self.link {
-            (link.is_welcomed, link.stall_time, link.refusal) = (true, None, None);
+            (link.is_welcomed, link.stall_time, link.refusal, link.features) = (true, None, None, features);
             (self.relay_index, self.unanswered_count) = (link.relay_index, 0);
         }
     }
@@ -258,7 +301,8 @@ impl Gateway {
 
     /// With `is_abrupt`, the connection's unsent frames are discarded.
     pub fn disconnect(&mut self, context: &mut Context, is_abrupt: bool) {
-        if let Some(link) = self.link.take() {
+        if let Some(mut link) = self.link.take() {
+            link.cancel_probes(context);
             if is_abrupt {
                 context.io.reset(link.connection);
             } else {
@@ -275,7 +319,30 @@ impl Link {
     fn new(context: &mut Context, connection: ConnectionId, relay_index: usize) -> Self {
         let (is_established, is_welcomed, move_time, refusal, stall_time) = Default::default();
         let (salt, timeouts) = (context.rng.random(), Timeouts::from_round_trip(Duration::ZERO));
-        Self { connection, relay_index, salt, is_established, is_welcomed, move_time, refusal, stall_time, timeouts }
+        let (features, stall_advice, must_leave, probes, probe_deadline) = Default::default();
+        Self {
+            connection,
+            relay_index,
+            salt,
+            is_established,
+            is_welcomed,
+            move_time,
+            refusal,
+            stall_time,
+            timeouts,
+            features,
+            stall_advice,
+            must_leave,
+            probes,
+            probe_deadline,
+        }
+    }
+
+    fn cancel_probes(&mut self, context: &mut Context) {
+        for (connection, _) in std::mem::take(&mut self.probes) {
+            context.io.close(connection);
+            context.forget_connection(connection);
+        }
     }
 
     fn is_stalled(&self, context: &Context) -> bool {

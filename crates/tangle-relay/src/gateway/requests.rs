@@ -60,6 +60,16 @@ impl Gateway {
                 request_grants(context, connection, session, feed);
                 Ok(())
             }
+            ControlMessage::Stalled
+                if self.is_awaiting_revocations || !matches!(session.reader, Some(Reader::Key(_))) =>
+            {
+                send_control_message(context.io, connection, &ControlMessage::ShouldStay(false));
+                Ok(())
+            }
+            ControlMessage::Stalled => {
+                super::shedding::advise_stalled_device(context, connection, session);
+                Ok(())
+            }
             ControlMessage::RelaysUnreachable => {
                 session.relay_probes.iter_mut().for_each(|probes| probes.handle_answer(context.now.monotonic));
                 self.held_receipts.changed_sessions.insert(connection);

@@ -319,7 +319,10 @@ impl Gateway {
         send_control_message(
             context.io,
             connection,
-            &ControlMessage::Welcome { status, features: Features::SUPPORTED.union(Features::AUTHOR_FEEDS) },
+            &ControlMessage::Welcome {
+                status,
+                features: Features::SUPPORTED.union(Features::AUTHOR_FEEDS).union(Features::STALL_ADVICE),
+            },
         );
         if !was_presumed {
             let routes = self.routes.list_device_routes(connection);

@@ -6,9 +6,11 @@ use foldhash::HashSet;
 use tangle_sync::{ConnectionId, ControlMessage, Refusal, RefusalCode, send_control_message};
 
 use super::Gateway;
+use super::session::Session;
 use super::urgency::Pace;
 use crate::context::Context;
 use crate::limits::{MAX_PROBED_SESSIONS_PER_TICK, MIN_SHED_SESSIONS_PER_TICK, MIN_SLOW_HOLD_TIME, TICK_INTERVAL};
+use crate::mesh::{Cut, Reach};
 use crate::placement::RelayId;
 use crate::slowness::SlowResource;
 
@@ -83,11 +85,24 @@ impl Gateway {
         for connection in connections.into_iter().take(MAX_PROBED_SESSIONS_PER_TICK) {
             probed_sessions.insert(connection);
             let Some(session) = self.sessions.get_mut(&connection) else { continue };
-            let Some(probes) = &mut session.relay_probes else { continue };
-            for relay in context.mesh.list_other_gateways(&session.key, cut) {
-                probes.check_unreachable(now, relay);
-            }
-            probes.send_due_request(context, connection);
+            request_probes(context, connection, session, cut);
         }
+    }
+}
+
+fn request_probes(context: &mut Context, connection: ConnectionId, session: &mut Session, cut: Cut) {
+    let Some(probes) = &mut session.relay_probes else { return };
+    for relay in context.mesh.list_other_gateways(&session.key, cut) {
+        probes.check_unreachable(context.now.monotonic, relay);
+    }
+    probes.send_due_request(context, connection);
+}
+
+/// A few feeds that no gateway can make current concern most devices, whose reconnects would overload the fleet.
+pub(super) fn advise_stalled_device(context: &mut Context, connection: ConnectionId, session: &mut Session) {
+    let reach = context.mesh.get_reach(context.now.monotonic);
+    send_control_message(context.io, connection, &ControlMessage::ShouldStay(reach != Reach::Impaired));
+    if reach == Reach::LargePartition {
+        request_probes(context, connection, session, Cut::Isolated);
     }
 }

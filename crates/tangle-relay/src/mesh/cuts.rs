@@ -7,7 +7,7 @@ use tangle_core::PublicKey;
 use super::absence::AbsenceStage;
 use super::latency::get_max_slow_count;
 use super::{Mesh, MeshEvent};
-use crate::limits::{EXCLUDED_SERVER_TICKS, QUORUM_COUNT};
+use crate::limits::{EXCLUDED_SERVER_TICKS, MIN_LARGE_PARTITION_RELAYS, QUORUM_COUNT};
 use crate::placement::{RelayId, RelaySet};
 use crate::slowness::SlowResource;
 
@@ -20,7 +20,33 @@ pub(crate) enum Cut {
     Excluded,
 }
 
+/// How this gateway's connections compare with those of the others.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Reach {
+    /// It reaches the log's leader, and every relay that the log goes on including.
+    Complete,
+    /// It reaches many relays but no leader, so only one of the others may do better.
+    LargePartition,
+    Impaired,
+}
+
 impl Mesh {
+    pub fn get_reach(&self, now: Duration) -> Reach {
+        if !self.is_available(RelayId::LOCAL) || !self.is_in_service(RelayId::LOCAL) || self.find_cut(now).is_some() {
+            Reach::Impaired
+        } else if !self.fleet.has_leader() {
+            if self.get_connected_count() >= MIN_LARGE_PARTITION_RELAYS {
+                Reach::LargePartition
+            } else {
+                Reach::Impaired
+            }
+        } else if self.has_cut_link(now) {
+            Reach::Impaired
+        } else {
+            Reach::Complete
+        }
+    }
+
     /// The devices of a larger part of the fleet stay, since their reconnects would overload the rest. A relay that is
     /// short of CPU loses connections too, but sheds its devices by the rule for slow relays.
     pub fn find_cut(&self, now: Duration) -> Option<Cut> {
@@ -30,13 +56,16 @@ impl Mesh {
         if self.is_isolated() && self.get_connected_count() <= get_max_slow_count(self.get_relay_count()) {
             return Some(Cut::Isolated);
         }
-        let is_cut = |relay| {
+        (!self.is_included(RelayId::LOCAL) && self.has_cut_link(now)).then_some(Cut::Excluded)
+    }
+
+    fn has_cut_link(&self, now: Duration) -> bool {
+        self.list_peers().any(|relay| {
             self.is_included(relay)
                 && self.get_connection(relay).is_none()
                 && self.get_absence(relay) != AbsenceStage::None
                 && !self.fleet.is_exclusion_expected(&self.get_key(relay), now)
-        };
-        (!self.is_included(RelayId::LOCAL) && self.list_peers().any(is_cut)).then_some(Cut::Excluded)
+        })
     }
 
     /// Returns the relays that the device with `key` should try. All gateways name it the same few, and a device moves to

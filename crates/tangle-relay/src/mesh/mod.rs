@@ -19,6 +19,7 @@ use tangle_fleet::{FleetLog, Membership};
 use tangle_sync::{ConnectionId, Features, Io, Salt, send_relay_message};
 
 use self::absence::{Absence, AbsenceStage};
+pub(crate) use self::cuts::{Cut, Reach};
 use self::duplicates::DuplicateDetector;
 use self::latency::{LocalLatency, PeerLatency};
 pub(crate) use self::selection::{CachedHomes, CopyReason, Targets};

@@ -39,6 +39,20 @@ fn a_device_with_a_lost_roster_is_not_current_and_changes_no_relays_roster() {
 }
 
 #[test]
+fn a_gateway_that_learns_the_lost_roster_is_not_current_without_the_saved_post() {
+    for gateway in 0..3 {
+        let (mut fleet, reader, feed) = lose_roster();
+        let others = fleet.hosts.iter().enumerate().filter(|(index, _)| *index != gateway);
+        fleet.network.cut_links(others.map(|(_, &relay)| (reader, relay)));
+        fleet.set_online(reader, true);
+        fleet.network.run_for(CONVERGENCE_TIMEOUT);
+        fleet.start_relay(3);
+        fleet.wait_until(|fleet| fleet.get_device(reader).get_feed(feed).unwrap().is_current);
+        assert_eq!(fleet.count_shown_posts(reader, &[feed]), 1, "through relay {gateway}");
+    }
+}
+
+#[test]
 fn a_relay_that_has_missed_a_roster_does_not_take_it_for_a_lost_one() {
     let mut fleet = Fleet::start(3);
     let (device, _) = fleet.start_author(1);

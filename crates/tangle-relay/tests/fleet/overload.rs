@@ -141,6 +141,23 @@ fn queued_devices_stay_at_a_gateway_whose_setups_finish() {
 }
 
 #[test]
+fn devices_stay_at_their_gateways_while_no_gateway_can_make_a_feed_current() {
+    let mut fleet = start_fleet(9);
+    let (_, feeds) = fleet.start_author(1);
+    let devices = [(); 20].map(|()| fleet.start_follower(&feeds));
+    devices.iter().for_each(|&device| fleet.wait_until_device_is_current(device));
+    fleet.rank_relays(&feeds[0])[..2].iter().for_each(|&index| fleet.kill_relay(index));
+    devices.iter().for_each(|&device| fleet.set_online(device, false));
+    devices.iter().for_each(|&device| fleet.set_online(device, true));
+    fleet.network.run_for(Duration::from_secs(3));
+    let initial_count = fleet.sum_statuses(|status| status.counters.session_count);
+    fleet.network.run_for(Duration::from_secs(40));
+    let third_home = fleet.rank_relays(&feeds[0])[2];
+    assert!(!fleet.is_current(third_home, &feeds[0]));
+    assert_eq!(fleet.sum_statuses(|status| status.counters.session_count), initial_count);
+}
+
+#[test]
 fn no_session_is_refused_because_its_feeds_cannot_become_current() {
     let mut fleet = start_fleet(6);
     let (devices, feeds) = start_offline_devices(&mut fleet, 300);

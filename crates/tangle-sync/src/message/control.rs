@@ -84,6 +84,10 @@ pub enum ControlMessage {
     RelaysUnreachable,
     /// Before `Welcome`, from a gateway that is setting up other sessions. The device waits for its longest timeout.
     Queued,
+    /// From a device that has awaited a feed or a receipt for its timeout, before it changes its gateway.
+    Stalled,
+    /// The answer: whether the device should stay, because no other gateway would do better.
+    ShouldStay(bool),
     /// Reported as [`Frame::Unknown`](super::Frame::Unknown).
     #[serde(other)]
     Unknown,

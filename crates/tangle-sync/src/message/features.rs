@@ -51,6 +51,8 @@ impl Features {
     pub const PAGES: Self = Self(1 << 58);
     /// That page has more messages.
     pub const LARGE_PAGE: Self = Self(1 << 59);
+    /// A gateway answers `Stalled`. It is set in `Welcome` alone.
+    pub const STALL_ADVICE: Self = Self(1 << 40);
     /// The features of an `Open` that concern no gateway.
     pub const END_TO_END: Self = Self::POST_FORMAT_2.union(Self::PAGES).union(Self::LARGE_PAGE);
     /// The features of this release.

@@ -112,6 +112,7 @@ impl Gateway {
             features: Default::default(),
             refusal: None,
             wait: Wait::None,
+            stall_advice: Default::default(),
             is_background: false,
             timeouts: Timeouts::from_round_trip(Duration::ZERO),
             expiry_time: None,

@@ -9,6 +9,7 @@ mod progress;
 mod provisional;
 mod relay_probes;
 mod roster_check;
+mod stall_advice;
 mod timeouts;
 
 use std::collections::VecDeque;
@@ -25,8 +26,10 @@ pub use self::dialer::Dialer;
 use self::disk_stall::DiskStallTimer;
 use self::probe::Probe;
 use self::progress::ProgressTracker;
+pub use self::relay_probes::PROBE_TIMEOUT;
 use self::relay_probes::RelayProbes;
 use self::roster_check::RosterCheck;
+pub use self::stall_advice::StallAdvice;
 pub use self::timeouts::Timeouts;
 use super::{Context, take_due_timer};
 
@@ -112,6 +115,7 @@ struct Session {
     /// The last control message, if it was a refusal.
     refusal: Option<Refusal>,
     wait: Wait,
+    stall_advice: StallAdvice,
     /// What the gateway has been told.
     is_background: bool,
     timeouts: Timeouts,
@@ -185,7 +189,10 @@ impl Gateway {
 
     pub fn is_stalled(&self) -> bool {
         self.replacement_count > 0
-            || self.session.as_ref().is_some_and(|session| matches!(session.wait, Wait::Stalled(..)))
+            || self
+                .session
+                .as_ref()
+                .is_some_and(|session| session.stall_advice.stay_count > 0 || matches!(session.wait, Wait::Stalled(..)))
     }
 
     pub fn uses_relays(&self) -> bool {
@@ -259,13 +266,17 @@ impl Gateway {
         if let Wait::Until(time) = session.wait
             && time + session.timeouts.get_stall_extension() <= now.monotonic
         {
-            session.wait = Wait::Stalled(time);
+            // A gateway with an older roster does not know all relays.
+            let has_asked = is_waiting
+                && !session.has_older_roster
+                && session.stall_advice.request_advice(io, session.connection, session.features);
+            session.wait = if has_asked { Wait::None } else { Wait::Stalled(time) };
         }
         session.wait = match session.wait {
             _ if !is_waiting || needs_replacement => Wait::None,
             Wait::None => {
                 let (timeout, count) = match session.key_status {
-                    Some(_) => (STALL_TIMEOUT, self.replacement_count),
+                    Some(_) => (STALL_TIMEOUT, self.replacement_count + session.stall_advice.stay_count),
                     None => (WELCOME_TIMEOUT, self.unanswered_count),
                 };
                 let timeout = timeout * (1 << count.min(MAX_STALL_DOUBLINGS));
@@ -277,7 +288,7 @@ impl Gateway {
             return self.dialer.dial(now, io, Some(&session.address));
         }
         if !is_waiting {
-            self.replacement_count = 0;
+            (self.replacement_count, session.stall_advice) = Default::default();
         }
         self.dialer.stop(io);
     }
@@ -346,6 +357,15 @@ impl Gateway {
                 (self.unanswered_count, session.wait) = (MAX_STALL_DOUBLINGS, Wait::None);
             }
             ControlMessage::Clock(_) | ControlMessage::Queued => {}
+            ControlMessage::ShouldStay(should_stay) => {
+                let must_leave = session.stall_advice.handle_advice(should_stay);
+                let timeout_time = now.monotonic.saturating_sub(session.timeouts.get_stall_extension());
+                if must_leave {
+                    session.wait = Wait::Stalled(timeout_time);
+                } else if should_stay && session.stall_advice.stay_count == 1 {
+                    context.record_change();
+                }
+            }
             ControlMessage::ProbeRelays(keys) => self.start_relay_probes(now, io, &keys),
             ControlMessage::AwaitingRevocations(is_awaiting) => {
                 session.is_awaiting_revocations = is_awaiting;

@@ -195,6 +195,7 @@ impl Gateway {
             self.progress.upload_step_count += 1;
         } else {
             self.replacement_count = 0;
+            self.session.iter_mut().for_each(|session| session.stall_advice = Default::default());
             self.record_progress(ProgressKind::Upload);
         }
     }

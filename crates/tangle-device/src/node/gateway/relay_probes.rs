@@ -13,7 +13,7 @@ use super::{Gateway, SESSION_LIFETIME};
 use crate::node::Context;
 
 /// How long a handshake may take on a fast link.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+pub const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A device moves to a relay at most once in this time. That relay may refuse it, or lack its own partner.
 const MIN_RETURN_INTERVAL: Duration = Duration::from_secs(10);
 

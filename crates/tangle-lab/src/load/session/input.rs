@@ -47,10 +47,14 @@ impl Session {
     fn handle_control_message(&mut self, context: &mut Context, message: ControlMessage) -> Result<()> {
         match message {
             ControlMessage::Receipt(receipt) => self.handle_receipt(context, &receipt)?,
-            ControlMessage::Welcome { .. } => {
-                self.gateway.handle_welcome();
+            ControlMessage::Welcome { features, .. } => {
+                self.gateway.handle_welcome(features);
                 self.was_welcomed = true;
             }
+            ControlMessage::ShouldStay(should_stay) => {
+                self.gateway.handle_stall_advice(context.now.monotonic, should_stay)
+            }
+            ControlMessage::ProbeRelays(keys) => self.gateway.start_probes(context, &keys),
             ControlMessage::Queued => self.gateway.handle_queued(),
             ControlMessage::Refused(refusal) => {
                 tracing::debug!(%refusal, "the relay refused a request");
