@@ -80,6 +80,7 @@ code of its time; [docs/](../docs) describes the present. [bugs/](bugs) has one 
 - [A device in a browser](browser-device.md)
 - [Sharing read markers](read-state.md)
 - [Annotations, purges and approvals](annotations.md)
+- [Who decides on a push notification](push.md)
 - [One identity across apps](app-sign-in.md)
 - [Search](search.md)
 

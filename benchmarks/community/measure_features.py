@@ -7,7 +7,9 @@ from pathlib import Path
 from typing import Any
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "tests/cases/lib"))
+sys.path.insert(0, str(Path(__file__).parents[2] / "tests/cases/community"))
 from harness import Device, Network, wait_for_convergence, wait_until  # noqa: E402
+from push_beside_previous_release import PRIVATE_KEY, PUBLIC_KEY, PushService  # noqa: E402
 
 
 def time_call(label: str, call: Callable[[], Any]) -> Any:
@@ -70,7 +72,34 @@ def measure_requests(network: Network, post_format: int, request_count: int) -> 
     assert len(owner.call("GET", "/requests")["requests"]) == 1
 
 
-MEASUREMENTS = {"purge": measure_purge, "reports": measure_reports, "requests": measure_requests}
+def measure_push(network: Network, post_format: int, feed_count: int) -> None:
+    service, feed_count = PushService(), min(feed_count, 1000)
+    for index, relay in enumerate(network.relays):
+        path = network.directory / f"config/relay-{index}.toml"
+        path.write_text(f'push_origins = ["{service.origin}"]\n' + path.read_text())
+        relay.kill()
+        relay.start()
+    feed, devices = create_feed(network, post_format)
+    (_, author, member), label = devices, f"format {post_format}, {feed_count} feeds"
+    for index in range(feed_count - 2):
+        member.create_feed(f"Feed {index}")
+    subscription = {
+        "endpoint": f"{service.origin}/member",
+        "keys": {"p256dh": PUBLIC_KEY, "auth": "A" * 22},
+        "vapid_keys": {"public_key": PUBLIC_KEY, "private_key": PRIVATE_KEY},
+    }
+    time_call(f"{label}, subscribe", lambda: member.call("PUT", "/push-subscription", subscription))
+    time.sleep(10)
+
+    def mention_member() -> None:
+        author.call("POST", f"/feeds/{feed}/posts", {"text": "@Member"})
+        wait_until(lambda: service.paths, "the push request")
+
+    time_call(f"{label}, from a mention to the push request", mention_member)
+    time_call(f"{label}, list", lambda: member.call("GET", "/notifications"))
+
+
+MEASUREMENTS = {"purge": measure_purge, "reports": measure_reports, "requests": measure_requests, "push": measure_push}
 
 if __name__ == "__main__":
     for post_format in 1, 2:

@@ -1,6 +1,11 @@
 // Serves the app from a cache, so that it starts offline. A new version is installed whole or not at all, and takes
 // over only after every tab has closed, so no two versions ever share the device.
 
+// The page's policy for trusted types may apply to this script too.
+Reflect.get(globalThis, "trustedTypes")?.createPolicy("default", { createScriptURL: String });
+/* global importScripts */
+importScripts("/push-worker.js");
+
 const scope = /** @type {ServiceWorkerGlobalScope} */ (/** @type {unknown} */ (self));
 const CACHE_PREFIX = "tangle-app/";
 /** @type {Map<string, string>} The SHA-256 of each file, by its path. The build appends the entries. */

@@ -30,4 +30,5 @@ export const backend = {
   eraseDevice: () => deleteAllDrafts().then(() => device.erase()),
   requestPersistence: () => device.requestPersistence(),
   network: config.network,
+  getServiceWorker: () => navigator.serviceWorker.ready,
 };

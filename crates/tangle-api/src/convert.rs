@@ -31,6 +31,7 @@ convert_enum!(tangle_core::LapseCause => LapseCause: IssuerRevoked, RevokerRevok
 convert_enum!(KeyLevel => tangle_core::KeyLevel: App, Standard, Manage, Recovery);
 convert_enum!(tangle_device::body::ChangeKind => ChangeKind: Edit, Restore, Delete, Show, Hide, Remove);
 convert_enum!(ViewCopyHolder => CopyHolder: Relays, AuthorDevices, OfflineDevices, EarlierExports);
+convert_enum!(view::NotificationKind => NotificationKind: Reply, Mention, Message);
 convert_enum!(TextState => PostState: Original, Edited, Deleted, Hidden, Removed, Unsupported, Missing, AwaitingKey);
 
 impl From<tangle_core::PostId> for IdResponse {

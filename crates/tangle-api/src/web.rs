@@ -49,6 +49,7 @@ const FILES: &[(&str, &str)] = include_files![
     "js/messages-zh.js",
     "js/metadata.js",
     "js/moderation.js",
+    "js/notifications.js",
     "js/outbox.js",
     "js/post.js",
     "js/read-marker.js",
@@ -64,6 +65,7 @@ const FILES: &[(&str, &str)] = include_files![
     "js/unsent-edits.js",
     "js/warnings.js",
     "layout.css",
+    "push-worker.js",
     "timeline.css",
 ];
 

@@ -16,6 +16,7 @@ pub mod limits;
 mod paging;
 mod post;
 mod provisional_relay;
+pub mod push;
 mod receipt;
 mod roster;
 mod serialize;

@@ -55,6 +55,12 @@ pub struct RelayConfig {
     pub anti_entropy_interval_seconds: Option<u64>,
     pub substitute_delay_seconds: Option<u64>,
     pub use_shards: Option<bool>,
+    /// The origins of the push services that the relay may call. `*.` stands for any subdomain.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub push_origins: Vec<String>,
+    /// A `mailto:` or `https:` URL at which push services reach the operator.
+    pub push_contact: Option<String>,
+    pub push_interval_seconds: Option<u64>,
     #[serde(default, skip_serializing)]
     pub limits: RelayLimits,
     /// The addresses, such as private ones, at which this relay dials others instead of those in the roster.
@@ -80,6 +86,9 @@ impl RelayConfig {
             anti_entropy_interval_seconds: None,
             substitute_delay_seconds: None,
             use_shards: None,
+            push_origins: Vec::new(),
+            push_contact: None,
+            push_interval_seconds: None,
             limits: RelayLimits::default(),
             peer_addresses: BTreeMap::new(),
             provisional_certificate: None,
@@ -108,6 +117,21 @@ impl RelayConfig {
         if self.link_timeout_ms.is_some_and(|timeout| timeout < MIN_PEER_TIMEOUT_MS) {
             return Err(format!("link_timeout_ms must be at least {MIN_PEER_TIMEOUT_MS}"));
         }
+        let is_origin = |text: &&String| {
+            let host = text.strip_prefix("https://").or_else(|| text.strip_prefix("http://"));
+            let host = host.map(|host| host.strip_prefix("*.").unwrap_or(host)).filter(|host| !host.is_empty());
+            host.is_some_and(|host| {
+                host.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'.' | b'-' | b':'))
+            })
+        };
+        if let Some(text) = self.push_origins.iter().find(|text| !is_origin(text)) {
+            return Err(format!(
+                "push_origins has {text:?}; expected an origin in lowercase without a path, such as \"https://*.example.com\""
+            ));
+        }
+        if self.push_interval_seconds == Some(0) {
+            return Err("push_interval_seconds must be at least 1".to_owned());
+        }
         if self.anti_entropy_interval_seconds == Some(0) {
             return Err("anti_entropy_interval_seconds must be at least 1".to_owned());
         }
@@ -119,6 +143,8 @@ impl RelayConfig {
         let to_duration = |seconds: u64| Duration::from_secs(seconds.min(u32::MAX.into()));
         RelayOptions {
             uses_shards: self.use_shards,
+            push_origins: self.push_origins.clone(),
+            push_interval: self.push_interval_seconds.map_or(defaults.push_interval, to_duration),
             limits: self.limits.clone(),
             allowed_identities: self.allowed_identities.clone(),
             peer_addresses: self.peer_addresses.clone(),

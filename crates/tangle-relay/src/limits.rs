@@ -288,6 +288,10 @@ pub const REQUEST_RESERVE: Rate = Rate::per_second(4 << 10, 256 << 10);
 pub const MIN_ADDRESS_RESERVE_BYTES_PER_DAY: u64 = 4 << 30;
 
 pub const MAX_MAILBOX_MESSAGE_BYTES: usize = 256 << 10;
+/// The people for whom a home has a push notification scheduled, or has recently sent one. It drops further wakes.
+pub const MAX_PUSH_STATES: usize = 65_536;
+/// The push notifications that wait for a thread. The relay drops further ones.
+pub const MAX_QUEUED_PUSHES: usize = 4096;
 pub const MAX_MAILBOX_MESSAGES: usize = 8192;
 /// A watcher gets a copy from each home, and those must fit [`MAX_DEVICE_QUEUE_BYTES`].
 pub const MAX_MAILBOX_BYTES: usize = 8 << 20;

@@ -149,6 +149,8 @@ pub(crate) enum SessionRequest {
         feed: TangleId,
         identity: IdentityId,
     },
+    /// From another home, outside any session: it has sent the push notifications of this mailbox.
+    PushSent(MailboxId),
     /// A message of a later release, which the receiver skips.
     #[serde(other)]
     Unknown,

@@ -24,6 +24,10 @@ pub struct RelayOptions {
     pub substitute_delay: Duration,
     /// Whether the devices' connections are on the shards. By default that depends on the load.
     pub uses_shards: Option<bool>,
+    /// The origins of the push services that the relay may call. None by default, since that contacts third parties.
+    pub push_origins: Vec<String>,
+    /// The least time between two push notifications of one person.
+    pub push_interval: Duration,
 }
 
 impl Default for RelayOptions {
@@ -32,6 +36,8 @@ impl Default for RelayOptions {
             limits: RelayLimits::default(),
             allowed_identities: None,
             uses_shards: None,
+            push_origins: Vec::new(),
+            push_interval: Duration::from_secs(30),
             peer_addresses: BTreeMap::new(),
             provisional_certificate: None,
             peer_timeout: Duration::from_secs(2),

@@ -13,6 +13,7 @@ mod invites;
 pub(crate) mod login;
 mod members;
 mod moderation;
+mod notifications;
 mod posts;
 mod search;
 mod status;
@@ -86,6 +87,12 @@ pub(crate) fn create_device_routes() -> OpenApiRouter<ApiState> {
         .routes(routes!(contacts::accept_request))
         .routes(routes!(contacts::decline_request))
         .routes(routes!(contacts::list_blocks))
+        .routes(routes!(notifications::list_notifications))
+        .routes(routes!(
+            notifications::get_push_subscription,
+            notifications::set_push_subscription,
+            notifications::delete_push_subscription
+        ))
         .routes(routes!(contacts::block_person, contacts::unblock_person))
         .routes(routes!(posts::set_visibility))
         .routes(routes!(posts::remove_post))

@@ -30,7 +30,10 @@ pub async fn get_status(caller: Caller, Query(query): Query<StatusQuery>) -> Api
     }
     let Some(app) = &caller.app else {
         let add_transfers = move |node: &mut DeviceNode, now| {
-            let is_uploading = node.is_renaming() || node.is_uploading() || node.is_delivering_revocations();
+            let is_uploading = node.is_renaming()
+                || node.is_updating_push()
+                || node.is_uploading()
+                || node.is_delivering_revocations();
             let transfers = Transfers {
                 download: node.get_download_progress().into(),
                 upload: node.get_upload_progress().into(),

@@ -3,6 +3,10 @@
 const TOKEN_KEY = "tangle.token";
 
 const NONCE_BYTES = 12;
+const WORKER_URL = "/push-worker.js";
+
+/** @type {{createScriptURL(url: string): string} | undefined} */
+let workerPolicy;
 
 /** @type {CryptoKey | undefined} It is never stored, since a program that takes the port can read the origin's storage. */
 let renewalKey;
@@ -58,4 +62,14 @@ export const backend = {
 
   /** @type {string | undefined} The ticket of the network that a new identity joins without an invite. */
   network: undefined,
+
+  /** @type {() => Promise<ServiceWorkerRegistration>} Returns the worker that shows notifications, once it is active. */
+  getServiceWorker: async () => {
+    // The policy admits only that worker's URL.
+    workerPolicy ??= Reflect.get(globalThis, "trustedTypes")?.createPolicy("worker", {
+      createScriptURL: () => WORKER_URL,
+    });
+    await navigator.serviceWorker.register(workerPolicy?.createScriptURL("") ?? WORKER_URL);
+    return navigator.serviceWorker.ready;
+  },
 };

@@ -162,6 +162,8 @@ export const chineseErrors = {
   no_personal_feed: () => "找不到此人的个人频道。请同步后重试。",
   unknown_request: () => "这个请求已被处理。请刷新页面。",
   no_feed_list: () => "本设备还没有收到你的频道列表。请同步后重试。",
+  invalid_push_subscription: () => "浏览器提供的推送订阅无效。请换一个浏览器。",
+  too_many_push_subscriptions: ({ limit }) => `已有 ${limit} 台设备开启了推送。请先在其中一台上停用。`,
   invite_unavailable: () => "目前能联系到的管理员设备都无法使用这个邀请。请求仍然有效，也可以索取新的邀请。",
   join_cancelled: () => "管理员答复之前，你已退出该频道。如需加入，请再次输入邀请码。",
 };

@@ -13,6 +13,7 @@ import { draftEvents, listPendingPosts } from "./drafts.js";
 import { FeedPane } from "./feed.js";
 import { formatTime, language, messages } from "./i18n.js";
 import { renderJoinBanner } from "./invites.js";
+import { refreshNotifications } from "./notifications.js";
 import { refreshOutbox } from "./outbox.js";
 import { explainPairingLink } from "./recovery.js";
 import { refreshers, requestRefresh, setRefreshOutcomeHandler } from "./refresh.js";
@@ -132,7 +133,9 @@ async function refreshPage() {
   renderSidebar(status, feeds, feed?.id);
   const unreadCount = feeds.reduce((sum, feed) => sum + (feed.is_muted ? 0 : feed.unread_count), 0);
   document.title = unreadCount > 0 ? `(${unreadCount}) tangle` : "tangle";
-  showRequestCount((await listRequests()).length);
+  const requests = await listRequests();
+  showRequestCount(requests.length);
+  await refreshNotifications(requests);
   await refreshChangeBanners(status, feeds);
 }
 

@@ -365,6 +365,25 @@ export const english = {
   unblock: "Unblock",
   blockedPeople: "Blocked",
   noBlockedPeople: "You have blocked nobody.",
+  notifications: "Notifications",
+  turnOn: "Turn on",
+  turnOff: "Turn off",
+  notificationStates: {
+    unsupported: "This browser cannot show notifications here. On an iPhone, first add tangle to the home screen.",
+    off: "Be told of replies, @mentions and private messages. Muted feeds stay silent, and no text leaves your devices.",
+    open: "They are on while this page is open. This browser's push service is not available.",
+    push: "They are on. While this page is closed, they come if your community's relays allow this browser's push service.",
+  },
+  notificationsDenied: "The browser does not allow notifications for this page. Change that in its settings.",
+  pushText: "You have a new reply, mention or private message.",
+  /** @type {Record<"reply" | "mention" | "message", (name: string) => string>} */
+  notificationKinds: {
+    reply: (name) => `${name} replied to you`,
+    mention: (name) => `${name} mentioned you`,
+    message: (name) => `${name} wrote to you`,
+  },
+  /** @type {(name: string) => string} */
+  requestNotification: (name) => `${name} sent you a request`,
   verdicts: {
     valid: "Valid: the author's device and role were in force in everything that this post builds on.",
     held: "Held: an earlier post has not arrived.",

@@ -305,6 +305,23 @@ export const chinese = {
   unblock: "取消屏蔽",
   blockedPeople: "黑名单",
   noBlockedPeople: "你没有屏蔽任何人。",
+  notifications: "通知",
+  turnOn: "开启",
+  turnOff: "停用",
+  notificationStates: {
+    unsupported: "此浏览器无法在这里显示通知。在 iPhone 上，请先把 tangle 添加到主屏幕。",
+    off: "有人回复你、@你或给你发私信时通知你。免打扰的频道不通知，通知中不含帖子内容。",
+    open: "已开启，仅在本页面打开时有效。此浏览器的推送服务不可用。",
+    push: "已开启。如果社区的中继允许此浏览器的推送服务，页面关闭后也会通知。",
+  },
+  notificationsDenied: "浏览器不允许本页面发送通知。请在浏览器设置中更改。",
+  pushText: "你有新的回复、提及或私信。",
+  notificationKinds: {
+    reply: (name) => `${name} 回复了你`,
+    mention: (name) => `${name} 提到了你`,
+    message: (name) => `${name} 给你发了私信`,
+  },
+  requestNotification: (name) => `${name} 向你发来请求`,
   verdicts: {
     valid: "有效：在此帖子所依据的全部历史中，作者的设备和角色均有效。",
     held: "暂缓：有更早的帖子尚未到达。",

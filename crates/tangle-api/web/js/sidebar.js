@@ -8,6 +8,7 @@ import { openDevices } from "./devices.js";
 import { openForm, runAction } from "./dialog.js";
 import { html, renderAvatar, renderButton, renderField, renderIfChanged } from "./dom.js";
 import { formatShortTime, messages, toggleLanguage } from "./i18n.js";
+import { openNotifications } from "./notifications.js";
 import { openSearch } from "./search.js";
 import { renderTicketInput } from "./ticket.js";
 import { isRecoveryUnconfirmed } from "./warnings.js";
@@ -83,6 +84,7 @@ export function renderSidebar(status, feeds, selectedId) {
         { class: "row wrap" },
         renderButton(messages.devices, () => openDevices(status), "quiet"),
         renderButton(messages.apps, openApps, "quiet"),
+        renderButton(messages.notifications, openNotifications, "quiet"),
         renderButton(messages.blockedPeople, openBlockedPeople, "quiet"),
         renderButton(messages.rename, () => openNameForm(status.name), "quiet"),
         renderButton(status.is_online ? messages.goOffline : messages.goOnline, () => runAction(toggleOnline), "quiet"),

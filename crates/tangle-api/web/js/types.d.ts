@@ -82,6 +82,11 @@ export interface PostPage {
   previous: string | null;
 }
 
+export interface NotificationEntry {
+  kind: "reply" | "mention" | "message";
+  post: Post;
+}
+
 export interface Person {
   identity: string;
   name: string;

@@ -1,7 +1,7 @@
 use tangle_core::{IdentityId, PostId};
 
 define_error! {
-    /// A failure to reach another person, or to answer their request.
+    /// A failure to reach another person, to answer their request, or to be notified of their posts.
     pub enum ConversationError {
         #[error("{identity} is not a member of a feed in which you are one too")]
         NoSharedFeed { identity: IdentityId } => (NotFound, "no_shared_feed"),
@@ -13,6 +13,10 @@ define_error! {
         NoPersonalFeed { identity: IdentityId } => (NotFound, "no_personal_feed"),
         #[error("post {id} is not an open request to you")]
         UnknownRequest { id: PostId } => (NotFound, "unknown_request"),
+        #[error("endpoint must be an HTTP or HTTPS URL of at most 1,024 bytes, and each public key an uncompressed P-256 point")]
+        InvalidSubscription => (InvalidInput, "invalid_push_subscription"),
+        #[error("{limit} of your devices have push subscriptions, which is the limit; end one, or revoke a device")]
+        TooManySubscriptions { limit: usize } => (TooLarge, "too_many_push_subscriptions"),
         #[error("this device does not have your feed list yet; retry once it has synced")]
         NoFeedList => (Unavailable, "no_feed_list"),
     }

@@ -90,6 +90,25 @@ impl DeviceNode {
         if let Some(name) = NAMES.get(self.get_store(), &feed.0) {
             return Ok(name);
         }
+        let Some((root_body, salted_name)) = self.read_name_posts(feed)? else { return Ok(None) };
+        Ok(decode_feed_name(salted_name.as_ref().and_then(|bytes| bytes.get(SALT_BYTES..)).unwrap_or(&root_body)))
+    }
+
+    /// Returns the name of `feed` if it is stored.
+    pub(crate) fn get_stored_feed_name(&self, feed: &TangleId) -> Option<String> {
+        NAMES.get(self.get_store(), &feed.0).flatten()
+    }
+
+    /// Returns a value that only the members of `feed` know, once this device does. For a feed whose name is not encrypted, it is the ID.
+    pub(super) fn find_member_secret(&mut self, feed: TangleId) -> Result<Option<[u8; 32]>> {
+        Ok(self.read_name_posts(feed)?.and_then(|(root_body, salted_name)| match root_body.first() {
+            Some(&COMMITMENT_TAG) => Some(blake3::derive_key("tangle v1 member secret", &salted_name?)),
+            _ => Some(feed.0),
+        }))
+    }
+
+    /// Returns the body of the root, and the salted name that it commits to if that is readable.
+    fn read_name_posts(&mut self, feed: TangleId) -> Result<Option<(Bytes, Option<Bytes>)>> {
         let Some((root_body, indexes)) = self.get_store_mut().read_graph(&feed, find_name_posts)? else {
             return Ok(None);
         };
@@ -98,10 +117,10 @@ impl DeviceNode {
                 if let Some(plaintext) = self.decrypt_body(&post)?.into_bytes()
                     && commit_to_name(&plaintext) == root_body
                 {
-                    return Ok(plaintext.get(SALT_BYTES..).and_then(decode_feed_name));
+                    return Ok(Some((root_body, Some(plaintext))));
                 }
             }
         }
-        Ok(decode_feed_name(&root_body))
+        Ok(Some((root_body, None)))
     }
 }

@@ -30,6 +30,7 @@ mod outbox;
 mod pages;
 mod peer;
 mod publish;
+mod push;
 mod read_state;
 mod rename;
 mod repair;
@@ -101,6 +102,8 @@ pub struct DeviceNode {
     key_repair: key_repair::KeyRepair,
     eviction: eviction::Eviction,
     read_state: read_state::ReadState,
+    registrar: push::Registrar,
+    pub(crate) wakes: push::Wakes,
     rename: rename::Rename,
     gateway: gateway::Gateway,
     peers: peer::Peers,

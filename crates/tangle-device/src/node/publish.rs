@@ -34,6 +34,8 @@ impl DeviceNode {
         let app_key = request.app_key.map(|key| self.apps.get_secret_key(&key)).transpose()?;
         let (PublishRequest { mut bodies, is_merge, attachments, .. }, signer) = (request, app_key.as_ref());
         self.check_key_status()?;
+        let concerns = |body: &Bytes| !is_merge && self.may_concern_someone(&feed, body);
+        let addressed_positions = Vec::from_iter((0..bodies.len()).filter(|&position| concerns(&bodies[position])));
         let result = match is_merge {
             true => self.sign_merge(now, feed, signer, bodies.remove(0)),
             false => match attachments {
@@ -49,6 +51,9 @@ impl DeviceNode {
         };
         self.propagate_changes(now);
         let ids = result?;
+        for position in addressed_positions {
+            self.wakes.add_post(&mut self.context, now, (feed, ids[position]), None);
+        }
         if let Some(request) = idempotent_request {
             self.idempotency.record_result(self.context.engine.get_store_mut(), request, &ids);
         }

@@ -167,6 +167,8 @@ impl DeviceNode {
             key_repair: super::key_repair::KeyRepair::load(context.get_store()),
             eviction: super::eviction::Eviction::load(context.get_store()),
             read_state: super::read_state::ReadState::load(context.get_store()),
+            registrar: Default::default(),
+            wakes: super::push::Wakes::load(context.get_store()),
             rename: super::rename::Rename::load(context.get_store()),
             gateway: gateway::Gateway::load(&mut context, options.is_online),
             peers: peer::Peers::load(&context, options.listen_addresses),

@@ -59,3 +59,7 @@ pub const MAX_SKIPPED_POST_COUNT: usize = 50_000;
 pub const MAX_LISTED_REQUESTS: usize = 200;
 /// The keys of one person to which a request is sealed, and with which a reader tries it.
 pub(super) const MAX_REQUEST_ENVELOPES: usize = 8;
+/// The mentions of one post that count, and the people whom it notifies.
+pub const MAX_MENTIONS: usize = 16;
+/// The newest unread posts of each feed that a list of notifications examines, and the notifications that it has.
+pub const MAX_NOTIFICATION_COUNT: usize = 200;

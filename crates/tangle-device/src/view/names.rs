@@ -6,11 +6,12 @@ use serde::{Deserialize, Serialize};
 use tangle_core::IdentityId;
 
 use super::index::Table;
-use super::limits::{MAX_SHOWN_NAME_CHARACTERS, MIN_PREFIX_LENGTH};
+use super::limits::{MAX_MENTIONS, MAX_SHOWN_NAME_CHARACTERS, MIN_PREFIX_LENGTH};
 use super::reader::FeedReader;
 use crate::Result;
 
 const SUFFIX_MARK: char = '#';
+pub(super) const MENTION_MARKS: [char; 2] = ['@', '＠'];
 const UNNAMED_PREFIX_LENGTH: usize = 8;
 
 #[derive(Serialize, Deserialize)]
@@ -88,6 +89,31 @@ impl FeedReader<'_> {
         Ok(format!("{name} {SUFFIX_MARK}{}", &id[..length]).trim_start().to_owned())
     }
 
+    /// Lists the people whose names follow an `@` in `text`. The longest name counts, and a suffix selects among namesakes.
+    pub fn find_mentions(&mut self, text: &str) -> Result<BTreeSet<IdentityId>> {
+        let mut identities = BTreeSet::new();
+        if !text.contains(MENTION_MARKS) {
+            return Ok(identities);
+        }
+        let fold_text = |text: &str| super::normalize_name(&text.to_lowercase());
+        let (text, rows) = (fold_text(text), self.scan_rows::<NameRow>(Table::Names, &[])?);
+        let names = Vec::from_iter(rows.iter().map(|row| (fold_text(&row.name), row.identity)));
+        for (start, mark) in text.match_indices(MENTION_MARKS).take(MAX_MENTIONS) {
+            // An email address has a letter before the mark.
+            if !text[..start].ends_with(|character: char| character.is_ascii_alphanumeric()) {
+                let matches = names.iter().filter_map(|(name, identity)| {
+                    Some((match_mention(&text[start + mark.len()..], name, identity)?, *identity))
+                });
+                let matches = Vec::from_iter(matches);
+                let max_length = matches.iter().map(|(length, _)| *length).max();
+                identities.extend(
+                    matches.iter().filter(|(length, _)| Some(*length) == max_length).map(|(_, identity)| identity),
+                );
+            }
+        }
+        Ok(identities)
+    }
+
     /// Lists the people whom `query` names, with or without the suffix, or whose ID starts with it.
     pub fn find_identities(&mut self, query: &str) -> Result<Vec<IdentityId>> {
         let fold_name = |name: &str| super::normalize_name(&name.to_lowercase());
@@ -103,6 +129,20 @@ impl FeedReader<'_> {
         };
         let rows = self.scan_rows::<NameRow>(Table::Names, &[])?;
         Ok(rows.iter().filter(|row| is_match(&row.identity, &row.name)).map(|row| row.identity).collect())
+    }
+}
+
+/// Returns the length of the mention of this person at the start of `text`. Chinese has no space after a name.
+fn match_mention(text: &str, name: &str, identity: &IdentityId) -> Option<usize> {
+    let is_word_character = |character: char| character.is_ascii_alphanumeric();
+    let rest = text.strip_prefix(name).filter(|_| !name.is_empty())?;
+    let suffix = rest
+        .trim_start_matches(' ')
+        .strip_prefix(SUFFIX_MARK)
+        .and_then(|rest| rest.split(|character| !is_word_character(character)).next());
+    match suffix {
+        Some(prefix) if super::matches_prefix(identity, prefix) => Some(name.len() + prefix.len()),
+        _ => (!name.ends_with(is_word_character) || !rest.starts_with(is_word_character)).then_some(name.len()),
     }
 }
 

@@ -31,6 +31,7 @@ mod pairing;
 mod peer_limits;
 mod peers;
 mod progress;
+mod push;
 mod reactions;
 mod read_state;
 mod restores;

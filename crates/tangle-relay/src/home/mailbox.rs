@@ -164,7 +164,7 @@ fn remove_member<K: Ord, T: Ord>(sets: &mut BTreeMap<K, BTreeSet<T>>, key: &K, m
     }
 }
 
-fn list_messages<'a>(store: &'a Store, mailbox: &MailboxId) -> Vec<&'a [u8]> {
+pub(super) fn list_messages<'a>(store: &'a Store, mailbox: &MailboxId) -> Vec<&'a [u8]> {
     let values = store.list_values(&[MAILBOX_PREFIX, mailbox].concat());
     values.into_iter().filter_map(|(_, value)| value.get(EXPIRY_BYTES..)).collect()
 }

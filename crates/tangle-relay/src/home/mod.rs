@@ -17,6 +17,7 @@ mod mailbox;
 mod mailbox_confirmations;
 mod mailbox_repair;
 mod mailbox_usage;
+pub(crate) mod push;
 mod receipts;
 mod recent_stamps;
 mod signer_logs;
@@ -77,6 +78,7 @@ pub(crate) struct Home {
     authenticator: Authenticator,
     receipts: ReceiptIssuer,
     mailboxes: Mailboxes,
+    pub push: push::PushScheduler,
     control_posts: ControlPosts,
     signer_logs: SignerLogs,
     grant_lookups: grant_lookups::GrantLookups,
@@ -92,6 +94,7 @@ impl Home {
             authenticator: Authenticator::default(),
             receipts: ReceiptIssuer::default(),
             mailboxes: Mailboxes::default(),
+            push: Default::default(),
             control_posts: ControlPosts::load(store),
             signer_logs: SignerLogs::default(),
             start_time: None,
@@ -116,8 +119,11 @@ impl Home {
                 self.admission.evidence.add_receipted_posts(context.now.monotonic, key, posts)
             }
             SessionRequest::MailboxPut { mailbox, message, address } => {
-                self.mailboxes.put_message(context, (client, address), mailbox, message)
+                if !self.push.intercept_message(context, mailbox, &message) {
+                    self.mailboxes.put_message(context, (client, address), mailbox, message)
+                }
             }
+            SessionRequest::PushSent(mailbox) => self.push.handle_notice(context, mailbox),
             SessionRequest::MailboxWatch(mailbox) => self.mailboxes.add_watcher(context, client, mailbox),
             SessionRequest::AuthorFeeds { identity, relay_count } => {
                 let feeds = author_feeds::list_feeds(context.engine.get_store_mut(), &identity);
@@ -206,6 +212,7 @@ impl Home {
             context.engine.close_channel(context.io, channel, CloseReason::Resync);
             replication.handle_closed(context, &tangle, channel, &CloseReason::Resync);
         }
+        self.push.flush(context, key);
         self.receipts.send_receipts(context, replication, key);
     }
 

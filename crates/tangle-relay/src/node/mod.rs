@@ -188,6 +188,11 @@ impl RelayNode {
         self.roles.roster_recorder = Some(Box::new(recorder));
     }
 
+    /// `sender` gets each push notification that is due, and must not block. Without one, another home sends them.
+    pub fn set_push_sender(&mut self, sender: impl FnMut(tangle_core::push::Subscription) + Send + 'static) {
+        self.roles.home.push.sender = Some(Box::new(sender));
+    }
+
     pub(crate) fn set_adoption_recorder(&mut self, recorder: impl Fn(Adoption) + Send + 'static) {
         self.roles.fleet.recorder = Some(Box::new(recorder));
     }

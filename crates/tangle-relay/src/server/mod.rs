@@ -3,6 +3,7 @@
 mod directory;
 mod load;
 mod metrics;
+mod push;
 mod run_file;
 mod shards;
 
@@ -69,6 +70,7 @@ impl RelayServer {
         node.set_roster_recorder(move |version| recorder.save_roster_version(version));
         let recorder = run_file.clone();
         node.set_adoption_recorder(move |adoption| recorder.save_adoption(adoption));
+        node.set_push_sender(push::create_sender(config.push_contact.clone()));
 
         let (exit_sender, exit) = oneshot::channel();
         let transport = Transport::bind(TransportOptions {
@@ -125,6 +127,7 @@ impl RelayServer {
             ("secret_key", config.secret_key.public_key() != start.secret_key.public_key()),
             ("listen_address", config.get_listen_address() != start.get_listen_address()),
             ("metrics_address", config.metrics_address != start.metrics_address),
+            ("push_contact", config.push_contact != start.push_contact),
             ("max_connections", exceeds_headroom(|limits| limits.max_connections)),
             ("max_connections_per_address", exceeds_headroom(|limits| limits.max_connections_per_address)),
         ];

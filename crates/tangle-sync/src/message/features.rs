@@ -55,6 +55,8 @@ impl Features {
     pub const STALL_ADVICE: Self = Self(1 << 40);
     /// The features of an `Open` that concern no gateway.
     pub const END_TO_END: Self = Self::POST_FORMAT_2.union(Self::PAGES).union(Self::LARGE_PAGE);
+    /// A relay is told when another home has sent a person's push notifications. It is set in `PeerHello` alone.
+    pub const PUSH_NOTICES: Self = Self(1 << 61);
     /// The features of this release.
     pub const SUPPORTED: Self =
         Self::REFERENCES.union(Self::HEADERS_FIRST).union(Self::RESTORED_PARTS).union(Self::FINAL_HEADS);
@@ -64,6 +66,7 @@ impl Features {
         .union(Self::BACKGROUND_CHANNELS)
         .union(Self::DIAL_CHECKS)
         .union(Self::NETWORK_POLICY)
+        .union(Self::PUSH_NOTICES)
         .union(Self::MAILBOX_CONFIRMATIONS)
         .union(Self::RETAINED_COPIES)
         .union(Self::FLEET_LOG)

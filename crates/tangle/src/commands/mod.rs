@@ -16,6 +16,7 @@ mod feed;
 mod init;
 mod log;
 mod network;
+mod notifications;
 mod post;
 mod profile;
 mod relay;
@@ -47,6 +48,7 @@ pub enum Command {
     Follow(contacts::FollowArgs),
     Requests(contacts::RequestsArgs),
     Block(contacts::BlockArgs),
+    Notifications(notifications::Args),
     Feed(feed::Args),
     Device(device::Args),
     App(app::Args),
@@ -92,6 +94,7 @@ impl Command {
             Self::Follow(args) => contacts::run_follow(args, context).await,
             Self::Requests(args) => contacts::run_requests(args, context).await,
             Self::Block(args) => contacts::run_block(args, context).await,
+            Self::Notifications(args) => notifications::run(args, context).await,
             Self::Feed(args) => feed::run(args, context).await,
             Self::Device(args) => device::run(args, context).await,
             Self::App(args) => app::run(args, context).await,

@@ -139,6 +139,11 @@ impl DeviceNode {
                 {
                     self.handle_read_state_message(now, &mailbox, &message)
                 }
+                Some(ControlMessage::MailboxMessage { mailbox, message })
+                    if self.registrar.watches_mailbox(&mailbox) =>
+                {
+                    self.registrar.handle_message(&mut self.context, io, &message)
+                }
                 Some(ControlMessage::MailboxMessage { mailbox, message }) => {
                     self.handle_mailbox_message(now, Route::Gateway, &mailbox, &message)
                 }

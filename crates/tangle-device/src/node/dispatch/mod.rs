@@ -83,6 +83,7 @@ impl Node for DeviceNode {
             }
             self.propagate_changes(now);
             self.flush_read_state(now, io);
+            self.flush_push(now, io);
             self.flush_eviction(now);
             self.flush_search(now);
             self.update_retention_clocks(now);
@@ -118,6 +119,7 @@ impl Node for DeviceNode {
             self.peers.get_next_timeout(),
             self.invites.get_next_timeout(),
             self.read_state.get_next_timeout(),
+            self.registrar.get_next_timeout(),
             self.search.get_next_timeout(),
             self.purges.get_next_timeout(),
             self.first_sync.map(|first_sync| first_sync.deadline),

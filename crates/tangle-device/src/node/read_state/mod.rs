@@ -206,11 +206,7 @@ impl ReadState {
             self.discard_pending_heads(context);
         }
         if previous_version != Some(version) {
-            let identity = &context.identity;
-            let epoch =
-                identity.log.get_next_past().find_identity_epoch(&identity.id).filter(|_| identity.is_live_device());
-            let mut keys = context.list_decryption_keys().into_iter().skip(1);
-            let key = epoch.and_then(|epoch| keys.find(|key| key.public_key() == epoch.public_key));
+            let key = context.find_epoch_key();
             self.key = key.as_ref().map(MailboxKey::derive);
         }
         self.exchange.as_ref().is_some_and(|exchange| self.key.as_ref().is_none_or(|key| key.id != exchange.key.id))
@@ -225,6 +221,17 @@ impl ReadState {
                 record.store(context.get_store_mut(), &feed);
             }
         }
+    }
+}
+
+impl Context {
+    /// Returns the key of the identity log's last usable epoch, if this device is live and holds it.
+    pub(in crate::node) fn find_epoch_key(&mut self) -> Option<tangle_core::SecretKey> {
+        let identity = &self.identity;
+        let epoch =
+            identity.log.get_next_past().find_identity_epoch(&identity.id).filter(|_| identity.is_live_device());
+        let mut keys = self.list_decryption_keys().into_iter().skip(1);
+        epoch.and_then(|epoch| keys.find(|key| key.public_key() == epoch.public_key))
     }
 }
 

@@ -21,6 +21,8 @@ pub(crate) enum Annotation {
     Request(SealedValue),
     /// In the feed list. It has the person's name while they are blocked.
     Block { identity: IdentityId, name: Option<String> },
+    /// In the feed list: the Web Push subscription of the signing key.
+    Subscription(Option<tangle_core::push::Subscription>),
 }
 
 impl Annotation {
@@ -47,6 +49,7 @@ mod tests {
             (Annotation::Dismissal(id), &[&[1], &id.0]),
             (Annotation::Request(sealed), &[&[2, 1, 1], &[1; 4], b"\x01e\x01c"]),
             (Annotation::Block { identity: id, name: Some("n".into()) }, &[&[3], &id.0, b"\x01\x01n"]),
+            (Annotation::Subscription(None), &[&[4, 0]]),
         ];
         for (annotation, fields) in cases {
             assert_eq!(annotation.encode(), [PREFIX, &fields.concat()].concat());

@@ -18,7 +18,7 @@ use super::reader::FeedReader;
 use crate::{DeviceNode, Plaintext, Result};
 
 /// The key of the progress row. A release that indexes further variants takes a new one.
-const INDEX_VERSION: u8 = 2;
+const INDEX_VERSION: u8 = 3;
 
 /// What the annotations in one range of the index are about.
 #[derive(Clone, Copy)]
@@ -27,6 +27,7 @@ pub(super) enum Subject {
     Dismissals(PostId),
     Requests,
     Blocks,
+    Subscriptions,
 }
 
 impl Subject {
@@ -36,6 +37,7 @@ impl Subject {
             Self::Dismissals(id) => [&[1], &id.0[..]].concat(),
             Self::Requests => vec![2],
             Self::Blocks => vec![3],
+            Self::Subscriptions => vec![4],
         }
     }
 }
@@ -151,6 +153,10 @@ impl FeedReader<'_> {
             Annotation::Report(_) => Subject::Reports,
             Annotation::Dismissal(id) => Subject::Dismissals(id),
             Annotation::Request(_) => Subject::Requests,
+            Annotation::Subscription(_) => {
+                let key = self.read_graph(|graph| graph.get_author(index).1)?;
+                return self.set_register((Subject::Subscriptions, &key.0), index, annotation);
+            }
             Annotation::Block { identity, .. } => {
                 return self.set_register((Subject::Blocks, &identity.0), index, annotation);
             }

@@ -14,6 +14,8 @@ const MAX_PARENT_COUNT: usize = 64;
 
 /// The state of one register.
 pub(in crate::view) struct Register {
+    /// The log index of the winner.
+    pub index: u32,
     pub annotation: Annotation,
     /// The entries that a new value must follow.
     pub parents: Vec<u32>,
@@ -27,7 +29,7 @@ fn resolve_register(graph: &Graph, entries: &[Entry]) -> Option<Register> {
     };
     let (_, annotation) = entries.iter().find(|entry| entry.index == index)?.register.clone()?;
     let others = entries.iter().map(|entry| entry.index).filter(|other| *other != index);
-    Some(Register { annotation, parents: others.take(MAX_PARENT_COUNT).chain([index]).collect() })
+    Some(Register { index, annotation, parents: others.take(MAX_PARENT_COUNT).chain([index]).collect() })
 }
 
 impl FeedReader<'_> {

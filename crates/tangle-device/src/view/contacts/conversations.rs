@@ -21,6 +21,10 @@ const SENT_REQUESTS: Table<()> = Table::new("conversation-request/1/");
 /// The owners of the personal feeds that this device has asked for. They name those feeds until a grant arrives.
 const REQUESTED_FEED_NAMES: Table<String> = Table::new("requested-feed-name/1/");
 
+pub(in crate::view) fn is_conversation_name(name: &str) -> bool {
+    name.starts_with(NAME_PREFIX)
+}
+
 fn find_other_member(graph: &Graph, own_identity: IdentityId) -> Option<IdentityId> {
     let owner = graph.get_root().filter(|_| !graph.is_public() && graph.get_granted_identity_count() == 2)?.identity();
     let guest = graph.iterate_control_posts(0..graph.len()).find_map(|post| match post.kind() {
@@ -33,7 +37,7 @@ fn find_other_member(graph: &Graph, own_identity: IdentityId) -> Option<Identity
 impl DeviceNode {
     /// Returns the other person if `feed` is a conversation. It opens no other feed's graph.
     pub fn find_peer(&mut self, feed: TangleId) -> Result<Option<IdentityId>> {
-        if !self.get_feed_name(feed)?.is_some_and(|name| name.starts_with(NAME_PREFIX)) {
+        if !self.get_feed_name(feed)?.is_some_and(|name| is_conversation_name(&name)) {
             return Ok(None);
         }
         let identity = self.get_identity();
@@ -213,6 +217,8 @@ impl DeviceNode {
         keys.truncate(MAX_REQUEST_ENVELOPES);
         let sealed =
             SealedValue::seal((PURPOSE, feed, self.get_identity()), (&keys, false), &kind, &mut self.context.rng);
-        self.publish_annotations(now, feed, (&[Annotation::Request(sealed)], &[]), None).map(drop)
+        let ids = self.publish_annotations(now, feed, (&[Annotation::Request(sealed)], &[]), None)?;
+        self.wakes.add_post(&mut self.context, now, (feed, ids[0]), Some(peer));
+        Ok(())
     }
 }

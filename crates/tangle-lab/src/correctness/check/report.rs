@@ -52,6 +52,7 @@ pub enum Promise {
     ModerationApplies,
     RequestsAreDelivered,
     ConversionKeepsFeed,
+    NotificationsAreSent,
 }
 
 #[derive(Debug, Serialize)]

@@ -13,7 +13,7 @@ const POLL_INTERVAL: std::time::Duration = std::time::Duration::from_millis(100)
 const SPAM_POST_COUNT: usize = 1000;
 
 impl User {
-    fn call(&self, method: &str, path: &str, body: Value) -> Result<Value> {
+    pub(super) fn call(&self, method: &str, path: &str, body: Value) -> Result<Value> {
         Ok(self.device.api.call(method, &format!("/v1{path}"), body)?)
     }
 
@@ -26,7 +26,7 @@ impl User {
 
 impl Scenario {
     /// Creates a feed in which all `members` write. The history has none of its posts.
-    fn create_unrecorded_feed(&self, owner: &User, members: &[&User]) -> Result<String> {
+    pub(super) fn create_unrecorded_feed(&self, owner: &User, members: &[&User]) -> Result<String> {
         let feed = owner.device.api.create_feed("community", false)?;
         for member in members {
             let grant = json!({ "identities": [member.device.api.get_status()?.contact], "role": "writer" });
@@ -39,13 +39,13 @@ impl Scenario {
     }
 
     /// Replaces the disk of one relay, and starts the killed one.
-    fn wipe_and_heal_relays(&mut self) -> Result<()> {
+    pub(super) fn wipe_and_heal_relays(&mut self) -> Result<()> {
         self.wipe_relay(1)?;
         Ok(self.fleet.network.relays[..2].iter_mut().try_for_each(|relay| relay.start().map(drop))?)
     }
 
     /// Records `expected`, and what `read` gives for each of `users` once it is that or the limit on convergence has passed.
-    fn observe_value(
+    pub(super) fn observe_value(
         &self,
         (promise, subject): (Promise, &str),
         expected: Value,

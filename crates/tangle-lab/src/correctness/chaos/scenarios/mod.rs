@@ -7,6 +7,7 @@ mod background;
 mod community;
 mod credentials;
 mod device_storage;
+mod notifications;
 mod reading;
 mod relay_storage;
 
@@ -59,6 +60,7 @@ pub enum ScenarioName {
     Moderation,
     Conversation,
     Conversion,
+    Notifications,
 }
 
 pub fn run_scenario(name: ScenarioName, harness: &Harness, seed: u64, history_path: &Path) -> Result<()> {
@@ -91,6 +93,7 @@ pub fn run_scenario(name: ScenarioName, harness: &Harness, seed: u64, history_pa
         ScenarioName::Moderation => community::run_moderation,
         ScenarioName::Conversation => community::run_conversation,
         ScenarioName::Conversion => community::run_conversion,
+        ScenarioName::Notifications => notifications::run_notifications,
     };
     let network =
         harness.start_network(if name == ScenarioName::Background { background::RELAY_COUNT } else { RELAY_COUNT })?;

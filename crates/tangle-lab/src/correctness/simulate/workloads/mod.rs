@@ -28,6 +28,7 @@ mod names;
 mod pages;
 mod pairing;
 mod policy;
+mod push;
 mod quotas;
 mod read_errors;
 mod read_markers;
@@ -101,7 +102,8 @@ const WORKLOADS: &[&Workload] = &[
 ];
 
 /// Each seed from [`FIRST_FEATURE_SEED`] on has at most one of these. They take no random draw, so lower seeds keep their traces.
-pub const FEATURE_WORKLOADS: &[&Workload] = &[&moderation::WORKLOAD, &contacts::WORKLOAD, &conversion::WORKLOAD];
+pub const FEATURE_WORKLOADS: &[&Workload] =
+    &[&moderation::WORKLOAD, &contacts::WORKLOAD, &conversion::WORKLOAD, &push::WORKLOAD];
 const FIRST_FEATURE_SEED: u64 = 1000;
 /// One in this many of those seeds has each of them.
 const FEATURE_SEED_PERIOD: u64 = 10;
@@ -169,6 +171,7 @@ pub struct WorkloadState {
     names: names::State,
     read_markers: read_markers::State,
     policy: policy::State,
+    push: push::State,
     restores: restores::State,
     shown_texts: shown_texts::State,
     sparse_posts: sparse_posts::State,
