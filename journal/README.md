@@ -28,6 +28,7 @@ code of its time; [docs/](../docs) describes the present. [bugs/](bugs) has one 
 - [Damage: what one bad record may cost](store-damage.md)
 - [A second copy of unsaved posts, and repairs that sign nothing](second-copy.md)
 - [Graphs that do not grow with a feed](graph-paging.md)
+- [A relay's store with real memberships](relay-store.md)
 - [Large stores: a new device, and what grew with the store](large-stores.md)
 - [Posts without their bodies](detached-bodies.md)
 - [Parts and erasure](parts-and-erasure.md)

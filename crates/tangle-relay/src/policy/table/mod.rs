@@ -58,7 +58,8 @@ impl Layout {
         let (mut low, mut high) = (0, bucket.len() / self.record_bytes);
         while low < high {
             let middle = low.midpoint(high);
-            match bucket[middle * self.record_bytes..][..prefix.len()] < *prefix {
+            // Keys are hashes, so this loop ends sooner than a call of `memcmp`.
+            match bucket[middle * self.record_bytes..][..prefix.len()].iter().lt(prefix) {
                 true => low = middle + 1,
                 false => high = middle,
             }
