@@ -312,6 +312,9 @@ pub const SMALL_COPY_DELAY: Duration = Duration::from_secs(10);
 pub const ABSENCE_PERIOD: Duration = Duration::from_secs(24 * 3600);
 /// A reissued roster has a multiple of this as its version, and starts a series.
 pub const ROSTER_SERIES_LENGTH: u64 = 1024;
+/// The longest times for which reads wait for a newer roster that a peer has, and for the logs of the relays that it adds.
+pub const ANNOUNCED_ROSTER_WAIT: Duration = Duration::from_secs(2);
+pub const ADDED_RELAY_WAIT: Duration = Duration::from_secs(10);
 /// The most earlier rosters by which a gateway tells the homes that are still fetching a tangle.
 pub const MAX_FORMER_PLACEMENTS: usize = 8;
 /// After a start, no other relay counts as absent for this long, so that a fleet can start in any order.
@@ -419,7 +422,7 @@ pub const BACKGROUND_BYTES_PER_IDLE_SECOND: RangeInclusive<f64> = 2e6..=64e6;
 pub const TARGET_IDLE_SHARE: f64 = 0.25;
 /// What they also move in each second, so that they progress on a saturated loop.
 pub const MIN_BACKGROUND_BYTES_PER_SECOND: u64 = 64 << 10;
-/// The same while a save or a read waits for a copy.
+/// The same while a save or a read waits for a copy, or the relay catches up.
 pub const MIN_URGENT_BYTES_PER_SECOND: u64 = 512 << 10;
 /// The period at which a relay wakes while a background transfer waits for those bytes.
 pub const BACKGROUND_GRANT_INTERVAL: Duration = Duration::from_millis(2);

@@ -38,6 +38,14 @@ impl FleetLog {
         self.view_source.is_some()
     }
 
+    /// Tells whether the relay `key` has announced nothing yet, or a log that replaces the local one.
+    pub fn may_have_preferred_log(&self, key: &PublicKey) -> bool {
+        self.find_announcement(key).is_none_or(|found| {
+            found.position.log != self.get_log_id()
+                && found.position.get_log_rank() > self.get_position().get_log_rank()
+        })
+    }
+
     /// Returns the leader, if its history differs from the local one in the same view.
     fn find_diverged_leader(&self) -> Option<PublicKey> {
         let ((leader, _), local) = (self.find_leader()?, self.get_position());

@@ -6,6 +6,7 @@ mod connections;
 mod cuts;
 mod duplicates;
 mod latency;
+mod roster_wait;
 mod selection;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -22,6 +23,7 @@ use self::absence::{Absence, AbsenceStage};
 pub(crate) use self::cuts::{Cut, Reach};
 use self::duplicates::DuplicateDetector;
 use self::latency::{LocalLatency, PeerLatency};
+use self::roster_wait::RosterWait;
 pub(crate) use self::selection::{CachedHomes, CopyReason, Targets};
 use crate::limits::{HOME_COUNT, MAX_FORMER_PLACEMENTS};
 use crate::message::{Health, RelayMessage};
@@ -115,6 +117,7 @@ pub(crate) struct Mesh {
     former_placements: VecDeque<(u64, Placement)>,
     /// The relays that the last roster change has put into service, or has given another zone or weight.
     added_relays: Vec<RelayId>,
+    roster_wait: RosterWait,
     /// In roster order.
     roster_relays: Vec<RelayId>,
     placement: Placement,
@@ -183,6 +186,7 @@ impl Mesh {
             roster_generation: 1,
             former_placements: VecDeque::new(),
             added_relays: Vec::new(),
+            roster_wait: RosterWait::default(),
             roster_relays: Vec::new(),
             incarnation: rng.random(),
             latency: LocalLatency::default(),

@@ -112,6 +112,7 @@ impl Roles {
                     && context.mesh.accept_peer(context.now.monotonic, io, options, relay, (connection, &info), hello)
                 {
                     self.connections.remove_connection(connection);
+                    context.mesh.record_peer_roster_version(context.now.monotonic, roster_version);
                 }
                 compare_roster_versions(context, connection, roster_version);
             }
@@ -123,11 +124,12 @@ impl Roles {
                 compare_roster_versions(context, connection, version)
             }
             RelayMessage::Roster(roster) => {
+                let is_adopted = self.offer_roster(context, roster)?;
+                if is_adopted && !is_operator {
+                    context.mesh.await_added_relays(context.now.monotonic);
+                }
                 // The new relay's `PeerHello` came too early, so it must dial again.
-                if self.offer_roster(context, roster)?
-                    && !info.is_outbound
-                    && context.mesh.find_listed_relay(&info.peer_key).is_some()
-                {
+                if is_adopted && !info.is_outbound && context.mesh.find_listed_relay(&info.peer_key).is_some() {
                     context.io.close(connection);
                     self.connections.remove_connection(connection);
                 }
@@ -240,7 +242,10 @@ impl Roles {
             }
             RelayMessage::Health(health) => context.mesh.set_health(context.io, relay, health),
             RelayMessage::Unknown => {}
-            RelayMessage::RosterVersion(version) => compare_roster_versions(context, peer_connection, version),
+            RelayMessage::RosterVersion(version) => {
+                context.mesh.record_peer_roster_version(context.now.monotonic, version);
+                compare_roster_versions(context, peer_connection, version);
+            }
             RelayMessage::Fleet(message) => {
                 let key = context.mesh.get_key(relay);
                 let get_state = |fleet: &FleetLog| (fleet.find_position(&key), fleet.is_voting(&key));
@@ -254,7 +259,11 @@ impl Roles {
                     self.replication.handle_announcement();
                 }
             }
-            RelayMessage::Roster(roster) => drop(self.offer_roster(context, roster)?),
+            RelayMessage::Roster(roster) => {
+                if self.offer_roster(context, roster)? {
+                    context.mesh.await_added_relays(context.now.monotonic);
+                }
+            }
             RelayMessage::PeerHello { .. }
             | RelayMessage::IncarnationRequest
             | RelayMessage::Incarnation(_)

@@ -37,10 +37,11 @@ impl Roles {
     }
 
     pub(super) fn adopt_logged_roster(&mut self, context: &mut Context) {
-        if let Some(roster) = context.mesh.fleet.take_logged_roster()
-            && let Err(error) = self.offer_roster(context, roster)
-        {
-            tracing::error!(%error, "the fleet log has an invalid roster");
+        let Some(roster) = context.mesh.fleet.take_logged_roster() else { return };
+        let version = roster.roster.version;
+        match self.offer_roster(context, roster) {
+            Ok(_) => context.mesh.confirm_logged_roster(version),
+            Err(error) => tracing::error!(%error, "the fleet log has an invalid roster"),
         }
     }
 

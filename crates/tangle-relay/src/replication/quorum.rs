@@ -231,7 +231,7 @@ impl Replication {
             Readiness::Syncing => Readiness::Syncing,
             // Without a vote, only a network's single relay can answer.
             _ if votes.is_empty() && mesh.get_expected_copy_count() > 1 => pending_readiness,
-            _ if is_current() => Readiness::Current,
+            _ if !mesh.is_roster_awaited(now) && is_current() => Readiness::Current,
             _ => pending_readiness,
         };
         if readiness <= previous_readiness {

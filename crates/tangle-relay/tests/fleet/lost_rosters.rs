@@ -1,5 +1,7 @@
 //! A roster that the reachable relays have lost, and a device has kept.
 
+use std::time::Duration;
+
 use tangle_core::TangleId;
 use tangle_virtual::HostId;
 
@@ -49,6 +51,24 @@ fn a_gateway_that_learns_the_lost_roster_is_not_current_without_the_saved_post()
         fleet.start_relay(3);
         fleet.wait_until(|fleet| fleet.get_device(reader).get_feed(feed).unwrap().is_current);
         assert_eq!(fleet.count_shown_posts(reader, &[feed]), 1, "through relay {gateway}");
+    }
+}
+
+#[test]
+fn no_read_is_current_between_the_return_of_a_lost_roster_and_that_of_its_log() {
+    for gateway in 0..3 {
+        let (mut fleet, reader, feed) = lose_roster();
+        let others = (0..4).filter(|&index| index != gateway).map(|index| (reader, fleet.hosts[index]));
+        fleet.network.cut_links(others.collect::<Vec<_>>());
+        fleet.set_online(reader, true);
+        fleet.wait_until(|fleet| fleet.get_status(gateway).connection_count == 1);
+        fleet.network.set_extra_delay(fleet.hosts[3], Duration::from_millis(200));
+        fleet.start_relay(3);
+        fleet.wait_until(|fleet| fleet.get_node(gateway).get_roster().roster.version == 2);
+        fleet.set_online(reader, false);
+        fleet.set_online(reader, true);
+        fleet.wait_until(|fleet| fleet.get_device(reader).get_feed(feed).unwrap().is_current);
+        assert_eq!(fleet.count_shown_posts(reader, &[feed]), 1, "gateway {gateway}");
     }
 }
 
