@@ -58,10 +58,23 @@ The virtual network computes heartbeats, so these tests do not show a saturated 
 The damping of inclusions allowed four free exclusions an hour, and about eight in all, for each starved relay. The relay itself knows better whether it will stall again, so it
 now withholds `is_caught_up` after its second stall in a minute. That needed no new message. A first stall is free, so that one pause costs no inclusion.
 
-Reading the rule for exclusions showed another fault. It needed most of the *reporting* voters, and a leader that wakes from a pause is the only one. Its entry excluded
-everybody else, and was committed if no other voter had been elected meanwhile.
+An exclusion needed most of the *reporting* voters, and a leader that wakes from a pause is the only one. We expected it to exclude everybody else, but no test showed that.
+Requiring a quorum of reports then caused it: voters that had stalled together found each other first, and agreed that they missed the rest. A leader now excludes nobody until it has dialled all.
+
+In a saturated fleet of 40, restarted relays were not included for minutes. They waited for a moment in which no relay's offers were open, and each view added some. Each relay's inventory
+now counts once it has been fetched. A relay that catches up also has the higher minimum rate, since substitutes do its work meanwhile.
+
+In virtual time, the stalls of three relays in ten caused 70 views before, and 18 now.
 
 A cut link counts only against an end that is behind. We did not lengthen its delay under load, since that would also delay the repair of a real cut.
+
+## Churn and healing without CPU time
+
+`bench churn` had missed its target of 1.5 times the healthy p99. Its workload in virtual time, with 10 ms round trips, gives a p99 of 37 against 34 ms with 40 relays, and 34 against 34 ms with 120.
+So the protocol adds no round trip, and the miss is CPU time. With 120 relays the fleet log had about a third of that: each relay's announcement of each view made every relay
+walk all peers several times, in a tree of 32-byte keys. Those announcements now wait for the next tick, and the peers are in a hash table.
+
+After a partition of 15 s among 20 relays, with real devices and small feeds, every save, delivery and reconnect ended within 0.5 s of healing. That does not explain the 94 s of an earlier city run.
 
 ## Moving devices
 
@@ -69,3 +82,4 @@ A slow relay sheds 64 devices in its first tick, and a quarter of all so far on 
 
 A gateway that is cut off has its devices dial three included relays. It does so only while it is excluded, or reaches at most a tenth of the fleet: the 800,000 devices of
 a larger side would overload the rest. The three follow from the device's key, and a device moves to an address once in 10 s. With random ones, devices would never stop moving if every relay were isolated.
+A reconnect to an isolated gateway took 5.6 s in virtual time, and takes 0.5 s.

@@ -1,6 +1,5 @@
 //! The stores of the roster's relays in a run of views, and the acting sets that follow from them.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -50,7 +49,7 @@ pub(crate) struct IndexedRoster {
     pub roster: Roster,
     /// Its relay IDs are indexes in the roster.
     placement: Placement,
-    indexes: BTreeMap<PublicKey, usize>,
+    indexes: foldhash::HashMap<PublicKey, usize>,
 }
 
 impl IndexedRoster {

@@ -128,6 +128,17 @@ pub(crate) struct Announcement {
     pub has_unrecorded_run: bool,
 }
 
+impl Announcement {
+    pub fn is_leader(&self) -> bool {
+        matches!(self.role, Role::Leader { .. })
+    }
+
+    pub fn differs_only_in_view(&self, other: &Self) -> bool {
+        let Position { view, digest, known_store_count, .. } = other.position;
+        *other == Self { position: Position { view, digest, known_store_count, ..self.position }, ..self.clone() }
+    }
+}
+
 /// What a relay tells the leader.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Report {

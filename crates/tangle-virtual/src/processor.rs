@@ -23,6 +23,8 @@ impl DutyCycle {
 pub struct WorkCost {
     pub frame_time: Duration,
     pub byte_time: Duration,
+    /// Whether other work fills all the remaining time, so that the thread is never idle.
+    pub is_saturated: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -39,7 +41,9 @@ impl Processor {
     }
 
     pub fn start_work(&mut self, now: Duration) {
-        self.idle_time += now.saturating_sub(self.free_time);
+        if !self.cost.is_saturated {
+            self.idle_time += now.saturating_sub(self.free_time);
+        }
         self.free_time = self.free_time.max(now);
     }
 

@@ -1,7 +1,7 @@
 //! What a relay tells all others of itself, and what it reports to the leader.
 
 use super::FleetLog;
-use crate::message::{Announcement, FleetMessage, Message, Position, Report, Role};
+use crate::message::{Announcement, FleetMessage, Message, Position, Report};
 
 impl FleetLog {
     pub(super) fn update_announcement(&mut self) {
@@ -44,7 +44,7 @@ impl FleetLog {
     /// Reports to each relay that claims to lead, since a deposed leader may not know that yet.
     pub(super) fn send_report(&mut self) {
         let (report, log) = (self.create_report(), self.get_log_id());
-        let is_leader = |found: &Announcement| found.position.log == log && matches!(found.role, Role::Leader { .. });
+        let is_leader = |found: &Announcement| found.position.log == log && found.is_leader();
         let is_announced = self.get_adopted_view().is_some();
         for (key, peer) in self.peers.iter_mut().filter(|_| is_announced) {
             if !peer.announcement.as_ref().is_some_and(is_leader) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::{FleetLog, StoredState};
 use crate::group::RaftMessage;
 use crate::limits::MAX_HELD_MESSAGES;
-use crate::message::{Adoption, AdoptionState, Message, Role};
+use crate::message::{Adoption, AdoptionState, Announcement, Message};
 
 impl FleetLog {
     /// Tells whether the relay has started with the IDs of an earlier run, or has durably stored its new ones since.
@@ -97,7 +97,7 @@ impl FleetLog {
     pub(super) fn process_group_output(&mut self, now: Duration) {
         let Some(log) = &mut self.log else { return };
         let Ok(output) = log.group.take_output() else { return self.replace_member() };
-        let was_leader = self.announcement.as_ref().is_some_and(|found| matches!(found.role, Role::Leader { .. }));
+        let was_leader = self.announcement.as_ref().is_some_and(Announcement::is_leader);
         self.has_input |= output.has_storage_changed || log.group.is_leader() != was_leader;
         self.is_write_due |= output.has_storage_changed;
         output.views.into_iter().for_each(|(view, change)| self.apply_change(now, view, change));

@@ -195,7 +195,9 @@ impl FleetLog {
         let voter_count = voters.clone().count();
         let voter_reports = Vec::from_iter(voters.filter_map(|&voter| reports.get(&self.find_voter_key(voter)?)));
         let missing_count = voter_reports.iter().filter(|report| report.unavailable_relays.contains(key)).count();
-        (is_disconnected || now >= time + EXCLUSION_DELAY)
+        // After a start or a pause, the leader misses every relay until it has dialled that.
+        self.local.is_store_checked
+            && (is_disconnected || now >= time + EXCLUSION_DELAY)
             && 2 * missing_count > voter_reports.len()
             && 2 * voter_reports.len() > voter_count
     }

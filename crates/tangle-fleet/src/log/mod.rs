@@ -14,9 +14,10 @@ mod rosters;
 mod status;
 mod voters;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
+use indexmap::IndexMap;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
@@ -99,8 +100,8 @@ pub struct FleetLog {
     local: LocalState,
     /// See [`Self::set_steady`].
     is_steady: bool,
-    /// The other relays of `roster`.
-    peers: BTreeMap<PublicKey, Peer>,
+    /// The other relays of `roster`, ascending.
+    peers: IndexMap<PublicKey, Peer, foldhash::fast::RandomState>,
     /// `None` until the first state is durable.
     durable_position: Option<Position>,
     lost_adoption: Option<Adoption>,
@@ -140,7 +141,7 @@ impl FleetLog {
             log: None,
             local: LocalState::default(),
             is_steady: true,
-            peers: BTreeMap::new(),
+            peers: IndexMap::default(),
             durable_position: None,
             lost_adoption: stored.as_ref().and_then(|stored| stored.lost_adoption),
             is_observed: false,
@@ -248,7 +249,10 @@ impl FleetLog {
     }
 
     fn find_leader(&self) -> Option<(PublicKey, &[MemberId])> {
-        let leaders = self.iterate_announcements().filter_map(|(key, found)| match &found.role {
+        let local = self.announcement.iter().map(|found| (self.key, found));
+        let local = local.filter(|(key, found)| found.is_leader() && self.roster.find_relay(key).is_some());
+        let others = self.peers.iter().filter_map(|(key, peer)| Some((*key, peer.announcement.as_ref()?)));
+        let leaders = local.chain(others).filter_map(|(key, found)| match &found.role {
             Role::Leader { voters } if found.position.log == self.get_log_id() => {
                 Some((found.position.view, key, voters))
             }
@@ -262,7 +266,8 @@ impl FleetLog {
         (self.roster, self.rosters.proposal, self.has_input) = (roster.clone(), None, true);
         let mut previous = std::mem::take(&mut self.peers);
         let keys = roster.relays.iter().map(|relay| relay.key).filter(|key| *key != self.key);
-        self.peers = keys.map(|key| (key, previous.remove(&key).unwrap_or_default())).collect();
+        self.peers = keys.map(|key| (key, previous.swap_remove(&key).unwrap_or_default())).collect();
+        self.peers.sort_unstable_keys();
         if self.log.is_none() {
             self.history = History::new(roster.clone(), |_| true);
         }
@@ -334,9 +339,9 @@ impl FleetLog {
     }
 
     pub fn handle_message(&mut self, now: Duration, key: PublicKey, FleetMessage(message): FleetMessage) {
-        let sender = self.find_position(&key);
+        let (sender, is_routine) = (self.find_position(&key), self.is_routine_message(&key, &message));
         let Some(peer) = self.peers.get_mut(&key).filter(|peer| peer.is_connected) else { return };
-        self.has_input |= !matches!(message, Message::Raft(_));
+        self.has_input |= !is_routine;
         match message {
             Message::Announcement(announcement) => {
                 if peer.announcement.as_ref().is_some_and(|last| last.position.log != announcement.position.log) {
@@ -361,6 +366,16 @@ impl FleetLog {
             Message::History(header, history, unobserved) => self.handle_history(key, header, (history, unobserved)),
             Message::Unknown => {}
         }
+    }
+
+    /// Tells whether `message` calls for no pass over all relays before the next tick. Each relay announces each view.
+    fn is_routine_message(&self, key: &PublicKey, message: &Message) -> bool {
+        let Message::Announcement(next) = message else { return matches!(message, Message::Raft(_)) };
+        self.find_announcement(key).is_some_and(|last| next.differs_only_in_view(last))
+            && next.position.log == self.get_log_id()
+            && (next.position.view <= self.history.get_view() || self.is_learning())
+            && self.log.as_ref().is_some_and(|log| !log.group.is_leader())
+            && !next.is_leader()
     }
 
     fn send_message(&mut self, key: PublicKey, message: Message) {

@@ -162,7 +162,11 @@ impl Replication {
                 context.mesh.fleet.set_initial_store(context.mesh.get_roster_version());
             }
         }
-        if !self.is_fetching_inventory() {
+        // Under load, the listings of new views may never let the offers of all relays end in the same moment.
+        for peer in &mut self.peers {
+            peer.is_inventory_fetched |= peer.has_inventory && peer.inventory_tangles.is_empty();
+        }
+        if self.peers.iter().all(|peer| peer.is_inventory_fetched || peer.inventory_tangles.is_empty()) {
             (self.epoch.is_caught_up, self.epoch.fetched_roster_version) = (true, context.mesh.get_roster_version());
             self.publish_health(context);
         }

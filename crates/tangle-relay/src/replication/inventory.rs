@@ -25,6 +25,7 @@ impl Replication {
         let peer = &mut self.peers[relay.to_index()];
         let base_version = base_version.filter(|_| peer.has_inventory);
         (peer.request_number, peer.has_inventory, peer.listing) = (peer.request_number + 1, false, None);
+        peer.is_inventory_fetched = false;
         let (number, roster_version) =
             (peer.request_number, get_known_roster_version(context.mesh, context.engine.get_store()));
         let remembered = self.history.get_report(context.engine.get_store(), &context.mesh.get_key(relay));

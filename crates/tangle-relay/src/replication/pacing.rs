@@ -62,7 +62,10 @@ impl Pacer {
         }
         let idle_time = sample.idle_time.saturating_sub(previous.idle_time);
         self.unused_idle_time = (self.unused_idle_time + idle_time).min(IDLE_TIME_PER_TANGLE * BATCH_TANGLES as u32);
-        let min_rate = match context.engine.has_waiting_urgent_channel() {
+        // Until a relay has caught up, substitutes do its work at a far higher cost.
+        let min_rate = match context.engine.has_waiting_urgent_channel()
+            || !context.mesh.get_health(RelayId::LOCAL).is_caught_up
+        {
             true => MIN_URGENT_BYTES_PER_SECOND,
             false => MIN_BACKGROUND_BYTES_PER_SECOND,
         };

@@ -13,6 +13,8 @@ pub(super) struct PeerState {
     /// Whether the relay has answered that request, and whether it has answered any.
     pub has_inventory: bool,
     pub has_any_inventory: bool,
+    /// Whether the posts of that answer have arrived. Later listings may offer more.
+    pub is_inventory_fetched: bool,
     /// Whether its last inventory said that its store has fetched the local one.
     pub has_fetched_local_store: bool,
     /// The last listing that has followed that answer.

@@ -5,10 +5,11 @@ use std::time::Duration;
 use tangle_core::TangleId;
 use tangle_virtual::{HostId, NetworkOptions, WorkCost};
 
-use crate::fleet::Fleet;
+use crate::fleet::{Fleet, create_posts, get_tangle};
 
 /// About what a relay needs for the posts of a feed that is not in memory.
-const WORK_COST: WorkCost = WorkCost { frame_time: Duration::from_micros(10), byte_time: Duration::from_nanos(200) };
+const WORK_COST: WorkCost =
+    WorkCost { frame_time: Duration::from_micros(10), byte_time: Duration::from_nanos(200), is_saturated: false };
 const LOST_RELAYS: [usize; 2] = [0, 1];
 const RELAY_COUNT: usize = 6;
 const LARGE_FEED_COUNT: usize = 12;
@@ -91,7 +92,7 @@ fn copies_of_large_feeds_use_the_idle_time_and_delay_no_save() {
 
 #[test]
 fn copies_from_and_to_starved_relays_progress_and_leave_time_for_saves() {
-    let starved = WorkCost { frame_time: 8 * WORK_COST.frame_time, byte_time: 8 * WORK_COST.byte_time };
+    let starved = WorkCost { frame_time: 8 * WORK_COST.frame_time, byte_time: 8 * WORK_COST.byte_time, ..WORK_COST };
     let (duration, max_save_time) =
         Scenario::start(|index| if index < 4 { starved } else { WORK_COST }).save_until_copied();
     println!("the copies took {duration:?}, and the slowest save {max_save_time:?}");
@@ -133,4 +134,33 @@ fn saves_that_need_many_copies_at_once_delay_no_other_save() {
     let duration = scenario.fleet.network.get_elapsed() - start_time;
     println!("the saves with copies took {duration:?}, and the slowest other save {max_save_time:?}");
     assert!(max_save_time <= Duration::from_millis(400) && duration <= Duration::from_secs(10));
+}
+
+#[test]
+fn a_relay_catches_up_and_is_included_while_no_relay_has_idle_time() {
+    let mut fleet = Fleet::start(RELAY_COUNT);
+    let (author, feeds) = fleet.start_author(8);
+    // Its deliveries make relay 0 pace its copies.
+    let follower = fleet.start_follower(&feeds);
+    fleet.network.cut_links(fleet.hosts[1..].iter().map(|&relay| (follower, relay)));
+    fleet.fill_relays(1200);
+    fleet.kill_and_exclude_relay(0);
+    for index in 0..1200 {
+        let home = fleet.rank_relays(&get_tangle(index)).into_iter().find(|&home| home != 0).unwrap();
+        fleet.insert_posts(home, create_posts(index, &[1, 2, 3]));
+    }
+    fleet.network.run_for(Duration::from_secs(2));
+    for &host in &fleet.hosts {
+        fleet.network.set_work_cost(host, Some(WorkCost { is_saturated: true, ..WORK_COST }));
+    }
+    fleet.start_relay(0);
+    fleet.network.set_extra_delay(fleet.hosts[0], Duration::from_millis(80));
+    let start_time = fleet.network.get_elapsed();
+    let key = fleet.keys[0];
+    while !fleet.get_node(1).get_fleet_log().get_history().get_membership().find_member(&key).unwrap().is_included {
+        assert!(fleet.network.get_elapsed() < start_time + Duration::from_secs(10), "relay 0 is still excluded");
+        feeds.iter().for_each(|&feed| _ = fleet.publish_post(author, feed, 100));
+        fleet.network.run_for(Duration::from_millis(250));
+    }
+    println!("the inclusion took {:?}", fleet.network.get_elapsed() - start_time);
 }

@@ -31,20 +31,29 @@ fn relays_that_keep_stalling_stay_excluded_until_they_are_steady() {
     }
     // Each is excluded, included and excluded again. A checkpoint and a record of unobserved stores may follow each of those.
     let view = fleet.get_status(0).fleet.unwrap().view;
-    assert!(view <= 3 * 3 * starved.len() as u64, "{view} views");
+    println!("the stalls caused {view} views");
+    assert!(view <= 3 * 3 * starved.len() as u64);
     fleet.network.run_for(Duration::from_secs(16));
     assert!(starved.iter().all(|&index| is_included(&mut fleet, 0, index)));
 }
 
 #[test]
 fn a_stall_of_all_voters_excludes_no_other_relay() {
-    let mut fleet = Fleet::start(12);
-    let voter_keys = fleet.get_status(0).fleet.unwrap().voters;
-    let (voters, others): (Vec<_>, Vec<_>) = (0..12).partition(|&index| voter_keys.contains(&fleet.keys[index]));
-    stall_relays(&mut fleet, &voters, STALL_TIME);
-    fleet.assert_during(Duration::from_secs(10), |fleet| {
-        others.iter().all(|&index| is_included(fleet, others[0], index))
-    });
+    // The leader wakes first, and is the only voter that reports.
+    for delay_ms in [0, 20, 100, 300] {
+        let mut fleet = Fleet::start(12);
+        let log = fleet.get_status(0).fleet.unwrap();
+        let leader = fleet.keys.iter().position(|key| Some(*key) == log.leader).unwrap();
+        let (mut voters, others): (Vec<_>, Vec<_>) =
+            (0..12).partition(|&index| log.voters.contains(&fleet.keys[index]));
+        voters.retain(|&index| index != leader);
+        voters.iter().for_each(|&index| fleet.network.set_paused(fleet.hosts[index], true));
+        stall_relays(&mut fleet, &[leader], STALL_TIME);
+        stall_relays(&mut fleet, &voters, Duration::from_millis(delay_ms));
+        fleet.assert_during(Duration::from_secs(5), |fleet| {
+            others.iter().all(|&index| is_included(fleet, others[0], index))
+        });
+    }
 }
 
 #[test]

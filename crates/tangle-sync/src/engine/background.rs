@@ -9,7 +9,7 @@ use tangle_store::Priority;
 
 use super::Engine;
 use super::channel::ChannelKey;
-use crate::limits::{BACKGROUND_BURST_BYTES, BACKGROUND_TURN_BYTES, URGENT_FREE_BYTES};
+use crate::limits::{BACKGROUND_BURST_BYTES, BACKGROUND_TURN_BYTES, UNPACED_FIRST_BYTES};
 use crate::message::ChannelId;
 use crate::node::Io;
 
@@ -160,8 +160,8 @@ impl Engine {
     pub(super) fn request_output_turn(&mut self, key: ChannelKey) -> Option<bool> {
         let Some(rank) = self.background.take_rank(key) else { return Some(false) };
         let is_small =
-            || self.channels.get_active(key).is_none_or(|found| found.count_moved_bytes() < URGENT_FREE_BYTES);
-        ((rank.0 == Pacing::Urgent && is_small()) || self.background.output.request_turn(key, rank)).then_some(true)
+            || self.channels.get_active(key).is_none_or(|found| found.count_moved_bytes() < UNPACED_FIRST_BYTES);
+        (is_small() || self.background.output.request_turn(key, rank)).then_some(true)
     }
 
     /// Gives a turn to the first waiting channel of each direction with a balance.

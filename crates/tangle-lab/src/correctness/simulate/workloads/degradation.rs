@@ -69,7 +69,7 @@ fn stall_disk(world: &mut World, host: HostId) {
 fn charge_for_work(world: &mut World, host: HostId) {
     let byte_time = Duration::from_nanos(world.rng.random_range(100..=2000));
     world.record_action("busy_relay", host, byte_time);
-    world.network.set_work_cost(host, Some(WorkCost { frame_time: 100 * byte_time, byte_time }));
+    world.network.set_work_cost(host, Some(WorkCost { frame_time: 100 * byte_time, byte_time, is_saturated: false }));
 }
 
 fn slow_down_relay(world: &mut World, host: HostId) {
