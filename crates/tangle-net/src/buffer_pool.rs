@@ -19,6 +19,13 @@ impl BufferPool {
         buffer
     }
 
+    /// Frees the buffers beyond `max_bytes`.
+    pub fn trim_buffers(&mut self, max_bytes: usize) {
+        while self.pooled_bytes > max_bytes {
+            self.take_buffer();
+        }
+    }
+
     pub fn return_buffer(&mut self, mut buffer: BytesMut) {
         buffer.clear();
         // A partly consumed buffer hides the start of its allocation from `capacity` until it is reclaimed.
@@ -46,5 +53,13 @@ mod tests {
         }
         let buffer = pool.take_buffer();
         assert_eq!((buffer.len(), buffer.capacity(), pool.take_buffer().capacity()), (0, 5000, 0));
+    }
+
+    #[test]
+    fn trimming_frees_only_the_buffers_beyond_the_limit() {
+        let mut pool = BufferPool::default();
+        (0..5).for_each(|_| pool.return_buffer(BytesMut::zeroed(1000)));
+        pool.trim_buffers(2500);
+        assert_eq!([(); 3].map(|()| pool.take_buffer().capacity()), [1000, 1000, 0]);
     }
 }

@@ -13,7 +13,8 @@ use crate::LoopCounter;
 use crate::clock::{get_monotonic_time, get_time};
 use crate::handle::{Notification, Request};
 use crate::limits::{
-    ACCEPT_BATCH_COUNT, ACCEPT_RETRY_DELAY, LONG_ITERATION_TIME, MAX_PHASE_BUDGET, MIN_PHASE_BUDGET, SHUTDOWN_TIMEOUT,
+    ACCEPT_BATCH_COUNT, ACCEPT_RETRY_DELAY, LONG_ITERATION_TIME, MAX_IDLE_POOLED_BYTES, MAX_PHASE_BUDGET,
+    MIN_PHASE_BUDGET, SHUTDOWN_TIMEOUT,
 };
 use crate::load::{LoadMeter, WakeUpLimiter};
 use crate::network::{FinishedJob, Network, ReadQueue};
@@ -274,6 +275,9 @@ impl<N: Node> EventLoop<N> {
         self.network.idle_time += (self.now.monotonic - start_time).min(max_idle_time);
         self.wake_up_limiter.iter_mut().for_each(|limiter| limiter.record_wake_up(self.now.monotonic));
         let is_busy = self.load.record_wait(start_time, self.now.monotonic);
+        if !is_busy {
+            self.network.buffer_pool.trim_buffers(MAX_IDLE_POOLED_BYTES);
+        }
         self.network.jobs.start_iteration(is_busy);
         self.network.handshakes.is_loop_busy = is_busy;
         // A node with a backlog of work batches its own output, and its long iterations would make a held write late.

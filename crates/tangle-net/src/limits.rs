@@ -111,6 +111,8 @@ pub const KERNEL_UNSENT_BYTES: u32 = 128 << 10;
 /// The most memory kept in unused send queues, and the largest queue that is kept.
 pub const MAX_POOLED_BYTES: usize = 16 << 20;
 pub const MAX_POOLED_BUFFER_BYTES: usize = 128 << 10;
+/// What a loop keeps of that memory while it is not busy.
+pub const MAX_IDLE_POOLED_BYTES: usize = 2 << 20;
 
 /// The bounds of the time that one loop iteration may spend on each of: timeouts, the results of jobs, reads from relays,
 /// other reads, handshakes, and outside calls.

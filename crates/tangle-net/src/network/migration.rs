@@ -15,6 +15,10 @@ impl Network {
         let connection =
             self.connections.get_mut(&id).filter(|found| found.phase == Phase::Open && found.quic.is_none())?;
         self.registry.deregister(connection.socket.as_mut()?).ok()?;
+        if self.connections.len() == 1 {
+            // A shard without connections sleeps until it gets new ones.
+            self.buffer_pool.trim_buffers(0);
+        }
         self.connections.remove(&id)
     }
 

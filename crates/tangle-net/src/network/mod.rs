@@ -90,7 +90,7 @@ pub(crate) struct Network {
     /// All connections share these two buffers, so that an idle one has none.
     read_buffer: Box<[u8]>,
     write_buffer: Vec<u8>,
-    buffer_pool: BufferPool,
+    pub buffer_pool: BufferPool,
 }
 
 impl Network {

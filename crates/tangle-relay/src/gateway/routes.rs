@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
+use smallvec::SmallVec;
 use tangle_core::TangleId;
 use tangle_sync::{ChannelId, ConnectionId, KeyedSlab};
 
@@ -74,7 +75,7 @@ pub(super) struct Subscription {
     peer_connection: ConnectionId,
     homes: CachedHomes,
     /// The indexes of its routes.
-    followers: Vec<u32>,
+    followers: SmallVec<[u32; 4]>,
     /// The routes with an urgent pace.
     urgent_count: u32,
     /// The tangle counts as flooded until then.
@@ -146,7 +147,7 @@ impl RouteTable {
                 server,
                 peer_connection,
                 homes,
-                followers: Vec::new(),
+                followers: SmallVec::new(),
                 urgent_count: 0,
                 flood_end_time: Duration::ZERO,
             }

@@ -1,7 +1,7 @@
 //! The channels of each tangle. The caught-up ones behind one gateway form a group, which shares one frame for each post.
 
+use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 use foldhash::HashMap;
@@ -50,8 +50,9 @@ pub(super) struct BroadcastGroup {
     members: SmallVec<[ChannelKey; 4]>,
     /// After a control post, the members from this key on have yet to pass the read check again.
     first_unchecked: Option<ChannelKey>,
-    /// Consecutive log ranges to send, each with the number of the member that uploaded it.
-    queue: VecDeque<(Range<u32>, Option<u64>)>,
+    /// Consecutive log ranges to send, each with the number of the member that uploaded it. A home in a large fleet has a
+    /// group for nearly every channel, and each has at most one range unless its connection is blocked.
+    queue: SmallVec<[(Range<u32>, Option<u64>); 1]>,
     /// The end of the last bulk posts.
     bulk_end_index: u32,
 }
@@ -112,7 +113,7 @@ impl Subscribers {
                 members: SmallVec::new(),
                 first_unchecked: None,
                 bulk_end_index: 0,
-                queue: VecDeque::new(),
+                queue: SmallVec::new(),
             };
             let index = subscribers.groups.len();
             // Most tangles have one group.
@@ -158,11 +159,11 @@ impl BroadcastGroup {
         }
         let origin = uploader.filter(|channel| channel.connection == self.connection).map(|channel| channel.number);
         let is_full = self.queue.len() >= MAX_BROADCAST_QUEUE_RANGES;
-        match self.queue.back_mut() {
+        match self.queue.last_mut() {
             _ if origin.is_some() && self.members.len() == 1 => {}
             Some((last, last_origin)) if *last_origin == origin && last.end == range.start => last.end = range.end,
             Some(last) if is_full => *last = (last.0.start..range.end, None),
-            _ => self.queue.push_back((range.clone(), origin)),
+            _ => self.queue.push((range.clone(), origin)),
         }
     }
 
@@ -194,7 +195,7 @@ impl BroadcastGroup {
         channels: &ChannelTable,
         cache: &mut BroadcastCache,
     ) -> Result<u32> {
-        let Some((range, origin)) = self.queue.front_mut() else { return Ok(0) };
+        let Some((range, origin)) = self.queue.first_mut() else { return Ok(0) };
         let (carried, broadcast) = match cache.entry((*tangle, range.clone())) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => entry.insert(encode_broadcast(store, tangle, range.clone())?),
@@ -221,7 +222,12 @@ impl BroadcastGroup {
             }
         }
         range.start += carried.entry_count as u32;
-        self.queue.pop_front_if(|(range, _)| range.start >= range.end);
+        if range.start >= range.end {
+            self.queue.remove(0);
+            if self.queue.is_empty() {
+                self.queue.shrink_to_fit();
+            }
+        }
         Ok(carried.entry_count as u32)
     }
 }
