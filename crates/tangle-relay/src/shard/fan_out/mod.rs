@@ -147,6 +147,11 @@ impl FanOut {
         self.item_count += 1;
         if outbox.items.len() >= MAX_OUTBOX_BROADCASTS || outbox.byte_count > MAX_OUTBOX_BYTES {
             self.drop_outboxes(connection);
+        } else if !is_bulk
+            && (outbox.items.len() >= MAX_OUTBOX_BROADCASTS / 4 || outbox.byte_count > MAX_OUTBOX_BYTES / 4)
+        {
+            // An early batch costs the device and the homes less than catching up after a drop.
+            self.release_deferred(connection);
         }
     }
 
@@ -226,7 +231,7 @@ impl FanOut {
         while turn.get_cost() < max_cost
             && let Some(connection) = self.live.order.pop_front()
         {
-            if self.background.start_delivery(now, connection) {
+            if self.background.start_delivery(now, connection) && !self.move_large_batch(connection) {
                 self.send_live_outbox(io, connection, &mut turn);
             }
         }
@@ -240,6 +245,31 @@ impl FanOut {
         }
         self.turn_time = self.has_ready_outboxes().then_some(now);
         turn
+    }
+
+    /// Makes a batch for the background that exceeds one write wait for the send queue, like a flood. All followers of a
+    /// busy feed would otherwise get their own copies of it at once. Returns whether it did.
+    fn move_large_batch(&mut self, connection: ConnectionId) -> bool {
+        let is_large = self.live.outboxes.get(&connection).is_some_and(|outbox| outbox.byte_count > BULK_WRITE_BYTES);
+        if !is_large || !self.background.contains(connection) {
+            return false;
+        }
+        let mut outbox = self.live.outboxes.remove(&connection).unwrap_or_default();
+        match self.bulk.outboxes.remove(&connection) {
+            // The batch may have ancestors of these.
+            Some(mut later) => {
+                outbox.items.append(&mut later.items);
+                outbox.byte_count += later.byte_count;
+            }
+            None => self.bulk.order.push_back(connection),
+        }
+        for (number, _) in &outbox.items {
+            if !outbox.channels.contains(number) {
+                outbox.channels.push(*number);
+            }
+        }
+        self.bulk.outboxes.insert(connection, outbox);
+        true
     }
 
     fn send_live_outbox(&mut self, io: &mut dyn Io, connection: ConnectionId, turn: &mut Turn) {

@@ -138,3 +138,30 @@ fn batches_for_background_devices_share_one_wake_up() {
     fan_out.run_turn(Duration::from_secs(6), &mut io);
     assert_eq!(io.sent.len(), 4);
 }
+
+#[test]
+fn a_large_batch_for_the_background_waits_for_the_send_queue_as_one_shared_copy() {
+    let (mut fan_out, mut io) = (FanOut::default(), RecordingIo::default());
+    (0..100).for_each(|connection| fan_out.set_background(ConnectionId(connection), true));
+    io.queued_bytes.extend((0..100).map(|connection| (connection, BLOCKED_QUEUE_BYTES)));
+    (0..100).for_each(|byte| fan_out.push_broadcast(list_channels(0..100, byte % 3), &[byte as u8; 1000], false));
+    run_turns(&mut fan_out, &mut io, Duration::ZERO);
+    assert_eq!((io.sent.len(), fan_out.get_memory_bytes()), (0, 100_000 + 10_000 * size_of::<Item>()));
+    fan_out.push_broadcast(list_channels(0..100, 0), &[100], false);
+    io.queued_bytes.clear();
+    run_turns(&mut fan_out, &mut io, BLOCKED_RETRY_DELAY);
+    io.sent.retain(|(connection, _)| *connection == 99);
+    assert_eq!(io.sent, Vec::from_iter((0..=100).map(|byte| (99, byte))));
+}
+
+#[test]
+fn a_device_in_the_background_gets_a_flood_early_and_keeps_its_channel() {
+    let (mut fan_out, mut io) = (FanOut::default(), RecordingIo::default());
+    fan_out.set_background(ConnectionId(0), true);
+    for _ in 0..2 * MAX_OUTBOX_BROADCASTS {
+        fan_out.push_broadcast(list_channels(0..1, 0), &[1], false);
+        run_turns(&mut fan_out, &mut io, Duration::ZERO);
+    }
+    run_turns(&mut fan_out, &mut io, Duration::from_secs(5));
+    assert_eq!((io.sent.len(), fan_out.take_dropped_channels()), (2 * MAX_OUTBOX_BROADCASTS, Vec::new()));
+}
