@@ -13,9 +13,10 @@ use crate::LoopCounter;
 use crate::clock::{get_monotonic_time, get_time};
 use crate::handle::{Notification, Request};
 use crate::limits::{
-    ACCEPT_BATCH_COUNT, ACCEPT_RETRY_DELAY, LONG_ITERATION_TIME, MAX_IDLE_POOLED_BYTES, MAX_PHASE_BUDGET,
-    MIN_PHASE_BUDGET, SHUTDOWN_TIMEOUT,
+    ACCEPT_BATCH_COUNT, ACCEPT_RETRY_DELAY, EXTRA_ACCEPT_RATE, LONG_ITERATION_TIME, MAX_IDLE_POOLED_BYTES,
+    MAX_PHASE_BUDGET, MIN_PHASE_BUDGET, SHUTDOWN_TIMEOUT,
 };
+use crate::listener::set_backlog;
 use crate::load::{LoadMeter, WakeUpLimiter};
 use crate::network::{FinishedJob, Network, ReadQueue};
 use crate::runtime_waiter::RuntimeWaiter;
@@ -43,6 +44,7 @@ pub(crate) struct EventLoop<N> {
     pub wake_up_limiter: Option<WakeUpLimiter>,
     /// The time of the next `accept`, while the listener may have pending connections.
     accept_time: Option<Duration>,
+    has_short_backlog: bool,
     has_pending_requests: bool,
     has_pending_notifications: bool,
     /// They are applied after the output, so that a live post's next job starts first.
@@ -74,6 +76,7 @@ impl<N: Node> EventLoop<N> {
             load: LoadMeter::default(),
             wake_up_limiter: None,
             accept_time: None,
+            has_short_backlog: false,
             has_pending_requests: false,
             has_pending_notifications: false,
             bulk_results: VecDeque::new(),
@@ -321,10 +324,20 @@ impl<N: Node> EventLoop<N> {
 
     fn accept_connections(&mut self) {
         let Some(listener) = &self.listener else { return };
-        if self.accept_time.is_none_or(|time| time > self.now.monotonic) {
+        let (arrivals, now) = (&mut self.network.arrivals, self.now.monotonic);
+        if self.accept_time.is_none() {
+            arrivals.record_empty_listener(now);
+        }
+        if std::mem::replace(&mut self.has_short_backlog, arrivals.is_saturated()) != arrivals.is_saturated() {
+            set_backlog(listener, arrivals.is_saturated());
+        }
+        if self.accept_time.is_none_or(|time| time > now && !arrivals.has_accept_credit()) {
             return;
         }
         for _ in 0..ACCEPT_BATCH_COUNT {
+            if !self.network.arrivals.take_accept_credit(now) {
+                return self.accept_time = Some(now + EXTRA_ACCEPT_RATE.get_refill_time(1));
+            }
             match listener.accept() {
                 Ok((socket, remote_address)) => self.network.accept_connection(socket, remote_address),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return self.accept_time = None,

@@ -151,6 +151,10 @@ pub const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(3);
 /// The rate at which those are told why. The others only get a reset, which costs half as much.
 pub const ARRIVAL_REFUSAL_RATE: Rate = Rate::per_second(100, 100);
 
+/// A listener that has refused one shortens its backlog to this, and accepts at only this rate beyond its admissions.
+pub const SATURATED_LISTEN_BACKLOG: i32 = 64;
+pub const EXTRA_ACCEPT_RATE: Rate = Rate::per_second(50, 1);
+
 /// While one of them has waited for this long, no connection starts on QUIC.
 pub const ARRIVAL_BACKLOG_TIME: Duration = Duration::from_millis(20);
 

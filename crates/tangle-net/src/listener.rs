@@ -8,6 +8,8 @@ use foldhash::HashMap;
 use mio::net::TcpListener;
 use socket2::{Domain, Socket, Type};
 
+use crate::limits::SATURATED_LISTEN_BACKLOG;
+
 /// Holds the devices of a failed relay, which arrive together. The kernel caps it at `net.core.somaxconn`.
 const LISTEN_BACKLOG: i32 = 16_384;
 
@@ -31,6 +33,14 @@ pub(crate) fn bind_sockets(address: &str, accepts_quic: bool) -> io::Result<(Tcp
                 return Ok((listener, None));
             }
         }
+    }
+}
+
+/// The connections that the kernel has queued stay.
+pub(crate) fn set_backlog(listener: &TcpListener, is_saturated: bool) {
+    let backlog = if is_saturated { SATURATED_LISTEN_BACKLOG } else { LISTEN_BACKLOG };
+    if let Err(error) = socket2::SockRef::from(listener).listen(backlog) {
+        tracing::debug!(%error, backlog, "cannot change the listener's backlog");
     }
 }
 

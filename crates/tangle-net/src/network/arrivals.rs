@@ -2,6 +2,9 @@
 //!
 //! The newest starts first. A client dials further addresses while it waits, so one that is served late has often left.
 //! A prompt refusal would make it dial even sooner, so the others wait, unread, until they expire.
+//!
+//! Even accepting and closing a socket costs a tenth of serving it. So from the first expiry on the listener is **saturated**:
+//! it accepts only as many sockets as it admits, and the kernel drops the other SYNs at a short backlog.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -10,24 +13,57 @@ use tangle_sync::{ConnectionId, TokenBucket};
 
 use super::{Network, ReadQueue};
 use crate::limits::{
-    ARRIVAL_BACKLOG_TIME, ARRIVAL_REFUSAL_RATE, ARRIVAL_TIMEOUT, MAX_WAITING_ARRIVALS, PAUSED_HANDSHAKE_RATE,
+    ARRIVAL_BACKLOG_TIME, ARRIVAL_REFUSAL_RATE, ARRIVAL_TIMEOUT, EXTRA_ACCEPT_RATE, MAX_WAITING_ARRIVALS,
+    PAUSED_HANDSHAKE_RATE, SATURATED_LISTEN_BACKLOG,
 };
 use crate::session::{JOIN_PREFIX_BYTES, is_join_message};
 
 /// The inbound connections whose first bytes have arrived and are unread.
 #[derive(Default)]
-pub(super) struct Arrivals {
+pub(crate) struct Arrivals {
     /// With their arrival times, oldest first. Some may have ended.
     waiting: VecDeque<(Duration, ConnectionId)>,
     /// See [`Io::set_handshakes_paused`](tangle_sync::Io::set_handshakes_paused).
     pub is_paused: bool,
     paused_budget: TokenBucket,
     refusal_budget: TokenBucket,
+    /// `Some` while the listener is saturated: the admissions for which it has not yet accepted another socket.
+    accept_credit: Option<usize>,
+    extra_accept_budget: TokenBucket,
 }
 
 impl Arrivals {
     /// Tells whether a new connection would probably wait.
     pub fn has_backlog(&self, now: Duration) -> bool {
+        self.is_saturated() || self.has_waiting_backlog(now)
+    }
+
+    pub fn is_saturated(&self) -> bool {
+        self.accept_credit.is_some()
+    }
+
+    pub fn has_accept_credit(&self) -> bool {
+        self.accept_credit.is_some_and(|credit| credit > 0)
+    }
+
+    /// Tells whether the listener may accept one more socket, and counts it.
+    pub fn take_accept_credit(&mut self, now: Duration) -> bool {
+        match &mut self.accept_credit {
+            Some(0) => return self.extra_accept_budget.take_tokens(1, EXTRA_ACCEPT_RATE, now).is_ok(),
+            Some(credit) => *credit -= 1,
+            None => {}
+        }
+        true
+    }
+
+    /// Records that the kernel has no connection to accept.
+    pub fn record_empty_listener(&mut self, now: Duration) {
+        if !self.has_waiting_backlog(now) {
+            self.accept_credit = None;
+        }
+    }
+
+    fn has_waiting_backlog(&self, now: Duration) -> bool {
         self.is_paused || self.waiting.front().is_some_and(|(time, _)| *time + ARRIVAL_BACKLOG_TIME < now)
     }
 
@@ -40,12 +76,16 @@ impl Arrivals {
     fn pop_newest(&mut self, now: Duration) -> Option<ConnectionId> {
         let may_start =
             |_: &mut _| !self.is_paused || self.paused_budget.take_tokens(1, PAUSED_HANDSHAKE_RATE, now).is_ok();
-        self.waiting.pop_back_if(may_start).map(|(_, id)| id)
+        let (_, id) = self.waiting.pop_back_if(may_start)?;
+        self.accept_credit = self.accept_credit.map(|credit| (credit + 1).min(SATURATED_LISTEN_BACKLOG as usize));
+        Some(id)
     }
 
     fn pop_expired(&mut self, now: Duration) -> Option<ConnectionId> {
         let is_full = self.waiting.len() > MAX_WAITING_ARRIVALS;
-        self.waiting.pop_front_if(|(time, _)| is_full || *time + ARRIVAL_TIMEOUT <= now).map(|(_, id)| id)
+        let (_, id) = self.waiting.pop_front_if(|(time, _)| is_full || *time + ARRIVAL_TIMEOUT <= now)?;
+        self.accept_credit.get_or_insert(0);
+        Some(id)
     }
 }
 
@@ -93,10 +133,28 @@ mod tests {
     fn the_newest_connection_starts_first_and_the_oldest_expires_first() {
         let (mut arrivals, now) = (Arrivals::default(), Duration::from_secs(100));
         arrivals.waiting.extend((0..=MAX_WAITING_ARRIVALS as u64).map(|index| (now, ConnectionId(index))));
+        assert!(!arrivals.has_backlog(now) && arrivals.has_backlog(now + 2 * ARRIVAL_BACKLOG_TIME));
         assert_eq!([arrivals.pop_expired(now), arrivals.pop_expired(now)], [Some(ConnectionId(0)), None]);
         assert_eq!(arrivals.pop_newest(now), Some(ConnectionId(MAX_WAITING_ARRIVALS as u64)));
-        assert!(!arrivals.has_backlog(now) && arrivals.has_backlog(now + 2 * ARRIVAL_BACKLOG_TIME));
         assert_eq!(arrivals.pop_expired(now + ARRIVAL_TIMEOUT), Some(ConnectionId(1)));
+    }
+
+    #[test]
+    fn a_saturated_listener_accepts_as_many_sockets_as_it_admits_until_both_queues_are_empty() {
+        let (mut arrivals, start) = (Arrivals::default(), Duration::from_secs(100));
+        let now = start + ARRIVAL_TIMEOUT;
+        arrivals.waiting.extend([start, start + ARRIVAL_TIMEOUT / 2].map(|time| (time, ConnectionId(0))));
+        arrivals.waiting.extend((1..=10).map(|index| (now, ConnectionId(index))));
+        let count_accepts = |arrivals: &mut Arrivals| (0..1000).filter(|_| arrivals.take_accept_credit(now)).count();
+        assert_eq!(count_accepts(&mut arrivals), 1000);
+        assert!(arrivals.pop_expired(now).is_some());
+        assert_eq!(count_accepts(&mut arrivals) as u64, EXTRA_ACCEPT_RATE.burst_count + 1);
+        (0..10).for_each(|_| _ = arrivals.pop_newest(now));
+        arrivals.record_empty_listener(now);
+        assert_eq!(count_accepts(&mut arrivals), 10);
+        arrivals.pop_newest(now);
+        arrivals.record_empty_listener(now);
+        assert_eq!(count_accepts(&mut arrivals), 1000);
     }
 
     #[test]

@@ -83,7 +83,7 @@ pub(crate) struct Network {
     unreported_timeouts: BTreeSet<ConnectionId>,
     /// Readable connections in round-robin order, indexed by [`ReadQueue`].
     read_queues: [VecDeque<ConnectionId>; 3],
-    arrivals: Arrivals,
+    pub arrivals: Arrivals,
     scheduled_writes: Vec<ConnectionId>,
     /// Connections in [`WriteState::Delayed`] with their write times, ascending.
     delayed_writes: VecDeque<(Duration, ConnectionId)>,
