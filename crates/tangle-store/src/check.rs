@@ -59,7 +59,7 @@ pub(crate) fn check_records(disk: &Arc<dyn Disk>, depth: CheckDepth) -> Result<C
 
 fn check_files(disk: &Arc<dyn Disk>, files: &[FileName], depth: CheckDepth) -> Result<CheckReport> {
     let options = StoreOptions { max_memtable_bytes: usize::MAX, ..StoreOptions::for_relay() };
-    let Recovery { index, report: open_report, mut problems, .. } = Recovery::read_disk(disk, files, &options)?;
+    let Recovery { index, report: open_report, mut problems, .. } = Recovery::read_disk(disk, files, &options, None)?;
     if is_format_file_damaged(&**disk)? {
         problems.push(format!("{} is damaged", FileName::Format));
     }

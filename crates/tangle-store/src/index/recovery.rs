@@ -39,8 +39,14 @@ pub(crate) struct Recovery {
 }
 
 impl Recovery {
-    /// It writes only the runs of a rebuilt index that exceeds `options.max_memtable_bytes`.
-    pub fn read_disk(disk: &Arc<dyn Disk>, files: &[FileName], options: &StoreOptions) -> io::Result<Self> {
+    /// It writes only the runs of a rebuilt index that exceeds `options.max_memtable_bytes`. An `index_problem` forces
+    /// that rebuild.
+    pub fn read_disk(
+        disk: &Arc<dyn Disk>,
+        files: &[FileName],
+        options: &StoreOptions,
+        index_problem: Option<String>,
+    ) -> io::Result<Self> {
         let mut lengths = BTreeMap::new();
         for file in files.iter().copied().filter_map(LogFile::from_name) {
             lengths.insert(file, disk.get_length(file.get_name())?.try_into().unwrap_or(u32::MAX));
@@ -59,7 +65,8 @@ impl Recovery {
             problems: Vec::new(),
             suspect_extents: Vec::new(),
         };
-        let is_loaded = recovery.load_resident_rows(files)?;
+        let is_loaded = index_problem.is_none() && recovery.load_resident_rows(files)?;
+        recovery.problems.extend(index_problem);
         let is_incomplete = |(file, usage): &(_, &super::FileUsage)| recovery.lengths.get(*file) < Some(&usage.length);
         let mut incomplete_file = recovery.index.header.files.iter().find(is_incomplete).map(|(file, _)| *file);
         recovery.is_rebuilt = !is_loaded || incomplete_file.is_some();

@@ -19,10 +19,10 @@ use crate::log::last_segment::{find_recorded_segment, record_last_segment};
 use crate::log::record::{LogFile, Marker};
 use crate::log::writer::{LogTail, LogWriter};
 use crate::migration::is_migrated_file;
-use crate::tree::Tree;
+use crate::tree::{DamagedRows, Tree};
 use crate::unsynced::UnsyncedValues;
 use crate::verification::VerificationQueue;
-use crate::{OpenReport, Result, StoreOptions, StoreStatistics};
+use crate::{OpenReport, Result, StoreError, StoreOptions, StoreStatistics};
 
 /// A larger catalog is checked only by scrubbing.
 const MAX_CHECKED_CATALOG_BYTES: u64 = 256 << 10;
@@ -32,10 +32,21 @@ const MAX_SEQUENCE_GAP: u64 = 1 << 30;
 impl Store {
     /// Opens the store on `disk`: creates it if the disk is empty, migrates an older format, and recovers after a crash.
     pub fn open(disk: Arc<dyn Disk>, options: StoreOptions) -> Result<Self> {
+        let result = Self::recover(disk.clone(), options.clone(), None);
+        // Recovery also reads parts of the index that loading it does not check.
+        let damage = if let Err(StoreError::Io(error)) = &result { DamagedRows::find_in(error) } else { None };
+        match damage.filter(|damage| matches!(damage.file, FileName::Run(TreeName::Index, _))) {
+            Some(damage) => Self::recover(disk, options, Some(damage.to_string())),
+            None => result,
+        }
+    }
+
+    /// With an `index_problem`, it rebuilds the log's index.
+    fn recover(disk: Arc<dyn Disk>, options: StoreOptions, index_problem: Option<String>) -> Result<Self> {
         let monitored_disk = Arc::new(MonitoredDisk::new(disk));
         let disk: Arc<dyn Disk> = monitored_disk.clone();
         let (was_empty, files) = (prepare_store(&disk)?, disk.list_files()?);
-        let recovery = Recovery::read_disk(&disk, &files, &options)?;
+        let recovery = Recovery::read_disk(&disk, &files, &options, index_problem)?;
         let mut unused_files = recovery.list_unused_files();
         let Recovery {
             index,

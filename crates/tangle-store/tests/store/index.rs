@@ -110,3 +110,32 @@ fn a_damaged_catalog_is_written_again_when_the_store_opens() {
         (false, Some(&52usize.to_le_bytes()[..]))
     );
 }
+
+#[test]
+fn a_store_with_damage_to_both_its_index_and_its_replayed_log_opens() {
+    let options = StoreOptions { compacts_eagerly: false, ..StoreOptions::for_device() };
+    let (feed, intact_disk) = (Feed::new(1, 600, 10), create_disk());
+    let mut store = Store::open(intact_disk.clone(), options.clone()).unwrap();
+    commit_one_by_one(&mut store, &feed);
+    store.close().unwrap();
+    let mut posts = feed.posts.clone();
+    let mut store = Store::open(intact_disk.clone(), options.clone()).unwrap();
+    for body in [vec![0xaa; 100], vec![0xbb; 100]] {
+        posts.push(feed.sign_content(vec![posts.last().unwrap().id()], body));
+        store.insert_verified(feed.id, posts[posts.len() - 1..].to_vec(), SOURCE).unwrap();
+        store.run_until_idle().unwrap();
+    }
+    corrupt_bytes(&intact_disk, &[0xaa; 100]);
+    let runs =
+        intact_disk.list_files().unwrap().into_iter().filter(|name| matches!(name, FileName::Run(TreeName::Index, _)));
+    for name in runs {
+        for offset in (0..intact_disk.get_length(name).unwrap()).step_by(2000) {
+            let disk = Arc::new(intact_disk.copy_contents());
+            disk.corrupt_byte(name, offset).unwrap();
+            let mut store = Store::open(disk, options.clone()).unwrap();
+            assert!(store.get_open_report().is_damaged);
+            store.run_until_idle().unwrap();
+            assert_eq!(read_all_posts(&mut store, feed.id), feed.get_posts(..), "{name} at {offset}");
+        }
+    }
+}
