@@ -137,8 +137,9 @@ impl DeviceNode {
         store.set_eviction_filter(super::eviction::may_have_evicted_texts);
         super::retention::load_retention(&mut store);
         store.set_own_key(&secret_key.public_key());
-        if let Err(StoreError::Damaged { .. } | StoreError::DamagedGraph { .. }) =
-            store.read_uncommitted_graph(&record.identity, Graph::clone)
+        let log = store.read_uncommitted_graph(&record.identity, Graph::clone);
+        if matches!(log, Err(StoreError::Damaged { .. } | StoreError::DamagedGraph { .. }))
+            || store.is_index_rebuild_due()
         {
             store.run_until_idle()?;
         }
@@ -188,7 +189,10 @@ impl DeviceNode {
         node.complete_interrupted_drops()?;
         node.update_subscription(record.identity);
         match node.feed_list.refresh(&mut node.context) {
-            Err(crate::Error::Disk(DiskError::Repairing { .. })) => {
+            Err(error)
+                if matches!(error, crate::Error::Disk(DiskError::Repairing { .. }))
+                    || node.context.get_store().is_index_rebuild_due() =>
+            {
                 // After a failure, the feed list retries once the node runs.
                 let result = node.commit_blocking(Time::default()).and(node.feed_list.refresh(&mut node.context));
                 crate::error::log_failure("repair the feed list", result);

@@ -12,6 +12,7 @@ mod clocks;
 mod connection;
 mod contacts;
 mod damage;
+mod damaged_index;
 mod encryption;
 mod erasure;
 mod events;

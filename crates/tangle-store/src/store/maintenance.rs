@@ -87,6 +87,11 @@ impl Store {
         self.maintenance.is_running && self.rows.tree.get_unfrozen_bytes() >= MAX_UNFLUSHED_ROW_BYTES
     }
 
+    /// Tells whether a read has found damage in the log's index, whose rebuild is the next maintenance job.
+    pub fn is_index_rebuild_due(&self) -> bool {
+        self.index.tree.has_damage_flag()
+    }
+
     pub(super) fn finish_maintenance_task(&mut self, completion: Completion) {
         self.maintenance.is_running = false;
         if let Err(error) = completion(self) {

@@ -155,6 +155,10 @@ impl Tree {
         TreeReader { runs: self.reader.runs.clone(), current: Arc::new(Mutex::new(version)) }
     }
 
+    pub fn has_damage_flag(&self) -> bool {
+        self.reader.runs.damage_flag.load(Ordering::Relaxed)
+    }
+
     /// Returns whether any read found damage since the last call.
     pub fn take_damage_flag(&self) -> bool {
         let flag = &self.reader.runs.damage_flag;
