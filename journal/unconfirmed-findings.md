@@ -5,8 +5,8 @@ Models that tested the fixes saw these. None has a short script, and few have a 
 | Finding | Evidence |
 | --- | --- |
 | Behind 300 uploading feeds at 200 kB/s, a new post uploads after 8 s | Seen while testing receipt requests |
-| After a partition of 15 s, emulated saves took 14.9 s and deliveries in the background 94 s | `bench city` with 20 relays on a busy machine, after the refills were paced |
+| After a partition of 15 s, emulated saves took 14.9 s and deliveries in the background 94 s | `bench city` with 20 relays on a busy machine, after the refills were paced. Real devices with small feeds [converge within 0.5 s](metastability.md#churn-and-healing-without-cpu-time) in virtual time |
 | With one home absent, two posts stayed unsaved for 20.5 s after healing | One of six runs, before the [fleet log](fleet-log.md). A gateway now repeats the request each tick once it has one receipt |
 | An upgrade turned a `missing` post into `edited` without a `post_update` | One run |
 | A save took over 5 s when the leader's disk hung just after another home had returned, and before its inclusion. The hang is noticed after 3 s, and the gateway then holds the receipts for up to 4 s while it expects a view | Simulator seed 31000878 at d9c3842a |
-| A drain did not end within 20 s. A home's channel to the draining relay, for a tangle without posts, stays until its idle timeout of 30 s | Simulator seed 31003323 at d9c3842a. Seed 32000264 at 60ed9f96, the only failure of 500, has the same symptom |
+| Of three relays, two recovered the log while the third could not write, and then one of the two stopped. No feed was current, and `network status` named no absent relay as the cause | One simulator seed of `sudden-absence`, at a commit that was later rebased. The log probably had only those two voters |

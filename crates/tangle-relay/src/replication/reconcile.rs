@@ -181,13 +181,21 @@ impl Replication {
             || !state.peers.is_empty()
             || context.engine.has_channels(tangle)
             || self.damaged_tangles.contains(tangle);
-        let is_home = context.mesh.get_homes(&tangle.0, &mut state.homes).contains(&RelayId::LOCAL);
+        let homes = context.mesh.get_homes(&tangle.0, &mut state.homes);
+        let is_home = homes.contains(&RelayId::LOCAL);
+        // No index leads from the return of a home to an empty copy, whose channels to substitutes then become obsolete.
+        let has_unindexed_channel = state.copy == LocalCopy::Empty
+            && state
+                .peers
+                .iter()
+                .any(|peer| peer.channel.is_some_and(|found| found.is_opener) && !homes.contains(&peer.relay));
         let get_future = |time: Duration| (time > now).then_some(time);
         let is_polled = !state.peers.is_empty() || (is_used && !is_stored) || state.copy == LocalCopy::HandedOff;
         let times = [
             state.waiting_time.and_then(|time| get_future(time + SYNCING_TIMEOUT)),
             state.peers.iter().filter_map(Replica::find_late_offer_timeout).min().and_then(get_future),
             is_deferred.then_some(now + TICK_INTERVAL),
+            has_unindexed_channel.then_some(now + HANDOFF_DELAY),
             get_future(state.retry_time).filter(|_| need != Need::None),
             get_future(state.demand_time + HANDOFF_DELAY).filter(|_| is_stored && !is_home),
             (need == Need::Handoff && self.transfers.is_running(tangle)).then_some(now + REPLICA_RETRY_DELAY),

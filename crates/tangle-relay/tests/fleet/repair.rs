@@ -175,3 +175,28 @@ fn substitutes_store_little_more_after_a_partition_heals() {
         assert!(wasted_count < missing_count, "{wasted_count} of {missing_count}");
     }
 }
+
+#[test]
+fn the_channel_of_an_empty_tangle_to_a_substitute_ends_once_its_homes_return() {
+    let (mut fleet, tangle) = (Fleet::start(4), get_tangle(0));
+    let [second, third, substitute] = [1, 2, 3];
+    let key = fleet.keys[substitute];
+    fleet.change_roster(|relays| relays.iter_mut().filter(|relay| relay.key == key).for_each(|relay| relay.weight = 1));
+    let follower = fleet.start_follower(&[]);
+    fleet.network.cut_links([second, third, substitute].map(|index| (follower, fleet.hosts[index])));
+    fleet.network.run_for(Duration::from_secs(40));
+    [second, third].into_iter().for_each(|index| fleet.kill_and_exclude_relay(index));
+    fleet.network.run_for(Duration::from_secs(40));
+    // A home that awaits an inventory opens channels for a new tangle that a device reads.
+    fleet.network.set_extra_delay(fleet.hosts[substitute], Duration::from_millis(600));
+    fleet.change_roster(|_| {});
+    fleet.call_device(follower, |node, now| node.follow_feed(now, tangle)).unwrap();
+    fleet.network.run_for(Duration::from_secs(5));
+    fleet.network.heal_links();
+    assert!(fleet.get_status(substitute).channel_count > 0);
+    fleet.set_online(follower, false);
+    fleet.network.run_for(Duration::from_secs(1));
+    [second, third].into_iter().for_each(|index| fleet.start_relay(index));
+    fleet.network.run_for(Duration::from_secs(10));
+    assert_eq!(fleet.get_status(substitute).channel_count, 0);
+}
