@@ -2,7 +2,13 @@
 
 use std::time::Duration;
 
+use tangle_core::PublicKey;
+use tangle_sync::Io;
+
+use super::Mesh;
 use crate::limits::{ABSENCE_PERIOD, SINGLE_COPY_DELAY, SMALL_COPY_DELAY, STARTUP_COPY_DELAY};
+use crate::message::RelayMessage;
+use crate::placement::RelayId;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum AbsenceStage {
@@ -69,6 +75,41 @@ impl Absence {
             self.stage = self.stage.max(stage);
         }
         None
+    }
+}
+
+impl Mesh {
+    pub(super) fn get_absence(&self, relay: RelayId) -> AbsenceStage {
+        if self.is_available(relay) { AbsenceStage::None } else { self.get_peer(relay).absence.stage }
+    }
+
+    pub fn announce_shutdown(&self, io: &mut dyn Io) {
+        self.send_to_all(io, &RelayMessage::Stopping);
+    }
+
+    pub fn expect_restart(&mut self, now: Duration, relay: RelayId) {
+        self.peers[relay.to_index()].absence.expect_restart(now);
+    }
+
+    /// Lists the absent relays, each with whether its absence is long.
+    pub fn list_absences(&self) -> Vec<(PublicKey, bool)> {
+        let relays = self.list_peers().filter(|&relay| self.get_absence(relay) != AbsenceStage::None);
+        relays.map(|relay| (self.get_key(relay), self.get_absence(relay) == AbsenceStage::Long)).collect()
+    }
+
+    /// Continues the absences that an earlier run has listed.
+    pub fn restore_absences(&mut self, absences: &[(PublicKey, bool)]) {
+        for (relay, is_long) in absences.iter().filter_map(|(key, is_long)| Some((self.ids.get(key)?, *is_long))) {
+            self.peers[relay.to_index()].absence.stage = if is_long { AbsenceStage::Long } else { AbsenceStage::Brief };
+        }
+    }
+
+    /// Takes another relay's word that the relays with `keys` have long been absent, unless this one reaches them.
+    pub fn adopt_long_absences(&mut self, keys: &[PublicKey]) {
+        for relay in keys.iter().filter_map(|key| self.ids.get(key)) {
+            self.peers[relay.to_index()].absence.is_reported_long = true;
+            self.next_timeout = Some(Duration::ZERO);
+        }
     }
 }
 

@@ -19,7 +19,7 @@ use tangle_core::{PublicKey, SignedRoster};
 use tangle_fleet::{FleetLog, Membership};
 use tangle_sync::{ConnectionId, Features, Io, Salt, send_relay_message};
 
-use self::absence::{Absence, AbsenceStage};
+use self::absence::Absence;
 pub(crate) use self::cuts::{Cut, Reach};
 use self::duplicates::DuplicateDetector;
 use self::latency::{LocalLatency, PeerLatency};
@@ -348,39 +348,6 @@ impl Mesh {
     pub fn is_available(&self, relay: RelayId) -> bool {
         let peer = self.get_peer(relay);
         peer.peer_connection.is_some() && peer.health.is_writable
-    }
-
-    fn get_absence(&self, relay: RelayId) -> AbsenceStage {
-        if self.is_available(relay) { AbsenceStage::None } else { self.get_peer(relay).absence.stage }
-    }
-
-    pub fn announce_shutdown(&self, io: &mut dyn Io) {
-        self.send_to_all(io, &RelayMessage::Stopping);
-    }
-
-    pub fn expect_restart(&mut self, now: Duration, relay: RelayId) {
-        self.peers[relay.to_index()].absence.expect_restart(now);
-    }
-
-    /// Lists the absent relays, each with whether its absence is long.
-    pub fn list_absences(&self) -> Vec<(PublicKey, bool)> {
-        let relays = self.list_peers().filter(|&relay| self.get_absence(relay) != AbsenceStage::None);
-        relays.map(|relay| (self.get_key(relay), self.get_absence(relay) == AbsenceStage::Long)).collect()
-    }
-
-    /// Continues the absences that an earlier run has listed.
-    pub fn restore_absences(&mut self, absences: &[(PublicKey, bool)]) {
-        for (relay, is_long) in absences.iter().filter_map(|(key, is_long)| Some((self.ids.get(key)?, *is_long))) {
-            self.peers[relay.to_index()].absence.stage = if is_long { AbsenceStage::Long } else { AbsenceStage::Brief };
-        }
-    }
-
-    /// Takes another relay's word that the relays with `keys` have long been absent, unless this one reaches them.
-    pub fn adopt_long_absences(&mut self, keys: &[PublicKey]) {
-        for relay in keys.iter().filter_map(|key| self.ids.get(key)) {
-            self.peers[relay.to_index()].absence.is_reported_long = true;
-            self.next_timeout = Some(Duration::ZERO);
-        }
     }
 
     pub fn is_resolved(&self, relay: RelayId) -> bool {
