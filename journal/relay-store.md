@@ -61,7 +61,8 @@ With values left in place it wrote 547 and 577, and with whole flushes merged on
 
 ## What remains
 
-**The target of 300 MB is missed.** With 200 relays, one had 535 MB at 58% of its share and without devices, of which the graphs had 95. In local heap profiles
+**The target of 300 MB is missed.** In one run with 200 relays (774c6594), a relay had a mean of 660 MB before any device connected and 770 MB with 10,000.
+The graphs had 96 of those, and its disk had 4.3 GB. In local heap profiles
 during a fill, 170 to 250 MB were live at an RSS of 370 to 430:
 
 | Live memory | Size |
@@ -75,5 +76,6 @@ during a fill, 170 to 250 MB were live at an RSS of 370 to 430:
 The rest is the allocator's. We guessed that purging at once would return it: two runs showed 50 MB less, and a third showed none, so the difference was
 probably the relays' roles. In one run jemalloc had 410 MB where mimalloc had 520, with different builds.
 
-The node's thread still takes 15 µs a post, and its profile is flat. With 200 relays the posts arrive in small groups, and a relay that was held to the pace of
-a starved one used about 370 CPU-seconds for 58% of its share, with the mesh's traffic. So the city's CPU time has not been shown to fall.
+The node's thread still takes 15 µs a post, and its profile is flat. With 200 relays the posts arrive in small groups. That upload was held to the pace of
+a starved host, and cost a relay about 660 CPU-seconds, with the mesh's traffic. So the city's CPU time has not been shown to fall.
+A relay that fell far behind there had 8,100 channels, and spent 18% of its thread opening and closing graphs and 13% on sponsors.
