@@ -56,6 +56,7 @@ code of its time; [docs/](../docs) describes the present. [bugs/](bugs) has one 
 - [Roster format 2: the log, weights and operator keys](roster-format-2.md)
 - [A second home for each read](quorum-reads.md)
 - [The gateway's share of a reconnect](relay-gateway.md)
+- [The cost of a reconnect, and reconnects past the capacity](reconnect-cost.md)
 - [Links between relays](relay-links.md)
 - [A relay on several cores](relay-shards.md)
 - [A relay's CPU and memory](relay-cost.md)

@@ -51,4 +51,4 @@ So those tests show the rules, not their effect on goodput.
 Duty cycles on eight of ten relays did not reproduce the shedding with the old rule, in three choices of periods. That test only guards against a regression.
 
 Only reasoned, not measured: the thresholds, the 90% of goodput at three times the capacity, the recovery within 5 s, and the carrier's return. That needs 300 setups
-a second, which the least limit allows up to 210 ms a setup, and a grown one up to 500 ms. Handshakes and the channels that are reopened after a `Resync` are not limited.
+a second, which the least limit allows up to 210 ms a setup, and a grown one up to 500 ms. Handshakes and the channels that are reopened after a `Resync` were not limited yet. [reconnect-cost.md](reconnect-cost.md) has those limits, the measurements, and why the queue is now served in order.
