@@ -61,7 +61,7 @@ code of its time; [docs/](../docs) describes the present. [bugs/](bugs) has one 
 - [A relay on several cores](relay-shards.md)
 - [A relay's CPU and memory](relay-cost.md)
 - [Fan-out under overload](fan-out.md)
-- [A relay's wake-ups](wake-ups.md)
+- [A relay's steady state](wake-ups.md)
 - [Keeping the tail flat when a relay is slow](slow-relays.md)
 - [Who may fill the disks](vouching.md)
 - [10,000 devices lose their gateway](gateway-failover.md)
