@@ -80,6 +80,10 @@ After a partition of 15 s among 20 relays, with real devices and small feeds, ev
 
 A slow relay sheds 64 devices in its first tick, and a quarter of all so far on top in each later one. It stops 1.2 s after its last delay.
 
+Pacing the channels' moves was not enough. With 2 million idle devices on 200 relays, a tenth of the relays had stolen CPU time, and gateways reopened 4 million channels. That made 29% of
+the relays slow, and repeated every 32 s. A tangle now leaves a slow home only for a follower in the foreground, and at most once a minute. The price is that a device which comes to the
+foreground keeps a slow home until the gateway next looks at its routes. No run on many machines has measured this change.
+
 A gateway that is cut off has its devices dial three included relays. It does so only while it is excluded, or reaches at most a tenth of the fleet: the 800,000 devices of
 a larger side would overload the rest. The three follow from the device's key, and a device moves to an address once in 10 s. With random ones, devices would never stop moving if every relay were isolated.
 A reconnect to an isolated gateway took 5.6 s in virtual time, and takes 0.5 s.

@@ -112,6 +112,8 @@ pub const SHED_SESSIONS_PER_RELAY_AND_TICK: usize = 3;
 pub const MAX_PROBED_SESSIONS_PER_TICK: usize = 4096;
 /// The channels that a gateway moves in one tick from homes that still work. The channels of a tangle move together.
 pub const MOVED_ROUTES_PER_TICK: usize = 256;
+/// A tangle that has left a working home stays at the next one for one to two such periods, even if that is slow.
+pub const MOVED_TANGLE_PERIOD: Duration = Duration::from_secs(60);
 /// The ticks after which a gateway moves its channels from a connected relay that the fleet log has excluded.
 pub const EXCLUDED_SERVER_TICKS: u32 = 4;
 /// A tick that is this late is a stall: at twice that, the other relays take this one for silent.

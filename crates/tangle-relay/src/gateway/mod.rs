@@ -163,7 +163,7 @@ impl Gateway {
         self.open_windows.handle_tick();
         self.run_quiet_timers(context);
         self.update_shedding(context);
-        self.resume_route_moves();
+        self.resume_route_moves(context.now.monotonic);
         self.send_paced_rosters(context);
         self.repeat_receipt_requests(context);
         let (shards, io) = context.io.split_shards();

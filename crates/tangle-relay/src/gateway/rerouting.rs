@@ -1,12 +1,12 @@
 //! Moving work away from relays that are lost, slow or excluded, which may include this one.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use tangle_sync::{CloseReason, ConnectionId};
 
 use super::Gateway;
 use crate::context::Context;
-use crate::limits::MOVED_ROUTES_PER_TICK;
 use crate::placement::RelayId;
 
 /// What has changed since the last rerouting.
@@ -53,8 +53,8 @@ impl Gateway {
     }
 
     /// Runs once a tick.
-    pub(super) fn resume_route_moves(&mut self) {
-        if std::mem::take(&mut self.routes.moved_count) >= MOVED_ROUTES_PER_TICK {
+    pub(super) fn resume_route_moves(&mut self, now: Duration) {
+        if self.routes.renew_move_budget(now) {
             self.handle_relay_change(RelayId::LOCAL);
         }
     }

@@ -11,7 +11,7 @@ use tangle_sync::{ChannelId, ConnectionId, KeyedSlab};
 
 use super::rate_limit::Traffic;
 use super::urgency::Pace;
-use crate::limits::{FLOOD_TIMEOUT, MOVED_ROUTES_PER_TICK};
+use crate::limits::{FLOOD_TIMEOUT, MOVED_ROUTES_PER_TICK, MOVED_TANGLE_PERIOD};
 use crate::mesh::{CachedHomes, Mesh};
 use crate::placement::RelayId;
 use crate::slowness::SlowResource;
@@ -104,7 +104,10 @@ pub(super) struct RouteTable {
     /// The subscribed tangles that the return of any relay may give a better server.
     provisional_tangles: HashSet<TangleId>,
     /// The routes that have left a working home in this tick.
-    pub moved_count: usize,
+    moved_count: usize,
+    /// Their tangles in the present period and in the one before, and the end of the present period.
+    moved_tangles: [HashSet<TangleId>; 2],
+    rotation_time: Duration,
     /// The subscriptions that have got their first urgent route or lost their last one, until their homes are told.
     pub urgency_changes: Vec<(ConnectionId, TangleId, bool)>,
 }
@@ -276,6 +279,15 @@ impl RouteTable {
         routes
     }
 
+    /// Starts a tick. Returns whether the last one may have postponed moves.
+    pub fn renew_move_budget(&mut self, now: Duration) -> bool {
+        if now >= self.rotation_time {
+            self.rotation_time = now + MOVED_TANGLE_PERIOD;
+            self.moved_tangles[1] = std::mem::take(&mut self.moved_tangles[0]);
+        }
+        std::mem::take(&mut self.moved_count) >= MOVED_ROUTES_PER_TICK
+    }
+
     /// Lists the routes that must move after a change of `changed_relays`, or with `None` of all relays.
     pub fn list_obsolete_routes(
         &mut self,
@@ -301,9 +313,20 @@ impl RouteTable {
             // No flood delays a relay's timers.
             let is_starved = mesh.get_health(subscription.server).slow_resource == Some(SlowResource::Cpu);
             let is_optional = is_home && mesh.is_available(subscription.server);
-            let is_pinned = is_optional && ((is_flooding && !is_starved) || self.moved_count >= MOVED_ROUTES_PER_TICK);
+            // Each move costs a read, and may make the next home slow. A device in the background waits 5 s in any case.
+            let is_worth_moving = || {
+                subscription.followers.iter().any(|&index| self.routes[index].pace == Pace::Foreground)
+                    && !self.moved_tangles.iter().any(|moved| moved.contains(&tangle))
+            };
+            let is_pinned = is_optional
+                && ((is_flooding && !is_starved)
+                    || self.moved_count >= MOVED_ROUTES_PER_TICK
+                    || (mesh.is_included(subscription.server) && !is_worth_moving()));
             if !is_pinned && mesh.is_server_obsolete(subscription.server, &tangle.0, &mut subscription.homes) {
-                self.moved_count += if is_optional { subscription.followers.len() } else { 0 };
+                if is_optional {
+                    self.moved_count += subscription.followers.len();
+                    self.moved_tangles[0].insert(tangle);
+                }
                 routes.extend(self.iterate_followers(&tangle).map(|(id, _)| id));
             } else if subscription.is_provisional(mesh, &tangle) {
                 self.provisional_tangles.insert(tangle);

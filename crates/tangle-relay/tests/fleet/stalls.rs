@@ -96,3 +96,31 @@ fn a_short_lack_of_cpu_moves_a_part_of_the_devices_and_a_lasting_one_moves_all()
     assert!((DEVICE_COUNT / 4..DEVICE_COUNT).contains(&remaining_count), "{remaining_count} devices remain");
     assert_eq!(starve_relay(&mut fleet, Duration::from_secs(15)), 0);
 }
+
+#[test]
+fn channels_leave_a_slow_home_only_for_the_foreground_and_only_once() {
+    const FOLLOWER_COUNT: u64 = 20;
+    for is_background in [true, false] {
+        let mut fleet = Fleet::start(10);
+        let (_, feeds) = fleet.start_author(1);
+        let [first_home, second_home, _, gateway, ..] = fleet.rank_relays(&feeds[0])[..] else { unreachable!() };
+        for _ in 0..FOLLOWER_COUNT {
+            let device = fleet.start_follower(&feeds);
+            let others = (0..10).filter(|&index| index != gateway).map(|index| (device, fleet.hosts[index]));
+            fleet.network.cut_links(others.collect::<Vec<_>>());
+            fleet.wait_until_device_is_current(device);
+            fleet.call_device(device, |node, now| node.set_background(now, is_background));
+        }
+        fleet.network.run_for(Duration::from_secs(40));
+        let keeps_channels = |fleet: &mut Fleet, home: usize| {
+            assert!(fleet.get_status(home).channel_count >= FOLLOWER_COUNT);
+            let duty_cycle = DutyCycle { run_time: Duration::from_millis(50), period: Duration::from_millis(601) };
+            fleet.network.set_duty_cycle(fleet.hosts[home], Some(duty_cycle));
+            fleet.network.run_for(Duration::from_secs(8));
+            assert!(fleet.get_status(home).slow_resource.is_some());
+            fleet.get_status(home).channel_count >= FOLLOWER_COUNT
+        };
+        assert_eq!(keeps_channels(&mut fleet, first_home), is_background);
+        assert!(is_background || keeps_channels(&mut fleet, second_home));
+    }
+}
