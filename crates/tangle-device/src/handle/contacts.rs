@@ -48,9 +48,16 @@ impl Device {
 
     /// A block hides the requests of `peer`, ends the conversations with them, and takes their role in the personal feed.
     pub async fn set_blocked(&self, peer: IdentityId, is_blocked: bool) -> Result<()> {
-        self.call_and_commit(move |node, now| node.set_blocked(now, peer, is_blocked)).await?;
         if !is_blocked {
-            return Ok(());
+            for feed in self.call(move |node, _| node.list_suspended_conversations(peer)).await? {
+                self.follow_feed(feed).await?;
+            }
+            return self.call_and_commit(move |node, now| node.set_blocked(now, peer, false)).await;
+        }
+        let unloaded_feeds = self.call(move |node, _| node.list_unloaded_conversations(peer)).await?;
+        self.call_and_commit(move |node, now| node.set_blocked(now, peer, true)).await?;
+        for feed in unloaded_feeds {
+            self.unfollow_feed(feed).await?;
         }
         let list_feeds = move |node: &mut DeviceNode, _| {
             let personal_feed = node.context.identity.personal_feed.filter(|feed| node.is_feed_followed(feed));

@@ -575,6 +575,11 @@ impl DeviceNode {
             && self.get_store().get_write_error().is_none()
     }
 
+    /// Tells whether the device is connected, and has yet to get what its relay has of `tangle`.
+    pub(crate) fn is_downloading(&self, tangle: &TangleId) -> bool {
+        self.gateway.get_trusted_connection().is_some() && !self.subscriptions.is_synced(tangle)
+    }
+
     /// Like [`is_current`](Self::is_current), for one tangle.
     pub fn is_tangle_current(&self, tangle: &TangleId) -> bool {
         self.subscriptions.is_current(tangle)

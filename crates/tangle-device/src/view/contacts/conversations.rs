@@ -61,6 +61,31 @@ impl DeviceNode {
         Ok(feeds)
     }
 
+    /// Lists the conversations with `peer` that have been accepted, and of which no post has arrived.
+    pub fn list_unloaded_conversations(&mut self, peer: IdentityId) -> Result<Vec<TangleId>> {
+        let requests = self.list_latest_requests()?.into_iter().filter(|request| request.sender == peer);
+        let feeds = requests.filter_map(|request| match request.kind {
+            RequestKind::Conversation(feed) => Some(feed),
+            RequestKind::Follow => None,
+        });
+        Ok(feeds
+            .filter(|feed| self.is_feed_followed(feed) && self.get_store().get_committed_log(feed).is_empty())
+            .collect())
+    }
+
+    /// Lists the unfollowed conversations of `peer` in which this person still has a role. `peer` keeps writing there.
+    pub fn list_suspended_conversations(&mut self, peer: IdentityId) -> Result<Vec<TangleId>> {
+        let (identity, mut feeds) = (self.get_identity(), Vec::new());
+        for feed in self.list_unfollowed_feeds() {
+            let is_open =
+                |graph: &Graph| graph.get_role(&peer) == Some(Role::Owner) && graph.get_role(&identity).is_some();
+            if self.find_peer(feed)? == Some(peer) && self.get_store_mut().read_graph(&feed, is_open)? {
+                feeds.push(feed);
+            }
+        }
+        Ok(feeds)
+    }
+
     /// Returns the person whom `query` names in the followed feeds or among the blocked people.
     pub fn find_known_person(&mut self, query: &str) -> Result<IdentityId> {
         if let Ok(identity) = query.trim().parse() {

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tangle_core::{ChangeKind, ChangedValue, Graph, IdentityId, PostId, Role, TangleId};
+use tangle_core::{ChangeKind, ChangedValue, Graph, IdentityId, Kind, PostId, Role, TangleId};
 use tangle_store::{BarrierId, Store};
 use tangle_sync::Time;
 
@@ -42,6 +42,8 @@ struct Purge {
     /// The person's posts that are yet to be examined, ascending, and the length of the log when they were listed.
     backlog: Option<(Vec<u32>, u32)>,
     removed_count: u64,
+    /// Whether a caller waits for the present round.
+    is_requested: bool,
 }
 
 /// How far the purges of some people have come in this run.
@@ -61,7 +63,7 @@ pub(crate) struct Purges {
 
 impl Purge {
     fn new(record: Record) -> Self {
-        Self { record, backlog: None, removed_count: 0 }
+        Self { record, backlog: None, removed_count: 0, is_requested: false }
     }
 
     fn is_due(&self, store: &Store) -> bool {
@@ -74,7 +76,7 @@ impl Purge {
         let (Record { feed, identity, revocation, checked_count, .. }, admin) =
             (self.record, reader.context.identity.id);
         let revocation_index = reader.context.get_store_mut().read_uncommitted_graph(&feed, |graph| {
-            let index = find_removal(graph, &identity).filter(|&index| graph.get_id(index) == revocation);
+            let index = list_removals(graph, &identity).into_iter().find(|&index| graph.get_id(index) == revocation);
             index.filter(|_| graph.get_role(&admin) >= Some(Role::Admin))
         })?;
         let Some(revocation_index) = revocation_index.filter(|_| reader.context.identity.is_live_device()) else {
@@ -111,7 +113,7 @@ impl Purge {
         if let Some((_, entry_count)) = self.backlog.take_if(|_| remaining_count == 0) {
             // Storing every step would add a write to each of the feed's commits.
             let is_stored = entry_count / CHECKPOINT_INTERVAL != self.record.checked_count / CHECKPOINT_INTERVAL;
-            self.record.checked_count = entry_count;
+            (self.record.checked_count, self.is_requested) = (entry_count, false);
             if is_stored {
                 RECORDS.put(store, &self.record.compute_name(), &self.record);
             }
@@ -122,9 +124,24 @@ impl Purge {
 /// About the entries that a restart checks again.
 const CHECKPOINT_INTERVAL: u32 = 1024;
 
-/// Returns the revocation that has left `identity` without a role.
+/// Lists the revocations since the last grant of `identity`. It is empty while `identity` has a role.
+fn list_removals(graph: &Graph, identity: &IdentityId) -> Vec<u32> {
+    if graph.get_role(identity).is_some() {
+        return Vec::new();
+    }
+    let is_revocation =
+        |index: &u32| graph.get_control_post(*index).is_some_and(|post| matches!(post.kind(), Kind::Revoke { .. }));
+    let revocations = graph.list_role_changes(identity).into_iter().rev().take_while(is_revocation);
+    revocations.chain(graph.find_role_revocation(identity)).collect()
+}
+
+/// Returns the first of an admin's revocations that leave `identity` without a role, or else its departure. It goes by display
+/// order, which is equal on all devices.
 pub(super) fn find_removal(graph: &Graph, identity: &IdentityId) -> Option<u32> {
-    graph.get_role(identity).is_none().then(|| graph.find_role_revocation(identity))?
+    let is_departure = |index| graph.get_author(index).0 == *identity;
+    list_removals(graph, identity).into_iter().min_by(|&left, &right| {
+        is_departure(left).cmp(&is_departure(right)).then_with(|| graph.compare_display_order(left, right))
+    })
 }
 
 impl Purges {
@@ -160,9 +177,13 @@ impl Purges {
         if state.purges.is_empty() || state.retry_time.is_some() || state.barrier.is_some() {
             return;
         }
-        let store = node.context.get_store();
-        let due_keys =
-            Vec::from_iter(state.purges.iter().filter(|(_, purge)| purge.is_due(store)).map(|(key, _)| *key));
+        let (state, store) = (&node.purges, node.context.get_store());
+        // The rest of a download may have a grant that ends the purge.
+        let due_purges = state
+            .purges
+            .iter()
+            .filter(|((feed, _), purge)| purge.is_due(store) && (purge.is_requested || !node.is_downloading(feed)));
+        let due_keys = Vec::from_iter(due_purges.map(|(key, _)| *key));
         for key in due_keys {
             let Some(mut purge) = node.purges.purges.remove(&key) else { continue };
             // The flush after the load repeats a parked step.
@@ -217,7 +238,7 @@ impl DeviceNode {
         })??;
         for record in records {
             RECORDS.put(self.get_store_mut(), &record.compute_name(), &record);
-            self.purges.purges.insert((feed, record.identity), Purge::new(record));
+            self.purges.purges.insert((feed, record.identity), Purge { is_requested: true, ..Purge::new(record) });
         }
         Ok(())
     }
