@@ -43,3 +43,10 @@ A decline must be a post: otherwise each repetition of the request would be list
 | The same, without a name | Chosen. Being in the feed proves the shared membership, and a removal ends the request. Each member's device tries each request once, and stores the result |
 
 The feed's name marks a conversation, because devices store names and so list feeds without opening their graphs. The two members are then checked in the graph.
+
+## Reactions, pins and names
+
+Each is a register, whose last value in display order wins. The order alone was not enough: a removed admin could sign a late timestamp and keep the name for good.
+The rule of edits solves that, so registers use its code. Only the last value under each pair of proofs can win, so the index keeps one row for it.
+
+A reaction could have been a change with a clear target, which relays would index. That would tell them who reacts to what, and in format 2 it would tie each reaction to its message.

@@ -2,6 +2,7 @@
 
 import sys
 import time
+import urllib.parse
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -99,7 +100,30 @@ def measure_push(network: Network, post_format: int, feed_count: int) -> None:
     time_call(f"{label}, list", lambda: member.call("GET", "/notifications"))
 
 
-MEASUREMENTS = {"purge": measure_purge, "reports": measure_reports, "requests": measure_requests, "push": measure_push}
+def measure_reactions(network: Network, post_format: int, reaction_count: int) -> None:
+    feed, devices = create_feed(network, post_format)
+    (_, author, member), label = devices, f"format {post_format}, {reaction_count} reactions"
+    author.publish_backlog(feed, 100)
+    wait_for_convergence(feed, devices)
+    emoji = [urllib.parse.quote(chr(0x1F600 + index)) for index in range(50)]
+    paths = [f"/posts/{post}/reactions/{name}" for name in emoji for post in author.read_post_ids(feed)]
+    time_call(f"{label}, all", lambda: [author.call("PUT", path) for path in paths[:reaction_count]])
+    wait_for_convergence(feed, devices, 120)
+    for name in "first", "second":
+        page = time_call(f"{label}, {name} page of 100", lambda: member.call("GET", f"/feeds/{feed}/posts?limit=100"))
+        posts = page["posts"]
+        assert sum(len(post["reactions"]) for post in posts) == min(reaction_count, 20 * 100), posts
+    time_call(f"{label}, pin", lambda: devices[0].call("PUT", f"/posts/{posts[0]['id']}/pin"))
+    time_call(f"{label}, rename", lambda: devices[0].call("PATCH", f"/feeds/{feed}", {"name": "New"}))
+
+
+MEASUREMENTS = {
+    "purge": measure_purge,
+    "reports": measure_reports,
+    "requests": measure_requests,
+    "push": measure_push,
+    "reactions": measure_reactions,
+}
 
 if __name__ == "__main__":
     for post_format in 1, 2:

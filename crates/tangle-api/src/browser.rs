@@ -121,6 +121,9 @@ struct IdentityRequest {
     /// Whether the identity is stored only by `POST /v1/identity/confirmation`.
     #[serde(default)]
     needs_confirmation: bool,
+    /// The word list of the recovery phrase.
+    #[serde(default)]
+    phrase_language: tangle_device::PhraseLanguage,
 }
 
 /// All that defines an unconfirmed identity. The tab keeps it, because the worker may be replaced at any time.
@@ -170,7 +173,7 @@ async fn create_identity(
     let (_guard, directory) = (api.lock_setup()?, Path::new(DATA_DIRECTORY));
     let (seed, name, ticket) = (rand::random(), request.name, network.as_ref().map(NetworkTicket::to_string));
     let identity = PendingIdentity::create_from_seed(directory, seed, &name, network, DeviceOptions::default()).await?;
-    let mut response = json!({ "recovery_phrase": identity.get_phrase().to_string() });
+    let mut response = json!({ "recovery_phrase": identity.get_phrase().format_words(request.phrase_language) });
     match request.needs_confirmation {
         true => response["confirmation"] = json!(ConfirmationRequest { seed, name, network: ticket }),
         false => api.set_device(identity.commit().await?),

@@ -97,8 +97,25 @@ pub(crate) fn list_visible_feeds(node: &DeviceNode, scope: Option<&[TangleId]>) 
     feeds
 }
 
-/// An exact name wins over a name in another case or an ID prefix.
+/// The stored names open no graph. If they give no feed that still has the name, all are read again.
 fn find_feed(node: &mut DeviceNode, query: &str, scope: Option<&[TangleId]>) -> tangle_device::Result<TangleId> {
+    match match_feed(node, query, scope) {
+        Ok(feed) if !node.is_feed_followed(&feed) => return Ok(feed),
+        Ok(feed) => {
+            let stored_name = node.get_feed_name(feed)?;
+            if node.read_feed_profile(feed)?.name.is_none_or(|name| Some(name) == stored_name) {
+                return Ok(feed);
+            }
+        }
+        Err(Error::View(_)) => {}
+        Err(error) => return Err(error),
+    }
+    list_visible_feeds(node, scope).into_iter().try_for_each(|feed| node.get_overview(feed).map(drop))?;
+    match_feed(node, query, scope)
+}
+
+/// An exact name wins over a name in another case or an ID prefix.
+fn match_feed(node: &mut DeviceNode, query: &str, scope: Option<&[TangleId]>) -> tangle_device::Result<TangleId> {
     let (mut exact_matches, mut other_matches) = (Vec::new(), Vec::new());
     let query = &normalize_name(query);
     for feed in list_visible_feeds(node, scope) {

@@ -69,11 +69,18 @@ impl From<view::RenderedPost> for Post {
             pending_edit: post.pending_edit.map(Into::into),
             is_original_missing: post.is_original_missing.then_some(true),
             attachments: convert_all(post.attachments),
+            reactions: convert_all(post.reactions),
             reply_to: post.reply_to.map(|id| id.to_string()),
             receipt_count: post.own_state.map(|state| state.receipt_count),
             has_peer_copy: post.own_state.filter(|state| !state.is_saved).map(|state| state.has_peer_copy),
             is_saved: post.own_state.map(|state| state.is_saved),
         }
+    }
+}
+
+impl From<view::Reaction> for Reaction {
+    fn from(view::Reaction { emoji, count, is_own }: view::Reaction) -> Self {
+        Self { emoji, count, is_own }
     }
 }
 

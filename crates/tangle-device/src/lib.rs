@@ -33,7 +33,7 @@ pub use node::{
     get_invite_network,
 };
 pub use node::{AppRequest, Draft, LostAction, RepairReport};
-pub use phrase::RecoveryPhrase;
+pub use phrase::{PhraseLanguage, RecoveryPhrase};
 pub use typed_data::TypedData;
 pub use types::*;
 

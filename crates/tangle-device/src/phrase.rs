@@ -11,7 +11,22 @@ use crate::{Error, Result};
 
 const WORD_COUNT: usize = 24;
 
-/// 256 bits of entropy, written as 24 English BIP-39 words. Whoever has it owns the identity.
+/// A word list of BIP 39. The phrases of one entropy in both give the same identity.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Deserialize)]
+pub enum PhraseLanguage {
+    #[default]
+    #[serde(rename = "en")]
+    English,
+    /// Simplified Chinese, in which each word is one character.
+    #[serde(rename = "zh")]
+    Chinese,
+}
+
+fn is_chinese(character: char) -> bool {
+    matches!(character, '\u{3400}'..='\u{9fff}')
+}
+
+/// 256 bits of entropy, written as 24 BIP 39 words, in English by default. Whoever has it owns the identity.
 #[derive(Clone, PartialEq, Eq)]
 pub struct RecoveryPhrase([u8; 32]);
 
@@ -26,6 +41,19 @@ impl RecoveryPhrase {
         Self(blake3::derive_key("tangle v1 recovery phrase", seed))
     }
 
+    /// Returns the words, separated by spaces.
+    pub fn format_words(&self, language: PhraseLanguage) -> String {
+        let language =
+            if language == PhraseLanguage::Chinese { Language::SimplifiedChinese } else { Language::English };
+        Mnemonic::from_entropy_in(language, &self.0).expect("BIP 39 encodes 32 bytes").to_string()
+    }
+
+    /// Returns the words of `text`, without numbering and punctuation. Chinese ones need no separator.
+    pub fn split_words(text: &str) -> Vec<&str> {
+        let runs = text.split(|letter: char| !letter.is_alphabetic());
+        runs.flat_map(|run| run.split_inclusive(is_chinese)).collect()
+    }
+
     pub fn derive_recovery_key(&self) -> SecretKey {
         SecretKey::from_bytes(blake3::derive_key("tangle v1 recovery key", &self.0))
     }
@@ -33,7 +61,7 @@ impl RecoveryPhrase {
 
 impl fmt::Display for RecoveryPhrase {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        Mnemonic::from_entropy(&self.0).expect("BIP-39 encodes 32 bytes").fmt(formatter)
+        formatter.write_str(&self.format_words(PhraseLanguage::English))
     }
 }
 
@@ -49,19 +77,20 @@ impl FromStr for RecoveryPhrase {
     /// Accepts any case, and numbering or punctuation between the words.
     fn from_str(text: &str) -> Result<Self> {
         let text = text.to_lowercase();
-        let words: Vec<&str> = text.split(|letter: char| !letter.is_alphabetic()).filter(|w| !w.is_empty()).collect();
+        let words = Self::split_words(&text);
         if words.len() != WORD_COUNT {
             return Err(PhraseError::WrongLength { word_count: words.len(), expected: WORD_COUNT }.into());
         }
-        if let Some((word, number)) =
-            words.iter().zip(1..).find(|(word, _)| Language::English.find_word(word).is_none())
-        {
-            return Err(
-                PhraseError::UnknownWord { number, word: word.to_string(), closest: find_closest_word(word) }.into()
-            );
+        let is_in_chinese = words.iter().filter(|word| word.ends_with(is_chinese)).count() > WORD_COUNT / 2;
+        let language = if is_in_chinese { Language::SimplifiedChinese } else { Language::English };
+        if let Some((word, number)) = words.iter().zip(1..).find(|(word, _)| language.find_word(word).is_none()) {
+            return Err(Error::from(match is_in_chinese {
+                true => PhraseError::UnknownCharacter { number, word: word.to_string() },
+                false => PhraseError::UnknownWord { number, word: word.to_string(), closest: find_closest_word(word) },
+            }));
         }
-        let mnemonic = Mnemonic::parse_in_normalized(Language::English, &words.join(" "))
-            .map_err(|_| PhraseError::WrongChecksum)?;
+        let mnemonic =
+            Mnemonic::parse_in_normalized(language, &words.join(" ")).map_err(|_| PhraseError::WrongChecksum)?;
         let (entropy, _) = mnemonic.to_entropy_array();
         Ok(Self(std::array::from_fn(|index| entropy[index])))
     }
@@ -90,6 +119,21 @@ mod tests {
         let lines = phrase.to_string().to_uppercase();
         let lines = lines.split(' ').enumerate().map(|(index, word)| format!(" {}. {word},\r\n", index + 1));
         assert_eq!(format!("\u{feff}{}", lines.collect::<String>()).parse(), Ok(phrase));
+    }
+
+    #[test]
+    fn a_chinese_phrase_has_the_same_entropy_with_any_separators() {
+        // The test vector of BIP 39 for 32 zero bytes.
+        assert_eq!(RecoveryPhrase([0; 32]).format_words(PhraseLanguage::Chinese), format!("{}性", "的 ".repeat(23)));
+        for byte in 0..=u8::MAX {
+            let phrase = RecoveryPhrase(blake3::hash(&[byte]).into());
+            let text = phrase.format_words(PhraseLanguage::Chinese);
+            for separator in ["", " ", "，", "\u{3000}1、\r\n"] {
+                assert_eq!(text.replace(' ', separator).parse().as_ref(), Ok(&phrase));
+            }
+        }
+        let error = format!("{}龘", "的".repeat(23)).parse::<RecoveryPhrase>().unwrap_err().to_string();
+        assert!(error.contains("character 24") && error.contains('龘'), "{error}");
     }
 
     #[test]

@@ -20,8 +20,8 @@ use crate::limits::{CHANGE_EVENT_INTERVAL, MAX_UNSENT_EVENT_BYTES};
 use crate::server::ApiState;
 use crate::types::*;
 
-/// Streams posts in arrival order. Event `post` carries a shown post, and `post_update` one that was edited, deleted
-/// or hidden. `revocation` carries a `revoke` or `key_notice`, which can label earlier posts of its feed. `key` carries a
+/// Streams posts in arrival order. Event `post` carries a shown post, and `post_update` one that was edited, deleted,
+/// hidden or reacted to. `revocation` carries a `revoke` or `key_notice`, which can label earlier posts of its feed. `key` carries a
 /// post that brought a key which earlier ones were awaiting. An event's ID resumes the stream after it, also across restarts.
 #[utoipa::path(
     get,

@@ -54,7 +54,7 @@ pub async fn get_feed(caller: Caller, Path(feed): Path<String>) -> ApiResult<Jso
     Ok(Json(caller.device.read_committed(describe).await?))
 }
 
-/// Mutes or unmutes a feed on all of the person's devices.
+/// Changes a feed's name or description for all members, or its muting on all of the person's devices.
 #[utoipa::path(
     patch,
     path = "/v1/feeds/{feed}",
@@ -68,7 +68,18 @@ pub async fn change_feed(
     JsonBody(request): JsonBody<ChangeFeedRequest>,
 ) -> ApiResult<Json<Feed>> {
     let feed = caller.resolve_feed(&feed).await?;
-    if let Some(is_muted) = request.is_muted {
+    let ChangeFeedRequest { is_muted, name, description } = request;
+    if name.is_some() || description.is_some() {
+        let is_cleared = description.as_deref() == Some("");
+        caller.device.call_and_commit(move |node, now| node.describe_feed(now, feed, name, description)).await?;
+        // A successor without a description shows its predecessor's.
+        let clear_predecessor = move |node: &mut DeviceNode, now| match node.list_feed_tangles(feed)[..] {
+            [predecessor, _] if is_cleared => node.describe_feed(now, predecessor, None, Some(String::new())),
+            _ => Ok(()),
+        };
+        caller.device.call_and_commit(clear_predecessor).await?;
+    }
+    if let Some(is_muted) = is_muted {
         let set_muted = move |node: &mut DeviceNode, _| {
             node.list_feed_tangles(feed).into_iter().try_for_each(|tangle| node.set_muted(tangle, is_muted))
         };
@@ -166,6 +177,8 @@ fn describe_feed(node: &mut DeviceNode, feed: TangleId, has_preview: bool) -> ta
         id: feed.to_string(),
         name: node.get_feed_title(feed)?.unwrap_or_default(),
         peer: node.find_peer(feed)?.map(|peer| peer.to_string()),
+        description: overview.profile.description,
+        pinned_posts: format_ids(&overview.profile.pinned_posts),
         role: overview.role.map(Into::into),
         is_removed: overview.is_removed,
         is_public: overview.is_public.unwrap_or(false),

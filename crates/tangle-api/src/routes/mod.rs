@@ -15,6 +15,7 @@ mod members;
 mod moderation;
 mod notifications;
 mod posts;
+mod reactions;
 mod search;
 mod status;
 mod storage;
@@ -40,6 +41,7 @@ pub(crate) fn create_app_routes() -> OpenApiRouter<ApiState> {
         .routes(routes!(posts::create_post_batch))
         .routes(routes!(posts::get_post, posts::edit_post, posts::delete_post))
         .routes(routes!(posts::restore_post))
+        .routes(routes!(reactions::add_reaction, reactions::remove_reaction))
         .routes(routes!(attachments::upload_post))
         .routes(routes!(attachments::download_attachment))
         .routes(routes!(explanations::explain_post))
@@ -96,6 +98,7 @@ pub(crate) fn create_device_routes() -> OpenApiRouter<ApiState> {
         .routes(routes!(contacts::block_person, contacts::unblock_person))
         .routes(routes!(posts::set_visibility))
         .routes(routes!(posts::remove_post))
+        .routes(routes!(reactions::pin_post, reactions::unpin_post))
         .routes(routes!(changes::list_revoked_changes))
         .routes(routes!(changes::undo_changes))
         .routes(routes!(changes::confirm_changes))

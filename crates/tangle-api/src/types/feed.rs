@@ -34,6 +34,11 @@ pub struct Feed {
     /// The other person's identity, if the feed is a private conversation.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub peer: Option<String>,
+    #[serde(default)]
+    pub description: String,
+    /// The IDs of up to 20 posts, the latest pin first, without those that are deleted, removed or hidden.
+    #[serde(default)]
+    pub pinned_posts: Vec<String>,
     pub role: Option<Role>,
     /// Whether the person has lost their role, other than by leaving. A members-only feed then gets no new posts.
     pub is_removed: bool,
@@ -90,6 +95,12 @@ pub struct ChangeFeedRequest {
     /// Applies on all of the person's devices.
     #[serde(default)]
     pub is_muted: Option<bool>,
+    /// It needs the role `admin`, like `description`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub name: Option<String>,
+    /// At most 4,096 bytes of UTF-8. An empty one removes it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub description: Option<String>,
 }
 
 /// The query of `PUT /v1/feeds/{feed}/read-marker`, which returns 204.

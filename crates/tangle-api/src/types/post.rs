@@ -40,6 +40,9 @@ pub struct Post {
     /// Present if the post has files, and `state` is `original` or `edited`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub attachments: Vec<super::Attachment>,
+    /// The 20 most frequent, by present members. Empty if the post is deleted, removed or hidden.
+    #[serde(default)]
+    pub reactions: Vec<Reaction>,
     /// Present if this device signed the post.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub receipt_count: Option<u32>,
@@ -49,6 +52,15 @@ pub struct Post {
     /// Whether another device has reported a copy. Present if this device signed the post, and it is not saved.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub has_peer_copy: Option<bool>,
+}
+
+/// The members who have set one emoji on a post.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Reaction {
+    pub emoji: String,
+    pub count: u32,
+    /// Whether this person is one of them.
+    pub is_own: bool,
 }
 
 /// What a post's `text` holds.

@@ -31,6 +31,8 @@ export const chineseErrors = {
   // The recovery phrase
   wrong_phrase_length: ({ word_count, expected }) => `恢复短语有 ${word_count} 个词，应为 ${expected} 个。请检查。`,
   unknown_phrase_word: ({ number, closest }) => `恢复短语的第 ${number} 个词有误。请检查是否应为 ${closest}。`,
+  unknown_phrase_character: ({ number, word }) =>
+    `恢复短语的第 ${number} 个字“${word}”不在词表中。请检查是否写成了同音字或繁体字。`,
   foreign_recovery_phrase: () => "这个恢复短语不属于此身份。请检查。",
   recovery_phrase_required: () => "帖子已交换，但部分频道仍无法解密。请在同步时提供恢复短语。",
   recovery_not_repeated: () =>
@@ -164,6 +166,8 @@ export const chineseErrors = {
   no_feed_list: () => "本设备还没有收到你的频道列表。请同步后重试。",
   invalid_push_subscription: () => "浏览器提供的推送订阅无效。请换一个浏览器。",
   too_many_push_subscriptions: ({ limit }) => `已有 ${limit} 台设备开启了推送。请先在其中一台上停用。`,
+  invalid_emoji: () => "回应只能是表情符号。请重新选择。",
+  too_many_pins: ({ limit }) => `最多可以置顶 ${limit} 条帖子。请先取消一条。`,
   invite_unavailable: () => "目前能联系到的管理员设备都无法使用这个邀请。请求仍然有效，也可以索取新的邀请。",
   join_cancelled: () => "管理员答复之前，你已退出该频道。如需加入，请再次输入邀请码。",
 };

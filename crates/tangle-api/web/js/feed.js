@@ -6,6 +6,7 @@ import { Composer } from "./composer.js";
 import { renderBlockButton } from "./contacts.js";
 import { runAction } from "./dialog.js";
 import { html, renderButton, renderIfChanged } from "./dom.js";
+import { openFeedProfile, refreshPinBar } from "./feed-profile.js";
 import { messages } from "./i18n.js";
 import { openInvites } from "./invites.js";
 import { isAdmin, openMembers } from "./members.js";
@@ -17,6 +18,7 @@ import { Timeline } from "./timeline.js";
 export class FeedPane {
   #header = html("header", { class: "row" });
   #moderationBar = html("div", { class: "row bar", hidden: true });
+  #pinBar = html("div", { class: "row bar", hidden: true });
   #composer;
   #timeline;
   #readMarker;
@@ -38,6 +40,7 @@ export class FeedPane {
     this.elements = [
       this.#header,
       this.#moderationBar,
+      this.#pinBar,
       this.#readMarker.element,
       this.#timeline.element,
       html("div", { class: "newest-anchor" }, this.#timeline.newestButton),
@@ -62,21 +65,36 @@ export class FeedPane {
   async refresh(feed, status) {
     const role = status.is_revoked ? null : feed.role;
     const [canReport, canWrite] = [role !== null && !feed.peer, role !== null && role !== "reader"];
-    const rights = { identity: status.identity, canReport, canWrite, canHide: isAdmin(role) && !feed.peer };
+    const rights = {
+      identity: status.identity,
+      pinnedIds: feed.pinned_posts,
+      canReact: role !== null,
+      canReport,
+      canWrite,
+      canHide: isAdmin(role) && !feed.peer,
+    };
     const subtitle = [
+      feed.description.split("\n", 1)[0],
       messages.postCount(feed.post_count),
       feed.backlog_count > 0 && messages.backlogCount(feed.backlog_count),
       feed.peer ? messages.conversation : role && messages.levels[role],
     ]
       .filter(Boolean)
       .join(" · ");
+    /** @param {string} id */
+    const showPost = (id) => this.showPost(id);
+    const openProfile = () => openFeedProfile(feed, rights.canHide, showPost);
     const toggleMuting = () => callApi("PATCH", `/feeds/${feed.id}`, { is_muted: !feed.is_muted });
     renderIfChanged(this.#header, [feed.name, subtitle, feed.is_muted], () => [
       html("a", { class: "back", href: "#", "aria-label": messages.feeds }, "‹"),
       html(
         "div",
         { class: "grow" },
-        html("h2", { class: "truncate" }, feed.name || messages.unnamedFeed),
+        html(
+          "h2",
+          { class: "truncate" },
+          feed.peer ? feed.name : renderButton(feed.name || messages.unnamedFeed, openProfile, "title truncate"),
+        ),
         html("p", { class: "muted truncate" }, subtitle),
       ),
       renderButton(feed.is_muted ? messages.unmute : messages.mute, () => runAction(toggleMuting), "quiet"),
@@ -86,6 +104,7 @@ export class FeedPane {
       rights.canHide && renderButton(messages.invite, () => openInvites(feed)),
     ]);
     this.#composer.setEnabled(rights.canWrite);
+    await refreshPinBar(this.#pinBar, feed, openProfile, showPost);
     await refreshModerationBar(this.#moderationBar, feed.id, rights.canHide && status.level !== "app");
     this.#timeline.predecessorId = feed.predecessor;
     await this.#timeline.refresh(rights);

@@ -384,6 +384,16 @@ export const english = {
   },
   /** @type {(name: string) => string} */
   requestNotification: (name) => `${name} sent you a request`,
+  react: "React",
+  otherEmoji: "Another emoji",
+  pin: "Pin",
+  unpin: "Unpin",
+  pinned: "Pinned",
+  /** @type {(count: number) => string} */
+  allPins: (count) => `All ${count}`,
+  description: "Description",
+  noDescription: "This feed has no description.",
+  editFeed: "Change name or description",
   verdicts: {
     valid: "Valid: the author's device and role were in force in everything that this post builds on.",
     held: "Held: an earlier post has not arrived.",

@@ -6,14 +6,16 @@ import { callApi } from "./api.js";
 import { renderAttachments } from "./attachments.js";
 import { confirmAction, runAction } from "./dialog.js";
 import { html, renderAvatar, renderButton } from "./dom.js";
+import { setPinned } from "./feed-profile.js";
 import { formatTime, messages } from "./i18n.js";
 import { openInspector } from "./inspector.js";
 import { renderLinks } from "./links.js";
 import { openReportForm } from "./moderation.js";
+import { openReactionPicker, renderReactions } from "./reactions.js";
 
 const QUOTE_LENGTH = 200;
 
-/** @typedef {{identity: string, canReport: boolean, canWrite: boolean, canHide: boolean}} Rights */
+/** @typedef {{identity: string, pinnedIds: string[], canReact: boolean, canReport: boolean, canWrite: boolean, canHide: boolean}} Rights */
 /** @typedef {{startReply(post: Post): void, startEdit(post: Post): void, showPost(id: string): Promise<void>}} PostActions */
 
 /** @param {Post} post */
@@ -37,6 +39,7 @@ export function renderPost(post, repliedPost, rights, actions) {
     post.app_name && html("bdi", { class: "badge truncate" }, messages.viaApp(post.app_name)),
     html("time", { class: "muted" }, formatTime(post.timestamp)),
     post.state === "edited" && html("span", { class: "muted" }, messages.edited),
+    rights.pinnedIds.includes(post.id) && html("span", { class: "badge" }, messages.pinned),
     post.pending_edit && html("span", { class: "badge warning" }, messages.pendingEdit),
     renderDeliveryState(post),
     post.concurrent_with_revocation &&
@@ -50,7 +53,15 @@ export function renderPost(post, repliedPost, rights, actions) {
   const quote = post.reply_to && renderQuote(post.reply_to, repliedPost, actions);
   return [
     renderAvatar(post.identity, post.author_name),
-    html("div", { class: "grow" }, header, quote, text, renderAttachments(post)),
+    html(
+      "div",
+      { class: "grow" },
+      header,
+      quote,
+      text,
+      renderAttachments(post),
+      renderReactions(post, rights.canReact),
+    ),
     html("div", { class: "actions" }, ...renderActions(post, rights, actions)),
   ];
 }
@@ -77,6 +88,7 @@ function renderActions(post, rights, actions) {
   const path = `/posts/${post.id}`;
   const isOwn = post.identity === rights.identity;
   const [isHidden, isRemoved, isDeleted] = ["hidden", "removed", "deleted"].map((state) => post.state === state);
+  const isPinned = rights.pinnedIds.includes(post.id);
   const toggleVisibility = () => callApi("PUT", `${path}/visibility`, { is_hidden: !isHidden && !isRemoved });
   const restorePost = isDeleted ? () => callApi("POST", `${path}/restorations`) : toggleVisibility;
   const confirmRemoval = () =>
@@ -86,6 +98,7 @@ function renderActions(post, rights, actions) {
   const confirmDeletion = () => confirmAction(messages.delete, deletionWarning, () => callApi("DELETE", path));
   return [
     rights.canWrite && renderButton(messages.reply, () => actions.startReply(post), "quiet"),
+    rights.canReact && !getPlaceholder(post) && renderButton(messages.react, () => openReactionPicker(post), "quiet"),
     rights.canWrite &&
       isOwn &&
       !getPlaceholder(post) &&
@@ -99,6 +112,13 @@ function renderActions(post, rights, actions) {
     rights.canHide && !isOwn && !isDeleted && !isRemoved && renderButton(messages.removePost, confirmRemoval, "quiet"),
     (isDeleted ? isOwn : isRemoved && rights.canHide) &&
       renderButton(messages.restorePost, () => runAction(restorePost), "quiet"),
+    rights.canHide &&
+      !getPlaceholder(post) &&
+      renderButton(
+        isPinned ? messages.unpin : messages.pin,
+        () => runAction(() => setPinned(post.id, !isPinned)),
+        "quiet",
+      ),
     rights.canReport &&
       !rights.canHide &&
       !isOwn &&

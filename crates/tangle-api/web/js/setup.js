@@ -4,7 +4,7 @@ import { callApi } from "./api.js";
 import { backend } from "./backend.js";
 import { openForm, renderForm, runAction } from "./dialog.js";
 import { html, renderButton, renderField } from "./dom.js";
-import { messages, toggleLanguage } from "./i18n.js";
+import { language, messages, toggleLanguage } from "./i18n.js";
 import { openRecoveryForm } from "./recovery.js";
 import { joinFeed } from "./sidebar.js";
 import { findLinkedTicket, removeLinkedTicket, renderCopyButton, renderTicketInput } from "./ticket.js";
@@ -38,7 +38,11 @@ function renderIdentityForm(linkedInvite) {
   const needsInvite = !linkedInvite && !backend.network;
   const createIdentity = async () => {
     const request = { name: name.value, invite: invite.value || undefined, network: backend.network };
-    const response = await callApi("POST", "/identity", { ...request, needs_confirmation: true });
+    const response = await callApi("POST", "/identity", {
+      ...request,
+      needs_confirmation: true,
+      phrase_language: language.slice(0, 2),
+    });
     showPhrase(response.recovery_phrase, async () => {
       await callApi("POST", "/identity/confirmation", response.confirmation);
       removeLinkedTicket();
@@ -62,7 +66,7 @@ function showPhrase(phrase, storeIdentity) {
     html("p", {}, messages.phraseInstructions),
     html(
       "ol",
-      { class: "phrase", lang: "en", translate: "no" },
+      { class: "phrase", lang: language, translate: "no" },
       ...phrase.split(" ").map((word) => html("li", {}, word)),
     ),
     renderCopyButton(phrase),

@@ -45,6 +45,8 @@ export interface Feed {
   id: string;
   name: string;
   peer?: string;
+  description: string;
+  pinned_posts: string[];
   role: Role | null;
   is_removed: boolean;
   post_count: number;
@@ -69,6 +71,7 @@ export interface Post {
   pending_edit?: Post["state"];
   reply_to: string | null;
   app_name?: string;
+  reactions: { emoji: string; count: number; is_own: boolean }[];
   attachments?: { name: string; media_type: string; byte_count: number }[];
   concurrent_with_revocation: boolean;
   has_peer_copy?: boolean;

@@ -33,6 +33,10 @@ define_error! {
         AppCannotHide => (Forbidden, "app_cannot_hide"),
         #[error("this change to a post requires the role `{role}`")]
         ChangeNeedsRole { role: Role } => (Forbidden, "change_needs_role"),
+        #[error("emoji must consist of emoji characters, and have at most {limit} bytes")]
+        InvalidEmoji { limit: usize } => (InvalidInput, "invalid_emoji"),
+        #[error("the feed has {limit} pinned posts, which is the limit; unpin one")]
+        TooManyPins { limit: usize } => (TooLarge, "too_many_pins"),
         #[error("feed {feed} is being repaired; retry")]
         FeedInRepair { feed: TangleId } => (Storage, "feed_in_repair"),
         #[error("the search query must have a word, and at most {limit} bytes")]

@@ -17,8 +17,10 @@ const SALT_BYTES: usize = 16;
 /// The log entries after the root that are searched for the name. An honest feed has it in the second.
 const SEARCHED_ENTRY_COUNT: usize = 64;
 
-/// A feed's name never changes. With this copy, finding a feed by its name opens no other feed's graph.
+/// The name that each root commits to. With this copy, finding a feed by its name opens no other feed's graph.
 const NAMES: Table<Option<String>> = Table::new("feed-name/1/");
+/// The names of the renamed feeds, as their profiles were last read.
+const PRESENT_NAMES: Table<String> = Table::new("present-feed-name/1/");
 /// The names and counts that release 0.1 stored.
 const OVERVIEWS: Table<()> = Table::new("overview/1/");
 
@@ -73,20 +75,43 @@ fn find_name_posts(graph: &Graph) -> Option<(Bytes, Vec<u32>)> {
 }
 
 impl DeviceNode {
+    /// Returns the name that `feed` had when its [profile](Self::read_feed_profile) was last read.
     pub fn get_feed_name(&mut self, feed: TangleId) -> Result<Option<String>> {
+        PRESENT_NAMES
+            .get(self.get_store(), &feed.0)
+            .map_or_else(|| self.get_first_feed_name(feed), |name| Ok(Some(name)))
+    }
+
+    /// `name` is `None` for a feed that has not been renamed.
+    pub(crate) fn store_present_name(&mut self, feed: TangleId, name: Option<&str>) {
+        match name {
+            name if PRESENT_NAMES.get(self.get_store(), &feed.0).as_deref() == name => {}
+            Some(name) => PRESENT_NAMES.put(self.get_store_mut(), &feed.0, &name.to_owned()),
+            None => PRESENT_NAMES.delete(self.get_store_mut(), &feed.0),
+        }
+    }
+
+    /// Returns the name with which `feed` was created.
+    pub(crate) fn get_first_feed_name(&mut self, feed: TangleId) -> Result<Option<String>> {
         if let Some(name) = NAMES.get(self.get_store(), &feed.0) {
             return Ok(name);
         }
         self.check_followed(&feed)?;
-        let name = self.find_feed_name(feed)?;
+        let name = self.find_first_feed_name(feed)?;
         if name.is_some() {
             NAMES.put(self.get_store_mut(), &feed.0, &name);
         }
         Ok(name.or_else(|| self.invites.get_invited_feed_name(&feed)))
     }
 
-    /// Returns the name that the committed posts of `feed` give it.
+    /// Like [`get_feed_name`](Self::get_feed_name), also for a feed that is not followed.
     pub fn find_feed_name(&mut self, feed: TangleId) -> Result<Option<String>> {
+        PRESENT_NAMES
+            .get(self.get_store(), &feed.0)
+            .map_or_else(|| self.find_first_feed_name(feed), |name| Ok(Some(name)))
+    }
+
+    fn find_first_feed_name(&mut self, feed: TangleId) -> Result<Option<String>> {
         if let Some(name) = NAMES.get(self.get_store(), &feed.0) {
             return Ok(name);
         }
@@ -94,7 +119,7 @@ impl DeviceNode {
         Ok(decode_feed_name(salted_name.as_ref().and_then(|bytes| bytes.get(SALT_BYTES..)).unwrap_or(&root_body)))
     }
 
-    /// Returns the name of `feed` if it is stored.
+    /// Returns the first name of `feed` if it is stored.
     pub(crate) fn get_stored_feed_name(&self, feed: &TangleId) -> Option<String> {
         NAMES.get(self.get_store(), &feed.0).flatten()
     }

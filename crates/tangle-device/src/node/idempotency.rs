@@ -139,6 +139,7 @@ impl DeviceNode {
             data,
             app_name: app.and_then(|app| app.name),
             attachments: request.attachments.iter().flat_map(|files| files.manifest().attachments()).cloned().collect(),
+            reactions: Vec::new(),
             is_concurrent_with_revocation: false,
             own_state: Some(OwnPostState { receipt_count: 2, is_saved: true, has_peer_copy: false }),
         };

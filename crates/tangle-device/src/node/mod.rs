@@ -61,6 +61,7 @@ pub use self::invite::{AppRequest, PairingGrant, get_invite_network};
 pub use self::keyring::Plaintext;
 pub(crate) use self::outbox::Outbox;
 pub use self::peer::SyncId;
+pub(crate) use self::publish::check_name;
 pub(crate) use self::read_state::ReadMarker;
 pub use self::repair::{Draft, LostAction, RepairReport};
 pub use self::retention::RestoreProgress;

@@ -207,7 +207,7 @@ fn check_bodies(request: &PublishRequest, max_bytes: usize) -> Result<(), FeedEr
 }
 
 /// Returns `name` if it is neither blank nor too long. `subject` names it in the error.
-pub(super) fn check_name<'a>(subject: &'static str, name: &'a str) -> Result<&'a str> {
+pub(crate) fn check_name<'a>(subject: &'static str, name: &'a str) -> Result<&'a str> {
     if name.trim().is_empty() {
         return Err(FeedError::EmptyName { subject }.into());
     }

@@ -56,9 +56,14 @@ impl DeviceNode {
 
     /// Like [`DeviceNode::get_overview`].
     pub fn get_feed_overview(&mut self, feed: TangleId) -> Result<FeedOverview> {
-        let new = self.get_overview(feed)?;
+        let mut new = self.get_overview(feed)?;
         let [predecessor, _] = self.list_feed_tangles(feed)[..] else { return Ok(new) };
         let old = self.get_overview(predecessor)?;
+        if new.profile.description.is_empty() {
+            new.profile.description = old.profile.description;
+        }
+        new.profile.pinned_posts.extend(old.profile.pinned_posts);
+        new.profile.pinned_posts.truncate(super::limits::MAX_PINNED_POSTS);
         Ok(FeedOverview {
             post_count: old.post_count + new.post_count,
             unread_count: old.unread_count + new.unread_count,

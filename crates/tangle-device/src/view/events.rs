@@ -4,6 +4,7 @@ use tangle_core::encryption::KeyPost;
 use tangle_core::{Change, Kind, TangleId};
 use tangle_store::{Arrival, BarrierId};
 
+use super::annotations::Annotation;
 use super::limits::{MAX_EVENT_BATCH_TEXT_BYTES, MAX_TEXT_BYTES, READ_CHUNK_POST_COUNT};
 use super::reader::FeedReader;
 use super::{EventBatch, EventCursor, EventKind, PostEvent, TextState};
@@ -168,7 +169,14 @@ impl FeedReader<'_> {
             return Ok((is_revocation && !is_late).then_some((EventKind::Revocation, index)));
         }
         let post = self.read_posts(&[index])?.remove(0);
-        let Some((_, target)) = Change::decode(index, post.body().bytes_or_empty()) else {
+        let mut target = Change::decode(index, post.body().bytes_or_empty()).map(|(_, target)| target);
+        if target.is_none()
+            && self.index_annotations()?.has_reactions
+            && let Some(Annotation::Reaction { target: id, .. }) = self.read_annotation(index)?
+        {
+            target = Some(id);
+        }
+        let Some(target) = target else {
             let is_key_post = KeyPost::decode(post.body().bytes_or_empty()).is_some();
             let is_awaited = is_key_post && (is_late || self.context.is_awaited_key_post(self.feed, index)?);
             return Ok(is_awaited.then_some((EventKind::Key, index)));

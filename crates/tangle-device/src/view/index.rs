@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use tangle_core::{Change, ChangeOutcome, IdentityId, Kind, PostId, TangleId};
 use tangle_store::{RowKey, StoreError};
 
-use super::annotations::IndexState;
+use super::annotations::Summary;
 use super::limits::{MAX_CACHED_OUTCOME_COUNT, READ_CHUNK_POST_COUNT};
 use super::reader::FeedReader;
 use crate::Result;
@@ -47,7 +47,8 @@ pub(crate) struct OutcomeCache {
     version: Option<(TangleId, u32, PostId)>,
     /// By the message's log index.
     outcomes: BTreeMap<u32, ChangeOutcome>,
-    pub(super) annotation_state: IndexState,
+    /// Present once the annotations have been indexed. The next read tries the unreadable ones again.
+    pub(super) annotations: Option<Summary>,
 }
 
 impl FeedReader<'_> {
@@ -112,9 +113,8 @@ impl FeedReader<'_> {
         self.entry_count = version.map_or(0, |(_, entry_count, _)| entry_count);
         if self.cache.version != version {
             *self.cache = OutcomeCache { version, ..OutcomeCache::default() };
-        } else if self.cache.annotation_state == IndexState::Partial {
-            self.cache.annotation_state = IndexState::Unknown;
         }
+        self.cache.annotations.take_if(|summary| summary.is_partial);
         let mut scanned_count = self.get_row(Table::ScannedCount, &[INDEX_VERSION])?.unwrap_or(0);
         let mut named_identities = BTreeSet::new();
         loop {

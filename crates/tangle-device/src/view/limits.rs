@@ -63,3 +63,10 @@ pub(super) const MAX_REQUEST_ENVELOPES: usize = 8;
 pub const MAX_MENTIONS: usize = 16;
 /// The newest unread posts of each feed that a list of notifications examines, and the notifications that it has.
 pub const MAX_NOTIFICATION_COUNT: usize = 200;
+/// The UTF-8 bytes of a reaction's emoji.
+pub const MAX_EMOJI_BYTES: usize = 40;
+/// The distinct emoji that a post shows.
+pub const MAX_SHOWN_REACTIONS: usize = 20;
+pub const MAX_PINNED_POSTS: usize = 20;
+/// The UTF-8 bytes of a feed's description.
+pub const MAX_DESCRIPTION_BYTES: usize = 4096;

@@ -9,9 +9,10 @@ use crate::node::values::Table;
 use crate::{DeviceNode, Result};
 
 /// Each overview with the heads of the read marker that it was computed for. Its digest names the posts that it describes.
-const OVERVIEWS: Table<(Vec<IdPrefix>, FeedOverview)> = Table::new("overview/4/");
-/// Their unread counts follow earlier rules.
-const OUTDATED_OVERVIEWS: [Table<()>; 2] = [Table::new("overview/2/"), Table::new("overview/3/")];
+const OVERVIEWS: Table<(Vec<IdPrefix>, FeedOverview)> = Table::new("overview/5/");
+/// They have earlier layouts, or unread counts that follow earlier rules.
+const OUTDATED_OVERVIEWS: [Table<()>; 3] =
+    [Table::new("overview/2/"), Table::new("overview/3/"), Table::new("overview/4/")];
 
 /// What a list of feeds shows of one feed's committed posts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,6 +26,7 @@ pub struct FeedOverview {
     pub unread_count: u64,
     pub head_count: u64,
     pub digest: String,
+    pub profile: super::FeedProfile,
 }
 
 impl DeviceNode {
@@ -72,7 +74,11 @@ impl DeviceNode {
         let digest = PostId::from_bytes(self.get_store_mut().get_durable_checkpoint(&feed)?.digest).to_string();
         let list_heads = |node: &Self| node.get_stored_read_marker(&feed).list_shared_heads();
         match OVERVIEWS.get(self.get_store(), &feed.0) {
-            Some((heads, overview)) if heads == list_heads(self) && overview.digest == digest => Ok(overview),
+            Some((heads, overview))
+                if heads == list_heads(self) && overview.digest == digest && !overview.profile.is_partial =>
+            {
+                Ok(overview)
+            }
             _ => {
                 let overview = self.compute_overview(feed)?;
                 let record = (list_heads(self), overview);
@@ -94,6 +100,7 @@ impl DeviceNode {
             unread_count: self.get_unread_count(feed)?,
             head_count: status.head_count,
             digest: status.digest,
+            profile: self.read_feed_profile(feed)?,
         })
     }
 }

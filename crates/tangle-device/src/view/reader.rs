@@ -127,6 +127,7 @@ impl FeedReader<'_> {
             data: None,
             app_name: None,
             attachments: Vec::new(),
+            reactions: Vec::new(),
             is_concurrent_with_revocation: false,
             own_state: None,
         })
@@ -178,6 +179,9 @@ impl FeedReader<'_> {
         if matches!(rendered.state, TextState::Original | TextState::Edited) {
             rendered.attachments = manifest.map_or_else(Vec::new, |manifest| manifest.attachments().to_vec());
             rendered.data = data;
+        }
+        if !matches!(rendered.state, TextState::Deleted | TextState::Removed | TextState::Hidden) {
+            rendered.reactions = self.list_reactions(post.id())?;
         }
         // What the user sees is only as saved as the least saved of the own posts that produce it.
         for change in outcome.winners.into_iter().flatten() {

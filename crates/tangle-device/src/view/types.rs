@@ -29,6 +29,8 @@ pub struct RenderedPost {
     pub app_name: Option<String>,
     /// Empty unless `state` is `Original` or `Edited`.
     pub attachments: Vec<Attachment>,
+    /// Empty if the message is deleted, removed or hidden.
+    pub reactions: Vec<super::Reaction>,
     pub is_concurrent_with_revocation: bool,
     /// Present if a key on this device signed the post or a change that is in effect: the least saved of those.
     pub own_state: Option<OwnPostState>,
@@ -84,7 +86,7 @@ pub struct Page {
 pub enum EventKind {
     /// The message itself.
     Post,
-    /// A change of the message, or the arrival of a text that was missing.
+    /// A change of the message, a reaction to it, or the arrival of a text that was missing.
     Update,
     /// A `revoke` or `key_notice`, which is the event's post. It can label earlier messages.
     Revocation,

@@ -3,6 +3,7 @@
 mod support;
 
 mod access;
+mod annotations;
 mod attachments;
 mod background;
 mod backlog;

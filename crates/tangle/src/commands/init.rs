@@ -3,10 +3,13 @@
 use std::io::{BufRead, IsTerminal};
 
 use anyhow::{Context as _, anyhow};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde_json::json;
 use tangle_api::types::{AccessWarningCode, DeviceKey};
 use tangle_core::{NetworkTicket, PostFormat};
-use tangle_device::{AccessWarning, Device, DeviceOptions, PendingIdentity, RecoveryPhrase, RecoveryRequest};
+use tangle_device::{
+    AccessWarning, Device, DeviceOptions, PendingIdentity, PhraseLanguage, RecoveryPhrase, RecoveryRequest,
+};
 
 use super::feed::{format_join, join_feed};
 use super::warnings::format_access_warning;
@@ -40,6 +43,9 @@ pub struct Args {
     /// Create an identity with this display name
     #[arg(long)]
     name: Option<String>,
+    /// The word list of the new recovery phrase; --recover takes either
+    #[arg(long, value_name = "LANGUAGE", conflicts_with_all = ["link", "recover"], value_parser = create_language_parser())]
+    phrase_language: Option<PhraseLanguage>,
     /// Become a device of the identity that made this ticket with `tangle device invite`
     #[arg(long, value_name = "TICKET", num_args = 1..)]
     link: Vec<String>,
@@ -69,12 +75,16 @@ pub struct Args {
     peers: PeerOptions,
 }
 
+fn create_language_parser() -> impl TypedValueParser<Value = PhraseLanguage> {
+    PossibleValuesParser::new(["en", "zh"]).try_map(crate::input::parse_variant::<PhraseLanguage>)
+}
+
 pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     let network = (!args.network.is_empty()).then(|| join_ticket(&args.network).parse::<NetworkTicket>());
     let network = network.transpose().context("--network is not a network ticket")?;
     if let Some(name) = &args.name {
         let invite = (!args.join.is_empty()).then(|| join_ticket(&args.join));
-        return create_identity(name, network, invite, context).await;
+        return create_identity((name, args.phrase_language.unwrap_or_default()), network, invite, context).await;
     }
     let (directory, options) = (context.get_data_directory()?, get_brief_options(context));
     let device = if args.recover {
@@ -109,7 +119,7 @@ async fn show_pairing_progress(context: &Context) {
 }
 
 async fn create_identity(
-    name: &str,
+    (name, language): (&str, PhraseLanguage),
     network: Option<NetworkTicket>,
     invite: Option<String>,
     context: &Context,
@@ -135,11 +145,11 @@ async fn create_identity(
             "identity": pending.get_identity(),
             "key": pending.get_key(),
             "personal_feed": personal_feed,
-            "recovery_phrase": pending.get_phrase().to_string(),
+            "recovery_phrase": pending.get_phrase().format_words(language),
         });
         if is_object_open { object.to_string().trim_end_matches('}').to_owned() } else { format!("{object}\n") }
     } else {
-        format_phrase(pending.get_phrase())
+        format_phrase(&pending.get_phrase().format_words(language))
     };
     // A closed stdout is an error here, unlike in other commands.
     write_bytes(output.as_bytes())
@@ -166,8 +176,7 @@ async fn create_identity(
     result.and(if is_object_open { write_line("}") } else { Ok(()) })
 }
 
-fn format_phrase(phrase: &RecoveryPhrase) -> String {
-    let phrase = phrase.to_string();
+fn format_phrase(phrase: &str) -> String {
     let words: Vec<_> = phrase.split(' ').zip(1..).map(|(word, number)| format!("{number:>4}. {word:8}")).collect();
     let rows: Vec<_> = words.chunks(4).map(|row| row.concat().trim_end().to_owned()).collect();
     format!(
@@ -229,7 +238,7 @@ pub(super) fn read_phrase_text() -> anyhow::Result<String> {
     for line in std::io::stdin().lock().lines() {
         let line = line.context("cannot read the recovery phrase")?;
         text = format!("{text} {line}");
-        let word_count = text.split(|letter: char| !letter.is_alphabetic()).filter(|word| !word.is_empty()).count();
+        let word_count = RecoveryPhrase::split_words(&text).len();
         if word_count >= PHRASE_WORD_COUNT || line.trim().is_empty() && word_count > 0 {
             break;
         }

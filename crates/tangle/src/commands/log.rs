@@ -247,6 +247,7 @@ pub(super) fn format_post(post: &Post, palette: Palette) -> String {
         post.app_name.as_deref().map(|name| palette.paint_dim(format!("via {}", escape_line(name)))),
         post.reply_to.as_deref().map(|id| palette.paint_dim(format!("reply to {}", shorten_id(id)))),
         (post.state == PostState::Edited).then(|| palette.paint_dim("edited")),
+        super::reactions::format_reactions(&post.reactions),
         post.pending_edit.map(|_| palette.paint_warning("a newer edit cannot be read yet")),
         post.concurrent_with_revocation.then(|| palette.paint_warning("concurrent with its key's revocation")),
         format_own_state(post, palette),

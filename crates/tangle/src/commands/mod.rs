@@ -19,6 +19,7 @@ mod network;
 mod notifications;
 mod post;
 mod profile;
+mod reactions;
 mod relay;
 mod search;
 mod status;
@@ -42,6 +43,8 @@ pub enum Command {
     Delete(post::DeleteArgs),
     Remove(post::RemoveArgs),
     Hide(post::HideArgs),
+    React(reactions::ReactArgs),
+    Pin(reactions::PinArgs),
     Report(feed::moderation::ReportArgs),
     Undo(undo::Args),
     Message(contacts::MessageArgs),
@@ -89,6 +92,8 @@ impl Command {
             Self::Remove(args) => post::run_remove(args, context).await,
             Self::Hide(args) => post::run_hide(args, context).await,
             Self::Report(args) => feed::moderation::run_report(args, context).await,
+            Self::React(args) => reactions::run_react(args, context).await,
+            Self::Pin(args) => reactions::run_pin(args, context).await,
             Self::Undo(args) => undo::run(args, context).await,
             Self::Message(args) => contacts::run_message(args, context).await,
             Self::Follow(args) => contacts::run_follow(args, context).await,

@@ -42,7 +42,7 @@ impl DeviceNode {
             // The code stays short, and tells a stranger nothing of where the inviter is.
             rendezvous.addresses.clear();
         }
-        let feed_name = self.get_feed(feed)?.name.unwrap_or_default();
+        let feed_name = self.read_feed_profile(feed)?.name.or(self.get_feed(feed)?.name).unwrap_or_default();
         let answer_key = SecretKey::generate(&mut self.context.rng);
         let offer = FeedOffer { rendezvous, feed, feed_name, role: options.role };
         let ticket = FeedTicket { offer, answer_key: answer_key.public_key() };

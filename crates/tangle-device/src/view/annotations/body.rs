@@ -20,9 +20,24 @@ pub(crate) enum Annotation {
     /// A request to one member, who alone can open it.
     Request(SealedValue),
     /// In the feed list. It has the person's name while they are blocked.
-    Block { identity: IdentityId, name: Option<String> },
+    Block {
+        identity: IdentityId,
+        name: Option<String>,
+    },
     /// In the feed list: the Web Push subscription of the signing key.
     Subscription(Option<tangle_core::push::Subscription>),
+    Reaction {
+        target: PostId,
+        emoji: String,
+        is_set: bool,
+    },
+    /// This variant and the next two count only from an admin's device.
+    Pin {
+        target: PostId,
+        is_set: bool,
+    },
+    Name(String),
+    Description(String),
 }
 
 impl Annotation {
@@ -50,6 +65,13 @@ mod tests {
             (Annotation::Request(sealed), &[&[2, 1, 1], &[1; 4], b"\x01e\x01c"]),
             (Annotation::Block { identity: id, name: Some("n".into()) }, &[&[3], &id.0, b"\x01\x01n"]),
             (Annotation::Subscription(None), &[&[4, 0]]),
+            (
+                Annotation::Reaction { target: id, emoji: "👍".into(), is_set: true },
+                &[&[5], &id.0, &[4], "👍".as_bytes(), &[1]],
+            ),
+            (Annotation::Pin { target: id, is_set: false }, &[&[6], &id.0, &[0]]),
+            (Annotation::Name("n".into()), &[b"\x07\x01n"]),
+            (Annotation::Description("d".into()), &[b"\x08\x01d"]),
         ];
         for (annotation, fields) in cases {
             assert_eq!(annotation.encode(), [PREFIX, &fields.concat()].concat());

@@ -7,10 +7,11 @@ mod registers;
 mod sealed;
 
 use serde::{Deserialize, Serialize};
-use tangle_core::{Kind, PostId, PublicKey, RequiredAncestors, TangleId};
+use tangle_core::{KeyLevel, Kind, PostId, PublicKey, RequiredAncestors, Role, TangleId};
 use tangle_sync::Time;
 
 pub(crate) use self::body::Annotation;
+pub(super) use self::registers::Register;
 pub(crate) use self::sealed::{SealedValue, list_person_keys};
 use super::index::Table;
 use super::limits::{MAX_UNREADABLE_RETRY_COUNT, READ_CHUNK_POST_COUNT};
@@ -18,7 +19,7 @@ use super::reader::FeedReader;
 use crate::{DeviceNode, Plaintext, Result};
 
 /// The key of the progress row. A release that indexes further variants takes a new one.
-const INDEX_VERSION: u8 = 3;
+const INDEX_VERSION: u8 = 4;
 
 /// What the annotations in one range of the index are about.
 #[derive(Clone, Copy)]
@@ -28,6 +29,9 @@ pub(super) enum Subject {
     Requests,
     Blocks,
     Subscriptions,
+    Reactions(PostId),
+    /// The pins, the name and the description.
+    Profile,
 }
 
 impl Subject {
@@ -38,6 +42,8 @@ impl Subject {
             Self::Requests => vec![2],
             Self::Blocks => vec![3],
             Self::Subscriptions => vec![4],
+            Self::Reactions(target) => [&[5], &target.0[..]].concat(),
+            Self::Profile => vec![6],
         }
     }
 }
@@ -51,23 +57,22 @@ pub(super) struct Entry {
     register: Option<([u8; 16], Annotation)>,
 }
 
+/// What the index has, so that a read looks for nothing else.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Summary {
+    /// Grows whenever a request is indexed.
+    pub request_count: u32,
+    pub has_reactions: bool,
+    /// Whether the body or the key of some `merge` post has not arrived.
+    pub is_partial: bool,
+}
+
 #[derive(Default, Serialize, Deserialize)]
 struct Progress {
     scanned_count: u32,
-    /// Grows whenever a request is indexed.
-    request_count: u32,
-    /// The `merge` posts whose bodies or keys have not arrived, ascending.
+    summary: Summary,
+    /// The `merge` posts that are unreadable so far, ascending.
     unreadable_indexes: Vec<u32>,
-}
-
-/// How far the index was extended for the present state of a feed.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(super) enum IndexState {
-    #[default]
-    Unknown,
-    /// Some posts are unreadable, and the next read tries them again.
-    Partial,
-    Complete,
 }
 
 impl FeedReader<'_> {
@@ -75,13 +80,6 @@ impl FeedReader<'_> {
     pub(super) fn list_annotations(&mut self, subject: Subject) -> Result<Vec<Entry>> {
         self.index_annotations()?;
         self.scan_rows(Table::Annotations, &subject.build_prefix())
-    }
-
-    /// Returns a number that grows with the feed's requests, and whether all of its annotations are readable.
-    pub(super) fn count_requests(&mut self) -> Result<(u32, bool)> {
-        self.index_annotations()?;
-        let progress: Progress = self.get_row(Table::AnnotationProgress, &[INDEX_VERSION])?.unwrap_or_default();
-        Ok((progress.request_count, progress.unreadable_indexes.is_empty()))
     }
 
     /// Returns the annotation of the `merge` post at `index`, if it has one and is readable.
@@ -92,17 +90,16 @@ impl FeedReader<'_> {
     }
 
     /// Each step can be repeated, so one that is parked or lost in a crash leaves the rows usable.
-    fn index_annotations(&mut self) -> Result<()> {
-        if self.cache.annotation_state != IndexState::Unknown {
-            return Ok(());
+    pub(super) fn index_annotations(&mut self) -> Result<Summary> {
+        if let Some(summary) = self.cache.annotations {
+            return Ok(summary);
         }
         let mut progress: Progress = self.get_row(Table::AnnotationProgress, &[INDEX_VERSION])?.unwrap_or_default();
         // Bodies arrive newest first, so the retries end where many in a row have failed.
         let (mut end, mut failure_count) = (progress.unreadable_indexes.len(), 0);
         while end > 0 && failure_count < MAX_UNREADABLE_RETRY_COUNT {
             let range = end.saturating_sub(READ_CHUNK_POST_COUNT)..end;
-            let remaining =
-                self.index_merges(&progress.unreadable_indexes[range.clone()], &mut progress.request_count)?;
+            let remaining = self.index_merges(&progress.unreadable_indexes[range.clone()], &mut progress.summary)?;
             end = range.start;
             if remaining.len() == range.len() {
                 failure_count += range.len();
@@ -122,24 +119,26 @@ impl FeedReader<'_> {
                 )
             })?;
             let Some(last_index) = last_index else { break };
-            progress.unreadable_indexes.extend(self.index_merges(&merges, &mut progress.request_count)?);
+            progress.unreadable_indexes.extend(self.index_merges(&merges, &mut progress.summary)?);
             progress.scanned_count = last_index + 1;
             self.put_row(Table::AnnotationProgress, &[INDEX_VERSION], Some(&progress));
         }
-        self.cache.annotation_state =
-            if progress.unreadable_indexes.is_empty() { IndexState::Complete } else { IndexState::Partial };
-        Ok(())
+        Ok(*self
+            .cache
+            .annotations
+            .insert(Summary { is_partial: !progress.unreadable_indexes.is_empty(), ..progress.summary }))
     }
 
     /// Returns those of the `merge` posts at `indexes` that are unreadable so far.
-    fn index_merges(&mut self, indexes: &[u32], request_count: &mut u32) -> Result<Vec<u32>> {
+    fn index_merges(&mut self, indexes: &[u32], summary: &mut Summary) -> Result<Vec<u32>> {
         let mut unreadable_indexes = Vec::new();
         for (post, &index) in self.read_posts(indexes)?.iter().zip(indexes) {
             match post.body().bytes().map(|body| self.context.decrypt_body(post, body.clone())).transpose()? {
                 None | Some(Plaintext::AwaitingKey) => unreadable_indexes.push(index),
                 Some(plaintext) => {
                     if let Some(annotation) = plaintext.into_bytes().and_then(|bytes| Annotation::decode(&bytes)) {
-                        *request_count += u32::from(matches!(annotation, Annotation::Request(_)));
+                        summary.request_count += u32::from(matches!(annotation, Annotation::Request(_)));
+                        summary.has_reactions |= matches!(annotation, Annotation::Reaction { .. });
                         self.insert_annotation(index, annotation)?;
                     }
                 }
@@ -153,6 +152,17 @@ impl FeedReader<'_> {
             Annotation::Report(_) => Subject::Reports,
             Annotation::Dismissal(id) => Subject::Dismissals(id),
             Annotation::Request(_) => Subject::Requests,
+            Annotation::Reaction { target, ref emoji, .. } => {
+                let Some(emoji) = super::reactions::normalize_emoji(emoji) else { return Ok(()) };
+                let name = [&self.read_graph(|graph| graph.get_author(index).0)?.0[..], emoji.as_bytes()].concat();
+                return self.set_register((Subject::Reactions(target), &name), index, annotation);
+            }
+            Annotation::Pin { .. } | Annotation::Name(_) | Annotation::Description(_) => {
+                let (level, role) = self.read_graph(|graph| graph.get_proven_rights(index))?;
+                let name = super::feed_profile::get_register_name(&annotation)
+                    .filter(|_| level > KeyLevel::App && role >= Role::Admin);
+                return name.map_or(Ok(()), |name| self.set_register((Subject::Profile, &name), index, annotation));
+            }
             Annotation::Subscription(_) => {
                 let key = self.read_graph(|graph| graph.get_author(index).1)?;
                 return self.set_register((Subject::Subscriptions, &key.0), index, annotation);

@@ -1,4 +1,4 @@
-//! A conversation is a members-only feed whose name starts with [`NAME_PREFIX`], and in which only two people have ever had a role.
+//! A conversation is a members-only feed whose first name starts with [`NAME_PREFIX`], and in which only two people have ever had a role.
 
 use std::collections::BTreeSet;
 
@@ -37,7 +37,7 @@ fn find_other_member(graph: &Graph, own_identity: IdentityId) -> Option<Identity
 impl DeviceNode {
     /// Returns the other person if `feed` is a conversation. It opens no other feed's graph.
     pub fn find_peer(&mut self, feed: TangleId) -> Result<Option<IdentityId>> {
-        if !self.get_feed_name(feed)?.is_some_and(|name| is_conversation_name(&name)) {
+        if !self.get_first_feed_name(feed)?.is_some_and(|name| is_conversation_name(&name)) {
             return Ok(None);
         }
         let identity = self.get_identity();

@@ -7,7 +7,7 @@ use tangle_sync::Time;
 
 use super::{ContactRequest, PURPOSE, RequestKind};
 use crate::error::ConversationError;
-use crate::view::annotations::{Annotation, Subject};
+use crate::view::annotations::{Annotation, Subject, Summary};
 use crate::view::index::Table;
 use crate::view::limits::{MAX_LISTED_REQUESTS, MAX_REQUEST_ENVELOPES};
 use crate::view::reader::FeedReader;
@@ -120,14 +120,19 @@ impl DeviceNode {
             return Ok(known.requests.clone());
         }
         let known_counts = (known.request_count, known.key_count);
-        let ((request_count, is_complete), requests) = self.read_feed(feed, |reader| {
-            let counts = reader.count_requests()?;
-            Ok((counts, ((counts.0, keys.len()) != known_counts).then(|| reader.open_requests(keys)).transpose()?))
+        let (Summary { request_count, is_partial, .. }, requests) = self.read_feed(feed, |reader| {
+            let summary = reader.index_annotations()?;
+            Ok((
+                summary,
+                ((summary.request_count, keys.len()) != known_counts)
+                    .then(|| reader.open_requests(keys))
+                    .transpose()?,
+            ))
         })?;
         let known = self.inbox.0.entry(feed).or_default();
         let requests = requests.unwrap_or_else(|| std::mem::take(&mut known.requests));
         *known = FeedRequests {
-            entry_count: is_complete.then_some(entry_count),
+            entry_count: (!is_partial).then_some(entry_count),
             request_count,
             key_count: keys.len(),
             requests,

@@ -53,6 +53,7 @@ pub enum Promise {
     RequestsAreDelivered,
     ConversionKeepsFeed,
     NotificationsAreSent,
+    AnnotationsAgree,
 }
 
 #[derive(Debug, Serialize)]

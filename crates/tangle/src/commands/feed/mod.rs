@@ -9,7 +9,7 @@ mod restore;
 use axum::http::Method;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde_json::json;
-use tangle_api::types::{CreateFeedRequest, Feed, FeedList, IdResponse, Role};
+use tangle_api::types::{ChangeFeedRequest, CreateFeedRequest, Feed, FeedList, IdResponse, PostDetail, Role};
 use tangle_device::Error;
 use tangle_device::error::DiskError;
 
@@ -63,6 +63,16 @@ enum Command {
     /// Show a feed's full ID, your role and its state
     Show {
         feed: String,
+    },
+    /// Change a feed's name or description for all members, as an admin
+    #[command(group = clap::ArgGroup::new("values").required(true).multiple(true).args(["name", "description"]))]
+    Edit {
+        feed: String,
+        #[arg(long)]
+        name: Option<String>,
+        /// An empty one removes it
+        #[arg(long)]
+        description: Option<String>,
     },
     /// Mark all of a feed's posts as read, on all of your devices
     Read {
@@ -131,6 +141,9 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
         Command::Convert { feed } => convert_feed(session, &feed).await,
         Command::List => list_feeds(session).await,
         Command::Show { feed } => show_feed(session, &feed).await,
+        Command::Edit { feed, name, description } => {
+            edit_feed(session, &feed, ChangeFeedRequest { is_muted: None, name, description }).await
+        }
         Command::Read { feed } => reading::mark_read(session, &feed).await,
         Command::Mute { feed } => reading::set_muted(session, &feed, true).await,
         Command::Unmute { feed } => reading::set_muted(session, &feed, false).await,
@@ -228,9 +241,20 @@ async fn list_feeds(session: &Session) -> anyhow::Result<()> {
     })
 }
 
+async fn edit_feed(session: &Session, feed: &str, request: ChangeFeedRequest) -> anyhow::Result<()> {
+    let feed: Feed = session.client.call_with(Method::PATCH, &get_feed_path(feed), &request).await?;
+    session.output.print_result(&feed, || format!("Changed {}.", format_feed_name(&feed)))
+}
+
 async fn show_feed(session: &Session, feed: &str) -> anyhow::Result<()> {
     session.exchange_read_state().await?;
     let feed: Feed = session.client.get(&get_feed_path(feed)).await?;
+    let mut extra_lines =
+        Vec::from_iter((!feed.description.is_empty()).then(|| format!("About    {}", escape_line(&feed.description))));
+    for id in &feed.pinned_posts {
+        let PostDetail { post, .. } = session.client.get(&format!("/v1/posts/{id}")).await?;
+        extra_lines.push(format!("Pinned   {}", super::log::format_post(&post, session.output.palette)));
+    }
     session.output.print_result(&feed, || {
         let lines = [
             format!("Name     {}", format_feed_name(&feed)),
@@ -245,7 +269,7 @@ async fn show_feed(session: &Session, feed: &str) -> anyhow::Result<()> {
                 if feed.is_current { "current" } else { "not known to be current" }
             ),
         ];
-        lines.join("\n")
+        [&lines[..], &extra_lines].concat().join("\n")
     })
 }
 

@@ -19,7 +19,7 @@ pub async fn mark_read(session: &Session, feed: &str) -> anyhow::Result<()> {
 pub async fn set_muted(session: &Session, feed: &str, is_muted: bool) -> anyhow::Result<()> {
     // The change must follow those of the other devices.
     session.exchange_read_state().await?;
-    let request = ChangeFeedRequest { is_muted: Some(is_muted) };
+    let request = ChangeFeedRequest { is_muted: Some(is_muted), ..ChangeFeedRequest::default() };
     let feed: Feed = session.client.call_with(Method::PATCH, &get_feed_path(feed), &request).await?;
     session.exchange_read_state().await?;
     let verb = if is_muted { "Muted" } else { "Unmuted" };

@@ -182,3 +182,33 @@ pub fn run_conversion(scenario: &mut Scenario) -> Result<()> {
     scenario.observe_value(subject("texts"), json!(["earlier", "concurrent", "later"]), &[&owner, &admin], list_texts);
     scenario.wait_until_replicated(&[&owner, &admin])
 }
+
+/// An owner reacts, pins and renames while offline, and is killed. A member's phone takes back the laptop's reaction.
+pub fn run_reactions(scenario: &mut Scenario) -> Result<()> {
+    let subject = |name| (Promise::AnnotationsAgree, name);
+    let (mut owner, laptop) = (scenario.start_person("owner")?, scenario.start_person("laptop")?);
+    let phone = scenario.link_device("phone", &laptop, "standard")?;
+    let feed = scenario.create_unrecorded_feed(&owner, &[&laptop])?;
+    let id = owner.call("POST", &format!("/feeds/{feed}/posts?wait=saved"), json!({ "text": "text" }))?["id"].clone();
+    let (feed_path, post_path) = (format!("/feeds/{feed}"), format!("/posts/{}", id.as_str().unwrap_or_default()));
+    let reaction_path = format!("{post_path}/reactions/%F0%9F%91%8D");
+    scenario.fleet.harness.wait_until_converged(&feed, &[&owner.device, &laptop.device], STEP_TIMEOUT)?;
+    scenario.wait_until_replicated(&[&owner, &laptop])?;
+    owner.restart_with(&["--offline"])?;
+    scenario.kill_relays([0]);
+    [&owner, &laptop].iter().try_for_each(|user| user.call("PUT", &reaction_path, Value::Null).map(drop))?;
+    owner.call("PUT", &format!("{post_path}/pin"), Value::Null)?;
+    owner.call("PATCH", &feed_path, json!({ "name": "renamed", "description": "rules" }))?;
+    scenario.wipe_and_heal_relays()?;
+    owner.restart_with(&[])?;
+    let (users, list_counts) =
+        ([&owner, &laptop, &phone], |user: &User| user.list_field(&post_path, "reactions", "count"));
+    scenario.observe_value(subject("reactions"), json!([2]), &users, list_counts);
+    scenario.observe_value(subject("profile"), json!(["renamed", "rules", [id]]), &users, |user| {
+        user.call("GET", &feed_path, Value::Null)
+            .map(|feed| json!([feed["name"], feed["description"], feed["pinned_posts"]]))
+    });
+    phone.call("DELETE", &reaction_path, Value::Null)?;
+    scenario.observe_value(subject("reactions"), json!([1]), &users, list_counts);
+    Ok(())
+}

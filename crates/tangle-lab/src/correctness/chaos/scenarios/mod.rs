@@ -61,6 +61,7 @@ pub enum ScenarioName {
     Conversation,
     Conversion,
     Notifications,
+    Reactions,
 }
 
 pub fn run_scenario(name: ScenarioName, harness: &Harness, seed: u64, history_path: &Path) -> Result<()> {
@@ -92,6 +93,7 @@ pub fn run_scenario(name: ScenarioName, harness: &Harness, seed: u64, history_pa
         ScenarioName::AppRequest => credentials::run_app_request,
         ScenarioName::Moderation => community::run_moderation,
         ScenarioName::Conversation => community::run_conversation,
+        ScenarioName::Reactions => community::run_reactions,
         ScenarioName::Conversion => community::run_conversion,
         ScenarioName::Notifications => notifications::run_notifications,
     };

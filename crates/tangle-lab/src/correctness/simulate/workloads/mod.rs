@@ -30,6 +30,7 @@ mod pairing;
 mod policy;
 mod push;
 mod quotas;
+mod reactions;
 mod read_errors;
 mod read_markers;
 mod reconnects;
@@ -103,7 +104,7 @@ const WORKLOADS: &[&Workload] = &[
 
 /// Each seed from [`FIRST_FEATURE_SEED`] on has at most one of these. They take no random draw, so lower seeds keep their traces.
 pub const FEATURE_WORKLOADS: &[&Workload] =
-    &[&moderation::WORKLOAD, &contacts::WORKLOAD, &conversion::WORKLOAD, &push::WORKLOAD];
+    &[&moderation::WORKLOAD, &contacts::WORKLOAD, &conversion::WORKLOAD, &push::WORKLOAD, &reactions::WORKLOAD];
 const FIRST_FEATURE_SEED: u64 = 1000;
 /// One in this many of those seeds has each of them.
 const FEATURE_SEED_PERIOD: u64 = 10;
@@ -172,6 +173,7 @@ pub struct WorkloadState {
     read_markers: read_markers::State,
     policy: policy::State,
     push: push::State,
+    reactions: reactions::State,
     restores: restores::State,
     shown_texts: shown_texts::State,
     sparse_posts: sparse_posts::State,
