@@ -36,6 +36,12 @@ fn choose_device_and_person(world: &mut World) -> Option<(HostId, IdentityId, Id
     ))
 }
 
+impl State {
+    pub fn is_conversation(&self, feed: tangle_core::TangleId) -> bool {
+        self.0.iter().any(|(.., kind)| *kind == RequestKind::Conversation(feed))
+    }
+}
+
 fn start_conversation(world: &mut World) -> Result<()> {
     let Some((host, identity, peer)) = choose_device_and_person(world) else { return Ok(()) };
     let open = |node: &mut DeviceNode, now| node.open_conversation(now, peer, None);

@@ -41,7 +41,7 @@ pub struct State {
     /// By host and disk generation.
     clients: BTreeMap<(HostId, u32), [Client; CLIENT_COUNT]>,
     read_count: usize,
-    /// With the shared feeds, these are all feeds that get messages. A feed list is neither.
+    /// With the shared feeds and the conversations, these are all feeds that get messages. A feed list is neither.
     personal_feeds: History,
 }
 
@@ -69,7 +69,8 @@ fn read_client_events(world: &mut World, host: HostId, client_index: usize) -> R
             let is_message = signed_post
                 .is_some_and(|signed| *signed.kind() == Kind::Content && signed.tangle() == post.feed)
                 && (world.feeds.iter().any(|(feed, _)| *feed == post.feed)
-                    || world.state.events.personal_feeds.contains(&post.feed));
+                    || world.state.events.personal_feeds.contains(&post.feed)
+                    || world.state.contacts.is_conversation(post.feed));
             ensure!(is_message, "{address} has an event for post {}, which is no message", post.id);
         }
         client.cursor = batch.cursor;
