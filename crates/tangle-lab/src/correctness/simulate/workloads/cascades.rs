@@ -6,11 +6,12 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use tangle_core::{IdentityId, Kind, PublicKey};
+use tangle_core::{ControlField, IdentityId, Kind, Post, PublicKey};
 use tangle_device::{AccessChange, DeviceNode};
 use tangle_virtual::HostId;
 
 use super::Workload;
+use crate::correctness::reference::{ReferenceModel, find_dense_context};
 use crate::correctness::simulate::machine::Machine;
 use crate::correctness::simulate::world::World;
 
@@ -90,6 +91,12 @@ fn restore_members(world: &mut World) -> Result<()> {
     Ok(())
 }
 
+/// In a converted feed, a copy derives from the key of its original.
+fn find_original_grant<'a>(model: &'a ReferenceModel, grant: &'a Post) -> &'a Post {
+    let dense_grant = find_dense_context(grant).and_then(|id| model.get_valid_post(&id)).unwrap_or(grant);
+    ControlField::Source.find_id(dense_grant).and_then(|id| model.get_valid_post(&id)).unwrap_or(grant)
+}
+
 /// Checks the cascades whose devices are live and intact, in the feeds that their identities own and follow.
 fn check_additions(world: &mut World) -> Result<()> {
     let (model, history) = (&world.ledger.model, world.ledger.model.list_control_posts());
@@ -111,7 +118,7 @@ fn check_additions(world: &mut World) -> Result<()> {
                 let mut grants = posts.iter().filter_map(|id| model.get_valid_post(id));
                 let has_other_grant = grants.any(|post| {
                     matches!(post.kind(), Kind::Grant { identities, .. } if identities.contains(&member))
-                        && post.header().key != stolen_key
+                        && find_original_grant(model, post).header().key != stolen_key
                 });
                 ensure!(
                     has_other_grant || !model.has_live_role(feed, member, posts),
