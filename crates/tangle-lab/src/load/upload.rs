@@ -43,12 +43,15 @@ pub fn upload_posts(
     Ok(start)
 }
 
-/// Returns the chunks, and then a receipt request for each post that no other descends from.
+/// Returns the chunks, and then a receipt request for each post that no other descends from or, in format 2, continues.
 fn list_uploads(posts: &[VerifiedPost]) -> Vec<Upload> {
     let create_upload = |id, chunk| Upload::from_chunk(0, chunk, id);
     let (mut uploads, mut encoder, mut chunk) = (Vec::new(), PostEncoder::new(), Vec::new());
-    let ancestors: BTreeSet<&PostId> =
+    let mut ancestors: BTreeSet<&PostId> =
         posts.iter().flat_map(|post| post.header().parents.iter().chain(&post.header().links)).collect();
+    ancestors.extend(
+        posts.iter().filter_map(|post| post.header().format_2.as_ref()?.references.as_ref()?.previous.as_ref()),
+    );
     let mut heads = Vec::new();
     for (index, post) in posts.iter().enumerate() {
         encoder.encode(post, &mut chunk);
