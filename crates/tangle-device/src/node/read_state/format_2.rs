@@ -63,7 +63,7 @@ impl ReadSpans {
         result
     }
 
-    /// Adds the messages at `indexes`. Each span reaches back over the posts that are `is_read` or no messages.
+    /// Adds the messages at `indexes`. Each span reaches back over the earlier posts that are `is_read` or no messages.
     pub fn add_messages(&mut self, graph: &Graph, mut indexes: Vec<u32>, is_read: impl Fn(u32) -> bool) {
         let get_sequence = |index: u32| graph.get_references(index).map_or(1, |references| references.sequence);
         indexes.sort_by_cached_key(|&index| get_sequence(index));
@@ -73,7 +73,10 @@ impl ReadSpans {
             let mut path = vec![index];
             let first_sequence = loop {
                 let first = path[path.len() - 1];
-                let Some(previous) = graph.find_previous_post(first) else { break get_sequence(first) };
+                let previous = graph
+                    .find_previous_post(first)
+                    .filter(|&previous| graph.get_order(previous) <= graph.get_order(first));
+                let Some(previous) = previous else { break get_sequence(first) };
                 if let Some(&sequence) = first_sequences.get(&previous) {
                     self.spans.remove(&previous);
                     break sequence;
@@ -114,7 +117,8 @@ impl ReadSpans {
         let is_in_spans = |index: u32| {
             let mut spans = spans_by_key.get(&graph.get_author(index).1).into_iter().flatten();
             spans.any(|&(head, first_sequence)| {
-                graph.is_in_span(index, &Span { head: graph.get_id(head), first_sequence })
+                graph.get_order(index) <= graph.get_order(head)
+                    && graph.is_in_span(index, &Span { head: graph.get_id(head), first_sequence })
             })
         };
         for index in unread.into_iter().flatten().filter(|_| self.join.is_some() || !self.spans.is_empty()) {

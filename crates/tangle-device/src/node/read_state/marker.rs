@@ -122,6 +122,9 @@ impl ReadMarker {
     /// In post format 2, marks the first `count` entries, and what the heads and `new_heads` stand for. Such a
     /// post can arrive after its head, so this visits every unread entry.
     fn mark_spans(&mut self, graph: &Graph, new_heads: Vec<(u32, u32)>, count: u32) {
+        if count == 0 && self.skip_later_posts(graph, &new_heads) {
+            return;
+        }
         let heads = decode_heads(&self.heads).into_iter().filter_map(|head| find_head(graph, &head));
         let mut spans = ReadSpans::from_heads(graph, heads.chain(new_heads));
         let messages = self.list_unread_ranges(count).into_iter().flatten().filter(|&index| graph.is_content(index));
@@ -132,6 +135,27 @@ impl ReadMarker {
         self.heads = encode_heads(
             heads.into_iter().map(|(index, first_sequence)| Head { prefix: get_prefix(graph, index), first_sequence }),
         );
+    }
+
+    /// Handles the usual case without a lookup of each head: `new_heads` are known joins, and every unread message sorts after
+    /// all heads. Returns whether that is so.
+    fn skip_later_posts(&mut self, graph: &Graph, new_heads: &[(u32, u32)]) -> bool {
+        let heads = decode_heads(&self.heads);
+        // The newest message precedes the join.
+        let last_heads = Vec::from_iter(heads.iter().rev().take(2).filter_map(|head| find_head(graph, head)));
+        let join = last_heads.iter().find(|head| graph.is_control(head.0)).and_then(|head| graph.get_order(head.0));
+        let newest = last_heads.iter().filter_map(|head| graph.get_order(head.0)).max();
+        let unread = self.list_unread_ranges(graph.len());
+        let is_later = |index: u32| !graph.is_content(index) || graph.get_order(index) > newest;
+        if !new_heads.iter().all(|head| graph.is_control(head.0) && graph.get_order(head.0) <= join)
+            || !unread.iter().cloned().flatten().all(is_later)
+        {
+            return false;
+        }
+        let (covered, _) = ReadSpans::from_heads(graph, last_heads.into_iter()).resolve_spans(graph, unread);
+        self.extend_ranges(graph, covered, Vec::new());
+        self.heads = encode_heads(heads);
+        true
     }
 
     fn iterate_heads(&self, graph: &Graph) -> impl Iterator<Item = u32> {
