@@ -71,7 +71,13 @@ impl Caller {
             if is_longer_than_id && tangle_device::Contact::is_ticket(&query) {
                 return Ok(query);
             }
-            match node.find_person(feed, &query) {
+            let result = match (node.find_person(feed, &query), &node.list_feed_tangles(feed)[..]) {
+                (Err(Error::View(ViewError::NoMatch { .. })), &[predecessor, _]) => {
+                    node.find_person(predecessor, &query)
+                }
+                (result, _) => result,
+            };
+            match result {
                 Err(Error::View(ViewError::NoMatch { .. })) if is_longer_than_id => Ok(query),
                 result => result.map(|identity| identity.to_string()),
             }

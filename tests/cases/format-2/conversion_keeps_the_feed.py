@@ -2,7 +2,7 @@
 """A converted feed keeps its members, history, read markers and invites, also beside a device of the previous release.
 
 Steps: an owner converts a feed with one command. An admin has the previous release: it posts, removes a member, and is then
-upgraded. A newcomer uses an invite from before the conversion.
+upgraded. A newcomer uses an invite from before the conversion, and a member who was removed before it is reinstated.
 Expected: upgraded devices list one feed with all posts, under both IDs. The earlier release stays current, is told to upgrade,
 and its post and removal take effect for all. After its upgrade it shows the same feed.
 """
@@ -32,6 +32,9 @@ with Network(3) as network:
     owner.add_members(feed, [writer, removed])
     owner.add_members(feed, [admin], "admin")
     ticket = owner.call("POST", f"/feeds/{feed}/invites", {})["ticket"]
+    former = network.create_person("Zhou")
+    owner.add_members(feed, [former])
+    owner.call("POST", f"/feeds/{feed}/revocations", {"identities": [former.identity]})
     first_id = owner.publish_post(feed, "earlier", wait_saved=True)
     wait_for_convergence(feed, [owner, writer, removed, admin])
     writer.call("PUT", f"/feeds/{feed}/read-marker", {})
@@ -62,7 +65,10 @@ with Network(3) as network:
     require(
         [texts[0], *texts[2:]] == ["earlier", "from the previous release", "later", "after the removal"], str(texts)
     )
-    for device in (writer, newcomer, admin):
+    names = [member["name"] for member in owner.call("GET", f"/feeds/{feed}/removed-members")["members"]]
+    require(names == ["Qian", "Zhou"], f"the removed members are {names}")
+    owner.call("POST", f"/feeds/{feed}/reinstatements", {"identity": "Zhou"})
+    for device in (writer, newcomer, admin, former):
         wait_until(lambda: list_texts(device, feed) == texts, "each member shows all posts")
     require("after the removal" not in list_texts(removed, feed), "the removed member reads a later post")
     require(writer.call("GET", "/search?q=earlier")["posts"][0]["id"] == first_id, "the search lacks the history")

@@ -24,23 +24,30 @@ pub async fn list_revoked_changes(
     if query.since > Some(MAX_SINCE_MS) {
         return Err(ApiError::invalid_input(format!("since exceeds {MAX_SINCE_MS}; it is in Unix milliseconds")));
     }
-    let (mut feed, mut person) = (None, query.person);
+    let (mut feeds, mut person) = (vec![None], query.person);
     if let Some(query) = query.feed {
-        let feed = *feed.insert(caller.resolve_feed(&query).await?);
+        let feed = caller.resolve_feed(&query).await?;
+        feeds = caller.resolve_tangles(&query).await?.into_iter().map(Some).collect();
         person = caller.resolve_people(feed, Vec::from_iter(person)).await?.pop();
     }
     let filter = ChangeFilter {
-        feed,
+        feed: None,
         key: query.key.map(|key| parse_id("key", &key)).transpose()?,
         identity: person.map(|person| parse_id("person", &person)).transpose()?,
         since_ms: query.since,
     };
-    let unsynced_feeds = format_ids(&caller.device.sync_feeds_for_undo(feed).await?);
-    let list_changes = move |node: &mut tangle_device::DeviceNode, now| {
-        let total_count = node.list_revoked_changes(now, &ChangeFilter { since_ms: Some(0), ..filter })?.len();
-        Ok((if total_count > 0 { node.list_revoked_changes(now, &filter)? } else { Vec::new() }, total_count))
-    };
-    let (changes, total_count) = caller.device.call(list_changes).await?;
+    let (mut changes, mut total_count, mut unsynced_feeds) = (Vec::new(), 0, Vec::new());
+    for feed in feeds {
+        unsynced_feeds.extend(format_ids(&caller.device.sync_feeds_for_undo(feed).await?));
+        let filter = ChangeFilter { feed, ..filter };
+        let list_changes = move |node: &mut tangle_device::DeviceNode, now| {
+            let count = node.list_revoked_changes(now, &ChangeFilter { since_ms: Some(0), ..filter })?.len();
+            Ok((if count > 0 { node.list_revoked_changes(now, &filter)? } else { Vec::new() }, count))
+        };
+        let (listed_changes, count) = caller.device.call(list_changes).await?;
+        changes.extend(listed_changes);
+        total_count += count;
+    }
     let earlier_change_count = total_count.saturating_sub(changes.len()) as u64;
     Ok(Json(RevokedChangeList { changes: convert_all(changes), earlier_change_count, unsynced_feeds }))
 }

@@ -133,7 +133,7 @@ pub async fn approve_app(caller: Caller, JsonBody(request): JsonBody<AppApproval
 async fn resolve_scope(caller: &Caller, feeds: &[String]) -> ApiResult<Vec<tangle_core::TangleId>> {
     let mut scope = BTreeSet::new();
     for feed in feeds {
-        scope.insert(caller.resolve_feed(feed).await?);
+        scope.extend(caller.resolve_tangles(feed).await?);
     }
     Ok(Vec::from_iter(scope))
 }

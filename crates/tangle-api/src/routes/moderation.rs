@@ -112,7 +112,7 @@ pub async fn dismiss_report(caller: Caller, Path(id): Path<String>) -> ApiResult
 )]
 pub async fn list_removed_members(caller: Caller, Path(feed): Path<String>) -> ApiResult<Json<RemovedMemberList>> {
     let feed = caller.resolve_feed(&feed).await?;
-    let members = caller.device.call(move |node, _| node.list_removed_members(feed)).await?;
+    let members = caller.device.call(move |node, _| node.list_removed_feed_members(feed)).await?;
     let describe_member = |view::RemovedMember { identity, name, role, removed_ms }| RemovedMember {
         identity: identity.to_string(),
         name,

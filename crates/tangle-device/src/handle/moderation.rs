@@ -28,12 +28,18 @@ impl Device {
     /// Undoes the removal of `identity`: restores the posts that were removed with it or later, and grants its role again.
     pub async fn reinstate_member(&self, feed: TangleId, identity: IdentityId) -> Result<UndoReport> {
         let prepare = move |node: &mut DeviceNode, _| {
-            let (role, mut removals) = node.prepare_reinstatement(feed, identity)?;
-            if let [predecessor, _] = node.list_feed_tangles(feed)[..] {
-                // A member who has joined the successor may never have had a role there.
-                removals.extend(node.prepare_reinstatement(predecessor, identity).into_iter().flat_map(|(_, ids)| ids));
+            let result = node.prepare_reinstatement(feed, identity);
+            let [predecessor, _] = node.list_feed_tangles(feed)[..] else { return result };
+            node.check_admin(feed)?;
+            let has_role = node.list_members(feed)?.iter().any(|member| member.identity == identity);
+            // The person may have had a role in only one of the tangles.
+            match (result, (!has_role).then(|| node.prepare_reinstatement(predecessor, identity))) {
+                (Ok((role, removals)), Some(Ok((_, earlier_removals)))) => {
+                    Ok((role, [earlier_removals, removals].concat()))
+                }
+                (Err(_), Some(Ok(earlier))) => Ok(earlier),
+                (result, _) => result,
             }
-            Ok((role, removals))
         };
         let (role, removals) = self.call_and_commit(prepare).await?;
         let report = if removals.is_empty() { UndoReport::default() } else { self.undo_changes(removals).await? };

@@ -1,9 +1,9 @@
 //! Reads a converted feed as one: the predecessor's messages come before the successor's. For any other feed, each method
 //! equals the one for a single tangle.
 
-use tangle_core::{PostId, TangleId};
+use tangle_core::{PostId, Role, TangleId};
 
-use super::{FeedOverview, Page, PageCursor, RenderedPost};
+use super::{FeedOverview, Page, PageCursor, RemovedMember, RenderedPost};
 use crate::{DeviceNode, Result};
 
 impl DeviceNode {
@@ -84,6 +84,21 @@ impl DeviceNode {
         let mut ids = lists.collect::<Result<Vec<_>>>()?.concat();
         ids.truncate(super::limits::MAX_PAGE_POST_COUNT);
         Ok(ids)
+    }
+
+    /// Like [`DeviceNode::list_removed_members`], and ends with those who were removed before the conversion.
+    pub fn list_removed_feed_members(&mut self, feed: TangleId) -> Result<Vec<RemovedMember>> {
+        let mut members = self.list_removed_members(feed)?;
+        if let [predecessor, _] = self.list_feed_tangles(feed)[..]
+            && self.get_role(predecessor)? >= Some(Role::Admin)
+        {
+            let mut earlier_members = self.list_removed_members(predecessor)?;
+            self.get_store_mut().read_graph(&feed, |graph| {
+                earlier_members.retain(|member| graph.list_role_changes(&member.identity).is_empty())
+            })?;
+            members.extend(earlier_members);
+        }
+        Ok(members)
     }
 
     /// Like [`DeviceNode::mark_read_through`], or without `last_id` like [`DeviceNode::mark_read`].
