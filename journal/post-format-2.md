@@ -1,6 +1,6 @@
 # Post format 2: a first page without the whole history
 
-This is a design with [an executable model](../models/format2/README.md), which states the rules. Its bytes and verdicts are implemented, with dense parents: [the plan](#implementation-plan) says what is built and what remains.
+This is a design with [an executable model](../models/format2/README.md), which states the rules. It is implemented as an option: [the plan](#implementation-plan) says what is built and what remains.
 It is the second design: a review found that
 [the first](#the-rejected-design-lazy-identity-logs) broke promise 3. [The review of this one](#review-of-the-second-design) repaired 13 counterexamples and left 10.
 [The last decisions](#the-last-decisions) resolve those, and [their review](#review-of-the-last-decisions) changed several. Where sections differ, the later one holds.
@@ -332,39 +332,32 @@ a first page of 10 posts (25 kB), empty bodies in new `add_key` posts (6 kB), an
 - An offline recovery cannot revoke the keys of an earlier recovery that it lacked. The user must enter the phrase again, where format 1 revokes them at the next sync.
 - Only the phrase opens a post under a private epoch whose device was lost or revoked before it shared that.
 - Control posts are never evicted, so only the relays' quotas keep a reader's flood out of a device's storage budget.
-- Cascades are not modelled, and their rules read pasts that are now sparse. They need a design before sparse revocations ship.
 
 The random tests of verdicts, budgets, windows, epochs and the comparison with format 1 passed on 300 seeds.
 
 ## Implementation plan
 
-A feed of format 2 works from end to end, as [an experimental option](../docs/format-2.md). Devices sign **dense** posts only, so the first page no longer depends on the number of messages,
-but still on the number of members. The 2 s need tracks A and B below.
+A feed of format 2 works from end to end, as [an experimental option](../docs/format-2.md). [Sparse posts and conversion](sparse-posts.md) and [the first page](first-page.md) have the later decisions and the measurements.
 
 ### What is built
 
 | Part | Where | State |
 | --- | --- | --- |
-| Bytes | core: `post/format_2.rs`, `codec/` | Complete, as [specified](../docs/format.md#format-2), except for private announcements and detached bodies |
-| Verdicts | core: `authorization/seen.rs` | Complete, also for sparse posts: kept lists, adoption, copies, `seniors`, generations, `predecessor`. The model's 103 vectors agree through the store, also shuffled and with restarts |
-| Order, chains, labels | core: `graph/log/content_index.rs`, `graph/spans.rs` | Complete. Runs are computed from a key's posts when a revocation is signed, and are not stored |
-| Composition | core: `compose/format_2.rs` | Dense. It turns format 1's drafts into posts. No device signs `kept`, `adopted`, `seniors`, `predecessor` or an identity post of version 2 |
-| Encryption | device: `node/keyring/` | The `epoch` reference, and key posts as `control_merge`. An announcement is in the past of each post under it, so none is opened while held |
+| Bytes | core: `post/format_2.rs`, `codec/` | As [specified](../docs/format.md#format-2) |
+| Verdicts | core: `authorization/seen.rs` | Kept lists, adoption, copies, `seniors`, generations, `predecessor`. The model's 103 vectors agree through the store, also shuffled and with restarts |
+| Order, chains, labels | core: `graph/log/content_index.rs`, `graph/spans.rs` | Runs are computed from a key's posts when a revocation is signed |
+| Composition | core: `compose/format_2.rs`, `compose/sparse/` | Sparse messages, grants and revocations, with budgets and summaries. Identity posts stay dense |
+| Cascades | core: `graph/dense_context.rs` | They read the dense context of a sparse post |
+| Conversion | core: `graph/conversion/`, device: `node/access/conversion/`, `view/converted.rs` | `feed convert` |
+| Generations | device: `node/enrollment/recovery.rs` | `init --recover --format 2` |
+| Encryption | device: `node/keyring/` | Epochs that are opened ahead of the control posts, and private epochs |
 | Store | `entry/codec.rs` | Entry flag 32, with whole IDs |
-| Sync | `engine/channel/newest_page.rs`, core: `graph/newest_page.rs` | Feature bit 39, and `unsupported_format`. With a backlog of 1,024, a home first sends all control posts and the newest 50 messages with their changes, then `NewestPageSent` |
+| Sync | `engine/channel/page_*.rs`, core: `graph/bundles.rs` | Bundles, page requests and resumed downloads |
 | Receipts | relay: `home/receipts.rs`, device: `node/outbox/` | Each post is named |
-| Read markers | device: `node/read_state/format_2.rs` | By order for each key, not by spans |
-| Short copies | core: `compose/short_copies.rs` | As in format 1, with the original's order, operation and spans |
-| Tests | | `tangle-lab replay`, `simulate --format 2` with the oracle `reference/format_2.rs`, the fuzz targets, `tests/cases/format-2/`. `TANGLE_FEED_FORMAT=2` runs any case or fault run in format 2 |
+| Read markers | device: `node/read_state/format_2.rs` | Spans |
+| Tests | | `tangle-lab replay`, `simulate --format 2` with the oracle `reference/format_2.rs`, the workloads `sparse-posts`, `pages` and `conversion`, the fuzz targets, `tests/cases/format-2/`. `TANGLE_FEED_FORMAT=2` runs any case, device test or fault run in format 2 |
 
-`benchmarks/first-page/measure_first_page.py` measured a newcomer to an encrypted feed on the busy link, with 2,000 members of one device each and no revocations.
-This was a development build on a loaded machine, so the times are indications.
-
-| Format | Posts | First page, three runs | Bytes until then |
-| --- | --- | --- | --- |
-| 1 | 100,000 | 23 to 24 s | 14 MB |
-| 2 | 100,000 | 4.8 to 5.5 s | 3.0 to 3.2 MB |
-| 2 | 1,000,000 | 4.9 to 5.8 s | 3.0 to 3.1 MB |
+With dense posts, a newcomer's first page in an encrypted feed of 2,000 members took 4.8 to 5.8 s and 3.0 to 3.2 MB on the busy link, with 100,000 posts as with a million. Format 1 took 23 s and 14 MB for 100,000.
 
 ### Decisions of the implementation
 
@@ -379,35 +372,21 @@ The model has no checkpoints, receipts or old peers. Format 1's versions of thos
 - **The shortcut for new posts needed a second form.** Format 1 knows that a post is in no stored page when a parent is recent. A message of format 2 has old parents, so each loaded a page of the ID index,
   and seed 112 missed the simulator's 10 s. A post whose order exceeds that of all stored posts is in no page either.
   That took a seed of the workloads `encryption,long-history,two-homes` from 8.6 to 6.1 CPU-seconds. Format 1 takes 3.7, and the rest of the difference is not explained.
-- **Step 4 was not built on its own.** In an encrypted feed a sparse post still waits for its dense announcement, so sparse parents gain nothing before B2. Sparse revocations also wait for A3.
 
 ### What remains
 
-The tracks touch different crates. B can test with sparse posts before A lands: the replay signs any parents that a scenario names. A1 must stay off for encrypted feeds until B2 lands.
+Format 2 should not become the default before the first two.
 
-**Track A: `tangle-core` and the device's signing.** It changes no verdict.
-
-1. **Sparse messages and grants.** Write `compose/sparse.rs` from `citation.py`: the admin revocations, cancellers, budgets and summaries. It replaces `select_content_ancestors`, and for grants the first branch of `sign_control`.
-   Cache the admin revocations by the control heads, since each message needs them. Sign the second, sparse grant after a restore or a recovery. Port `test_citation.py`'s comparison with format 1.
-2. **Needed identity posts.** Link those instead of a log's heads in `link_identity_logs`. Sparse identity posts and `add_key` of version 2 would break a person's old devices, so they need an opt-in of their own.
-3. **Sparse revocations.** Fill `kept` and `adopted` in `list_seen_posts`. **First design cascades** in the model: `graph/cascades/` reads pasts that would be sparse. Until then revocations stay dense, which is correct, but each that a message cites brings the whole control history.
-4. **Size.** Store runs in the chains table, so that a revocation does not read its subject's posts. Write `previous`, `skip` and `epoch` as back-references in the store, as the stream does.
-5. **Read markers as spans**, which removes the difference in `docs/format-2.md`.
-6. **Conversion**, from `conversion.py`. The verdicts exist. Read and write access at relays do not yet apply the `predecessor` scope.
-
-**Track B: `tangle-sync`, `tangle-relay` and the keyring.**
-
-1. **Bundles.** In `list_newest_page_entries`, replace `list_heads` with each post's bundle from `windows.py`, and cap one author at half of the page. `RangeQueue` sends in log order, so the smallest bundles first need a queue for each.
-   Then send the control posts before older messages, and the newest of those first.
-2. **Opening held announcements, together with private epochs** (`epochs.py`, body type 35). The page then carries the announcement as a held post. A receipt must wait for the post's `epoch`, which is now an ancestor and will not be.
-3. **A request for a page**, for older pages and for direct sync. Today only a home sends a page, unasked, and only the newest. Let the first pages of all feeds precede any feed's backlog.
-4. **Reconciliation over a range of orders.** A download that is interrupted after its page holds no prefix of each chain, and falls back to a pass over all post IDs.
-5. **Detached identity bodies**, then measure again.
-6. **Eviction** in `tangle-store` and `tangle-browser`, with runs and tombstones. It needs A4 and B4.
+1. **Stored runs, and a receipt for a span.** A large backlog is [slower than in format 1](sparse-posts.md#format-2-beside-format-1). A relay can sign for a key's chain only if it knows that chain to be whole, which needs runs in the chains table.
+   Such a receipt would also spare the channel that the audit now opens for each unfollowed feed with own posts. A revocation would no longer read its subject's posts.
+2. **Read markers of more than 1,024 keys.** Format 1 needs a head for each open branch, and format 2 one for each key that has written.
+3. **Eviction** in `tangle-store` and `tangle-browser`, with runs and tombstones.
+4. **Size.** Write `previous`, `skip` and `epoch` as back-references in the store, as the stream does.
+5. **Sparse identity posts.** Until then a flood in a person's identity log is in the past of each later key of that person.
 
 ### Format 1's tests in format 2
 
-CI's two fault runs passed in format 2, and so did over 230 cases. **Not yet run in format 2:** the browser, the cases that need an earlier release, and those of `fleet`, `local-network`, `page` and `upgrades`. These fail:
+With dense posts, CI's two fault runs passed in format 2, and so did over 230 cases. With sparse ones, about 21 of 400 device tests fail under `TANGLE_FEED_FORMAT=2`. Most count the posts of format 1, three allow too little time or bandwidth, and one is unexplained: `a_revoked_device_keeps_its_offline_feed_and_a_repair_on_another_device_follows_it`. **Not yet run in format 2:** the browser, the cases that need an earlier release, and those of `fleet`, `local-network`, `page` and `upgrades`. These fail:
 
 | Case | Reason |
 | --- | --- |
