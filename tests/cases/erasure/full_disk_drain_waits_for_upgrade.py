@@ -31,7 +31,8 @@ with contextlib.ExitStack() as stack:
     full_relay, *other_relays = network.relays
     upgrade_relay(full_relay)
     options = ["--network-dir", network.directory / "config"]
-    author = network.create_person("Author")
+    # The one upgraded relay could not store a vouch durably.
+    author = network.create_stranger("Author")
     post_ids = [author.publish_post(author.create_feed("Garden"), "t" * 200, wait_saved=True) for _ in range(12)]
     status = json.loads(run_command("tangle", "network", "status", *options, "--wait", "30s", "--json"))
     resource.prlimit(full_relay.process.pid, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
