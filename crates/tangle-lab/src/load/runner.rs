@@ -36,6 +36,8 @@ pub struct LoadOptions {
     pub max_unsaved_count: usize,
     /// Whether the sessions upload their feeds' posts from before the load, and then disconnect.
     pub is_setup: bool,
+    /// Whether those uploads end with two receipts. The caller then waits until the third homes have caught up.
+    pub skips_third_receipt: bool,
     /// Whether a session leaves its relay only if that is silent or closes, so that a benchmark decides each relay's
     /// load. Otherwise it also leaves a slow one, as a device does.
     pub keeps_gateway: bool,
@@ -66,6 +68,7 @@ impl LoadOptions {
             cores,
             max_unsaved_count,
             is_setup,
+            skips_third_receipt: false,
             keeps_gateway,
             timeline,
             timeout,

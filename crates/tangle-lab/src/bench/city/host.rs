@@ -31,6 +31,7 @@ use crate::processes::create_harness;
 
 /// The time after the drain timeout for which a host waits for the others to stop their devices, and then for results.
 const RESULT_TIMEOUT: Duration = Duration::from_secs(120);
+const ZONE_STOP_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct HostArgs {
@@ -61,6 +62,10 @@ pub struct HostArgs {
     /// The run fails unless all hosts have finished their setup after this long.
     #[arg(long, default_value_t = 600)]
     setup_timeout_s: u32,
+    /// A relay that still lacks posts this long after the upload stays down for the run, so that one starved machine
+    /// does not decide the length of the setup. By default the setup waits for all.
+    #[arg(long)]
+    lagging_relay_timeout_s: Option<u32>,
     /// The time from the end of the setup to the load.
     #[arg(long, default_value_t = 2)]
     start_delay_s: u32,
@@ -241,6 +246,9 @@ impl Host<'_> {
         wait_for_hosts(Stage::Bootstrapped)?;
         districts.upload_feeds()?;
         wait_for_hosts(Stage::FeedsUploaded)?;
+        if let Some(timeout_s) = args.lagging_relay_timeout_s {
+            measurements.stopped_relay_count = self.stop_lagging_relays(&mut relays, timeout_s);
+        }
         if plan.workload.emulation.people > 0 {
             // The stores may still be flushing and compacting.
             wait_until_idle(&mut relays, deadline);
@@ -258,6 +266,22 @@ impl Host<'_> {
             measurements.relay_setup_usage.add_process(relay.sampled_cpu_time.as_secs_f64(), relay.peak_rss_bytes);
         }
         Ok(Processes { relays, devices, districts, start_unix_ms })
+    }
+
+    /// Returns their number. Each zone has its own time, since two homes that fail together block their feeds.
+    fn stop_lagging_relays(&self, relays: &mut [CityRelay], timeout_s: u32) -> u64 {
+        let (start_time, mut stopped_count) = (Instant::now(), 0);
+        for relay in relays {
+            let zone = self.plan.workload.get_zone(relay.index, self.layout.relay_count);
+            let deadline = start_time + Duration::from_secs(timeout_s.into()) + ZONE_STOP_INTERVAL * zone;
+            wait_until_idle(std::slice::from_mut(relay), deadline);
+            if Instant::now() >= deadline && relay.is_lagging() {
+                tracing::info!(index = relay.index, "stopped a lagging relay");
+                relay.stop_for_run();
+                stopped_count += 1;
+            }
+        }
+        stopped_count
     }
 
     /// Records every failure in `result`, so that the report has the rest of the run.

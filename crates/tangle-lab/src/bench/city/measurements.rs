@@ -167,6 +167,7 @@ pub struct Measurements {
     pub timeline: Vec<Second>,
     pub emulation: EmulationResult,
     pub relay_setup_usage: GroupUsage,
+    pub stopped_relay_count: u64,
     pub relay_usage: GroupUsage,
     pub device_usage: GroupUsage,
     pub generator_usage: GroupUsage,
@@ -232,6 +233,7 @@ impl Measurements {
         self.schedule_lag.merge(&other.schedule_lag);
         self.partition_lag.merge(&other.partition_lag);
         self.relay_setup_usage.merge(other.relay_setup_usage);
+        self.stopped_relay_count += other.stopped_relay_count;
         self.relay_usage.merge(other.relay_usage);
         self.device_usage.merge(other.device_usage);
         self.generator_usage.merge(other.generator_usage);

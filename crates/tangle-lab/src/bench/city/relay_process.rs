@@ -19,6 +19,8 @@ const IDLE_CPU_TIME: Duration = Duration::from_millis(200);
 pub struct CityRelay {
     pub index: u32,
     relay: Relay,
+    /// Whether the setup has stopped it for the whole run.
+    is_stopped: bool,
     fault: Option<FaultKind>,
     /// Ends the present fault when it is dropped.
     fault_guard: Option<Box<dyn Any + Send>>,
@@ -31,9 +33,11 @@ pub struct CityRelay {
     pub peak_rss_bytes: u64,
 }
 
-/// Returns after a second in which all `relays` were idle, or at `deadline`.
+/// Returns after a second in which all `relays` were idle and had nothing to fetch, or at `deadline`.
 pub fn wait_until_idle(relays: &mut [CityRelay], deadline: Instant) {
-    while relays.iter_mut().map(CityRelay::sample_usage).max() >= Some(IDLE_CPU_TIME) && Instant::now() < deadline {
+    let count_busy =
+        |relays: &mut [CityRelay]| relays.iter_mut().map(CityRelay::is_busy).filter(|is_busy| *is_busy).count();
+    while count_busy(relays) > 0 && Instant::now() < deadline {
         std::thread::sleep(Duration::from_secs(1));
     }
 }
@@ -45,6 +49,7 @@ impl CityRelay {
         Self {
             index,
             relay,
+            is_stopped: false,
             fault,
             fault_guard,
             replacement,
@@ -55,6 +60,20 @@ impl CityRelay {
             rss_bytes,
             peak_rss_bytes,
         }
+    }
+
+    fn is_busy(&mut self) -> bool {
+        !self.is_stopped && (self.sample_usage() >= IDLE_CPU_TIME || self.is_lagging())
+    }
+
+    /// Tells whether the relay has tangles to fetch, or does not answer.
+    pub fn is_lagging(&self) -> bool {
+        !self.relay.read_metric("pending_repair_tangles").is_ok_and(|count| count == 0)
+    }
+
+    pub fn stop_for_run(&mut self) {
+        self.relay.process.kill();
+        self.is_stopped = true;
     }
 
     /// Returns the posts that the relay has committed and the bytes that it has received since the last sample, if it
@@ -82,6 +101,9 @@ impl CityRelay {
 
     /// Brings the process into the state of `fault`. A relay that exited by itself is restarted and reported.
     pub fn apply_fault(&mut self, harness: &Harness, fault: Option<FaultKind>) -> anyhow::Result<()> {
+        if self.is_stopped {
+            return Ok(());
+        }
         let previous_fault = std::mem::replace(&mut self.fault, fault);
         if previous_fault.is_none() && !self.relay.process.is_running() {
             let log = self.relay.process.read_log()?;

@@ -71,7 +71,8 @@ impl Session {
         ensure!(receipt.verify(), "the receipt of relay {} has a wrong signature", receipt.relay_key);
         let now = context.now.monotonic;
         // The setup also waits for the third home. Otherwise its devices would upload each feed to that one again.
-        let required_count = if context.options.is_setup { HOME_COUNT } else { SAVED_RECEIPT_COUNT };
+        let awaits_all = context.options.is_setup && !context.options.skips_third_receipt;
+        let required_count = if awaits_all { HOME_COUNT } else { SAVED_RECEIPT_COUNT };
         for upload in self.outbox.apply_receipt(receipt, required_count.min(context.options.relays.len())) {
             self.gateway.record_progress();
             upload.offset.inspect(|offset| context.recorder.record_latency(Metric::Saved, *offset, Some(now)));

@@ -41,7 +41,8 @@ pub fn run_district() -> Result<()> {
     let population = Arc::new(population);
     run_step(|()| {
         let start = Instant::now();
-        Load::create_feeds(&population, &create_options(1))?;
+        // With three receipts, all uploads end up waiting for the slowest relay.
+        Load::create_feeds(&population, &LoadOptions { skips_third_receipt: true, ..create_options(1) })?;
         record_time(1, start);
         Ok(((), ()))
     })?;
