@@ -45,6 +45,8 @@ pub enum Benchmark {
     AgedDevice(aged::device::Args),
     /// A new device on a mobile link, with one large feed and many small ones.
     Pairing(aged::pairing::Args),
+    /// The newest pages of feeds of post format 2, for a newcomer, after three weeks away, and on a new device.
+    FirstPage(aged::first_page::Args),
     /// The time to get over killed, frozen and cut-off relays, partitions and lost disks.
     Failover(failover::Args),
     /// Reconnects while a tenth of the relays is down at every moment.
@@ -80,6 +82,7 @@ pub fn run(benchmark: Benchmark, output: Output) -> anyhow::Result<()> {
         Benchmark::City(args) => city::run(*args, output),
         Benchmark::AgedRelay(args) => aged::relay::run(args, output),
         Benchmark::AgedDevice(args) => aged::device::run(args, output),
+        Benchmark::FirstPage(args) => aged::first_page::run(args, output),
         Benchmark::Pairing(args) => aged::pairing::run(args, output),
         Benchmark::Churn(args) => churn::run(args, output),
         Benchmark::Failover(args) => failover::run(args, output),

@@ -11,6 +11,7 @@ mod draft;
 mod epochs;
 mod feed;
 mod person;
+mod sparse_feed;
 
 pub use adversarial::{ADVERSARIAL_CASES, AdversarialHistory};
 pub use builder::FeedBuilder;
@@ -18,3 +19,4 @@ pub use community::{CommunityFeed, DAY_MS, generate_people};
 pub use draft::{Author, Draft, sign_drafts, trust_drafts};
 pub use feed::{BacklogKind, FeedGenerator, FeedShape};
 pub use person::{Device, Person, START_TIME_MS};
+pub use sparse_feed::{RealReader, SparseFeed};

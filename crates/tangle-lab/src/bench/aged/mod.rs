@@ -1,6 +1,7 @@
 //! Relays and devices with full memberships and a long history.
 
 pub mod device;
+pub mod first_page;
 pub mod pairing;
 pub mod relay;
 mod store_writer;
