@@ -128,11 +128,11 @@ export function callPageApi(page, ...parameters) {
 }
 
 /** @param {TestContext} context */
-export async function createGarden(context) {
+export async function createGarden(context, format = 1) {
   const harness = new Harness(context);
   const community = await startCommunity(harness);
   const owner = await harness.startDevice("--name", "Wu Lin", "--network", community.network);
-  const feedPath = `/feeds/${(await owner.callApi("POST", "/feeds", { name: "Garden" })).id}`;
+  const feedPath = `/feeds/${(await owner.callApi("POST", "/feeds", { name: "Garden", format })).id}`;
   await owner.callApi("POST", `${feedPath}/posts?wait=saved`, { text: "Tomatoes are in" });
   const { ticket } = await owner.callApi("POST", `${feedPath}/invites`, { role: "writer" });
   const createPhone = () => {

@@ -51,6 +51,31 @@ test("a newcomer joins by a link, posts offline, is killed, returns and converge
   assert.deepEqual(await listTexts(page), ["Tomatoes are in", "Hello", "Written offline", "Missed"]);
 });
 
+test("a newcomer to a long feed of post format 2 reads and replies, is killed and converges", async (context) => {
+  const { owner, feedPath, link, createPhone } = await createGarden(context, 2);
+  // A relay sends a backlog of 128 posts or more newest page first.
+  for (let index = 0; index < 400; index++) await owner.callApi("POST", `${feedPath}/posts`, { text: `Note ${index}` });
+  await owner.callApi("POST", `${feedPath}/posts?wait=saved`, { text: "Tomatoes are in" });
+  const phone = createPhone();
+  let page = await phone.openPage(link);
+  await joinAsNewcomer(page);
+  await findPost(page, "Note 399").getByText("Wu Lin").waitFor();
+  await publishPost(page, "Hello");
+  await findPost(page, "Hello").getByText("Saved").waitFor();
+  const isReplyRead = async () =>
+    (await owner.callApi("GET", `${feedPath}/posts?before=end&limit=1`)).posts[0].text === "Hello";
+  await waitUntil("the owner reads the reply", isReplyRead);
+
+  const url = page.url();
+  await phone.kill();
+  await owner.callApi("POST", `${feedPath}/posts?wait=saved`, { text: "Missed" });
+  page = await phone.openPage(url);
+  await findPost(page, "Missed").waitFor();
+  await waitForEqualDigests(page, owner, feedPath);
+  assert.equal((await callPageApi(page, "GET", feedPath)).format, 2);
+  assert.equal((await callPageApi(page, "GET", `${feedPath}/posts?limit=2`)).posts[1].text, "Note 0");
+});
+
 test("tabs share one device, and one takes over when the other closes", async (context) => {
   const { owner, feedPath, link, createPhone } = await createGarden(context);
   const phone = createPhone();

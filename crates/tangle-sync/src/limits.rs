@@ -152,6 +152,10 @@ pub(crate) const MAX_OVERTAKING_LIVE_POSTS: usize = 256;
 pub(crate) const BACKLOG_POSITION_INTERVAL_BYTES: u64 = 128 << 10;
 /// Other downloads stop waiting for pages that have made no progress for this long.
 pub(crate) const DOWNLOAD_PRIORITY_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// While downloads wait for a page or the open feed, one of them gets a window at this interval, and each within the cycle.
+pub(crate) const DOWNLOAD_TURN_INTERVAL: Duration = Duration::from_millis(100);
+pub(crate) const MAX_DOWNLOAD_TURN_CYCLE: Duration = Duration::from_secs(10);
 /// The retry time for a feed whose post format the peer does not read.
 pub(crate) const FORMAT_RETRY_DELAY: Duration = Duration::from_secs(30);
 

@@ -28,6 +28,10 @@ impl Context {
         DOWNLOADS.get(self.get_store(), &feed.0).is_some_and(|download| download.lacks_control_posts)
     }
 
+    pub(super) fn has_post_format_1(&self, feed: &TangleId) -> bool {
+        self.get_store().contains_tangle(feed) && DOWNLOADS.get(self.get_store(), &feed.0).is_none()
+    }
+
     /// Returns `None` if `feed` has format 1. Only a channel that `may_resume` leaves out the comparison of the two logs.
     pub(super) fn create_page_options(
         &self,
@@ -47,7 +51,7 @@ impl Context {
         Some(PageOptions { is_large, resumption })
     }
 
-    pub(super) fn record_feed_format(&mut self, feed: TangleId) -> Result<()> {
+    pub(crate) fn record_feed_format(&mut self, feed: TangleId) -> Result<()> {
         if DOWNLOADS.get(self.get_store(), &feed.0).is_none()
             && self.get_store_mut().read_uncommitted_graph(&feed, Graph::format)? == PostFormat::V2
         {

@@ -34,6 +34,11 @@ const FULL_WINDOW_BATCH_SIZE: usize =
     (tangle_sync::limits::OPEN_WINDOW_BUDGET_BYTES / tangle_sync::limits::MAX_FIRST_WINDOW_BYTES) as usize;
 /// A channel that was deferred gets the first window of such a batch, since it may have to yield to a peer's.
 const DEFERRED_BATCH_SIZE: usize = 16 * FULL_WINDOW_BATCH_SIZE;
+/// After a long absence, a feed without pages gets the smallest first window if another feed is open.
+const YIELDING_BATCH_SIZE: usize =
+    (tangle_sync::limits::OPEN_WINDOW_BUDGET_BYTES / tangle_sync::limits::MIN_WINDOW_BYTES) as usize;
+/// After a long absence, the other feeds open this much later than an open feed with pages. Homes interleave the pages.
+const OPEN_FEED_LEAD: Duration = Duration::from_millis(100);
 
 /// Why a tangle has a channel. A flight opens channels in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -476,9 +481,18 @@ impl Subscriptions {
         let (batch_size, mut hint_count) = (tangles.len(), 0);
         let race_start = self.disconnect_time.saturating_sub(HINT_WINDOW);
         let is_after_long_absence = batch_size > FULL_WINDOW_COUNT && self.is_after_long_absence(context, now, outbox);
+        let leading_feed = open_feed
+            .filter(|feed| is_after_long_absence && tangles.contains(feed) && !context.has_post_format_1(feed));
         for (rank, tangle) in tangles.into_iter().enumerate() {
+            let is_feed = self.tangles.get(&tangle).is_some_and(|state| state.purpose == Purpose::Feed);
+            if is_feed && leading_feed.is_some_and(|feed| feed != tangle) {
+                self.schedule_reopen(tangle, now.monotonic + OPEN_FEED_LEAD);
+                continue;
+            }
             // All feeds then fill their first windows, and the one that the user opens would wait behind them.
+            let is_in_log_order = || is_feed && context.has_post_format_1(&tangle);
             let batch_size = match is_after_long_absence {
+                true if open_feed.is_some_and(|feed| feed != tangle) && is_in_log_order() => YIELDING_BATCH_SIZE,
                 true => batch_size.max(FULL_WINDOW_BATCH_SIZE * rank.saturating_sub(FULL_WINDOW_COUNT - 2)),
                 false => batch_size,
             };
@@ -527,6 +541,9 @@ impl Subscriptions {
                 None => context.engine.open_channel(io, connection, options),
             });
             state.source = context.engine.get_source(channel);
+            if state.purpose == Purpose::Feed {
+                context.engine.order_download(channel);
+            }
             if self.is_receive_only || state.purpose == Purpose::KeyCheck {
                 context.engine.set_receive_only(io, channel);
             }

@@ -36,6 +36,7 @@ impl DeviceNode {
             true => list_unpurged_indexes(reader, cursor, horizon, limit + 1),
             false => reader.read_graph(|graph| list_page_indexes(graph, cursor, horizon, limit + 1))?,
         })?;
+        self.context.record_feed_format(feed)?;
         self.fetch_missing_bodies(&feed, &indexes[..limit.min(indexes.len())])?;
         let page = self.read_feed(feed, |reader| {
             let mut posts = Vec::new();

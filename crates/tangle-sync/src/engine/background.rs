@@ -179,6 +179,9 @@ impl Engine {
 
     /// Sends the channel's due `Ack` and requests for bodies, unless they would bring a backlog that must wait.
     pub(super) fn update_flow_control(&mut self, io: &mut dyn Io, key: ChannelKey, now: std::time::Duration) {
+        if self.defer_download(key, now) {
+            return;
+        }
         let has_backlog = || self.channels.get_active(key).is_some_and(|channel| channel.is_receiving_backlog());
         let rank = self.background.take_rank(key).filter(|_| has_backlog());
         if rank.is_some_and(|rank| !self.background.input.request_turn(key, rank)) {

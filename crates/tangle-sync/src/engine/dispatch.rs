@@ -57,7 +57,7 @@ impl Engine {
         let (was_transferring, was_fetch_awaited) = (channel.is_transferring_bodies(), channel.is_fetch_awaited());
         let was_awaiting_required = channel.awaits_required_bodies();
         let result = action(channel, context).and_then(|()| channel.advance(context));
-        self.downloads.update_channel(channel);
+        self.downloads.update_channel(channel, self.foreground_tangle);
 
         match result {
             Err(ChannelError::Store(tangle_store::StoreError::Loading { tangle })) => {

@@ -253,7 +253,7 @@ impl Engine {
         loop {
             self.handle_store_events(io);
             self.advance_refills(now, io);
-            self.request_due_backlogs(now.monotonic, io);
+            self.advance_downloads(now.monotonic, io);
             self.store.advance_retention(now.monotonic);
             self.send_ready(io);
             for key in std::mem::take(&mut self.flow_control_channels) {

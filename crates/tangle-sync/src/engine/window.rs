@@ -47,6 +47,8 @@ pub(super) struct NetworkWindow {
     pub stream_weight: u64,
     /// Whether the store has held back a grant in this round, so that a low delay does not justify growth.
     pub is_store_limited: bool,
+    /// Whether the first sample leaves the size as it is. A download that has delivered its page is in no hurry.
+    pub has_slow_start: bool,
     /// The highest measured rate, in bytes a second.
     max_rate: u64,
     /// The shortest round trip ever.
@@ -70,6 +72,7 @@ impl Default for NetworkWindow {
             max_rate: 0,
             stream_weight: 0,
             is_store_limited: false,
+            has_slow_start: false,
             min_round_trip: Duration::MAX,
             base_round_trip: Duration::MAX,
             allowance: Duration::MAX,
@@ -89,7 +92,8 @@ impl NetworkWindow {
         self.min_round_trip = self.min_round_trip.min(round_trip);
         self.base_round_trip = self.base_round_trip.min(round_trip);
         if is_first_sample {
-            return self.set_size(now, self.compute_bounded_product(INITIAL_WINDOW_RATE));
+            let max_bytes = if self.has_slow_start { self.size_bytes } else { u64::MAX };
+            return self.set_size(now, self.compute_bounded_product(INITIAL_WINDOW_RATE).min(max_bytes));
         }
         if ack_time <= self.settling_time {
             return;

@@ -89,8 +89,10 @@ pub enum ChannelMessage<'a> {
     PageSent,
     /// From a home, before a page: a self-contained post stream with the key posts that open its epochs for the reader.
     PageKeys(#[serde(serialize_with = "serialize_slice")] &'a [u8]),
-    /// Ends the home's pause after the newest page.
-    BacklogRequest,
+    /// Ends the home's pause after the newest page. `limit_bytes` replaces the limit of the first window, which suits a page.
+    BacklogRequest {
+        limit_bytes: u64,
+    },
     /// Asks for the last `post_count` messages before the post `before`, or for the newest, ahead of the backlog.
     PageRequest {
         before: Option<PostId>,

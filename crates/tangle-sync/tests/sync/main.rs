@@ -4,6 +4,7 @@ mod access;
 mod bodies;
 mod broadcast;
 mod compatibility;
+mod download_order;
 mod faults;
 mod format_2;
 mod frame_size;

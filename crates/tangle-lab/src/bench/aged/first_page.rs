@@ -83,6 +83,8 @@ struct Fixture {
     feeds: Vec<(String, Vec<String>)>,
     absent_device: Device,
     newcomers: Vec<Device>,
+    /// Of the absent person. They were linked before any feed was followed, so they have no posts.
+    new_devices: Vec<Device>,
 }
 
 pub fn run(args: Args, output: Output) -> Result<()> {
@@ -90,7 +92,7 @@ pub fn run(args: Args, output: Output) -> Result<()> {
     let harness = create_harness()?;
     let router = Router::create(&harness, 1, outer_namespace)?;
     let link = MobileLink::create(&router, 0, args.seed)?;
-    let Fixture { network: _network, feeds, mut absent_device, newcomers } = Fixture::create(&harness, &args)?;
+    let Fixture { network: _network, feeds, absent_device, newcomers, new_devices } = Fixture::create(&harness, &args)?;
     let move_behind_link = |device: &mut Device| {
         (device.process.invocation.prefix, device.api_address) =
             (router.create_prefix(0), format!("{}:0", get_host_ip(0)))
@@ -127,14 +129,10 @@ pub fn run(args: Args, output: Output) -> Result<()> {
         std::fs::remove_dir_all(&device.data_directory)?;
     }
 
-    absent_device.start()?;
-    wait_until_current(&absent_device, Instant::now())?;
-    ensure!(has_all_pages(&absent_device, &feeds)?, "a current device shows other pages");
+    // The feed list reaches the relays as the returning devices go online.
     let mut new_device_all_feeds = Vec::new();
-    for run in 0..args.run_count {
-        let mut device = harness.create_device(&format!("new-{run}"));
+    for mut device in new_devices {
         move_behind_link(&mut device);
-        device.init(&["--link", &absent_device.api.invite_device("standard")?], "")?;
         device.start_with(&["--offline"])?;
         let start = go_online(&device)?;
         new_device_all_feeds.push(measure(&device, start, || has_all_pages(&device, &feeds))?);
@@ -224,6 +222,18 @@ impl Fixture {
             (0..args.feed_count).into_par_iter().with_max_len(1).map(generate_feed).collect();
         writers.into_iter().try_for_each(StoreWriter::finish)?;
 
+        rustix::fs::syncfs(std::fs::File::open(harness.get_directory())?)?;
+        network.start_relays()?;
+        absent_device.start()?;
+        let link_device = |run: usize| {
+            let mut device = harness.create_device(&format!("new-{run}"));
+            device.init(&["--link", &absent_device.api.invite_device("standard")?], "")?;
+            Ok(device)
+        };
+        let new_devices = (0..args.run_count).map(link_device).collect::<Result<_>>()?;
+        wait_until_current(&absent_device, Instant::now())?;
+        absent_device.process.terminate()?;
+
         // The person has followed and read the feeds all year.
         absent_device.start_with(&["--offline"])?;
         absent_device.api.timeout = TIMEOUT;
@@ -233,9 +243,8 @@ impl Fixture {
             has_page(&absent_device, feed, OPEN_PAGE_POSTS)?;
         }
         absent_device.process.terminate()?;
-        rustix::fs::syncfs(std::fs::File::open(harness.get_directory())?)?;
-        network.start_relays()?;
         Ok(Self {
+            new_devices,
             network,
             feeds,
             absent_device,

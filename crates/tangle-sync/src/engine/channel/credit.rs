@@ -4,6 +4,7 @@
 //! live posts. The connection's budget bounds those and the uncommitted bytes together, and so the memory.
 
 use std::collections::VecDeque;
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use super::{ChannelKey, Delivery};
@@ -48,12 +49,30 @@ pub(super) struct ReceiveCredit {
     pub has_commit_acks: bool,
     /// Whether the window is at most [`BACKGROUND_WINDOW_BYTES`].
     pub is_paced: bool,
+    /// The limit before [`Self::restart_window`]. Chunks that are in flight may still use it.
+    former_limit_bytes: Option<NonZeroU64>,
     stream: Option<Box<StreamCredit>>,
 }
 
 impl ReceiveCredit {
     pub fn check_chunk(&self, byte_count: u32) -> Result<(), Violation> {
-        if byte_count == 0 || self.received_bytes >= self.limit_bytes { Err(Violation::WindowExceeded) } else { Ok(()) }
+        let limit_bytes = self.limit_bytes.max(self.former_limit_bytes.map_or(0, u64::from));
+        if byte_count == 0 || self.received_bytes >= limit_bytes { Err(Violation::WindowExceeded) } else { Ok(()) }
+    }
+
+    /// Withdraws the unused window, so that the backlogs of many feeds do not start as one burst. Returns the new limit.
+    pub fn restart_window(&mut self) -> u64 {
+        self.former_limit_bytes = NonZeroU64::new(self.limit_bytes);
+        (self.limit_bytes, self.is_update_due) = (self.received_bytes + MIN_WINDOW_BYTES, true);
+        self.limit_bytes
+    }
+
+    pub fn has_open_stream(&self) -> bool {
+        self.stream.is_some()
+    }
+
+    pub fn discard_probes(&mut self) {
+        self.stream.iter_mut().for_each(|stream| stream.probes.clear());
     }
 
     pub fn discard_chunk(&mut self, byte_count: u32) {
@@ -116,7 +135,8 @@ impl ReceiveCredit {
         let half_window_bytes = self.limit_bytes.saturating_sub(self.acknowledged_bytes) / 2;
         let is_due = is_commit_due || self.committed_bytes - self.acknowledged_bytes > half_window_bytes;
         let share_bytes = TRANSFER_WINDOW_BUDGET_BYTES / connection.count_unfinished_channels().max(1) as u64;
-        is_due.then(|| self.committed_bytes + share_bytes.clamp(MIN_WINDOW_BYTES, INITIAL_UPLOAD_WINDOW_BYTES))
+        let max_bytes = self.former_limit_bytes.map_or(INITIAL_UPLOAD_WINDOW_BYTES, |_| MIN_WINDOW_BYTES);
+        is_due.then(|| self.committed_bytes + share_bytes.clamp(MIN_WINDOW_BYTES, max_bytes))
     }
 
     /// Passes the stream's timing to its window, and returns a new limit if the increase is worth an `Ack`.

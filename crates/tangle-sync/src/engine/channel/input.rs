@@ -188,7 +188,7 @@ impl Channel {
             message @ (ChannelMessage::PageKeys(_)
             | ChannelMessage::PageSent
             | ChannelMessage::BacklogPosition { .. }) => self.handle_page_message(context, body, message)?,
-            ChannelMessage::BacklogRequest => self.handle_backlog_request(),
+            ChannelMessage::BacklogRequest { limit_bytes } => self.handle_backlog_request(limit_bytes),
             ChannelMessage::PageRequest { before, post_count } => self.handle_page_request(before, post_count),
             ChannelMessage::Resumed => self.handle_resumption(context)?,
             ChannelMessage::RequiredErasures(erasures) => self.handle_required_erasures(erasures)?,

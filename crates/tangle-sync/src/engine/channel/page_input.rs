@@ -32,6 +32,8 @@ enum PageState {
 pub(super) struct PageReception {
     /// Whether the peer has divided its backlog.
     is_started: bool,
+    /// Whether a `PageSent` has arrived.
+    has_page_sent: bool,
     is_backlog_requested: bool,
     /// The page that is not on disk yet.
     pending_page: Option<(PageRange, PageState)>,
@@ -53,10 +55,6 @@ impl Channel {
         }
         let pending_page = Some(((None, get_first_page_posts(is_large) as u32), PageState::Requested));
         self.receiver.pages = Some(Box::new(PageReception { pending_page, resumption, ..PageReception::default() }));
-    }
-
-    pub fn uses_pages(&self) -> bool {
-        self.receiver.pages.is_some()
     }
 
     pub(super) fn get_resumption(&self) -> Option<&Resumption> {
@@ -84,14 +82,35 @@ impl Channel {
         !self.has_finished_receiving() && self.receiver.pages.as_ref().is_some_and(|pages| pages.pending_page.is_some())
     }
 
+    pub fn is_receiving_requested_page(&self) -> bool {
+        self.is_page_pending() && self.receiver.pages.as_ref().is_some_and(|pages| pages.is_started)
+    }
+
     /// Tells whether the peer pauses after the newest page.
     pub fn owes_backlog_request(&self) -> bool {
-        self.receiver.pages.as_ref().is_some_and(|pages| pages.is_started && !pages.is_backlog_requested)
+        self.receiver.pages.as_ref().is_some_and(|pages| pages.has_page_sent && !pages.is_backlog_requested)
+    }
+
+    /// Tells whether the newest posts of a backlog are its last.
+    pub fn is_receiving_in_log_order(&self) -> bool {
+        self.is_downloading() && self.receiver.pages.as_ref().is_none_or(|pages| !pages.is_started)
+    }
+
+    /// Tells whether the posts before the peer's first `Synced` wait for this end's window or requests.
+    pub fn is_downloading(&self) -> bool {
+        (self.receiver.credit.has_open_stream() || self.is_receiving_backlog()) && !self.has_finished_receiving()
+    }
+
+    /// Forgets the timing of the `Ack`s so far, since their answers are evaluated late.
+    pub fn discard_probes(&mut self) {
+        self.receiver.credit.discard_probes();
     }
 
     pub fn request_backlog(&mut self, context: &mut Context) {
         self.receiver.pages.iter_mut().for_each(|pages| pages.is_backlog_requested = true);
-        self.send_message(context, &ChannelMessage::BacklogRequest);
+        context.connection.window.has_slow_start = true;
+        let limit_bytes = self.receiver.credit.restart_window();
+        self.send_message(context, &ChannelMessage::BacklogRequest { limit_bytes });
     }
 
     /// Returns whether the page is yet to come ahead of the backlog. It is requested unless another one is pending.
@@ -134,7 +153,7 @@ impl Channel {
                 pages.events.push_front((0, PageEvent::Started { key_posts }));
             }
             (ChannelMessage::PageSent, Some((_, state @ PageState::Requested))) => {
-                *state = PageState::Sent(received_bytes)
+                (*state, pages.has_page_sent) = (PageState::Sent(received_bytes), true)
             }
             (ChannelMessage::BacklogPosition { position, has_control_posts }, _) => {
                 pages.events.truncate(MAX_UNCOMMITTED_POSITIONS);

@@ -113,7 +113,8 @@ impl DividedBacklog {
 }
 
 impl Channel {
-    pub(super) fn handle_backlog_request(&mut self) {
+    pub(super) fn handle_backlog_request(&mut self, limit_bytes: u64) {
+        self.sender.credit.limit_bytes = limit_bytes;
         self.sender.page.iter_mut().for_each(|page| page.is_backlog_requested = true);
     }
 
@@ -179,6 +180,10 @@ impl Channel {
         backlog.add_stages(page.stages, &mut sender.queue);
         sender.page.get_or_insert_default().backlog = Some(backlog);
         self.send_message(context, &ChannelMessage::PageKeys(&page.key_posts));
+        let digest = context.store.read_graph(&self.tangle, |graph| graph.get_content_digest(range.start))?;
+        let entries = PrefixDigest { count: range.start, digest: digest.unwrap_or_default() };
+        let position = BacklogPosition { entries, controls: entries };
+        self.send_message(context, &ChannelMessage::BacklogPosition { position, has_control_posts: false });
         Ok(())
     }
 
