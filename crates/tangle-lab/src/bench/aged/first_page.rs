@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 use std::process::Command;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use rayon::prelude::*;
@@ -25,6 +25,8 @@ use crate::processes::create_harness;
 /// The messages that are read of the open feed, and of each other one.
 const OPEN_PAGE_POSTS: usize = 50;
 const OTHER_PAGE_POSTS: usize = 20;
+/// Listing the feeds without a pause would occupy the device's thread.
+const LISTING_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -167,6 +169,7 @@ fn has_page(device: &Device, (feed, ids): &(String, Vec<String>), post_count: us
 
 /// Reading a page makes its feed the open one, so none is read before all have arrived.
 fn has_all_pages(device: &Device, feeds: &[(String, Vec<String>)]) -> Result<bool> {
+    std::thread::sleep(LISTING_INTERVAL);
     let listed = device.api.list_feeds()?;
     let has_arrived = |id: &String| listed.iter().any(|feed| feed.id == *id && feed.extra["has_newest_page"] == true);
     let have_arrived = feeds.iter().all(|(id, _)| has_arrived(id));
@@ -191,6 +194,18 @@ impl Fixture {
         let (mut absent_device, reader, reader_posts) = create_person(harness, &network, "Wu Lin")?;
         let newcomers = (0..args.run_count).map(|run| create_person(harness, &network, &format!("Newcomer {run}")));
         let newcomers = newcomers.collect::<Result<Vec<_>>>()?;
+        network.start_relays()?;
+        absent_device.start()?;
+        let link_device = |run: usize| {
+            let mut device = harness.create_device(&format!("new-{run}"));
+            device.init(&["--link", &absent_device.api.invite_device("standard")?], "")?;
+            Ok(device)
+        };
+        let new_devices = (0..args.run_count).map(link_device).collect::<Result<_>>()?;
+        wait_until_current(&absent_device, Instant::now())?;
+        absent_device.process.terminate()?;
+        network.relays.iter_mut().try_for_each(|relay| relay.process.terminate().map(drop))?;
+
         let device_writer = StoreWriter::start(&absent_device.data_directory.join("store"), StoreOptions::for_device());
         let relay_writers =
             network.relays.iter().map(|relay| StoreWriter::start(&relay.data_directory, StoreOptions::for_relay()));
@@ -222,18 +237,6 @@ impl Fixture {
             (0..args.feed_count).into_par_iter().with_max_len(1).map(generate_feed).collect();
         writers.into_iter().try_for_each(StoreWriter::finish)?;
 
-        rustix::fs::syncfs(std::fs::File::open(harness.get_directory())?)?;
-        network.start_relays()?;
-        absent_device.start()?;
-        let link_device = |run: usize| {
-            let mut device = harness.create_device(&format!("new-{run}"));
-            device.init(&["--link", &absent_device.api.invite_device("standard")?], "")?;
-            Ok(device)
-        };
-        let new_devices = (0..args.run_count).map(link_device).collect::<Result<_>>()?;
-        wait_until_current(&absent_device, Instant::now())?;
-        absent_device.process.terminate()?;
-
         // The person has followed and read the feeds all year.
         absent_device.start_with(&["--offline"])?;
         absent_device.api.timeout = TIMEOUT;
@@ -243,6 +246,8 @@ impl Fixture {
             has_page(&absent_device, feed, OPEN_PAGE_POSTS)?;
         }
         absent_device.process.terminate()?;
+        rustix::fs::syncfs(std::fs::File::open(harness.get_directory())?)?;
+        network.start_relays()?;
         Ok(Self {
             new_devices,
             network,

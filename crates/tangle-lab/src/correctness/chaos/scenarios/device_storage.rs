@@ -114,6 +114,8 @@ pub fn run_archives(scenario: &mut Scenario) -> Result<()> {
     let feed = scenario.create_feed(&mut owner)?;
     let mut member = scenario.add_writer(&mut owner, &feed, "member", true)?;
     member.restart_with(&["--offline"])?;
+    // In post format 2 no message is an ancestor, but the author's name is.
+    owner.device.api.call::<serde_json::Value>("PUT", "/v1/profile", serde_json::json!({ "name": "renamed" }))?;
     owner.client.publish_batch(&feed, 3)?;
 
     // This archive has several records, because it also has the owner's other feeds.
