@@ -29,7 +29,11 @@ impl Context {
     }
 
     pub(super) fn has_post_format_1(&self, feed: &TangleId) -> bool {
-        self.get_store().contains_tangle(feed) && DOWNLOADS.get(self.get_store(), &feed.0).is_none()
+        self.get_store().contains_tangle(feed) && !self.has_post_format_2(feed)
+    }
+
+    pub(super) fn has_post_format_2(&self, feed: &TangleId) -> bool {
+        DOWNLOADS.get(self.get_store(), &feed.0).is_some()
     }
 
     /// Returns `None` if `feed` has format 1. Only a channel that `may_resume` leaves out the comparison of the two logs.

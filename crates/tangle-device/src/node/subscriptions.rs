@@ -37,7 +37,7 @@ const DEFERRED_BATCH_SIZE: usize = 16 * FULL_WINDOW_BATCH_SIZE;
 /// After a long absence, a feed without pages gets the smallest first window if another feed is open.
 const YIELDING_BATCH_SIZE: usize =
     (tangle_sync::limits::OPEN_WINDOW_BUDGET_BYTES / tangle_sync::limits::MIN_WINDOW_BYTES) as usize;
-/// After a long absence, the other feeds open this much later than an open feed with pages. Homes interleave the pages.
+/// After a start or a long absence, the other feeds open this much later than an open feed with pages. Homes interleave the pages.
 const OPEN_FEED_LEAD: Duration = Duration::from_millis(100);
 
 /// Why a tangle has a channel. A flight opens channels in this order.
@@ -481,8 +481,10 @@ impl Subscriptions {
         let (batch_size, mut hint_count) = (tangles.len(), 0);
         let race_start = self.disconnect_time.saturating_sub(HINT_WINDOW);
         let is_after_long_absence = batch_size > FULL_WINDOW_COUNT && self.is_after_long_absence(context, now, outbox);
-        let leading_feed = open_feed
-            .filter(|feed| is_after_long_absence && tangles.contains(feed) && !context.has_post_format_1(feed));
+        let may_have_pages =
+            is_after_long_absence || (batch_size > FULL_WINDOW_COUNT && self.disconnect_time.is_zero());
+        let leading_feed =
+            open_feed.filter(|feed| may_have_pages && tangles.contains(feed) && context.has_post_format_2(feed));
         for (rank, tangle) in tangles.into_iter().enumerate() {
             let is_feed = self.tangles.get(&tangle).is_some_and(|state| state.purpose == Purpose::Feed);
             if is_feed && leading_feed.is_some_and(|feed| feed != tangle) {

@@ -71,9 +71,7 @@ impl ReadMarker {
 
     /// Marks the pending heads that `graph` has, and their pasts. It must precede every other use with that graph.
     pub fn resolve_heads(&mut self, graph: &Graph) {
-        let is_renumbered =
-            |last: &Range<u32>| last.end > graph.len() || get_prefix(graph, last.end - 1) != self.anchor;
-        if self.ranges.last().is_some_and(is_renumbered) {
+        if self.is_renumbered(graph) {
             self.discard_indexes();
         }
         let (mut heads, mut found_heads) = (decode_heads(&self.pending_heads), Vec::new());
@@ -84,6 +82,27 @@ impl ReadMarker {
         } else {
             self.mark_spans(graph, found_heads, 0);
         }
+    }
+
+    /// In post format 2, tells whether every unread message sorts after all heads and `joins`, without looking up each head.
+    /// The heads then cover none, except one that sorts after a later post of its own key.
+    pub fn precedes_unread_messages(&self, graph: &Graph, joins: &[u32]) -> bool {
+        if graph.do_heads_cover_log() || !self.pending_heads.is_empty() || self.is_renumbered(graph) {
+            return false;
+        }
+        // The last two heads are the newest message and the join.
+        let heads = decode_heads(&self.heads);
+        let indexes: Option<Vec<_>> = heads.iter().rev().take(2).map(|head| find_post(graph, &head.prefix)).collect();
+        indexes.is_some_and(|indexes| {
+            let max_order = indexes.iter().chain(joins).filter_map(|&index| graph.get_order(index)).max();
+            let mut unread = self.list_unread_ranges(graph.len()).into_iter().flatten();
+            joins.iter().all(|&join| self.is_read(join))
+                && unread.all(|index| !graph.is_content(index) || graph.get_order(index) > max_order)
+        })
+    }
+
+    fn is_renumbered(&self, graph: &Graph) -> bool {
+        self.ranges.last().is_some_and(|last| last.end > graph.len() || get_prefix(graph, last.end - 1) != self.anchor)
     }
 
     /// Marks the posts at `indexes` and their causal pasts.

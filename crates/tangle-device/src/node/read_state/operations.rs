@@ -48,11 +48,16 @@ impl DeviceNode {
         let (identity, legacy_key) = (self.get_identity(), build_legacy_key(&feed));
         let legacy_count = self.get_store().get_value(&legacy_key).and_then(|bytes| bytes.try_into().ok());
         let legacy_count = legacy_count.map(u32::from_le_bytes);
-        let previous = FeedRecord::load(self.get_store(), &feed.get_prefix());
+        let (previous, is_synced) =
+            (FeedRecord::load(self.get_store(), &feed.get_prefix()), self.is_tangle_synced(&feed));
         let (marker, is_own_change) = self.get_store_mut().read_graph(&feed, |graph| {
             let mut marker = previous.marker.clone();
-            marker.resolve_heads(graph);
-            marker.mark_pasts(graph, list_joins(graph, &identity));
+            let joins = list_joins(graph, &identity);
+            // Resolving every head of every feed would delay the pages of a download. It is repeated after the sync.
+            if is_synced || !marker.precedes_unread_messages(graph, &joins) {
+                marker.resolve_heads(graph);
+                marker.mark_pasts(graph, joins);
+            }
             let count = select_count(graph).max(legacy_count).map_or(0, |count| count.min(graph.len()));
             let mut ranges = marker.list_unread_ranges(count).into_iter();
             let is_own_change = ranges.any(|range| graph.count_content_by_others(&identity, range) > 0);
