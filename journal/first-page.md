@@ -31,7 +31,8 @@ Direct sync has no pages. A newcomer sees the feed's name with the control posts
   busy link's product of rate and delay. So the other feeds' windows are withheld, and one in turn gets a window every 100 ms.
 - **The first window suits a page, and not a backlog.** After their pages, 30 feeds had up to 512 KiB of credit each, which is 25 s of the busy link ahead of any
   request. `BacklogRequest` therefore lowers the limit, and the network window starts at 64 KiB.
-- **Homes interleave the pages,** so the open feed's, which is the largest, ended last. After a start or a long absence its channel opens 100 ms before the others.
+- **Homes interleave the pages,** so the open feed's, which is the largest, ended last. After a start or a long absence the others wait for its first answer.
+  A fixed lead of 100 ms did nothing, since both flights waited for the TCP handshake.
 - A threshold of 1,024 missed entries for sending a page was too high: 30 feeds just below it are 9 MB. It is 128.
 
 ## What remains

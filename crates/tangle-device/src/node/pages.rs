@@ -69,6 +69,7 @@ impl DeviceNode {
     pub(super) fn handle_page_events(&mut self) {
         while let Some((feed, event)) = self.context.engine.poll_page_event() {
             self.context.record_change();
+            self.subscriptions.end_lead(feed);
             let mut download = DOWNLOADS.get(self.get_store(), &feed.0).unwrap_or_default();
             match event {
                 PageEvent::Started { key_posts } => {

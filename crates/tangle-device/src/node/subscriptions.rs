@@ -37,8 +37,9 @@ const DEFERRED_BATCH_SIZE: usize = 16 * FULL_WINDOW_BATCH_SIZE;
 /// After a long absence, a feed without pages gets the smallest first window if another feed is open.
 const YIELDING_BATCH_SIZE: usize =
     (tangle_sync::limits::OPEN_WINDOW_BUDGET_BYTES / tangle_sync::limits::MIN_WINDOW_BYTES) as usize;
-/// After a start or a long absence, the other feeds open this much later than an open feed with pages. Homes interleave the pages.
-const OPEN_FEED_LEAD: Duration = Duration::from_millis(100);
+/// After a start or a long absence, the other feeds wait up to this long for the start of the open feed's page, since
+/// homes interleave the pages.
+const MAX_OPEN_FEED_LEAD: Duration = Duration::from_millis(300);
 
 /// Why a tangle has a channel. A flight opens channels in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -111,6 +112,8 @@ pub(super) struct Subscriptions {
     blocked_tangle: Option<TangleId>,
     reopen_times: BTreeSet<(Duration, TangleId)>,
     obsolete_channels: Vec<ChannelId>,
+    /// The open feed whose answer the other feeds await, and their time in `reopen_times`.
+    lead: Option<(TangleId, Duration)>,
     /// When the previous connection stopped carrying posts.
     disconnect_time: Duration,
 }
@@ -431,7 +434,16 @@ impl Subscriptions {
             EngineEvent::Store(_) => {}
         }
         self.update_staleness(tangle);
+        self.end_lead(tangle);
         Some(tangle)
+    }
+
+    /// Opens the feeds that await an answer for `feed`.
+    pub fn end_lead(&mut self, feed: TangleId) {
+        if let Some((_, end_time)) = self.lead.take_if(|lead| lead.0 == feed) {
+            let waiting = self.reopen_times.iter().filter(|(time, _)| *time == end_time).map(|(_, tangle)| *tangle);
+            Vec::from_iter(waiting).into_iter().for_each(|tangle| self.schedule_reopen(tangle, Duration::ZERO));
+        }
     }
 
     /// Opens a refused tangle again soon, because a grant may have removed the reason for the refusal.
@@ -488,7 +500,8 @@ impl Subscriptions {
         for (rank, tangle) in tangles.into_iter().enumerate() {
             let is_feed = self.tangles.get(&tangle).is_some_and(|state| state.purpose == Purpose::Feed);
             if is_feed && leading_feed.is_some_and(|feed| feed != tangle) {
-                self.schedule_reopen(tangle, now.monotonic + OPEN_FEED_LEAD);
+                self.lead = leading_feed.map(|feed| (feed, now.monotonic + MAX_OPEN_FEED_LEAD));
+                self.schedule_reopen(tangle, now.monotonic + MAX_OPEN_FEED_LEAD);
                 continue;
             }
             // All feeds then fill their first windows, and the one that the user opens would wait behind them.
