@@ -10,7 +10,7 @@ A newcomer to an encrypted feed with a million posts and 2,000 members, on the b
 | A home sends first | Bytes | First page |
 | --- | --- | --- |
 | All control posts, then the page (members without churn) | 3.0 MB | 4.9 to 5.8 s |
-| The page's bundles, and the key posts without their pasts | 0.23 MB | 1.1 to 1.4 s |
+| The page's bundles, and the key posts without their pasts | 0.23 MB | 1.1 to 1.5 s in 14 of 15 runs, and 2.1 s |
 
 ## Where it differs from the model
 
@@ -33,19 +33,23 @@ Direct sync has no pages. A newcomer sees the feed's name with the control posts
   request. `BacklogRequest` therefore lowers the limit, and the network window starts at 64 KiB.
 - **Homes interleave the pages,** so the open feed's, which is the largest, ended last. After a start or a long absence the others wait for its first answer.
   A fixed lead of 100 ms did nothing, since both flights waited for the TCP handshake.
+  Waiting took the open feed from 1.1 to 1.2 s down to 0.3 to 0.6 s.
+- **After an absence the limit was the device's thread, not the link.** All 30 pages took 5.7 to 8.7 s, and 60% of that thread went to looking up the heads of
+  read markers for the list of feeds. Until a feed has synced, the lookup is skipped if all unread messages sort after the heads. The pages then took 1.3 to 2.5 s.
 - A threshold of 1,024 missed entries for sending a page was too high: 30 feeds just below it are 9 MB. It is 128.
 
 ## What remains
 
 1. **A new device misses its 5 s on bytes alone:** 3.4 MB take 5.4 s. The model expects detached identity bodies to save about 30%. Feeds that share members could also
    share their logs, which the benchmark's feeds do not.
-2. **After an absence the device's thread is the limit,** once the pages have arrived. Listing 30 feeds spent 0.4 s on their read markers.
+2. **Listing synced feeds resolves every head of their read markers,** each time. A cache by log length would end that.
 3. **Receipts for spans.** See below.
 4. **Eviction.** See below.
 
 ## Design: a receipt for a span
 
-Not built. A receipt names each post, in a window of up to 8,192.
+Not built. A receipt names each post, in a window of up to 8,192. That meets the 10 s of `unfinished_upload_slows_saving`: five runs in format 2 took 5.4 to 9.0 s
+on a busy machine, and two in format 1 took 5.5 and 7.8 s.
 
 - A fourth `Coverage`, `Chain`, with its own domain string: the relay has the named post and every post on its `previous` chain, each with its body and its epoch.
 - A home signs it if the post ends a complete run of its key, and no entry of that run is among the missing bodies. Otherwise it signs `NamedPosts`, as now.

@@ -85,7 +85,14 @@ pub fn run_full_disk(scenario: &mut Scenario) -> Result<()> {
     writer.client.publish_post(&feed, None)?;
     owner.device.api.revoke_members(&feed, &[writer.get_identity()])?;
     writer.device.api.set_online(true)?;
-    scenario.wait_until_converged(&[&writer, &owner, &member])?;
+    if owner.device.api.get_feed(&feed)?.extra["format"] == 1 {
+        scenario.wait_until_converged(&[&writer, &owner, &member])?;
+    } else {
+        // A removed member gets only the past of its revocation, which lacks the dense post of the removal.
+        let has_late_post = || Ok(owner.device.api.get_feed(&feed)?.post_count == 2);
+        scenario.fleet.harness.wait_until("the owner has the writer's post", super::STEP_TIMEOUT, has_late_post)?;
+        scenario.wait_until_converged(&[&owner, &member])?;
+    }
     member.read_timelines()?;
     member.device.api.set_online(false)?;
     owner.client.publish_batch(&feed, 2)?;

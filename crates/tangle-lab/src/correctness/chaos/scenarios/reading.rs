@@ -49,6 +49,7 @@ pub fn run_first_page(scenario: &mut Scenario) -> Result<()> {
     scenario.wait_until_replicated(&[&owner])?;
 
     newcomer.follow_feed(&feed)?;
+    // `wait_until` polls too slowly to interrupt the download.
     let start = Instant::now();
     while !newcomer.device.api.get_feed(&feed).is_ok_and(|feed| feed.post_count > 0 && feed.role.is_some()) {
         ensure!(start.elapsed() < STEP_TIMEOUT, "the newcomer has no message after {STEP_TIMEOUT:?}");
