@@ -21,7 +21,7 @@ code of its time; [docs/](../docs) describes the present. [bugs/](bugs) has one 
 - [The time by majority](clock-majority.md)
 - [Post format 2: a first page without the whole history](post-format-2.md)
 - [Sparse posts and conversion in format 2](sparse-posts.md)
-- [Delivering the first page of post format 2](first-page.md)
+- [Delivering the first page of post format 2](page-delivery.md)
 
 ## Storage
 

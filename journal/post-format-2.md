@@ -337,7 +337,7 @@ The random tests of verdicts, budgets, windows, epochs and the comparison with f
 
 ## Implementation plan
 
-A feed of format 2 works from end to end, as [an experimental option](../docs/format-2.md). [Sparse posts and conversion](sparse-posts.md) and [the first page](first-page.md) have the later decisions and the measurements.
+A feed of format 2 works from end to end, as [an experimental option](../docs/format-2.md). [Sparse posts and conversion](sparse-posts.md) and [the first page](page-delivery.md) have the later decisions and the measurements.
 
 ### What is built
 
@@ -386,13 +386,12 @@ Format 2 should not become the default before the first two.
 
 ### Format 1's tests in format 2
 
-With dense posts, CI's two fault runs passed in format 2, and so did over 230 cases. With sparse ones, about 21 of 400 device tests fail under `TANGLE_FEED_FORMAT=2`. Most count the posts of format 1, three allow too little time or bandwidth, and one is unexplained: `a_revoked_device_keeps_its_offline_feed_and_a_repair_on_another_device_follows_it`. **Not yet run in format 2:** the browser, the cases that need an earlier release, and those of `fleet`, `local-network`, `page` and `upgrades`. These fail:
+With dense posts, CI's two fault runs passed in format 2, and so did over 230 cases. With sparse ones, about 21 of 400 device tests fail under `TANGLE_FEED_FORMAT=2`. Most count the posts of format 1, three allow too little time or bandwidth, and one is unexplained: `a_revoked_device_keeps_its_offline_feed_and_a_repair_on_another_device_follows_it`. CI's two fault runs and one test of the browser pass with sparse posts. **Not yet run in format 2:** the cases that need an earlier release, and those of `fleet`, `local-network`, `page` and `upgrades`. These fail:
 
 | Case | Reason |
 | --- | --- |
 | `follower_upload_omits_valid_posts` | A removed writer's message is no ancestor of another's, so a relay does not take it from a follower without a role. The docs state this |
 | `incomplete_repair_succeeds`, `repair_signs_void_removal`, `repair_leaves_orphaned_ban`, `first_repair_signs_no_posts --no-copy`, `repair_keeps_copy_of_deleted_post --discard` | They expect posts that wait for a lost message. In format 2 none does |
-| `unfinished_upload_slows_saving` | Open. Naming each post is slow: with `--control` on a loaded machine, 40,000 posts took 12 s to save, and 6.9 s in format 1. A receipt for a span would fix it |
 
 Format 1's `bench backlog --only cpu` took 52.8, 52.5 and 62.8 CPU-seconds before format 2, and 52.6, 53.6 and 63.8 after, in alternating runs of development builds on a loaded machine.
 `bench adversarial` reports the same memory for each post. A decoded `Header` has one more pointer.
