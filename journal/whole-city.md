@@ -14,6 +14,8 @@ Only 2 million connections on 200 relays answer the first. **No run has reached 
 A fourth comes before them: does a fifth of the city, 40 relays with 10,000 people each, reach its load, and where does its time go? Its set-up
 takes 22,000 CPU-seconds and 240 GB of disk, which one machine lacks.
 
+A fifth followed from the whole city's run: how many small writes a second does one such VM's tunnel carry before its delay grows?
+
 ## The runs
 
 All ran on borrowed VMs, with 40 ms between devices and relays, and tunnels that use the VMs' own cores. Some VMs lost over half of their CPU
