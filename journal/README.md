@@ -106,6 +106,7 @@ code of its time; [docs/](../docs) describes the present. [bugs/](bugs) has one 
 - [The city on separate machines](city-runs.md)
 - [A load generator that can be the city](city-generator.md)
 - [The whole city](whole-city.md)
+- [Where the city's time goes](city-time.md)
 - [Feedback loops under overload](overload.md)
 - [A fleet that does not amplify a shortage of CPU](metastability.md)
 - [What the fixes since 7edd28b cost](cost-of-the-fixes.md)

@@ -10,3 +10,4 @@ Models that tested the fixes saw these. None has a short script, and few have a 
 | An upgrade turned a `missing` post into `edited` without a `post_update` | One run |
 | A save took over 5 s when the leader's disk hung just after another home had returned, and before its inclusion. The hang is noticed after 3 s, and the gateway then holds the receipts for up to 4 s while it expects a view | Simulator seed 31000878 at d9c3842a |
 | Of three relays, two recovered the log while the third could not write, and then one of the two stopped. No feed was current, and `network status` named no absent relay as the cause | One simulator seed of `sudden-absence`, at a commit that was later rebased. The log probably had only those two voters |
+| A member had a role only by a key against which a device had run a cascade | Simulator seed 9022 on a build shortly before 3aaeffb4. The seed passes at 160986b7, whose trace differs |

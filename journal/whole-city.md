@@ -9,7 +9,7 @@ reconnect and 60 µs of relay CPU for each delivery. It cannot answer these:
 2. Do the p99 targets hold with 10,000 devices on each relay and a round trip of 40 ms, also through each fault?
 3. Do 600,000 returning devices, or the 400,000 of a lost zone, start a storm? On starved cores, one district did not recover from one.
 
-Only 2 million connections on 200 relays answer the first. **No run has reached its load yet, so all three are open.**
+Only 2 million connections on 200 relays answer the first. None of the runs on this page reached its load. [city-time.md](city-time.md) has the later ones.
 
 A fourth comes before them: does a fifth of the city, 40 relays with 10,000 people each, reach its load, and where does its time go? Its set-up
 takes 22,000 CPU-seconds and 240 GB of disk, which one machine lacks.
@@ -81,7 +81,7 @@ tangles rose from 1,770 to 3,650, and the view from 148 to 220. So the mesh now 
 | Sending posts | Under 5% | 10% |
 | System calls | 22% | 6% |
 
-What we would do next, in this order. None of it is tested.
+These were the next steps. [metastability.md](metastability.md) and [reconnect-cost.md](reconnect-cost.md) have their outcome.
 
 1. Copies to substitutes must yield to devices. A few starved relays are excluded again and again, each pair of them gives hundreds of large feeds a substitute,
    and the limit of 3 MiB/s for each is most of a thread at these feeds' cost. Slow those copies while the loop is busy, and start none for a relay that is only late.
