@@ -27,7 +27,7 @@ The upload's limit is one signature check of 13 µs for each entry, on two cores
 
 **The city is not served.** The fleet made about 70% of the 1 million deliveries a second with 130 cores, and a relay had 880 MB. With 20 relays killed in turn, the medians grew to minutes.
 The killed relays were not included again, since they got no idle time to catch up, and after a lost zone and a partition half of the fleet was excluded. It did not recover.
-The latencies are those of the 87 of 200 districts that reported. The generator's VMs were saturated by then, and 7% of the devices had lost their connections before the load began.
+The latencies are those of the 87 of 200 districts that reported. Once devices failed, the generator's VMs were saturated, and parallel attempts used up the 20,000 files of many of its processes, so it is part of the collapse. 7% of the devices had lost their connections before the load began.
 No reporting district saw a duplicate, a wrong post or a false `is_current`. Too little of the history arrived to check the promises.
 
 ## What it waited for
@@ -78,6 +78,7 @@ We first guessed that pushes of sponsors made the upload slow with 200 relays. T
 
 1. **Writes between relays.** A post reaches about 18 gateways with a follower in the foreground, and a reconnect about 60 relays, each with a write of its own. Fewer links in use would make those writes share packets:
    a device could choose its gateway among its feeds' homes, or gateways could send through one relay of each zone.
-2. **Verdicts of slowness in a noisy fleet.** A fifth to four fifths of the relays called themselves slow, and a view changed every two seconds without any fault.
+2. **Verdicts of slowness in a noisy fleet.** Between 29% and 80% of the relays called themselves slow, and a view changed every three seconds without any fault.
 3. **Work for each view.** With a tenth down, background work had 24% of the thread, and evaluating waiting reads 11%.
 4. **The machines.** The next run should use about 50 VMs of eight cores for the relays, since the network's delay grows with their number, and should first drop those that lose much CPU time.
+   With `--people-per-process 4000`, each emulated device has five files for its attempts.

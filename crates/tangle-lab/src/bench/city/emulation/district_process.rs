@@ -76,7 +76,8 @@ fn measure_load(load: Load, assignment: &Assignment, clock: LoadClock, result: &
     while clock.get_time_s() < (duration + assignment.drain_timeout).as_secs_f64() && !is_complete()? {
         std::thread::sleep(DRAIN_POLL_INTERVAL);
     }
-    result.usage.add_process(cpu_s, read_process_usage(std::process::id())?.peak_rss_bytes);
     (result.progress, result.timeline) = load.finish()?;
+    // Until the load has ended, its connections may hold every file descriptor.
+    result.usage.add_process(cpu_s, read_process_usage(std::process::id())?.peak_rss_bytes);
     Ok(())
 }
