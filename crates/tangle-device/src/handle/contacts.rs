@@ -4,7 +4,7 @@ use tangle_core::{IdentityId, PostId, Role, TangleId};
 
 use super::Device;
 use crate::error::ConversationError;
-use crate::view::RequestKind;
+use crate::view::{BlockAction, RequestKind};
 use crate::{AccessChange, DeviceNode, Result};
 
 impl Device {
@@ -49,10 +49,12 @@ impl Device {
     /// A block hides the requests of `peer`, ends the conversations with them, and takes their role in the personal feed.
     pub async fn set_blocked(&self, peer: IdentityId, is_blocked: bool) -> Result<()> {
         if !is_blocked {
+            // The unblock comes first, or a device would unfollow these conversations again.
+            self.call_and_commit(move |node, now| node.set_blocked(now, peer, false)).await?;
             for feed in self.call(move |node, _| node.list_suspended_conversations(peer)).await? {
                 self.follow_feed(feed).await?;
             }
-            return self.call_and_commit(move |node, now| node.set_blocked(now, peer, false)).await;
+            return Ok(());
         }
         let unloaded_feeds = self.call(move |node, _| node.list_unloaded_conversations(peer)).await?;
         self.call_and_commit(move |node, now| node.set_blocked(now, peer, true)).await?;
@@ -60,25 +62,33 @@ impl Device {
             self.unfollow_feed(feed).await?;
         }
         let list_feeds = move |node: &mut DeviceNode, _| {
-            let personal_feed = node.context.identity.personal_feed.filter(|feed| node.is_feed_followed(feed));
-            let mut feeds = Vec::new();
-            for feed in node.list_conversations(peer)?.into_iter().chain(personal_feed) {
-                let has_role = node.list_members(feed)?.iter().any(|member| member.identity == peer);
-                feeds.push((feed, node.get_role(feed)? == Some(Role::Owner), has_role, Some(feed) != personal_feed));
-            }
-            Ok(feeds)
+            Ok(Vec::from_iter(node.list_conversations(peer)?.into_iter().chain(node.context.identity.personal_feed)))
         };
-        for (feed, is_owner, has_role, is_conversation) in self.call(list_feeds).await? {
-            if is_owner && has_role {
-                self.change_access(AccessChange::Remove { feed, identities: vec![peer], is_cascading: false }).await?;
-            }
-            match (is_conversation, is_owner) {
-                (true, true) => self.unfollow_feed(feed).await?,
-                (true, false) => self.leave_or_unfollow(feed).await?,
-                (false, _) => {}
+        for feed in self.call(list_feeds).await? {
+            let find_action = move |node: &mut DeviceNode, _| node.find_block_action(feed, &[peer].into());
+            let mut next_action = self.call(find_action).await?;
+            while let Some(action) = next_action {
+                let result = self.apply_block_action(feed, action).await;
+                next_action = self.call(find_action).await?;
+                // An error does not count if the enforcement of this or another device has made the change meanwhile.
+                if next_action == Some(action) {
+                    result?;
+                    break;
+                }
             }
         }
         Ok(())
+    }
+
+    async fn apply_block_action(&self, feed: TangleId, action: BlockAction) -> Result<()> {
+        match action {
+            BlockAction::Remove(person) => {
+                let change = AccessChange::Remove { feed, identities: vec![person], is_cascading: false };
+                self.change_access(change).await.map(drop)
+            }
+            BlockAction::Leave => self.leave_or_unfollow(feed).await,
+            BlockAction::Unfollow => self.unfollow_feed(feed).await,
+        }
     }
 
     /// A `standard` key may not give up a role.

@@ -115,6 +115,7 @@ pub struct DeviceNode {
     pub(crate) concealed_counts: crate::view::ConcealedCounts,
     pub(crate) search: crate::view::SearchIndex,
     pub(crate) purges: crate::view::Purges,
+    pub(crate) blocks: crate::view::BlockEnforcement,
     pub(crate) inbox: crate::view::Inbox,
     pub(crate) report_targets: crate::view::ReportTargets,
     pub(crate) shown_erasures: crate::view::ShownErasures,

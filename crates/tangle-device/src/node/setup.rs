@@ -181,6 +181,7 @@ impl DeviceNode {
             search: crate::view::SearchIndex::load(context.get_store()),
             purges: crate::view::Purges::load(context.get_store()),
             report_targets: Default::default(),
+            blocks: Default::default(),
             inbox: Default::default(),
             shown_erasures: Default::default(),
             view: Default::default(),

@@ -69,6 +69,7 @@ impl Node for DeviceNode {
             self.feed_list.flush(&mut self.context, now);
             self.flush_access(now);
             crate::view::Purges::flush(self, now);
+            self.enforce_blocks(now);
             self.rename.link_next_batch(&mut self.context, now, &self.feed_list.followed);
             self.propagate_changes(now);
             self.flush_gateway(now, io);
@@ -122,6 +123,7 @@ impl Node for DeviceNode {
             self.registrar.get_next_timeout(),
             self.search.get_next_timeout(),
             self.purges.get_next_timeout(),
+            self.blocks.get_next_timeout(),
             self.first_sync.map(|first_sync| first_sync.deadline),
         ];
         timeouts.into_iter().flatten().min()

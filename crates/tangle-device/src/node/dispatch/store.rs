@@ -20,6 +20,9 @@ impl DeviceNode {
             // The body of an edit of version 0.1 changes an outcome without extending the log.
             self.view = Default::default();
         }
+        if let StoreEvent::Committed { tangle, .. } | StoreEvent::BodiesCommitted { tangle, .. } = event {
+            self.schedule_block_check(now, tangle);
+        }
         match event {
             StoreEvent::Committed { tangle, range, source, first_sequence } => {
                 self.subscriptions.record_activity(now, tangle, first_sequence, source == LOCAL_SOURCE);

@@ -106,6 +106,19 @@ pub(super) enum InviteBody {
 }
 
 impl InviteBody {
+    /// Returns the announced invite that a `merge` post with this body changes.
+    pub fn get_invite(&self) -> Option<InviteId> {
+        match self {
+            Self::Envelopes(id, _)
+            | Self::Withdrawal(id)
+            | Self::Reservation(id, _)
+            | Self::Release(id, ..)
+            | Self::Share(id, _)
+            | Self::Decline(id, _) => Some(*id),
+            Self::Announcement(..) | Self::ApprovalAnnouncement(_) | Self::Use(_) => None,
+        }
+    }
+
     pub fn encode(&self) -> Bytes {
         let (body_type, data) = match self {
             Self::Announcement(terms, false) => (ANNOUNCEMENT_TYPE, encode_record(terms)),

@@ -233,6 +233,23 @@ impl Ledger {
         }
     }
 
+    /// Applies the posts of the invites in `feed` that need approvals, which an earlier release has skipped.
+    pub fn read_skipped_posts(&mut self, context: &mut Context, feed: TangleId) -> Result<()> {
+        let store = context.get_store_mut();
+        let indexes = store.read_graph(&feed, |graph| Vec::from_iter(iterate_admin_merges(graph, 0..graph.len())))?;
+        let bodies = store.read_bodies(&feed, &indexes)?;
+        for (index, body) in indexes.into_iter().zip(bodies) {
+            let needs_approval = |id| self.records.get(&id).is_some_and(|record| record.declined_tags.is_some());
+            let is_skipped = |body: &InviteBody| {
+                matches!(body, InviteBody::ApprovalAnnouncement(_)) || body.get_invite().is_some_and(needs_approval)
+            };
+            if let Some(body) = InviteBody::decode(&body).filter(is_skipped) {
+                self.apply_post(context, feed, index, body)?;
+            }
+        }
+        Ok(())
+    }
+
     fn mark_unread(&mut self, store: &mut Store, feed: TangleId, index: u32) {
         if self.unread_indexes.get(&feed).is_none_or(|first_index| index < *first_index) {
             self.unread_indexes.insert(feed, index);

@@ -213,6 +213,18 @@ impl Invites {
         self.mailboxes.repeat_watches();
     }
 
+    /// Takes in the invites of `feed` that an earlier release has skipped.
+    pub fn read_skipped_posts(&mut self, context: &mut Context, feed: TangleId) -> Result<()> {
+        if context.get_store().get_committed_log(&feed).is_empty() {
+            return Ok(());
+        }
+        self.ledger.read_skipped_posts(context, feed)?;
+        if self.ledger.iterate_feed_records(feed).next().is_some() {
+            self.sharing.schedule_feed(feed, false);
+        }
+        Ok(())
+    }
+
     pub fn handle_damage(&mut self, context: &mut Context, tangle: TangleId) {
         self.ledger.handle_renumbering(context.get_store_mut(), tangle);
     }

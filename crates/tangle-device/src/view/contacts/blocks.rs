@@ -39,8 +39,8 @@ impl DeviceNode {
         Ok(people)
     }
 
-    /// Blocks or unblocks `identity` on all of the person's devices. [`Device::set_blocked`](crate::Device::set_blocked)
-    /// also ends their conversations.
+    /// Blocks or unblocks `identity` on all of the person's devices. Each then ends their conversations, for which
+    /// [`Device::set_blocked`](crate::Device::set_blocked) waits.
     pub fn set_blocked(&mut self, now: Time, identity: IdentityId, is_blocked: bool) -> Result<()> {
         if identity == self.get_identity() {
             return Err(ConversationError::OwnIdentity.into());

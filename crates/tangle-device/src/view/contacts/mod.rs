@@ -5,12 +5,14 @@
 
 mod blocks;
 mod conversations;
+mod enforcement;
 mod inbox;
 
 use serde::{Deserialize, Serialize};
 use tangle_core::{IdentityId, PostId, TangleId};
 
 pub(super) use self::conversations::is_conversation_name;
+pub(crate) use self::enforcement::{BlockAction, BlockEnforcement};
 pub(crate) use self::inbox::Inbox;
 
 const PURPOSE: &str = "tangle v1 contact request";

@@ -194,7 +194,7 @@ impl DeviceNode {
         }
     }
 
-    /// An earlier release stores a conversion like any other key notice.
+    /// An earlier release stores a conversion like any other key notice, and skips the invites that need approvals.
     fn search_stored_feeds(&mut self) {
         let (conversions, context) = (&mut self.access.conversions, &mut self.context);
         let is_first_call = conversions.unsearched_feeds.is_none();
@@ -205,6 +205,7 @@ impl DeviceNode {
         }
         while let Some(&feed) = feeds.last() {
             let read = |context: &mut crate::node::Context| {
+                self.invites.read_skipped_posts(context, feed)?;
                 crate::Result::Ok(
                     context.get_store_mut().read_uncommitted_graph(&feed, |graph| graph.has_conversion_notice())?,
                 )
