@@ -1,12 +1,12 @@
 //! People start conversations, ask to follow, answer and block. Only its recipient lists a request, and a person's devices
-//! end with the same requests and blocks.
+//! end with the same requests and blocks, and without conversations with blocked people.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use tangle_core::{IdentityId, Kind};
+use tangle_core::{IdentityId, KeyLevel, Kind, Role};
 use tangle_device::DeviceNode;
 use tangle_device::view::RequestKind;
 use tangle_virtual::HostId;
@@ -107,16 +107,26 @@ fn check_requests(world: &mut World) -> Result<()> {
             ensure!(is_sent && !blocked.contains(&request.sender), "{address} lists {request:?}");
             *world.outcome.counts.entry("checked_contacts").or_default() += 1;
         }
-        // The devices of a removed member have different parts of the feed, and a key revocation can leave a gap.
-        let is_revoked = |post: &tangle_core::Post| {
-            post.tangle() == identity
-                || matches!(post.kind(), Kind::Revoke { identities, .. } if identities.contains(&identity))
-        };
+        let is_standard =
+            node.list_keys().iter().any(|info| info.key == node.get_key() && info.level <= KeyLevel::Standard);
+        for &peer in &blocked {
+            for feed in node.list_conversations(peer)? {
+                // A `standard` key cannot remove the other person.
+                let is_exempt = is_standard && node.get_role(feed)? == Some(Role::Owner);
+                ensure!(is_exempt, "{address} follows the conversation {feed} with the blocked {peer}");
+            }
+        }
+        // A key revocation can leave a gap in any feed, and the devices of a removed member have different parts of that feed.
+        let revocations = world.ledger.model.list_revocations();
+        let has_key_revocation = revocations.iter().any(|post| post.tangle() == identity);
+        let has_removal = revocations.iter().any(|post| {
+            matches!(post.kind(), Kind::Revoke { identities, .. } if identities.contains(&identity))
+                && !world.state.contacts.is_conversation(post.tangle())
+        });
         let state = (BTreeSet::from_iter(requests.iter().map(|request| request.id)), blocked);
         let expected = states.entry(identity).or_insert_with(|| state.clone());
-        let is_exempt = world.ledger.model.list_revocations().iter().any(is_revoked);
         ensure!(
-            is_exempt || *expected == state,
+            has_key_revocation || expected.1 == state.1 && (has_removal || expected.0 == state.0),
             "{address} has the requests and blocks {state:?}, another device {expected:?}"
         );
     }

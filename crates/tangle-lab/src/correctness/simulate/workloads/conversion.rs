@@ -60,9 +60,8 @@ fn convert_feed(world: &mut World) -> Result<()> {
 fn check_copies(world: &mut World) -> Result<()> {
     let model = &world.ledger.model;
     for copy in model.iterate_valid_posts() {
-        let Some(original) = ControlField::Source.find_id(copy).and_then(|id| model.get_valid_post(&id)) else {
-            continue;
-        };
+        let Some(id) = ControlField::Source.find_id(copy) else { continue };
+        let original = model.get_valid_post(&id).with_context(|| format!("{} copies the unknown {id}", copy.id()))?;
         let is_copy = match (copy.kind(), original.kind()) {
             (Kind::Grant { identities, role }, Kind::Grant { identities: subjects, role: original_role }) => {
                 role == original_role && identities.iter().all(|identity| subjects.contains(identity))

@@ -48,6 +48,14 @@ fn check_post(model: &ReferenceModel, post: &Post, held: &History, has_floods: b
         let missing = held_posts().find(is_missing).map(Post::id);
         ensure!(missing.is_none(), "its dense context {context} lacks the control post {missing:?}");
     }
+    if let (Kind::Grant { identities, role }, Some(context)) = (post.kind(), context) {
+        let is_repeated = matches!(
+            model.get_valid_post(&context).map(Post::kind),
+            Some(Kind::Grant { identities: subjects, role: dense_role })
+                if dense_role == role && identities.iter().all(|identity| subjects.contains(identity))
+        );
+        ensure!(is_repeated, "its dense context {context} does not grant its role to its subjects");
+    }
     if post.kind().is_revocation() && context.is_some() {
         let is_by_subject = |other: &&Post| match post.kind() {
             Kind::Revoke { identities, .. } => identities[0] == other.identity(),
