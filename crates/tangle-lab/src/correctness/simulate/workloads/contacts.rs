@@ -19,9 +19,13 @@ pub const WORKLOAD: Workload = Workload {
     name: "contacts",
     actions: &[(20, start_conversation), (12, ask_to_follow), (10, answer_request), (8, toggle_block)],
     set_up: World::link_device,
+    after_healing: send_open_requests,
     check_convergence: check_requests,
     ..Workload::DEFAULT
 };
+
+/// The requests that are attempted after each healing.
+const OPEN_REQUEST_COUNT: usize = 4;
 
 /// The sender, the recipient and the kind of every request that a call may have signed.
 #[derive(Default)]
@@ -68,6 +72,11 @@ fn ask_to_follow(world: &mut World) -> Result<()> {
     world.state.contacts.0.push((identity, peer, RequestKind::Follow));
     world.call_device("request_following", host, |node, now| node.request_following(now, peer, None));
     Ok(())
+}
+
+/// The actions may have answered or blocked every request, which would leave none for `check_requests` to compare.
+fn send_open_requests(world: &mut World) -> Result<()> {
+    (0..OPEN_REQUEST_COUNT).try_for_each(|_| ask_to_follow(world))
 }
 
 fn answer_request(world: &mut World) -> Result<()> {
