@@ -27,9 +27,13 @@ pub const WORKLOAD: Workload = Workload {
 /// The requests that are attempted after each healing.
 const OPEN_REQUEST_COUNT: usize = 4;
 
-/// The sender, the recipient and the kind of every request that a call may have signed.
 #[derive(Default)]
-pub struct State(Vec<(IdentityId, IdentityId, RequestKind)>);
+pub struct State {
+    /// The sender, the recipient and the kind of every request that a call may have signed.
+    requests: Vec<(IdentityId, IdentityId, RequestKind)>,
+    /// The blocker and the subject of every block that a call may have signed.
+    blocks: BTreeSet<(IdentityId, IdentityId)>,
+}
 
 fn choose_device_and_person(world: &mut World) -> Option<(HostId, IdentityId, IdentityId)> {
     let host = world.choose_host(Machine::is_awake_device)?;
@@ -42,7 +46,7 @@ fn choose_device_and_person(world: &mut World) -> Option<(HostId, IdentityId, Id
 
 impl State {
     pub fn is_conversation(&self, feed: tangle_core::TangleId) -> bool {
-        self.0.iter().any(|(.., kind)| *kind == RequestKind::Conversation(feed))
+        self.requests.iter().any(|(.., kind)| *kind == RequestKind::Conversation(feed))
     }
 }
 
@@ -61,7 +65,10 @@ fn start_conversation(world: &mut World) -> Result<()> {
     };
     let Some(grants) = world.call_device("grant_conversation", host, grant) else { return Ok(()) };
     world.explicit_grants.extend(grants);
-    world.state.contacts.0.push((identity, peer, RequestKind::Conversation(feed)));
+    if !world.state.contacts.is_conversation(feed) {
+        world.state.contacts.requests.push((identity, peer, RequestKind::Conversation(feed)));
+        record_ended_conversations(world);
+    }
     world.call_device("request_conversation", host, |node, now| node.request_conversation(now, feed, None));
     world.publish_texts(host, feed, &[20]);
     Ok(())
@@ -69,7 +76,7 @@ fn start_conversation(world: &mut World) -> Result<()> {
 
 fn ask_to_follow(world: &mut World) -> Result<()> {
     let Some((host, identity, peer)) = choose_device_and_person(world) else { return Ok(()) };
-    world.state.contacts.0.push((identity, peer, RequestKind::Follow));
+    world.state.contacts.requests.push((identity, peer, RequestKind::Follow));
     world.call_device("request_following", host, |node, now| node.request_following(now, peer, None));
     Ok(())
 }
@@ -94,12 +101,24 @@ fn answer_request(world: &mut World) -> Result<()> {
 }
 
 fn toggle_block(world: &mut World) -> Result<()> {
-    let Some((host, _, peer)) = choose_device_and_person(world) else { return Ok(()) };
+    let Some((host, identity, peer)) = choose_device_and_person(world) else { return Ok(()) };
+    world.state.contacts.blocks.insert((identity, peer));
+    record_ended_conversations(world);
     world.call_device("set_blocked", host, |node, now| {
         let is_blocked = node.list_blocked_people()?.contains_key(&peer);
         node.set_blocked(now, peer, !is_blocked)
     });
     Ok(())
+}
+
+/// A block makes the recipient of a conversation leave it, and its sender unfollow it.
+fn record_ended_conversations(world: &mut World) {
+    let State { requests, blocks } = &world.state.contacts;
+    for &(sender, recipient, kind) in requests {
+        let RequestKind::Conversation(feed) = kind else { continue };
+        world.ledger.left_feeds.extend(blocks.contains(&(recipient, sender)).then_some((recipient, feed)));
+        world.ledger.unfollowed_feeds.extend(blocks.contains(&(sender, recipient)).then_some((sender, feed)));
+    }
 }
 
 fn check_requests(world: &mut World) -> Result<()> {
@@ -112,7 +131,7 @@ fn check_requests(world: &mut World) -> Result<()> {
         let (node, address) = (world.network.get_node::<DeviceNode>(host), &world.machines[host.0].address);
         let (requests, blocked) = (node.list_requests()?, BTreeSet::from_iter(node.list_blocked_people()?.into_keys()));
         for request in &requests {
-            let is_sent = world.state.contacts.0.contains(&(request.sender, identity, request.kind));
+            let is_sent = world.state.contacts.requests.contains(&(request.sender, identity, request.kind));
             ensure!(is_sent && !blocked.contains(&request.sender), "{address} lists {request:?}");
             *world.outcome.counts.entry("checked_contacts").or_default() += 1;
         }
