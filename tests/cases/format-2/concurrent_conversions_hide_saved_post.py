@@ -1,4 +1,3 @@
-# Expected failure: the member shows both saved posts
 """If two devices of the owner convert a feed concurrently, the members never get the posts of one successor.
 
 Steps: two offline devices of the owner each convert the feed and publish a post. Both connect, and both posts are saved.

@@ -1,4 +1,3 @@
-# Expected failure: the retry has published a second post
 """A publish that is repeated after the feed's conversion takes effect twice.
 
 Steps: a member publishes with an `Idempotency-Key`. The owner converts the feed. The member repeats the request.

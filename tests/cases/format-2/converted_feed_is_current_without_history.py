@@ -1,4 +1,3 @@
-# Expected failure: is_current with a post_count of
 """A newcomer's converted feed is current before it has the predecessor's posts.
 
 Steps: the owner saves 10,000 posts, converts the feed and grants a role. The newcomer follows the feed, and polls it.

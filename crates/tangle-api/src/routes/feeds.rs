@@ -204,6 +204,6 @@ fn describe_feed(node: &mut DeviceNode, feed: TangleId, has_preview: bool) -> ta
         head_count: overview.head_count,
         digest: overview.digest,
         has_newest_page: node.has_newest_page(&feed),
-        is_current: tangles.iter().all(|tangle| node.is_tangle_current(tangle)),
+        is_current: node.is_feed_current(feed),
     })
 }

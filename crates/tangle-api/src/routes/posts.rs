@@ -57,7 +57,7 @@ pub async fn create_post_batch(
         )));
     }
     Ok(Json(IdsResponse {
-        ids: format_ids(&publish_posts(&caller, feed, &query, &headers, request.posts, None).await?.0),
+        ids: format_ids(&publish_posts(&caller, feed, &query, &headers, request.posts, None).await?.1),
     }))
 }
 
@@ -175,12 +175,12 @@ pub(super) async fn publish_post(
     attachments: Option<EncryptedAttachments>,
 ) -> ApiResult<Json<Post>> {
     Ok(Json(match publish_posts(caller, feed, query, headers, vec![post], attachments).await? {
-        (_, Some(deleted_post)) => deleted_post.into(),
-        (ids, None) => read_post(caller, feed, ids[0]).await?.post,
+        (_, _, Some(deleted_post)) => deleted_post.into(),
+        (tangle, ids, None) => read_post(caller, tangle, ids[0]).await?.post,
     }))
 }
 
-/// It also returns the first post if the request is a repetition, and the device has deleted `feed`.
+/// Returns the tangle of the posts, and their IDs. It also returns the first post if the request is a repetition, and the device has deleted `feed`.
 async fn publish_posts(
     caller: &Caller,
     feed: TangleId,
@@ -188,7 +188,7 @@ async fn publish_posts(
     headers: &HeaderMap,
     posts: Vec<CreatePostRequest>,
     attachments: Option<EncryptedAttachments>,
-) -> ApiResult<(Vec<PostId>, Option<RenderedPost>)> {
+) -> ApiResult<(TangleId, Vec<PostId>, Option<RenderedPost>)> {
     let (idempotency_key, app_key) = (parse_idempotency_key(headers)?, caller.get_app_key());
     let mut bodies = Vec::with_capacity(posts.len());
     for post in posts {
@@ -211,20 +211,28 @@ async fn publish_posts(
     let request = PublishRequest { bodies, attachments, idempotency_key, app_key, ..PublishRequest::default() };
     let repeated_request = request.idempotency_key.is_some().then(|| request.clone());
     let ids = caller.device.publish(feed, request).await?;
-    if let Some(request) = repeated_request
-        && let Some(post) = caller.device.call(move |node, _| node.render_deleted_result(feed, &request)).await?
-    {
-        return Ok((ids, Some(post)));
+    let (tangle, deleted_post) = match repeated_request {
+        Some(request) => {
+            let find_result = move |node: &mut DeviceNode, _| {
+                let tangle = node.resolve_request_tangle(feed, &request);
+                Ok((tangle, node.render_deleted_result(tangle, &request)?))
+            };
+            caller.device.call(find_result).await?
+        }
+        None => (feed, None),
+    };
+    if deleted_post.is_some() {
+        return Ok((tangle, ids, deleted_post));
     }
     if query.wait == Some(WaitCondition::Saved) {
         let timeout = query.timeout_s.map_or(DEFAULT_SAVE_TIMEOUT, |seconds| Duration::from_secs(seconds.into()));
-        if let Some(id) = caller.device.wait_until_all_saved(feed, ids.clone(), timeout).await? {
+        if let Some(id) = caller.device.wait_until_all_saved(tangle, ids.clone(), timeout).await? {
             let detail = format!("post {id} is on this device, but lacks two receipts after {} s", timeout.as_secs());
             return Err(ApiError::timed_out(detail)
                 .with_hint("the device keeps sending it, so do not post it again; `tangle status` names the cause"));
         }
     }
-    Ok((ids, None))
+    Ok((tangle, ids, None))
 }
 
 /// A whole ID needs no lookup in a deleted `feed`, where only a repeated request can succeed.

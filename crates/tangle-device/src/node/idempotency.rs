@@ -40,10 +40,14 @@ pub(super) struct IdempotentRequest {
     content_hash: [u8; 16],
 }
 
+fn compute_key_hash(feed: &TangleId, request: &PublishRequest) -> Option<[u8; 32]> {
+    let key = request.idempotency_key.as_ref()?;
+    Some(blake3::hash(&encode_record(&(feed, request.app_key, key))).into())
+}
+
 impl IdempotentRequest {
     pub fn new(feed: &TangleId, request: &PublishRequest) -> Option<Self> {
-        let key = request.idempotency_key.as_ref()?;
-        let key_hash = blake3::hash(&encode_record(&(feed, request.app_key, key))).into();
+        let key_hash = compute_key_hash(feed, request)?;
         let mut hasher = blake3::Hasher::new();
         for body in &request.bodies {
             hasher.update(&(body.len() as u64).to_le_bytes()).update(body);
@@ -104,6 +108,19 @@ impl IdempotencyKeys {
 }
 
 impl DeviceNode {
+    /// Returns the tangle that has the result for the idempotency key of `request`, or else `feed`. They differ if `feed` was
+    /// converted between two attempts.
+    pub fn resolve_request_tangle(&self, feed: TangleId, request: &PublishRequest) -> TangleId {
+        if request.idempotency_key.is_none() {
+            return feed;
+        }
+        let has_result = |tangle: &TangleId| {
+            compute_key_hash(tangle, request).is_some_and(|hash| RESULTS.get(self.get_store(), &hash).is_some())
+        };
+        let mut other_tangles = self.list_request_tangles(feed).into_iter().filter(|tangle| *tangle != feed);
+        other_tangles.find(has_result).filter(|_| !has_result(&feed)).unwrap_or(feed)
+    }
+
     /// If `request` repeats a publish to an unfollowed `feed` that a full disk has had deleted, returns its first post as it
     /// was published. That is saved, or the feed would have stayed.
     pub fn render_deleted_result(&self, feed: TangleId, request: &PublishRequest) -> Result<Option<RenderedPost>> {

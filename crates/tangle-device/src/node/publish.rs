@@ -19,6 +19,7 @@ use crate::{PublishRequest, Result};
 impl DeviceNode {
     /// Signs one post for each body of `request`, and returns their IDs.
     pub fn publish(&mut self, now: Time, feed: TangleId, request: PublishRequest) -> Result<Vec<PostId>> {
+        let feed = self.resolve_request_tangle(feed, &request);
         let idempotent_request = IdempotentRequest::new(&feed, &request);
         if let Some(request) = &idempotent_request
             && (!self.feed_list.is_left(&feed)

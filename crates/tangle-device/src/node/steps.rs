@@ -78,6 +78,14 @@ impl DeviceNode {
         self.run_or_park(now, ParkedStep { tangle, action, step: Box::new(step) });
     }
 
+    /// Tells whether a step of `tangle` named `action` is parked, or has failed and will be repeated.
+    pub(in crate::node) fn has_deferred_step(&self, tangle: TangleId, action: &str) -> bool {
+        self.parked_steps
+            .iter()
+            .chain(&self.failed_steps.steps)
+            .any(|step| step.tangle == tangle && step.action == action)
+    }
+
     pub(super) fn has_room_for_steps(&self) -> bool {
         self.parked_steps.len() < MAX_PARKED_STEPS
     }

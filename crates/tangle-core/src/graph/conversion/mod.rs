@@ -4,6 +4,8 @@
 mod plan;
 mod roles;
 
+use std::collections::BTreeSet;
+
 pub use self::plan::{ConversionPlan, GrantCopy, RemovalCopy, RoleCopies};
 pub use self::roles::RoleSummary;
 use super::Graph;
@@ -47,6 +49,11 @@ impl Graph {
     ///
     /// So a revoked key converts no feed. The notice that revokes an honest converting key names the successor again.
     pub fn find_successor(&self) -> Option<TangleId> {
+        self.list_successors().first().copied()
+    }
+
+    /// Lists the distinct successors of all notices that [`find_successor`](Self::find_successor) considers, the last one first.
+    pub fn list_successors(&self) -> Vec<TangleId> {
         let (authority, notices) = (&self.authority, self.list_owner_notices());
         let find_id = |notice: u32| ControlField::Successor.find_id(authority.get_post(notice));
         let has_live_key = |&notice: &u32| {
@@ -56,6 +63,9 @@ impl Graph {
         };
         let conversions = notices.iter().copied().filter(|&notice| find_id(notice).is_some()).filter(has_live_key);
         let get_index = |notice: u32| authority.get_control(notice).log_index;
-        find_id(conversions.max_by(|&left, &right| self.compare_display_order(get_index(left), get_index(right)))?)
+        let mut conversions = Vec::from_iter(conversions);
+        conversions.sort_by(|&left, &right| self.compare_display_order(get_index(right), get_index(left)));
+        let mut listed_ids = BTreeSet::new();
+        conversions.into_iter().filter_map(find_id).filter(|id| listed_ids.insert(*id)).collect()
     }
 }

@@ -67,6 +67,33 @@ fn members_keep_their_roles_history_and_read_markers() {
 }
 
 #[test]
+fn an_absent_member_gets_the_posts_of_concurrent_conversions() {
+    let (mut world, feed, [phone, member]) = World::start_with_feed(PostFormat::V1);
+    let laptop = world.link_device(phone);
+    world.network.run_for(TIMEOUT);
+    [phone, laptop, member].into_iter().for_each(|host| world.set_online(host, false));
+    let successors = [phone, laptop].map(|host| sign_conversion(&mut world, host, feed));
+    for (host, successor) in std::iter::zip([phone, laptop], successors) {
+        world.send_text(host, successor, "concurrent");
+    }
+    [phone, laptop, member].into_iter().for_each(|host| reconnect_device(&mut world, host));
+    world.network.run_for(TIMEOUT);
+    for successor in successors {
+        assert_eq!(list_texts(&mut world, member, successor), ["concurrent"]);
+        assert!(!world.get_node(member).is_secondary_tangle(&successor));
+    }
+
+    let present = world.get_node(phone).get_successors().resolve_feed(feed);
+    let ticket = issue_invite(&mut world, phone, present, 1);
+    let (newcomer, _) = add_newcomer(&mut world, &ticket);
+    world.network.run_for(TIMEOUT);
+    let node = world.get_node(newcomer);
+    let listed_feeds = successors.into_iter().chain([feed]).filter(|tangle| !node.is_secondary_tangle(tangle));
+    assert_eq!(Vec::from_iter(listed_feeds), [present]);
+    assert!(node.is_feed_current(present) && node.is_current());
+}
+
+#[test]
 fn only_the_owner_converts() {
     let (mut world, feed, [owner]) = World::start_with_feed(PostFormat::V1);
     let admin = add_synced_member(&mut world, owner, feed, Role::Admin);

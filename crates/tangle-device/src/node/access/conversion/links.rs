@@ -8,7 +8,9 @@ use crate::Result;
 use crate::node::{Context, DeviceNode};
 
 /// An owner can name any number of successors, and must not fill the members' feed lists with them.
-const MAX_FOLLOWED_SUCCESSORS: u32 = 4;
+pub(super) const MAX_FOLLOWED_SUCCESSORS: u32 = 4;
+/// The name of the steps that update the links and the claims.
+pub(super) const REVIEW_ACTION: &str = "review a conversion";
 
 /// What decides whether two tangles belong together.
 #[derive(Clone, Copy)]
@@ -18,13 +20,13 @@ pub(super) struct Root {
     pub is_public: bool,
     predecessor: Option<TangleId>,
     /// Whether the person has ever had a role there.
-    has_grant: bool,
+    pub has_grant: bool,
     has_role: bool,
 }
 
 impl Root {
     /// Returns `None` for an empty tangle, and `Some(None)` for an identity log.
-    fn read(context: &mut Context, tangle: &TangleId) -> Result<Option<Option<Self>>> {
+    pub fn read(context: &mut Context, tangle: &TangleId) -> Result<Option<Option<Self>>> {
         let identity = context.identity.id;
         let describe_root = |graph: &Graph| {
             Some(Self {
@@ -78,13 +80,15 @@ impl DeviceNode {
         let conversions = &self.access.conversions;
         let claimers =
             conversions.claims.iter().filter(|(_, claim)| claim.predecessor == tangle).map(|(feed, _)| *feed);
-        let linkers =
-            conversions.links.iter().filter(|(_, link)| link.successor == Some(tangle)).map(|(feed, _)| *feed);
+        let linkers = conversions.iterate_naming_feeds(tangle);
         // These unfollow a tangle that was named falsely, before it can name a further one.
         for feed in Vec::from_iter(claimers.chain(linkers).chain([tangle])) {
-            self.run_step(now, tangle, "review a predecessor", move |node, now| node.review_claim(now, feed));
-            self.run_step(now, tangle, "review a successor", move |node, now| {
+            self.run_step(now, tangle, REVIEW_ACTION, move |node, now| node.review_claim(now, feed));
+            self.run_step(now, tangle, REVIEW_ACTION, move |node, now| {
                 node.review_link(now, node.access.conversions.resolve_claim(feed))
+            });
+            self.run_step(now, tangle, REVIEW_ACTION, move |node, now| {
+                node.review_superseded_successors(now, node.access.conversions.resolve_claim(feed))
             });
         }
     }
@@ -118,7 +122,8 @@ impl DeviceNode {
     }
 
     fn review_link(&mut self, now: Time, feed: TangleId) -> Result<()> {
-        let successor = self.get_store_mut().read_uncommitted_graph(&feed, Graph::find_successor)?;
+        let successors = self.get_store_mut().read_uncommitted_graph(&feed, Graph::list_successors)?;
+        let successor = successors.first().copied();
         let mut link = match self.access.conversions.links.get(&feed).cloned() {
             Some(link) => link,
             None if successor.is_some() && self.is_feed_followed(&feed) => Link::default(),
@@ -137,11 +142,11 @@ impl DeviceNode {
             }
             _ => LinkState::Invalid,
         };
-        // A former successor that has posts stays, as a feed of its own.
+        // A former successor that is superseded or has posts stays, as a feed of its own.
         if let Some(previous) = link.successor.filter(|_| link.has_followed) {
             let is_void = match link.successor == successor {
                 true => state == LinkState::Invalid,
-                false => !self.get_store().contains_tangle(&previous),
+                false => !successors.contains(&previous) && !self.get_store().contains_tangle(&previous),
             };
             if is_void {
                 self.unfollow_partner(now, previous)?;
@@ -171,7 +176,7 @@ impl DeviceNode {
     }
 
     /// Returns whether `feed` was not followed before, and is now. An ID that is no feed's, or a full list, is no error.
-    fn follow_partner(&mut self, now: Time, feed: TangleId) -> Result<bool> {
+    pub(super) fn follow_partner(&mut self, now: Time, feed: TangleId) -> Result<bool> {
         if self.is_feed_followed(&feed) {
             return Ok(false);
         }
@@ -184,7 +189,7 @@ impl DeviceNode {
         }
     }
 
-    fn unfollow_partner(&mut self, now: Time, feed: TangleId) -> Result<()> {
+    pub(super) fn unfollow_partner(&mut self, now: Time, feed: TangleId) -> Result<()> {
         if self.is_feed_followed(&feed) { self.feed_list.unfollow(&mut self.context, now, feed) } else { Ok(()) }
     }
 }

@@ -5,6 +5,7 @@ mod command;
 mod copies;
 mod links;
 mod successors;
+mod superseded;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -17,6 +18,7 @@ use tangle_sync::Time;
 pub(super) use self::copies::list_inherited_grants;
 pub(super) use self::links::{find_awaited_successor, find_upheld_successor};
 pub use self::successors::Successors;
+use self::superseded::{SUPERSEDED_SUCCESSORS, SupersededSuccessors};
 use super::{AccessWarning, Subjects};
 use crate::error::log_failure;
 use crate::node::DeviceNode;
@@ -73,6 +75,8 @@ pub(in crate::node) struct Conversions {
     links: BTreeMap<TangleId, Link>,
     claims: BTreeMap<TangleId, Claim>,
     successors: Successors,
+    /// By predecessor.
+    superseded: BTreeMap<TangleId, SupersededSuccessors>,
     /// The tangles that the next flush reviews.
     due_tangles: BTreeSet<TangleId>,
     /// By predecessor: when this device signs the copies that it has left to other devices.
@@ -93,6 +97,11 @@ impl Conversions {
             links,
             claims: CLAIMS.list(store).into_iter().map(|(feed, claim)| (feed.into(), claim)).collect(),
             successors,
+            superseded: SUPERSEDED_SUCCESSORS
+                .list(store)
+                .into_iter()
+                .map(|(feed, records)| (feed.into(), records))
+                .collect(),
             takeover_times: BTreeMap::new(),
             unsearched_feeds: ARE_FEEDS_SEARCHED.get(store).map(|_| Vec::new()),
         }
@@ -116,6 +125,14 @@ impl Conversions {
         successor.or_else(find_linker).or_else(|| Some(self.claims.get(tangle)?.predecessor))
     }
 
+    /// Iterates over the feeds whose notices name `tangle` as a successor, superseded or not.
+    fn iterate_naming_feeds(&self, tangle: TangleId) -> impl Iterator<Item = TangleId> {
+        let linkers = self.links.iter().filter(move |(_, link)| link.successor == Some(tangle)).map(|(feed, _)| *feed);
+        linkers.chain(
+            self.superseded.iter().filter(move |(_, records)| records.contains_key(&tangle)).map(|(feed, _)| *feed),
+        )
+    }
+
     /// Returns the predecessor that `tangle` names, or else `tangle`.
     fn resolve_claim(&self, tangle: TangleId) -> TangleId {
         self.claims.get(&tangle).map_or(tangle, |claim| claim.predecessor)
@@ -125,7 +142,7 @@ impl Conversions {
     pub fn schedule_review(&mut self, tangle: TangleId) {
         if self.links.contains_key(&tangle)
             || self.claims.contains_key(&tangle)
-            || self.links.values().any(|link| link.successor == Some(tangle))
+            || self.iterate_naming_feeds(tangle).next().is_some()
             || self.claims.values().any(|claim| claim.predecessor == tangle)
         {
             self.due_tangles.insert(tangle);
@@ -167,7 +184,7 @@ impl DeviceNode {
 
     /// Tells whether a list of feeds omits `tangle`, because it shows the other tangle of that converted feed.
     pub fn is_secondary_tangle(&self, tangle: &TangleId) -> bool {
-        let Conversions { links, claims, successors, .. } = &self.access.conversions;
+        let Conversions { links, claims, successors, superseded, .. } = &self.access.conversions;
         let is_pending_successor = |link: &Link| link.successor == Some(*tangle) && link.state == LinkState::Pending;
         let is_pending_predecessor = |claim: &Claim| claim.predecessor == *tangle && claim.is_pending;
         successors.resolve_feed(*tangle) != *tangle
@@ -175,6 +192,34 @@ impl DeviceNode {
                 .iter()
                 .any(|(feed, link)| is_pending_successor(link) && link.has_followed && self.is_feed_followed(feed))
             || claims.iter().any(|(feed, claim)| is_pending_predecessor(claim) && self.is_feed_followed(feed))
+            || superseded
+                .values()
+                .filter_map(|records| records.get(tangle))
+                .any(|record| record.state == LinkState::Pending)
+    }
+
+    /// Like [`is_tangle_current`](Self::is_tangle_current), for both tangles of a converted feed. That includes a followed
+    /// tangle whose download has yet to prove the conversion.
+    pub fn is_feed_current(&self, feed: TangleId) -> bool {
+        let conversions = &self.access.conversions;
+        if let [predecessor, _] = self.list_feed_tangles(feed)[..] {
+            return self.is_tangle_current(&predecessor) && self.is_tangle_current(&feed);
+        }
+        let partner = conversions.find_partner(&feed).filter(|partner| self.is_feed_followed(partner));
+        partner.into_iter().chain([feed]).all(|tangle| {
+            self.is_tangle_current(&tangle)
+                && !conversions.due_tangles.contains(&tangle)
+                && !self.has_deferred_step(tangle, links::REVIEW_ACTION)
+        })
+    }
+
+    /// Lists the verified tangles to which this device may have sent an earlier request that named `feed`.
+    pub(in crate::node) fn list_request_tangles(&self, feed: TangleId) -> Vec<TangleId> {
+        let conversions = &self.access.conversions;
+        let mut tangles = conversions.successors.list_tangles(feed);
+        let superseded = conversions.superseded.get(&tangles[0]).into_iter().flatten();
+        tangles.extend(superseded.filter(|(_, record)| record.state == LinkState::Confirmed).map(|(tangle, _)| tangle));
+        tangles
     }
 
     pub(in crate::node) fn advance_conversions(&mut self, now: Time) {
