@@ -30,13 +30,15 @@ export async function findFreePort() {
  * @param {{network: string, relays: {address: string}[]}} [cluster] The default is a new `tangle cluster`.
  */
 export async function startCommunity(harness, cluster) {
-  const [{ network, relays }, port] = [cluster ?? (await harness.startCluster()), await findFreePort()];
+  const { network, relays } = cluster ?? (await harness.startCluster());
   const directory = mkdtempSync(join(harness.directory, "proxy-"));
   const appDirectory = join(directory, "app");
   cpSync(join(TARGET_DIRECTORY, "browser-app"), appDirectory, { recursive: true });
   const location = readFileSync(join(REPOSITORY, "docs/browser.md"), "utf8").match(/```nginx\n([^`]+)/)?.[1] ?? "";
   const certificate = "req -x509 -newkey rsa:2048 -nodes -subj /CN=app.test -keyout key.pem -out certificate.pem";
   execFileSync("openssl", certificate.split(" "), { cwd: directory, stdio: "ignore" });
+  // Another test can take the port until nginx has bound it.
+  const port = await findFreePort();
   writeFileSync(
     join(directory, "nginx.conf"),
     `daemon off; master_process off; pid nginx.pid; user ${userInfo().username}; events {}

@@ -77,7 +77,14 @@ test("a mention reaches the closed browser app by Web Push, without its text", a
   );
   await session.send("ServiceWorker.enable");
   const message = { origin: new URL(APP_URL).origin, registrationId: await registrationId, data: "tangle" };
+  // Chromium can discard a notification if `getNotifications` runs while it is being shown.
+  const worker = page.context().serviceWorkers().at(-1);
+  await worker?.evaluate(`{
+    const showNotification = registration.showNotification.bind(registration);
+    registration.showNotification = (...parameters) => showNotification(...parameters).then(() => (self.isShown = true));
+  } null`);
   await session.send("ServiceWorker.deliverPushMessage", message);
+  await waitUntil("the worker has shown a notification", async () => Boolean(await worker?.evaluate("self.isShown")));
   await waitUntil("the worker notifies", async () => (await listNotifications(page)).length > 0);
   assert.deepEqual(await listNotifications(page), ["You have a new reply, mention or private message."]);
 
