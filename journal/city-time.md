@@ -82,3 +82,11 @@ We first guessed that pushes of sponsors made the upload slow with 200 relays. T
 3. **Work for each view.** With a tenth down, background work had 24% of the thread, and evaluating waiting reads 11%.
 4. **The machines.** The next run should use about 50 VMs of eight cores for the relays, since the network's delay grows with their number, and should first drop those that lose much CPU time.
    With `--people-per-process 4000`, each emulated device has five files for its attempts.
+
+## The next questions
+
+One machine cannot give 40 relays their load of 10,000 devices each, so these need a fleet of VMs. A fifth of the city comes first.
+
+1. With the changes that no run has had, does a fleet at its peak recover from a tenth of its relays failing, a lost zone, a carrier's return and a partition?
+2. Do VMs of eight cores with four relays each delay packets less than twice as many small ones?
+3. What are the whole city's latencies and CPU time on the release's code?
