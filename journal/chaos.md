@@ -1,7 +1,7 @@
 # Fault runs on real processes
 
 **Question.** Do the promises hold for what a client sees? The checker was written from the documentation and the HTTP
-API alone, so that it would not share the implementation's assumptions. `docs/promises.md` has the current counts.
+API alone, so that it would not share the implementation's assumptions. `docs/specification/promises.md` has the current counts.
 
 ## Bugs found
 

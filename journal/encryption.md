@@ -1,6 +1,6 @@
 # Encrypting members-only feeds
 
-`grep` found private conversations on relays' disks and in exports. [docs/encryption.md](../docs/encryption.md) has the rules.
+`grep` found private conversations on relays' disks and in exports. [docs/specification/encryption.md](../docs/specification/encryption.md) has the rules.
 This entry has the choices that they left open. Only the chosen options were built, so the others' costs are estimates.
 
 ## Where envelopes go

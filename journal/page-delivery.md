@@ -1,6 +1,6 @@
 # Delivering the first page of post format 2
 
-[The design](post-format-2.md) makes a page small. This is how a device gets it. [protocol.md](../docs/protocol.md#pages) has the messages, and
+[The design](post-format-2.md) makes a page small. This is how a device gets it. [protocol.md](../docs/specification/protocol.md#pages) has the messages, and
 [performance.md](../docs/performance.md#the-first-page-in-post-format-2) the present numbers.
 
 ## What changed the time

@@ -17,7 +17,7 @@ Build with `cargo build --release --workspace`. `bench` below stands for `target
 
 ## The main job
 
-The round trip between devices and relays is 40 ms. [bench-city.md](../docs/bench-city.md) defines the workload and the fields.
+The round trip between devices and relays is 40 ms. [bench-city.md](../docs/development/bench-city.md) defines the workload and the fields.
 
 | p99 | Target | 5 relays, 100 devices (quiet) | 20 relays, 4,000 devices (fleet) | 200 relays, 40,000 devices (fleet) |
 | --- | --- | --- | --- | --- |
@@ -58,7 +58,7 @@ cannot be current until one returns; we did not confirm that those were the slow
 | Measure | Target | Result |
 | --- | --- | --- |
 | Deliveries lost, repeated or altered; unequal digests | 0 | 0 in 37.5 million |
-| Violations in the [checker](../docs/promises.md), for 230 feeds with 2,295 followers | 0 | 4 of 28,287 convergence assertions, **missed**; none in the other 14 checks |
+| Violations in the [checker](../docs/specification/promises.md), for 230 feeds with 2,295 followers | 0 | 4 of 28,287 convergence assertions, **missed**; none in the other 14 checks |
 | Nine stolen laptops refuse to post after their revocation, or their return | | 0.14 to 0.41 s. None showed a later post |
 | A relay's CPU per delivery, 200 relays over 20 | 1.3x | 1.13x: 138 and 122 µs, with the posts and reconnects |
 | A relay's peak RSS | | 262 MB mean, 375 MB maximum |

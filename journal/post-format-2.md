@@ -337,13 +337,13 @@ The random tests of verdicts, budgets, windows, epochs and the comparison with f
 
 ## Implementation plan
 
-A feed of format 2 works from end to end, as [an experimental option](../docs/format-2.md). [Sparse posts and conversion](sparse-posts.md) and [the first page](page-delivery.md) have the later decisions and the measurements.
+A feed of format 2 works from end to end, as [an experimental option](../docs/specification/format-2.md). [Sparse posts and conversion](sparse-posts.md) and [the first page](page-delivery.md) have the later decisions and the measurements.
 
 ### What is built
 
 | Part | Where | State |
 | --- | --- | --- |
-| Bytes | core: `post/format_2.rs`, `codec/` | As [specified](../docs/format.md#format-2) |
+| Bytes | core: `post/format_2.rs`, `codec/` | As [specified](../docs/specification/format.md#format-2) |
 | Verdicts | core: `authorization/seen.rs` | Kept lists, adoption, copies, `seniors`, generations, `predecessor`. The model's 103 vectors agree through the store, also shuffled and with restarts |
 | Order, chains, labels | core: `graph/log/content_index.rs`, `graph/spans.rs` | Runs are computed from a key's posts when a revocation is signed |
 | Composition | core: `compose/format_2.rs`, `compose/sparse/` | Sparse messages, grants and revocations, with budgets and summaries. Identity posts stay dense |

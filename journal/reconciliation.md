@@ -4,7 +4,7 @@
 trips, with at most half of negentropy's bytes, and without a pass over the history.
 
 **Decision.** Sketch the vector of per-key chain lengths, check the result with a digest of the intersection, and fall
-back to post IDs if a key has forked further back than the opener's 64 newest posts. [docs/reconciliation.md](../docs/reconciliation.md) specifies it.
+back to post IDs if a key has forked further back than the opener's 64 newest posts. [docs/specification/reconciliation.md](../docs/specification/reconciliation.md) specifies it.
 
 ## Methods built
 

@@ -110,7 +110,7 @@ does not become current while it is absent.
 | Commit | Seeds | Failed |
 | --- | --- | --- |
 | 6e477e5, without `device-damage` | At least 96,600 from 4,000,000 | 91: 25 left feeds deleted too early, 22 joins, 16 narrow links, 9 calls that signed and then failed, 6 wrong `is_current`, 13 others |
-| 6899d25 | At least 84,000 from 5,000,000 | 57, listed in [docs/simulation.md](../docs/simulation.md#results) |
+| 6899d25 | At least 84,000 from 5,000,000 | 57, listed in [docs/development/simulation.md](../docs/development/simulation.md#results) |
 
 In the two narrow-link failures that we traced, the post carried a thief's 1.2 MB of identity posts into its feed, at the
 link's full speed. The run at 6899d25 gave the victim 300 s more for each feed. That exempted a fault of the product, so the

@@ -14,7 +14,7 @@ Four of these bugs were open, and the fixes of the earlier ones had added a netl
 
 ## The design
 
-[docs/protocol.md](../docs/protocol.md#progress) has the rule. The device counts rounds and steps, and `advance_wait` in the command line turns
+[docs/specification/protocol.md](../docs/specification/protocol.md#progress) has the rule. The device counts rounds and steps, and `advance_wait` in the command line turns
 samples of those into "complete" or "last progress at". Its property test models a log that may grow faster than the receiver takes it, and a receiver that
 may stop. It checks that a wait completes only with everything from its start, stalls only without acknowledgements, and always ends.
 

@@ -2,7 +2,7 @@
 
 **Found by** a model that tested the fixes of cascades.
 
-**Promise.** AUTH-6: `--cascade` covers what the subject added. A member counts as added by the issuer of their invite (docs/authorization.md).
+**Promise.** AUTH-6: `--cascade` covers what the subject added. A member counts as added by the issuer of their invite (docs/specification/authorization.md).
 
 **How it showed.** Carol joins with Alice's invite, which the owner's device answers. Bob adds her concurrently. The owner removes
 Alice and then Bob, each with a cascade. Both succeed with no added member, Carol stays a writer, and there is no warning.

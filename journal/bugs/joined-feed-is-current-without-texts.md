@@ -3,7 +3,7 @@
 **Found by** a model that tested the core under load.
 
 **Promise.** CUR-1 and CUR-2 (a current device has the saved posts, and every body that its home has), and CLI-4 (`sync` succeeds only with
-all feeds current). Also docs/api.md: "the event stream waits at one until the feed has synced".
+all feeds current). Also docs/guide/api.md: "the event stream waits at one until the feed has synced".
 
 **Symptom.** Plain use, no fault. After `tangle feed join`, the feed has `is_current: true` from before its first post until the end of its
 download. `tangle sync` prints "2 feeds current" and exits 0 while 2,700 of 3,000 texts are missing. On loopback, a feed of 20,003 posts was

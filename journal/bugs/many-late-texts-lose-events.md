@@ -13,7 +13,7 @@ a run of its own, since a budget keeps the short ones.
 
 **Cause.** `record_late_arrivals` (`tangle-store/src/store/content/late_arrivals.rs:88`) deletes all but the newest `MAX_LATE_RUNS`. A reader
 whose cursor is past the original arrivals never sees those entries again. `is_known_sequence` (`store/arrivals.rs:28`) knows a late sequence
-number only by its run. docs/api.md names neither limit.
+number only by its run. docs/guide/api.md names neither limit.
 
 **Fix.** The store keeps one range for each feed that covers its discarded runs. When a reader comes from before them, those ranges become late
 arrivals again. Every sequence number up to the last discarded one counts as issued.

@@ -2,7 +2,7 @@
 
 **Found by** a model that tested the fixes of joins.
 
-**Promise.** docs/invites.md, Leaving before the grant arrives: "Following the feed again ends that." An unfollow keeps the role.
+**Promise.** docs/specification/invites.md, Leaving before the grant arrives: "Following the feed again ends that." An unfollow keeps the role.
 
 **Symptom.** An offline laptop leaves a feed. On the phone, which has that entry, the person joins with an invite, is made an admin, and unfollows. When the laptop connects, it gives the admin role up, and tells nobody. Every run.
 

@@ -1,6 +1,6 @@
 # partitioned_peer_serves_revoked_key
 
-**Found by** a model that reviewed or tested the documented limits. It is a [stated limit](../../docs/authorization.md#limits-that-the-promises-force).
+**Found by** a model that reviewed or tested the documented limits. It is a [stated limit](../../docs/specification/authorization.md#limits-that-the-promises-force).
 
 **Symptom.** A member who is cut off serves a key whose revocation it lacks.
 

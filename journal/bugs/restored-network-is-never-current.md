@@ -6,7 +6,7 @@ Found by a model that tested the fixes of currentness.
 
 **Symptom.** All relays and the network directory are restored from backups that precede an `add-relay`. `network status --wait`
 passes, with every relay `ready`. A device that knew the newer roster saves posts, but calls no feed current. Its status has no problem or reason.
-docs/relays.md describes the distrust, but its remedy, `network status`, needs a directory that has the newer roster.
+docs/specification/relays.md describes the distrust, but its remedy, `network status`, needs a directory that has the newer roster.
 
 **Frequency.** 3 of 3 runs. It is a regression of a8d9c73: ac5fa33 and 7edd28b pass. It needs the loss of every relay's and the operator's copy of the roster.
 

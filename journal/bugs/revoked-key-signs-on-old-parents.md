@@ -1,6 +1,6 @@
 # revoked_key_signs_on_old_parents
 
-**Found by** a model that reviewed or tested the documented limits. It is a [stated limit](../../docs/authorization.md#limits-that-the-promises-force).
+**Found by** a model that reviewed or tested the documented limits. It is a [stated limit](../../docs/specification/authorization.md#limits-that-the-promises-force).
 
 **Symptom.** A revoked device signs posts and deletions that lack its revocation in their past, and they are valid.
 

@@ -2,7 +2,7 @@
 
 **Found by** a model that tested the operator's tools.
 
-- **Promise:** on a full disk "Reads continue" (docs/storage.md, "Failures"). `tangle storage` shows the disk use.
+- **Promise:** on a full disk "Reads continue" (docs/development/storage.md, "Failures"). `tangle storage` shows the disk use.
 - **Symptom:** beside a daemon whose commit has failed with `ENOSPC`, `tangle storage` without options exits 1 with "cannot write
   to the store ...; the change is kept in memory", although no change was requested. `GET /v1/storage` answers.
 - **Frequency:** every run. The control passes. 7edd28b has it too.

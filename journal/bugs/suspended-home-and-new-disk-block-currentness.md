@@ -3,7 +3,7 @@
 Found by a model that tested the fixes of currentness.
 
 **Promise.** Promise 5: connected readers are current 10 s after the last fault. A suspended relay counts as a substitute
-(docs/relays.md), and journal/unseen-return-claims-current.md says that the wait ends once the absent relay "is suspended".
+(docs/specification/relays.md), and journal/bugs/unseen-return-claims-current.md says that the wait ends once the absent relay "is suspended".
 
 **Symptom.** One of three relays is dead and suspended. A second machine goes silent and returns with an empty disk. The third has
 every post, but no feed becomes current. `remove-relay` of the dead one was still waiting after 25 s; only `--force` ended the stall.

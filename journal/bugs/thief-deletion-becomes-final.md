@@ -20,7 +20,7 @@ decrypt it for a restore still has the text. Only more input can separate the tw
 has listed the post as erased, and the feed is then marked as read. A page alone would let any program end the retention, and a read marker alone
 would miss the deletion of an old post. A restore fetches from those devices through the home, so an admin can undo a thief's removal too.
 
-**What remains.** For a person with one device the argument holds, and `docs/erasure.md` states it as a limit.
+**What remains.** For a person with one device the argument holds, and `docs/guide/erasure.md` states it as a limit.
 
 **Tests.** `tests/cases/erasure/thief_deletion_becomes_final.py`, and
 `another_own_device_retains_a_deleted_post_until_a_period_after_its_user_has_seen_that`.

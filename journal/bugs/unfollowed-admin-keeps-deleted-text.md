@@ -2,7 +2,7 @@
 
 **Found by** a model that tested the fixes of joins.
 
-**Promise.** ERASE-2: a deleted text leaves members' disks within a minute. docs/attachments.md: an unfollow frees the feed's texts.
+**Promise.** ERASE-2: a deleted text leaves members' disks within a minute. docs/guide/attachments.md: an unfollow frees the feed's texts.
 
 **Symptom.** One request to join makes an admin who has unfollowed the feed download all of its new texts, even if another admin answers. They are not evicted: 3.76 MB under a budget of 100 kB. The sync ends after 10 s, so later deletions never arrive. 62 s after a deletion the text is on disk, and `GET /v1/posts/{id}` returns it. Every run.
 

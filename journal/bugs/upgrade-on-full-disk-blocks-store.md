@@ -2,7 +2,7 @@
 
 **Found by** a model that tested the store's fixes.
 
-**Promise.** STORE-1 (docs/storage.md, Failures): on a full disk, reads, `export` and `unfollow` work. CHANGELOG.md says that only a migration from format 1 needs free space.
+**Promise.** STORE-1 (docs/development/storage.md, Failures): on a full disk, reads, `export` and `unfollow` work. CHANGELOG.md says that only a migration from format 1 needs free space.
 
 **Symptom.** A device of 7edd28b has a full disk, and is upgraded. `log`, `export`, `sync`, `doctor` and `feed unfollow` all exit 1 with "store I/O failed: No space left on device", and a hint about unreadable sectors. So the users whom the full-disk fixes are for cannot reach them. Every run. Relays open their stores through the same code.
 

@@ -19,7 +19,8 @@ from windows import collect_bundle
 
 HASH_BYTES, SIGNATURE_BYTES, BACK_REFERENCE_BYTES = 32, 64, 2
 BODY_BYTES, NAME_BYTES, ENVELOPE_BYTES, ANNOUNCEMENT_BYTES = 232, 200, 84, 250
-PAGE_EPOCH_BYTES = 2 * 1026  # A page spans two epochs. docs/encryption.md has a follower's download for one.
+# A page spans two epochs. docs/specification/encryption.md has a follower's download for one.
+PAGE_EPOCH_BYTES = 2 * 1026
 IDENTITY_BODY_BYTES = {"identity_merge": 64 + 5 * ENVELOPE_BYTES, "add_key": ENVELOPE_BYTES}
 KEY_REPLACEMENT_RATE, REMOVAL_RATE = 3742 / 2000, 483 / 2000  # for each member and year
 MAX_PAGE_POST_COUNT = 50

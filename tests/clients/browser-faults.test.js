@@ -1,4 +1,5 @@
-// A fault run of browser and native devices, whose history `tangle-lab check` compares with docs/promises.md.
+// A fault run of browser and native devices, whose history `tangle-lab check` compares with
+// docs/specification/promises.md.
 
 /** @import { ChildProcess } from "node:child_process" */
 /** @import { TestContext } from "node:test" */

@@ -1,4 +1,4 @@
-//! The HTTP API and web page of a device. `docs/api.md` describes the API for its users.
+//! The HTTP API and web page of a device. `docs/guide/api.md` describes the API for its users.
 //!
 //! A request passes the guards in `access`, and then a handler in `routes`, which calls the
 //! [`Device`](tangle_device::Device) and converts the result to one of [`types`].

@@ -1,4 +1,5 @@
-//! The export file: a header, checksummed chunks of posts, and an end mark. `docs/devices.md` gives the layout.
+//! The export file: a header, checksummed chunks of posts, and an end mark. `docs/specification/devices.md` gives the
+//! layout.
 
 use std::io::{self, ErrorKind, Read, Write};
 

@@ -2,7 +2,7 @@
 //!
 //! [`Transport::bind`] opens the sockets and [`Transport::start`] runs a [`Node`](tangle_sync::Node) on its own
 //! thread. Bytes pass from `connection` (TCP) or `quic` through `session` (handshake and encryption) and `frame` to the node.
-//! `docs/transport.md` specifies the wire format.
+//! `docs/specification/transport.md` specifies the wire format.
 
 // Some internal items serve only sockets and listeners.
 #![cfg_attr(not(unix), allow(dead_code))]

@@ -18,7 +18,7 @@ pub(crate) const FILE_FORMAT_VERSION: u32 = 1;
 const MIN_PEER_TIMEOUT_MS: u64 = 200;
 
 pub(crate) const TEMPLATE_HEAD: &str = "\
-# The configuration of one tangle relay; see docs/operations.md. It contains the relay's secret key.
+# The configuration of one tangle relay; see docs/operations/. It contains the relay's secret key.
 # Add top-level settings here, above the first table:
 #   listen_address = \"0.0.0.0:7400\"
 #   metrics_address = \"127.0.0.1:9400\"

@@ -1,4 +1,5 @@
-//! A relay: a gateway for devices, and a home for its share of the tangles. `docs/relays.md` describes the design.
+//! A relay: a gateway for devices, and a home for its share of the tangles. `docs/specification/relays.md` describes
+//! the design.
 //!
 //! [`RelayNode`] holds all protocol logic and does no I/O. A device's frames pass through `gateway` and a peer
 //! connection of the `mesh` to `home` and the sync engine of the relay that `placement` selects, and `replication`

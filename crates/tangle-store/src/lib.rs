@@ -1,7 +1,8 @@
 //! Durable storage, group commit and the one ingest path of devices and relays.
 //!
 //! A [`Store`] has no threads and no clock. Its owner submits posts, runs the [`Job`]s from [`Store::poll_job`]
-//! wherever it likes, hands back their results, and reads [`StoreEvent`]s. `docs/storage.md` gives the design.
+//! wherever it likes, hands back their results, and reads [`StoreEvent`]s. `docs/development/storage.md` gives the
+//! design.
 
 mod arrival_ids;
 mod backup;

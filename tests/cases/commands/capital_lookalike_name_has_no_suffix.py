@@ -2,7 +2,7 @@
 
 Steps: Zhao Min and a second writer post in one feed. The second writer takes each name of NAMES with `tangle name`.
 A third member reads the timeline.
-Expected: both authors get a suffix (docs/web.md, Names).
+Expected: both authors get a suffix (docs/guide/web.md, Names).
 With the bug: both are shown as "Zhao Min", without a suffix. --control uses a lowercase Cyrillic letter.
 """
 

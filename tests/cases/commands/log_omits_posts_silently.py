@@ -1,9 +1,8 @@
 """`tangle log` omits posts without a note when the newest posts have more than 8 MiB of text.
 
 Steps: publish 900 posts of 20 kB, and run `tangle log Garden`.
-Expected: the newest 1,000 posts, here all 900 (docs/cli.md Posts), or else a note on stderr that counts the omitted
-ones.
-With the bug: 512 posts, an empty stderr and exit code 0. All 900 are marked as read.
+Expected: the newest 1,000 posts, here all 900 (docs/guide/cli.md Posts), or else a note on stderr that counts the
+omitted ones. With the bug: 512 posts, an empty stderr and exit code 0. All 900 are marked as read.
 --control publishes posts of 200 bytes.
 """
 

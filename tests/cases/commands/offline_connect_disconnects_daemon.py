@@ -1,7 +1,7 @@
 """`tangle --offline connect TICKET` switches a running daemon offline.
 
 Steps: with a daemon running, run `tangle --offline connect TICKET`; TANGLE_OFFLINE does the same.
-Expected: `--offline` "has no effect on a daemon that already runs" (docs/cli.md Conventions).
+Expected: `--offline` "has no effect on a daemon that already runs" (docs/guide/cli.md Conventions).
 With the bug: "The device will use this network.", and the daemon has is_online false from then on.
 --control leaves out --offline.
 """

@@ -4,7 +4,7 @@
 Steps: seven relays in a private network namespace. The author saves a post in a public feed whose homes are neither
 its gateway nor homes of its identity log, and unfollows the feed. The three homes get empty disks while the author
 stays connected. 20 s later the author's daemon stops, and a new follower reads the feed.
-Expected: the author uploads the post again "when its gateway loses one of their homes" (docs/devices.md).
+Expected: the author uploads the post again "when its gateway loses one of their homes" (docs/specification/devices.md).
 With the bug: the follower is current and the feed is empty. The author reported `unsaved_count: 0` throughout.
 `--control` reconnects the author after the loss.
 """

@@ -2,9 +2,8 @@
 """A rebuild of the log's index makes a deleted and restored post `missing` again.
 
 Steps: save a post, delete it, and undo the deletion. It is `original` and saved. Stop the three relays, delete
-their derived index files, as docs/storage.md allows, and start them. The author stays off. A new follower reads the
-feed.
-With --device, instead delete the index files of a killed member's device, and start it offline.
+their derived index files, as docs/development/storage.md allows, and start them. The author stays off. A new follower
+reads the feed. With --device, instead delete the index files of a killed member's device, and start it offline.
 Expected: the text, since the indexes are derived from the log.
 With the bug: `state: "missing"`, on the new follower with `is_current: true`.
 --control does not delete and restore the post.

@@ -3,7 +3,7 @@
 
 Steps: a member types an edit in the laptop's page, deletes the post on the phone, and closes the page. The retention period
 ends. The member leaves the feed, and opens the page again.
-Expected: local storage no longer has the text (docs/erasure.md, Which copies remain).
+Expected: local storage no longer has the text (docs/guide/erasure.md, Which copies remain).
 With the bug: it keeps the text, and no control of the page shows or discards it.
 --control does not leave the feed.
 """

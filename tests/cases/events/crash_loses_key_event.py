@@ -4,8 +4,8 @@ Steps: an offline admin removes a member, which starts a new epoch, and publishe
 a newcomer. The post reaches the newcomer in an export file while the other members' devices are off, and its event
 has `awaiting_key`. The newcomer's daemon is killed and started, and the client resumes its stream. The owner then
 connects, and closes the gap.
-Expected: a `key` event, or a `post_update` with the text (docs/api.md, Events; docs/encryption.md, Gaps).
-With the bug: the timeline has the text, and the stream sends nothing. `--control` leaves out the crash.
+Expected: a `key` event, or a `post_update` with the text (docs/guide/api.md, Events; docs/specification/encryption.md,
+Gaps). With the bug: the timeline has the text, and the stream sends nothing. `--control` leaves out the crash.
 """
 
 import contextlib

@@ -2,9 +2,8 @@
 
 Steps: the relays stop. A newcomer tries to download a file, which stays requested. A post under an epoch that raced
 with the newcomer's grant then arrives in an export file. The newcomer publishes in another feed each second.
-Expected: posts in a gap "hold up nothing else" (docs/encryption.md, Gaps), so the other feed's events arrive.
-With the bug: no event of any feed for 15 s.
-`--control` leaves out the download.
+Expected: posts in a gap "hold up nothing else" (docs/specification/encryption.md, Gaps), so the other feed's events
+arrive. With the bug: no event of any feed for 15 s. `--control` leaves out the download.
 """
 
 import contextlib

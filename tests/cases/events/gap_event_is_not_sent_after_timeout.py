@@ -3,7 +3,7 @@
 Steps: an offline admin removes a member, which starts a new epoch, and publishes a post. Meanwhile the owner grants
 a newcomer. The post reaches the newcomer in an export file while the other members' devices are off, so it is
 `awaiting_key`. The newcomer has an event stream open.
-Expected: "After 7 s they are sent without the text" (docs/encryption.md, Gaps).
+Expected: "After 7 s they are sent without the text" (docs/specification/encryption.md, Gaps).
 With the bug: no event in 25 s, while the timeline shows the post. `--control` creates an unrelated feed after 9 s,
 which wakes the stream.
 """

@@ -3,8 +3,8 @@
 Steps: a person's offline laptop revokes an app, which starts a new identity epoch, and publishes a post. Meanwhile
 the phone pairs a tablet, and is turned off. The tablet imports the laptop's export, and after 7 s its event stream
 sends the post as `awaiting_key`. The laptop then connects, and gives the tablet the identity epoch.
-Expected: a `key` event, or a `post_update` with the text (docs/api.md, Events; docs/encryption.md, Gaps).
-With the bug: the timeline has the text, and the stream has sent nothing since `awaiting_key`. `--control` lets
+Expected: a `key` event, or a `post_update` with the text (docs/guide/api.md, Events; docs/specification/encryption.md,
+Gaps). With the bug: the timeline has the text, and the stream has sent nothing since `awaiting_key`. `--control` lets
 another member answer the tablet's request in the feed, while the laptop stays offline.
 """
 

@@ -3,7 +3,7 @@
 Steps: after a removal, an author's phone and laptop each publish offline under a new epoch. The owner grants a
 member whom only the phone learns of, and then a newcomer, and is turned off. Both posts reach the newcomer in
 export files. The member, who holds the phone's epoch, is online throughout.
-Expected: the phone's post is readable within seconds (docs/encryption.md, Gaps).
+Expected: the phone's post is readable within seconds (docs/specification/encryption.md, Gaps).
 With the bug: it is `awaiting_key` after 25 s, since the newcomer requests only the laptop's epoch. `--control`
 leaves out the laptop's post.
 """

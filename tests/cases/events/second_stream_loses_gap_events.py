@@ -3,7 +3,7 @@
 Steps: an offline writer removes a member, which starts a new epoch, and publishes 300 posts. Meanwhile the owner
 grants a newcomer. The writer's posts reach the newcomer in an export file while the other members' devices are off,
 so they are `awaiting_key`. The newcomer has one event stream open. 9 s later it opens a second one from the start.
-Expected: each stream has exactly one `post` event for each post (docs/api.md, Events).
+Expected: each stream has exactly one `post` event for each post (docs/guide/api.md, Events).
 With the bug: the second stream has no `post` event for 44 posts, and the first one gets 44 `post` events again.
 `--control` publishes 200 posts.
 """

@@ -1,7 +1,7 @@
 """When all homes of a feed are absent, only a few followers upload the feed's history to the substitutes.
 
 Steps: six relays, and twelve followers of a feed with 10,000 posts. The feed's three homes are paused.
-Expected: one follower for each of the three substitutes uploads the history, as docs/protocol.md states.
+Expected: one follower for each of the three substitutes uploads the history, as docs/specification/protocol.md states.
 With --control, one home keeps running.
 """
 

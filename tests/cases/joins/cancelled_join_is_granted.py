@@ -3,7 +3,7 @@
 Steps: with the admin offline, Zhao runs `feed join`, then `feed leave`, both with the relays reachable. The admin
 syncs.
 Expected: Zhao is no member after the next sync
-(docs/invites.md "Leaving before the grant arrives"), and `status` reports the outcome truthfully.
+(docs/specification/invites.md "Leaving before the grant arrives"), and `status` reports the outcome truthfully.
 With the bug: Zhao is a writer and the invite is used up, while Zhao's status says "Could not join Garden: the feed
 was left before an admin answered".
 --control lets the admin sync before `feed leave`.

@@ -3,9 +3,9 @@
 Steps: the admin is offline. Zhao's laptop asks to join, and is stolen. Zhao's phone revokes it, with
 `is_confirmed`, and is switched off. The admin's daemon starts, connects to the relays, and posts. The laptop avoids
 the relays, syncs directly with the admin, and posts.
-Expected: the request is refused with `join_key_not_allowed` (docs/invites.md), or the grant links the revocation.
-With the bug: Zhao is granted the role on the identity log in the request. The laptop reads the post, and its own is
-shown without a label.
+Expected: the request is refused with `join_key_not_allowed` (docs/specification/invites.md), or the grant links the
+revocation. With the bug: Zhao is granted the role on the identity log in the request. The laptop reads the post, and
+its own is shown without a label.
 --control has the admin withdraw the invite and run `feed grant`, which looks the identity log up.
 """
 

@@ -3,8 +3,8 @@
 Steps: Zhao follows the public feed Garden, without a role. Zhao's laptop, offline, leaves it, and passes that on to the
 phone in a direct sync. On the phone, Zhao joins with an invite, becomes an admin, and unfollows, which keeps the role.
 Then the laptop connects.
-Expected: Zhao stays an admin: "Following the feed again ends that" (docs/invites.md, Leaving before the grant arrives).
-With the bug: the laptop gives the role up, and tells nobody.
+Expected: Zhao stays an admin: "Following the feed again ends that" (docs/specification/invites.md, Leaving before the
+grant arrives). With the bug: the laptop gives the role up, and tells nobody.
 --control lets the laptop leave while it is online and current.
 """
 

@@ -3,7 +3,7 @@
 
 Steps: a laptop follows a public feed. The phone asks to join while the admin is stopped, leaves, and stops. That invite expires.
 Later the laptop, without a relay connection, joins on the LAN with a new invite. The admin uploads the grant. The phone starts.
-Expected: the person stays a writer. docs/invites.md lets another invite count only until the expiry.
+Expected: the person stays a writer. docs/specification/invites.md lets another invite count only until the expiry.
 With the bug: the phone signs the person's removal.
 --control leaves out the laptop's follow.
 """

@@ -2,7 +2,7 @@
 
 Steps: a member leaves a feed of 300 long posts, and its device deletes the feed. The member then revokes an app that
 has nothing to do with that feed.
-Expected: the feed stays deleted (docs/devices.md, The feed list), and no post gets a second event.
+Expected: the feed stays deleted (docs/specification/devices.md, The feed list), and no post gets a second event.
 With the bug: the device downloads its 3 MB again, and the event stream sends all 300 posts again.
 `--control` adds the app and does not revoke it.
 """

@@ -4,7 +4,7 @@
 Steps: offline, the owner publishes 24,000 posts (over 8 MiB) and removes a writer. The owner connects over a link of
 1 Mbit/s, and the removal reaches the relays as a short copy. The owner disconnects. An admin sees the removal, and
 grants the role again. The owner connects again and uploads the rest.
-Expected (docs/authorization.md, R2): a member can be granted again, so the writer keeps the role.
+Expected (docs/specification/authorization.md, R2): a member can be granted again, so the writer keeps the role.
 With the bug: the original removal arrives, is concurrent with the new grant, and cancels it.
 --control publishes 100 posts.
 """

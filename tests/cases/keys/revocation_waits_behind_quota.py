@@ -7,10 +7,9 @@ Steps, with 3 relays, default limits and a members-only feed. The devices reach 
 300 each.
 2. The phone revokes the laptop, removes a member, and publishes a post.
 
-Expected (docs/promises.md, "No quota holds up a removal"): within 10 s the member has no role and reads no new
-post.
-With the bug: the member is still a writer and reads new posts, and the owner's post is unsaved. At 58 MiB it still
-passes.
+Expected (docs/specification/promises.md, "No quota holds up a removal"): within 10 s the member has no role and reads
+no new post. With the bug: the member is still a writer and reads new posts, and the owner's post is unsaved. At 58 MiB
+it still passes.
 --control adds 300 app keys. Without it, a run takes about 3 minutes and 2 GB of disk.
 """
 

@@ -2,9 +2,9 @@
 
 Steps: one relay, with a grace period of 3 s. Alice pairs a tablet, which publishes its first post offline. The
 owner removes Alice, and the tablet connects. 6 s later the same happens to Bob.
-Expected: a home takes the uploads of Bob's tablet for one period from its first (docs/authorization.md, Late posts).
-With the bug: its first upload is refused, and no member gets the valid post.
-`--control` leaves out Alice's post.
+Expected: a home takes the uploads of Bob's tablet for one period from its first (docs/specification/authorization.md,
+Late posts). With the bug: its first upload is refused, and no member gets the valid post. `--control` leaves out
+Alice's post.
 """
 
 import sys

@@ -8,7 +8,8 @@ publishes.
 4. Start the informed member, who publishes again.
 5. Start relays 0 and 1. The members get each other's posts.
 
-Expected (docs/promises.md, "Only members' live keys read"): the laptop gets no post that was published after step
+Expected (docs/specification/promises.md, "Only members' live keys read"): the laptop gets no post that was published
+after step
 2.
 With the bug: it gets and decrypts the post of step 3. It gets no post that has the revocation in its causal past.
 --control keeps relay 2 running during the revocation.

@@ -1,4 +1,4 @@
-"""Splits and joins the records of export files, whose layout is in docs/devices.md. Writing needs cc."""
+"""Splits and joins the records of export files, whose layout is in docs/specification/devices.md. Writing needs cc."""
 
 import ctypes
 import functools

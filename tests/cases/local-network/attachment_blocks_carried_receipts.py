@@ -3,7 +3,7 @@
 
 Steps: on a LAN without an uplink, Wu posts a file, and Zhao then posts a text. Li regains the uplink, and stays
 connected to both.
-Expected: Li uploads everyone's posts, and the carried receipts make them saved (docs/local-network.md).
+Expected: Li uploads everyone's posts, and the carried receipts make them saved (docs/guide/local-network.md).
 With the bug: Li never fetches the file, so the relays lack it, and no receipt is carried for Zhao's text either.
 --control posts no file.
 """

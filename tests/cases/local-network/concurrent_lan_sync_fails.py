@@ -2,7 +2,7 @@
 """Of five members that run `tangle sync` together on a LAN, the one that ends last exits 1.
 
 Steps: no relay network and no daemon. The author has a new post. All run sync.
-Expected (docs/cli.md, sync): exit code 0 on all, since the exchange has finished.
+Expected (docs/guide/cli.md, sync): exit code 0 on all, since the exchange has finished.
 With the bug: "this device has no relay network". --control runs the author's daemon.
 """
 

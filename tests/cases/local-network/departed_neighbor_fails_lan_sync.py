@@ -3,7 +3,7 @@
 
 Steps: no relay network. Three members run daemons and are in sync. One leaves the LAN without closing its connections.
 One second later, the other two post and run sync. Each receives the other's post at once.
-Expected (docs/cli.md, sync): exit code 0, since no device disconnected in mid-transfer.
+Expected (docs/guide/cli.md, sync): exit code 0, since no device disconnected in mid-transfer.
 With the bug: "the exchange on the local network was interrupted". --control stops the neighbor's daemon instead.
 """
 

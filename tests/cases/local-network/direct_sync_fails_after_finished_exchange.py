@@ -3,7 +3,7 @@
 
 Steps: an admin without a daemon has invited a member, who has joined. The admin posts, and syncs with the member's peer
 ticket. The member's daemon stops 1.5 s after it has the post.
-Expected (docs/cli.md, sync PEER_TICKET): exit code 0 and the counts.
+Expected (docs/guide/cli.md, sync PEER_TICKET): exit code 0 and the counts.
 With the bug: the used invite causes a wait of 3 s and a second sync, which fails. --control keeps the daemon running.
 """
 

@@ -3,7 +3,7 @@
 
 Steps: no relay network. The reader shares one feed with the author, and another with a neighbor. It runs `tangle sync`
 for 3,000 posts at 512 kbit/s. The author's daemon is killed after 4 s.
-Expected: exit code 0 only once the exchange has finished (docs/cli.md, sync).
+Expected: exit code 0 only once the exchange has finished (docs/guide/cli.md, sync).
 With the bug: exit code 0 with a fraction of the posts. --control does not kill the author's daemon.
 """
 

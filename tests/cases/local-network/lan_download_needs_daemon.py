@@ -3,7 +3,7 @@
 
 Steps: the uplink is cut. The author's daemon posts a file. The reader, without a daemon, gets the post with
 `tangle sync`, and runs `tangle download`.
-Expected: the file comes from its author (docs/attachments.md).
+Expected: the file comes from its author (docs/guide/attachments.md).
 With the bug: exit code 1 after 12 s, with "this device keeps asking for it" and no hint, although no process is left to
 ask. --control runs the reader's daemon.
 """

@@ -2,7 +2,7 @@
 """Without a relay network and a daemon, download fails although the file's author runs on the same LAN.
 
 Steps: the author's daemon posts a file. The reader gets the post with sync, and runs download.
-Expected (docs/cli.md): download asks the local network, and writes the file.
+Expected (docs/guide/cli.md): download asks the local network, and writes the file.
 With the bug: it exits 1 before discovery has found the author. --control runs the reader's daemon.
 """
 

@@ -2,7 +2,7 @@
 """With one live post of 20 kB a second on a LAN, sync does not end although its exchange has finished.
 
 Steps: no relay network. The author's daemon posts 20,000 bytes every second. The reader runs sync.
-Expected (docs/cli.md, sync): exit code 0 once the exchange has finished.
+Expected (docs/guide/cli.md, sync): exit code 0 once the exchange has finished.
 With the bug: it runs for 60 s, and exits 1. --control posts 4,000 bytes every second.
 """
 

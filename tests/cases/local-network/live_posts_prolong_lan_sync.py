@@ -2,7 +2,7 @@
 """On a LAN with about 15 live posts a second, sync does not end although its exchange has finished.
 
 Steps: no relay network. The author's daemon posts every 60 ms. The reader runs sync.
-Expected (docs/cli.md, sync): exit code 0 once the exchange has finished.
+Expected (docs/guide/cli.md, sync): exit code 0 once the exchange has finished.
 With the bug: it runs for 60 s, and exits 1. --control publishes no live posts.
 """
 

@@ -3,7 +3,7 @@
 
 Steps: no relay network. A carrier has 1,000 posts of an absent author, and runs sync. The reader's daemon has a link of
 128 kbit/s.
-Expected: exit code 0 only once the reader has all posts (docs/cli.md, sync).
+Expected: exit code 0 only once the reader has all posts (docs/guide/cli.md, sync).
 With the bug: exit code 0 with a part delivered. --control lets the carrier add an own post, whose commit it awaits.
 """
 

@@ -2,7 +2,7 @@
 """`tangle sync` aborts a steady upload on a very slow LAN as stalled.
 
 Steps: no relay network. The reader's daemon has a link of 32 kbit/s. The author has 450 new posts, and runs sync.
-Expected (docs/cli.md, sync): it fails only after 15 s without progress, or 60 s in all.
+Expected (docs/guide/cli.md, sync): it fails only after 15 s without progress, or 60 s in all.
 With the bug: "has stalled" after about 27 s. --control uses 128 kbit/s.
 """
 

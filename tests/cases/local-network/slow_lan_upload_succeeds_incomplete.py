@@ -3,7 +3,7 @@
 
 Steps: two members have no relay network. The reader's daemon runs on a link of 128 kbit/s. The author has 1,000 new
 posts, and runs `tangle sync`.
-Expected: exit code 0 only once the reader has all posts (docs/cli.md, sync).
+Expected: exit code 0 only once the reader has all posts (docs/guide/cli.md, sync).
 With the bug: exit code 0 with about 730 posts delivered. --control uses 1 Mbit/s.
 """
 

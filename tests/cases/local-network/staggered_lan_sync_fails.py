@@ -2,7 +2,7 @@
 """A member who starts `tangle sync` shortly before the others' syncs end gets all posts, and exits 1.
 
 Steps: no relay network and no daemon. Two members run sync, and a third starts it 2.3 to 2.9 s later.
-Expected (docs/cli.md, sync): exit code 0 if the exchange has finished.
+Expected (docs/guide/cli.md, sync): exit code 0 if the exchange has finished.
 With the bug: "this device has no relay network", although it has received the new post. --control starts it 1 s later.
 """
 

@@ -1,7 +1,7 @@
 """A text that a page showed as `missing` arrives without a `post_update` event.
 
 Steps: a new member follows a feed of 20,000 posts, which a home sends headers first. The client reads the first
-page, whose posts are `missing`, and follows the events from that page's `event_cursor`, as docs/api.md Events
+page, whose posts are `missing`, and follows the events from that page's `event_cursor`, as docs/guide/api.md Events
 describes.
 Expected: an event with the text for each of those posts, so that `event_cursor` leaves no gap. The page must be
 read during the download, so up to 10 members try.

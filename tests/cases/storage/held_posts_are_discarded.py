@@ -3,8 +3,9 @@
 
 Steps, with two devices and no relay:
 1. The author publishes 2,200 posts of 64 KiB in a public feed, and exports it.
-2. The script splits the export at record boundaries, and recomputes the checksums as in docs/devices.md. The posts
-   are unchanged. File 1 has about 100 MiB and lacks one early record, file 2 has the rest, file 3 has that record.
+2. The script splits the export at record boundaries, and recomputes the checksums as in docs/specification/devices.md.
+The posts    are unchanged. File 1 has about 100 MiB and lacks one early record, file 2 has the rest, file 3 has that
+record.
 3. The reader imports file 1, which succeeds with a held_count. It imports file 2, and then file 3.
 
 Expected: every post that the first import reported as held is shown after file 3. The second import may fail.

@@ -1,7 +1,7 @@
 """Unfollowing does not free the texts and file names of posts that have an attachment.
 
 Steps: Zhao follows a public feed with 20 posts of 60 kB, each with a small file, and unfollows it.
-Expected: the texts leave Zhao's disk: unfollowing frees "the feed's texts and files" (docs/attachments.md).
+Expected: the texts leave Zhao's disk: unfollowing frees "the feed's texts and files" (docs/guide/attachments.md).
 With the bug: all 20 texts and file names are still in the store after 10 s.
 --control posts the texts without files.
 """

@@ -3,11 +3,10 @@
 
 Steps: three relays. The device's gateway loses its connections to the two other relays; the device still reaches
 all three. The device publishes one post every 2 s for 40 s.
-Expected (docs/devices.md "No progress for 4 to 6 s, while waiting for a feed or a receipt"; since the device is
-connected to two healthy homes): it moves to another relay and its posts are saved, or `delivery_problem` says why
-not.
-With the bug: it stays on the isolated gateway, all 20 posts stay unsaved, and `delivery_problem` is null the whole
-time. `--control` publishes only the first post; the device then moves after about 6 s.
+Expected (docs/specification/devices.md "No progress for 4 to 6 s, while waiting for a feed or a receipt"; since the
+device is connected to two healthy homes): it moves to another relay and its posts are saved, or `delivery_problem` says
+why not. With the bug: it stays on the isolated gateway, all 20 posts stay unsaved, and `delivery_problem` is null the
+whole time. `--control` publishes only the first post; the device then moves after about 6 s.
 """
 
 import json

@@ -4,7 +4,7 @@
 Steps: three relays behind a link of 40 ms and 50 Mbit/s. A firewall passes the first datagrams of each UDP flow and
 drops the rest, in both directions. A device with 3,000 offline posts goes online. This is repeated for several
 datagram counts.
-Expected (docs/devices.md "No progress for 4 to 6 s"): the posts are saved within 10 s.
+Expected (docs/specification/devices.md "No progress for 4 to 6 s"): the posts are saved within 10 s.
 With the bug: 16 to 28 s if the relay has already moved its side of the stream to TCP. `--control` drops all UDP.
 """
 

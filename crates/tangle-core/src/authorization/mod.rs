@@ -1,4 +1,4 @@
-//! The validity rules, over the control posts of one graph. `docs/authorization.md` states them.
+//! The validity rules, over the control posts of one graph. `docs/specification/authorization.md` states them.
 //!
 //! Control posts have dense indexes in the order of their acceptance. A post's **history** is the set
 //! of control posts in its causal past, and each grant caches the set of revocations that cancel it.

@@ -1,4 +1,4 @@
-//! The stream encoding of posts, specified in `docs/format.md`.
+//! The stream encoding of posts, specified in `docs/specification/format.md`.
 //!
 //! Both ends keep two sliding windows: recent 32-byte values (post IDs and keys), and recent
 //! authors. A repeated entry is sent as its distance from the end of its window. The windows

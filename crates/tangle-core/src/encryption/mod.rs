@@ -1,4 +1,5 @@
-//! The formats and rules of end-to-end encryption. `docs/encryption.md` specifies them. Validity depends on none.
+//! The formats and rules of end-to-end encryption. `docs/specification/encryption.md` specifies them. Validity depends
+//! on none.
 
 mod body;
 mod feed_post;

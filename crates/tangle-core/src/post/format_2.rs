@@ -1,4 +1,4 @@
-//! The header fields that post format 2 adds. `docs/format.md` specifies their bytes.
+//! The header fields that post format 2 adds. `docs/specification/format.md` specifies their bytes.
 
 use serde::{Deserialize, Serialize};
 

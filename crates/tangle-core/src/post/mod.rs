@@ -1,4 +1,4 @@
-//! Posts. `docs/format.md` specifies their bytes.
+//! Posts. `docs/specification/format.md` specifies their bytes.
 
 mod body;
 mod control_body;

@@ -1,4 +1,4 @@
-//! The primitives of encryption. A separate implementation of `docs/encryption.md` computed the fixture.
+//! The primitives of encryption. A separate implementation of `docs/specification/encryption.md` computed the fixture.
 
 use data_encoding::HEXLOWER;
 use rand::SeedableRng;

@@ -1,4 +1,4 @@
-//! The checksummed records that are the truth of a store. `docs/storage-format.md` gives the byte layout.
+//! The checksummed records that are the truth of a store. `docs/specification/storage-format.md` gives the byte layout.
 //!
 //! This layer knows tangles by number and treats posts as opaque bytes.
 

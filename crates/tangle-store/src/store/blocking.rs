@@ -37,5 +37,8 @@ pub(crate) fn may_block() -> bool {
 
 #[track_caller]
 pub(crate) fn assert_may_block() {
-    debug_assert!(may_block(), "a node's thread waits for the disk; a step must read before it signs (docs/graph.md)");
+    debug_assert!(
+        may_block(),
+        "a node's thread waits for the disk; a step must read before it signs (docs/development/graph.md)"
+    );
 }

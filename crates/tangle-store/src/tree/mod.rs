@@ -1,4 +1,4 @@
-//! A log-structured merge tree for rebuildable indexes. `docs/storage-format.md` gives the byte layout.
+//! A log-structured merge tree for rebuildable indexes. `docs/specification/storage-format.md` gives the byte layout.
 //!
 //! It has no write-ahead log: after a crash it has the rows of its last flush, and its owner derives the rest again
 //! from the post log. It has no threads either. Its owner runs one [`MergeTask`] at a time.

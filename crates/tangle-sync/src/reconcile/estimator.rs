@@ -31,7 +31,7 @@ pub(super) fn estimate_difference(chains: &[Chain], peer_counters: &[u8]) -> u64
 mod tests {
     use super::*;
 
-    /// The example in `docs/reconciliation.md`.
+    /// The example in `docs/specification/reconciliation.md`.
     #[test]
     fn estimator_has_its_pinned_counters() {
         let counters =

@@ -1,5 +1,5 @@
 //! Finds the difference of two causally closed sets when the opener's checkpoint matches no prefix of the acceptor's
-//! log. The engine carries the messages without reading them. `docs/reconciliation.md` specifies them.
+//! log. The engine carries the messages without reading them. `docs/specification/reconciliation.md` specifies them.
 //!
 //! An honest key's posts form a chain, so a set is a vector of chain lengths. The ends exchange sketches of their
 //! vectors until one of them decodes the difference. A digest of the intersection checks the result. Hashes of the

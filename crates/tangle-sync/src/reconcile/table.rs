@@ -144,7 +144,7 @@ mod tests {
         }
     }
 
-    /// The example in `docs/reconciliation.md`.
+    /// The example in `docs/specification/reconciliation.md`.
     #[test]
     fn table_has_its_pinned_bytes() {
         let mut table = Table::new(Layout { weight_bits: 4, tag_bits: 16 }, 8);

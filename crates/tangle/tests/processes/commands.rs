@@ -24,7 +24,7 @@ fn every_command_has_examples_documentation_and_completions() -> Result<()> {
     assert!(commands.len() > 20, "{commands:?}");
     for command in commands {
         assert_contains(&run(&[command, "--help"])?, "Examples:");
-        assert_contains(include_str!("../../../../docs/cli.md"), &format!("`{command}"));
+        assert_contains(include_str!("../../../../docs/guide/cli.md"), &format!("`{command}"));
         assert_contains(&script, &format!("tangle,{command})"));
     }
     Ok(())

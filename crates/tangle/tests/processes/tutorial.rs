@@ -1,4 +1,4 @@
-//! Runs the `console` blocks of docs/tutorial.md in a shell, and checks what they print.
+//! Runs the `console` blocks of docs/guide/tutorial.md in a shell, and checks what they print.
 //!
 //! The expected lines must appear in order, in stdout and stderr together. In them `…` matches any text, and `<name>`
 //! matches one word: its first use captures the word, and later uses, in commands too, stand for it.
@@ -13,7 +13,7 @@ use tangle_harness::{Error, Harness, Result};
 
 use crate::support::{CONVERGENCE_TIMEOUT, create_harness};
 
-const TUTORIAL: &str = include_str!("../../../../docs/tutorial.md");
+const TUTORIAL: &str = include_str!("../../../../docs/guide/tutorial.md");
 const PLACEHOLDER_PATTERN: &str = "<([a-z-]+)>";
 
 type Values = BTreeMap<String, String>;

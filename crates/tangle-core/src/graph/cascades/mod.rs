@@ -1,7 +1,8 @@
 //! What a person's revocations mean for one feed: the removals that are due, the report of a command, and the roles to restore.
 //!
 //! All of it is a function of the feed, the person's identity log and the cascade records, so every device computes the same.
-//! `docs/authorization.md` states the rules. In format 2 they read the dense context of a post in place of its past.
+//! `docs/specification/authorization.md` states the rules. In format 2 they read the dense context of a post in place
+//! of its past.
 
 mod lapses;
 mod provenance;

@@ -1,5 +1,5 @@
 //! A feed of format 1 is converted by naming a **successor** of format 2, which is a tangle of its own. The earlier one, the
-//! **predecessor**, keeps its posts and its rules. `docs/format-2.md` describes this.
+//! **predecessor**, keeps its posts and its rules. `docs/specification/format-2.md` describes this.
 
 mod plan;
 mod roles;

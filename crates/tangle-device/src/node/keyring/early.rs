@@ -1,7 +1,7 @@
 //! The epochs of a feed of post format 2 that this device has opened for a page, before it had their announcements' pasts.
 //!
 //! Such an epoch may follow a revocation that the device lacks. So from the first post that it decrypts until a valid key
-//! post gives the same epoch, the device encrypts to nobody else. `docs/encryption.md` has the rule.
+//! post gives the same epoch, the device encrypts to nobody else. `docs/specification/encryption.md` has the rule.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,4 +1,4 @@
-//! The epochs that this device holds, and encryption with them. `docs/encryption.md` has the rules.
+//! The epochs that this device holds, and encryption with them. `docs/specification/encryption.md` has the rules.
 //!
 //! Every secret can be opened again from the logs with the device's key, so the keyring is only a cache.
 

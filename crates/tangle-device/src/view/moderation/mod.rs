@@ -1,4 +1,4 @@
-//! Reports to a feed's admins, and the removal of all posts of a member. `docs/moderation.md` has the rules.
+//! Reports to a feed's admins, and the removal of all posts of a member. `docs/guide/moderation.md` has the rules.
 
 mod purges;
 mod removed_members;

@@ -1,4 +1,4 @@
-//! Full-text search on the device. `docs/search.md` has the rules.
+//! Full-text search on the device. `docs/guide/search.md` has the rules.
 //!
 //! A search is right without any index: it reads the entries that no segment covers. The index only narrows what it
 //! reads, so any doubt about a segment is settled by erasing it. This file builds and erases segments.

@@ -3,7 +3,7 @@
 //! `workload` holds the flags and `plan` expands them. `relays` and `devices` start the processes, `requests` drives
 //! them through the HTTP API, `deliveries` checks what they show, and `report` prints the merged `measurements`.
 //! `emulation` runs the load generator's devices beside them. `host` orders one host's steps, with a `barrier` after each.
-//! `history` records a sample of the calls for the checker. `docs/bench-city.md` defines every figure.
+//! `history` records a sample of the calls for the checker. `docs/development/bench-city.md` defines every figure.
 
 mod availability;
 mod barrier;

@@ -1,4 +1,4 @@
-//! Checks a history of client calls and responses against `docs/promises.md`.
+//! Checks a history of client calls and responses against `docs/specification/promises.md`.
 //!
 //! The checks know only the documentation and the HTTP API. From the product they use just the decoding of signed
 //! posts and the verification of their signatures.

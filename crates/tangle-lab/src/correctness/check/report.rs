@@ -12,7 +12,7 @@ use crate::output::Output;
 const MAX_LISTED_VIOLATIONS_PER_PROMISE: usize = 5;
 const MAX_LISTED_IDS: usize = 3;
 
-/// The checks, as `docs/promises.md` names them.
+/// The checks, as `docs/specification/promises.md` names them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize, Serialize, ValueEnum)]
 #[serde(rename_all = "snake_case")]
 pub enum Promise {

@@ -1,5 +1,5 @@
-//! The rules of `docs/encryption.md`, stated directly, and what any set of keys can open. From the product it uses only
-//! the decoders and the primitives.
+//! The rules of `docs/specification/encryption.md`, stated directly, and what any set of keys can open. From the
+//! product it uses only the decoders and the primitives.
 
 use std::collections::{BTreeMap, BTreeSet};
 

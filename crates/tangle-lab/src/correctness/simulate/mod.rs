@@ -1,4 +1,5 @@
-//! Deterministic simulation of the shipped relays and devices under faults. `docs/simulation.md` describes it.
+//! Deterministic simulation of the shipped relays and devices under faults. `docs/development/simulation.md` describes
+//! it.
 
 mod actions;
 mod convergence;
@@ -217,7 +218,8 @@ mod tests {
         }
     }
 
-    /// An expected failure: a limit in docs/relays.md, for an absence and a lost store within one exclusion.
+    /// An expected failure: a limit in docs/specification/relays.md, for an absence and a lost store within one
+    /// exclusion.
     #[test]
     #[should_panic(expected = "a feed is not current until the absent relay starts")]
     fn absence_and_second_fault_block_currentness() {

@@ -32,6 +32,6 @@ pub async fn run(_args: Args, context: &Context) -> anyhow::Result<()> {
     drop(harness);
     output.print_result(&report, || {
         let summary = format!("All {} checks passed, and every process is stopped.", report.checks.len());
-        format!("\n{} To do this yourself, follow docs/tutorial.md.", output.palette.paint_success(summary))
+        format!("\n{} To do this yourself, follow docs/guide/tutorial.md.", output.palette.paint_success(summary))
     })
 }

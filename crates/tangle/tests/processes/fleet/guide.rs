@@ -1,4 +1,4 @@
-//! Runs the commands of `docs/operations.md`, with its example addresses and paths replaced.
+//! Runs the commands of `docs/operations/operations.md`, with its example addresses and paths replaced.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -9,7 +9,7 @@ use tangle_harness::{Fleet, Harness, Invocation, Network, Relay, ReservedPort, R
 use super::Scenario;
 use crate::support::create_harness;
 
-const GUIDE: &str = include_str!("../../../../../docs/operations.md");
+const GUIDE: &str = include_str!("../../../../../docs/operations/operations.md");
 const HOSTS: [&str; 5] = ["a", "b", "c", "d", "e"];
 
 struct Guide {
