@@ -1,4 +1,4 @@
-# Prometheus alert rules for tangle relays. docs/operations/operations.md has the remedy for each alert.
+# Prometheus alert rules for tangle relays. docs/operations/monitoring.md has the remedy for each alert.
 # They expect one scrape job named tangle-relay for all relays of one network. Test them with
 # `promtool test rules alerts.test.yml`.
 #

@@ -3,7 +3,7 @@
 **Found by** a model that tested the upgrade.
 
 - **Promises:** a store with a newer format is refused and left unchanged (docs/development/storage.md, "Files"; docs/development/testing.md, "Pinned
-  formats"). "All releases of protocol 3 work together" (docs/operations/operations.md). Connected peers converge within 10 s. No document
+  formats"). "All releases of protocol 3 work together" (docs/operations/upgrading.md). Connected peers converge within 10 s. No document
   warns against a rollback.
 - **Symptom:** 7edd28b opens an upgraded directory without a complaint. After it has compacted once and the new release runs
   again, the next restore of a post that was restored before the rollback hangs that feed for good.

@@ -25,7 +25,7 @@ export async function findFreePort() {
 }
 
 /**
- * The proxy's configuration for each relay is that of docs/guide/browser.md.
+ * The proxy's configuration for each relay is that of docs/operations/browser-app.md.
  * @param {Harness} harness
  * @param {{network: string, relays: {address: string}[]}} [cluster] The default is a new `tangle cluster`.
  */
@@ -34,7 +34,7 @@ export async function startCommunity(harness, cluster) {
   const directory = mkdtempSync(join(harness.directory, "proxy-"));
   const appDirectory = join(directory, "app");
   cpSync(join(TARGET_DIRECTORY, "browser-app"), appDirectory, { recursive: true });
-  const guide = readFileSync(join(REPOSITORY, "docs/guide/browser.md"), "utf8");
+  const guide = readFileSync(join(REPOSITORY, "docs/operations/browser-app.md"), "utf8");
   const location = guide.match(/```nginx\n([^`]+)/)?.[1] ?? "";
   const certificate = "req -x509 -newkey rsa:2048 -nodes -subj /CN=app.test -keyout key.pem -out certificate.pem";
   execFileSync("openssl", certificate.split(" "), { cwd: directory, stdio: "ignore" });

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tangle_sync::Rate;
 use tangle_sync::limits::{MAX_FRAME_BYTES, SEND_QUEUE_BYTES};
 
-/// The `[limits]` table of the configuration file. `docs/operations/operations.md` describes each field.
+/// The `[limits]` table of the configuration file. `docs/operations/configuration.md` describes each field.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct RelayLimits {

@@ -1,7 +1,7 @@
 """Each alert rule names only metrics that a running relay has, and has a rule test and a remedy in the operator's guide.
 
 Steps: start a relay, and read its `/metrics`, monitoring/alerts.yml, that file's tests and
-docs/operations/operations.md.
+docs/operations/monitoring.md.
 """
 
 import re
@@ -14,7 +14,7 @@ from admission import read_metrics, restart_with_metrics
 ROOT = Path(__file__).resolve().parents[3]
 rules, tests, guide = [
     (ROOT / name).read_text()
-    for name in ["monitoring/alerts.yml", "monitoring/alerts.test.yml", "docs/operations/operations.md"]
+    for name in ["monitoring/alerts.yml", "monitoring/alerts.test.yml", "docs/operations/monitoring.md"]
 ]
 with Network(1) as network:
     metrics = read_metrics(restart_with_metrics(network.relays[0]))

@@ -2,7 +2,7 @@
 them.
 
 Steps: three relays. An author posts four 30 MB files with `post --attach --wait`, and stops. For each relay in
-turn, as docs/operations/operations.md says: start it with an empty data directory, and run `network status --wait`
+turn, as docs/operations/maintenance.md says: start it with an empty data directory, and run `network status --wait`
 before the next one. A new follower then downloads the files.
 Expected: every check passes only once the relay has the files, and all files download.
 With the bug: each check exits 0 after about 0.5 s, with a few MB of 120 MB on the new disk. No relay has the files

@@ -2,7 +2,7 @@
 
 Steps: a roster of five relays with `substitute_delay_seconds = 3`, of which three start. The operator runs `network
 bootstrap`, which prints that they "no longer wait for the others". An author saves a post in each of 30 feeds.
-Expected: all feeds become current (docs/operations/operations.md "Start without all relays").
+Expected: all feeds become current (docs/operations/setup.md "Start without all relays").
 With the bug: about a third stay not current for as long as the two relays are absent, so `tangle sync` always fails.
 --control starts four of the five relays.
 """

@@ -3,7 +3,7 @@
 
 Steps: two of three new relays start, and `fdatasync` takes 0.7 s on the first (strace). The operator runs `network
 bootstrap` as soon as they are connected.
-Expected: it succeeds (docs/operations/operations.md "Start without all relays").
+Expected: it succeeds (docs/operations/setup.md "Start without all relays").
 With the bug: it fails, and advises to remove the third relay by force.
 --control leaves out the delay, and runs the command a second later.
 """

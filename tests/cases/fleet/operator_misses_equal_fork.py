@@ -2,7 +2,7 @@
 
 Steps: 5 relays. While only relay 0 runs, the first directory adds a relay without a majority. Relay 0 then stops for good.
 Relays 1 to 4 run, and a copy of the directory adds another relay, which starts. Use the first directory again.
-Expected (docs/operations/operations.md): add-relay names the fork and fails, and network status then merges it.
+Expected (docs/operations/recovery.md): add-relay names the fork and fails, and network status then merges it.
 With the bug: both exit 0, and add-relay drops the other added relay without a handoff. --control starts relay 0 again.
 """
 

@@ -3,7 +3,7 @@
 """The first relay of a network that began with one relay calls feeds current from an empty disk.
 
 Steps: a network starts with one relay, and the operator adds two more. A post is saved on all three while a member
-is offline. The first relay's disk is replaced as in docs/operations/operations.md: its old configuration file, and an
+is offline. The first relay's disk is replaced as in docs/operations/maintenance.md: its old configuration file, and an
 empty directory. The two others are paused, as behind a partition. The member goes online.
 Expected: the relay "calls no feed current before it has that feed", so `is_current` stays false.
 With the bug: the member has `is_current: true` without the saved post. `--control` starts the network with all

@@ -1,4 +1,4 @@
-//! Whom the network serves, and how much they may store together. `docs/operations/admission.md` has the rules.
+//! Whom the network serves, and how much they may store together. `docs/specification/admission.md` has the rules.
 //!
 //! Every relay stores two `table`s in full, and keeps them equal by `exchange`: the operator's `decision`s, and the
 //! identities' `sponsors`. So a home decides each upload from its memory, by `vouching` and its `ledger`.

@@ -1,4 +1,4 @@
-//! Runs the commands of `docs/operations/operations.md`, with its example addresses and paths replaced.
+//! Runs the commands of the pages in `docs/operations/`, with their example addresses and paths replaced.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -9,7 +9,13 @@ use tangle_harness::{Fleet, Harness, Invocation, Network, Relay, ReservedPort, R
 use super::Scenario;
 use crate::support::create_harness;
 
-const GUIDE: &str = include_str!("../../../../../docs/operations/operations.md");
+const PAGES: [&str; 5] = [
+    include_str!("../../../../../docs/operations/setup.md"),
+    include_str!("../../../../../docs/operations/maintenance.md"),
+    include_str!("../../../../../docs/operations/recovery.md"),
+    include_str!("../../../../../docs/operations/keys.md"),
+    include_str!("../../../../../docs/operations/admission.md"),
+];
 const HOSTS: [&str; 5] = ["a", "b", "c", "d", "e"];
 
 struct Guide {
@@ -27,8 +33,9 @@ impl Guide {
 
     /// Returns the `tangle` commands of a section, as they would run on the machine of relay `index`.
     fn list_commands(&self, heading: &str, index: usize) -> Vec<Invocation> {
+        let mut sections = PAGES.iter().flat_map(|page| page.split("\n## "));
         let section =
-            GUIDE.split("\n## ").find(|section| section.starts_with(heading)).expect("the guide has the section");
+            sections.find(|section| section.lines().next() == Some(heading)).expect("the guide has the section");
         let root = self.harness.get_directory().display();
         let replace_word = |word: &str| match word {
             _ if let Some(value) = self.placeholders.get(word) => value.clone(),
