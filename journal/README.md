@@ -1,7 +1,7 @@
 # Journal
 
 Each file records one design decision: the problem, the options with their numbers, and what failed. A file describes the
-code of its time; [docs/](../docs) describes the present. [bugs/](bugs) has one file for each bug, named after its test.
+code of its time; [docs/](../docs/README.md) describes the present. [bugs/](bugs) has one file for each bug, named after its test.
 
 ## Posts and authorization
 

@@ -41,7 +41,7 @@ upgrade between them is a partition, in which seven reconnects were current with
 They do not. An upgraded relay keeps its Raft member and its log, so the quorum moves to the new side with the majority. Five relays were
 upgraded one at a time, 1 s and 8 s apart, with 30 feeds and 6 readers. In each step the views advanced on one side only. After the third
 step, 50 reads were current without a post that the other side had saved. In each, that side had at most one of the feed's homes, so the save
-did not count. That is the [stated limit](../docs/specification/relays.md#currentness) of any partition.
+did not count. That is the [stated limit](../docs/specification/currentness.md) of any partition.
 
 `relay-messages.txt` now pins a sample of each variant in these messages. The samples come from the types' `Deserialize`
 implementations, so a new variant fails the test until it is pinned, and no explicit list can miss a nested type.

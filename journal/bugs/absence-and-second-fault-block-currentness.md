@@ -1,6 +1,6 @@
 # An absent relay and a second fault keep feeds from becoming current (a limit)
 
-**With the [fleet log](../fleet-log.md).** The roster and witness cases are fixed. An absence and a lost store within one exclusion remain. [relays.md](../../docs/specification/relays.md#currentness) states the limit. The rest of this file describes the inference before the log.
+**With the [fleet log](../fleet-log.md).** The roster and witness cases are fixed. An absence and a lost store within one exclusion remain. [relays.md](../../docs/specification/currentness.md) states the limit. The rest of this file describes the inference before the log.
 
 **Open.**
 

@@ -1,6 +1,6 @@
 # Saves that no reachable relay has seen (a limit)
 
-**With the [fleet log](../fleet-log.md).** The case of the lost disk is fixed. That of a whole machine's snapshot remains. [relays.md](../../docs/specification/relays.md#currentness) states the limit. The rest of this file describes the inference before the log.
+**With the [fleet log](../fleet-log.md).** The case of the lost disk is fixed. That of a whole machine's snapshot remains. [relays.md](../../docs/specification/currentness.md) states the limit. The rest of this file describes the inference before the log.
 
 Found by a model that read the documents. `is_current` lacks a post if one saver is restored from a snapshot of its whole
 machine, or two substitutes saved it, and every relay that knows of it is unreachable.

@@ -15,4 +15,4 @@ the removed keys, so `network status` signs the union when neither side lists a 
 and the `--merge` variants of two reissue cases test the posts.
 
 With such a conflict the operator still chooses, by `network reissue-roster`. Letting removals win could drop the only copies of posts, and leaves no relay if each
-side has removed the other's. Letting them lose would readmit a compromised relay. [relays.md](../../docs/specification/relays.md#rosters) states that limit.
+side has removed the other's. Letting them lose would readmit a compromised relay. [relays.md](../../docs/specification/fleet-log.md#rosters) states that limit.

@@ -1,7 +1,7 @@
 # A hung home and a new disk blocked currentness
 
 Found by a model that tested the core. If one home hangs and a second is wiped before the first is excluded, their feeds are not current until the first returns or is removed.
-The third home cannot tell this from a cut behind which the two saved a post, so [relays.md](../../docs/specification/relays.md#currentness) states it as a limit, for faults within 2 s.
+The third home cannot tell this from a cut behind which the two saved a post, so [relays.md](../../docs/specification/currentness.md) states it as a limit, for faults within 2 s.
 
 **Cause.** The exclusion began only when the connection timed out, up to 2 s after the hang, so the limit was longer than stated.
 

@@ -1,6 +1,6 @@
 # substitute_saves_claim_current (a limit)
 
-**With the [fleet log](../fleet-log.md).** Suspension is gone. A save counts exactly if two acting stores signed it in one interval. [relays.md](../../docs/specification/relays.md#currentness) states the limit. The rest of this file describes the inference before the log.
+**With the [fleet log](../fleet-log.md).** Suspension is gone. A save counts exactly if two acting stores signed it in one interval. [relays.md](../../docs/specification/currentness.md) states the limit. The rest of this file describes the inference before the log.
 
 **Found by** a model that read the documents.
 

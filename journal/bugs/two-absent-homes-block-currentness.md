@@ -1,6 +1,6 @@
 # Two homes that vanish together block currentness (a limit)
 
-**With the [fleet log](../fleet-log.md).** Homes that fail more than an exclusion apart no longer wait for 15 minutes. [relays.md](../../docs/specification/relays.md#currentness) states the limit. The rest of this file describes the inference before the log.
+**With the [fleet log](../fleet-log.md).** Homes that fail more than an exclusion apart no longer wait for 15 minutes. [relays.md](../../docs/specification/currentness.md) states the limit. The rest of this file describes the inference before the log.
 
 Found by a model that read the documents. The feed's posts flow, but it is not current until one of the two returns or is removed.
 

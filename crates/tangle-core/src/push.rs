@@ -1,5 +1,5 @@
-//! The mailbox messages through which a person's homes send Web Push notifications. `docs/guide/notifications.md` has
-//! the rules.
+//! The mailbox messages through which a person's homes send Web Push notifications.
+//! `docs/specification/notifications.md` has the rules.
 //!
 //! The mailbox is the public key of the person's identity epoch. It keeps their [`Registration`], and takes each [`Wake`].
 

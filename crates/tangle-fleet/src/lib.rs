@@ -1,4 +1,4 @@
-//! The membership of a fleet of relays, without I/O. `docs/specification/relays.md` describes the design.
+//! The membership of a fleet of relays, without I/O. `docs/specification/fleet-log.md` describes the design.
 //!
 //! A [`History`] is the sequence of views that the fleet log has ordered. [`Intervals`] is that history for one tangle,
 //! and has the rule: which stores are complete, which saves count, and which reads are current. [`FleetLog`] is one relay's

@@ -3,7 +3,7 @@
 
 Steps: one of 4 relays is upgraded, and can then write no more. Posts in 12 feeds are deleted. Run `remove-relay` for it,
 and upgrade the other relays.
-Expected (docs/specification/relays.md): the drain ends only after the upgrade, and each post can be restored.
+Expected (docs/specification/replication.md): the drain ends only after the upgrade, and each post can be restored.
 """
 
 import contextlib

@@ -3,7 +3,7 @@
 
 Steps: an offline laptop publishes a post, deletes it and goes online. Its restore fails. The same person's phone, of
 the previous release, restores it without the text.
-Expected (docs/guide/erasure.md): the post is `missing` with `is_saved: false` on the laptop.
+Expected (docs/specification/erasure.md): the post is `missing` with `is_saved: false` on the laptop.
 With the bug: the laptop has `missing` with `is_saved: true` and two receipts.
 """
 

@@ -4,7 +4,7 @@
 
 Steps: with relays of the previous release, a device edits a saved post offline, deletes it, connects and restores it.
 The relays are then upgraded.
-Expected (docs/guide/erasure.md): the restore is unsaved before the upgrade, and leaves `unsaved_count` after it.
+Expected (docs/operations/upgrading.md): the restore is unsaved before the upgrade, and leaves `unsaved_count` after it.
 --device has a device of the previous release restore a post whose file is lost, and upgrades that device.
 """
 

@@ -4,10 +4,9 @@
 Steps: 3 relays. Nine days ago (the processes run under libfaketime) a stolen laptop, offline, deleted one saved
 post and edited another. Today it connects, and the changes take effect. The phone revokes it at once, and runs
 `tangle undo --yes`.
-Expected (docs/guide/erasure.md: the period starts at the commit, "whatever time the change claims"): both changes are
-undone.
-With the bug: exit 0, "No revoked device or admin has a change in effect that you can undo."; both changes stay in
-effect.
+Expected (docs/specification/erasure.md: the period starts at the commit, "whatever time the change claims"): both
+changes are undone. With the bug: exit 0, "No revoked device or admin has a change in effect that you can undo."; both
+changes stay in effect.
 --control: the changes are 2 days old.
 """
 

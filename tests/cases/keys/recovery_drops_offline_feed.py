@@ -3,8 +3,8 @@ place.
 
 Steps: the laptop creates Trip offline and posts in it. The phone revokes the laptop, which was thought lost. The
 laptop syncs, and then runs `init --recover --keep PHONE` in the same data directory, which "keeps the posts there".
-It also runs `doctor --repair`, which "follows stored feeds that the feed list has lost" (docs/specification/devices.md
-Damage).
+It also runs `doctor --repair`, which follows the stored feeds that the feed list has lost
+(docs/guide/troubleshooting.md).
 Expected: `log Trip` shows the post.
 With the bug: "this device knows no feed". `doctor` passes, `--repair` follows 0 feeds, and no command prints the
 feed's ID.

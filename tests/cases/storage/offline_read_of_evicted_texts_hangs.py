@@ -1,7 +1,7 @@
 """An offline device takes 10 s to answer each first read of a page with evicted texts.
 
 Steps: a member with a small storage budget has evicted the older texts of a feed, and goes offline. It reads a page.
-Expected: the page at once, with `missing` posts (docs/guide/attachments.md, Storage), since no relay or peer can be
+Expected: the page at once, with `missing` posts (docs/guide/attachments.md), since no relay or peer can be
 asked. With the bug: the answer comes after 10.0 s. `--control` publishes in another feed 0.3 s into the read, which
 ends the wait.
 """

@@ -1,7 +1,7 @@
 """A repeated `Idempotency-Key` is refused after an unfollow, although its post is saved.
 
 Steps: a client posts with a key. The person's other device unfollows the feed. The client repeats its request.
-Expected: the first request's post (docs/guide/api.md Posts).
+Expected: the first request's post (docs/guide/api.md).
 With the bug: a 4xx, from which the client concludes that nothing was published.
 --control leaves the unfollow out.
 """

@@ -3,7 +3,7 @@
 Steps: the relays have a storage quota of 200 kB, which the owner has nearly used. The owner publishes a batch of 10
 long posts and a short one with `?wait=saved`. The relays refuse it. While that request waits, the owner removes a
 member, so the device uploads the removal's past without its long texts. The owner's device is then lost.
-Expected: the request gets a 504, or a new reader gets all texts (docs/guide/api.md, Posts).
+Expected: the request gets a 504, or a new reader gets all texts (docs/guide/api.md).
 With the bug: 200, while `unsaved_count` is 10. A current member has 10 of the 11 posts as `missing`.
 `--control` removes nobody.
 """

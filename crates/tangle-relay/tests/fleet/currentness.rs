@@ -109,7 +109,7 @@ fn a_device_is_not_current_by_a_gateway_with_an_older_roster() {
     assert_eq!(fleet.count_shown_posts(reader, &feeds), 1);
 }
 
-/// A limit in docs/specification/relays.md: the reader's side cannot tell the substitutes from two stopped relays.
+/// A limit in docs/specification/currentness.md: the reader's side cannot tell the substitutes from two stopped relays.
 #[test]
 fn a_save_by_two_substitutes_behind_a_partition_reaches_readers_only_after_healing() {
     let mut fleet = Fleet::start(5);

@@ -1,4 +1,4 @@
-//! An app's request for some of a person's feeds. `docs/guide/apps.md` has the steps.
+//! An app's request for some of a person's feeds. `docs/specification/invites.md` has the steps.
 //!
 //! The app's consent must name the identity and the scope, which it cannot know beforehand. So an approval answers the
 //! request with a device invite, and the app then pairs like any device.

@@ -1,4 +1,4 @@
-//! The device's part in Web Push. `docs/guide/notifications.md` has the rules.
+//! The device's part in Web Push. `docs/specification/notifications.md` has the rules.
 //!
 //! Relays cannot read whom a post concerns, so its author's device tells that person's homes: `wakes`. Each person's devices
 //! tell those homes which wakes to pass on, and to which subscriptions: `registrar`.

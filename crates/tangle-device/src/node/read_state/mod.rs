@@ -1,4 +1,4 @@
-//! Read markers and muting, the same on all of the person's devices. `docs/guide/read-state.md` has the rules.
+//! Read markers and muting, the same on all of the person's devices. `docs/specification/read-state.md` has the rules.
 //!
 //! They are state and not posts: a log would grow with every scroll. The devices exchange the state through one
 //! encrypted mailbox at the relays, and on their direct connections.

@@ -1,4 +1,4 @@
-//! The bodies of annotations. `docs/specification/format.md` specifies them.
+//! The bodies of annotations. `docs/specification/annotations.md` specifies them.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

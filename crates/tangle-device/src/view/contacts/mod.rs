@@ -1,4 +1,4 @@
-//! Private conversations, following a person, and blocking. `docs/guide/messages.md` has the rules.
+//! Private conversations, following a person, and blocking. `docs/specification/annotations.md` has the rules.
 //!
 //! A request is an annotation in a feed that both people share, sealed to its recipient. The answers and the blocks are
 //! annotations in the recipient's feed list, so all of that person's devices have them.

@@ -218,7 +218,7 @@ mod tests {
         }
     }
 
-    /// An expected failure: a limit in docs/specification/relays.md, for an absence and a lost store within one
+    /// An expected failure: a limit in docs/specification/currentness.md, for an absence and a lost store within one
     /// exclusion.
     #[test]
     #[should_panic(expected = "a feed is not current until the absent relay starts")]

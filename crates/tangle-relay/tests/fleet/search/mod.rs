@@ -142,7 +142,7 @@ fn two_additions_two_drains_and_a_new_disk_hide_no_post() {
     run_actions(4, &[&setup[..], &faults].concat()).unwrap();
 }
 
-/// An expected failure: a limit in docs/specification/relays.md.
+/// An expected failure: a limit in docs/specification/currentness.md.
 #[test]
 #[should_panic(expected = "the condition is false at")]
 fn a_snapshot_of_a_whole_machine_hides_no_post() {
@@ -183,7 +183,7 @@ fn two_acting_homes_stay_current_without_the_quorum_of_the_log() {
     }
 }
 
-/// An expected failure: a limit in docs/specification/relays.md.
+/// An expected failure: a limit in docs/specification/currentness.md.
 #[test]
 #[should_panic(expected = "the condition is false after")]
 fn a_feed_is_current_after_two_homes_vanish_together() {
