@@ -83,6 +83,7 @@ fn format_status(status: &Status, palette: Palette) -> Vec<String> {
     if status.local_peer_count > 0 || status.peer_copy_count > 0 {
         lines.push(format!("Nearby    {}", format_local_peers(status)));
     }
+    lines.extend(status.network.as_ref().map(|ticket| format!("Network   {ticket}")));
     lines
 }
 

@@ -49,6 +49,16 @@ fn edits_deletions_and_hiding_reach_other_people() -> Result<()> {
     Ok(())
 }
 
+/// The hints of `feed join` and `init --recover` name `tangle status` as the source of the network ticket.
+#[test]
+fn status_prints_the_network_ticket() -> Result<()> {
+    let harness = create_harness()?;
+    let network = harness.start_network(1)?;
+    let device = harness.start_person("Wu Lin", Some(&network))?;
+    assert_contains(&run_text(&device, &["status"])?, &format!("\nNetwork   {}\n", network.ticket));
+    Ok(())
+}
+
 #[test]
 fn members_are_managed_by_name() -> Result<()> {
     let fixture = FeedFixture::start(3)?;
