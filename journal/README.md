@@ -65,6 +65,8 @@ code of its time; [docs/](../docs/README.md) describes the present. [bugs/](bugs
 - [Fan-out under overload](fan-out.md)
 - [A relay's steady state](wake-ups.md)
 - [Keeping the tail flat when a relay is slow](slow-relays.md)
+- [Feedback loops under overload](overload.md)
+- [A fleet that does not amplify a shortage of CPU](metastability.md)
 - [Who may fill the disks](vouching.md)
 - [10,000 devices lose their gateway](gateway-failover.md)
 - [Repair that costs what was lost](repair-cost.md)
@@ -107,6 +109,4 @@ code of its time; [docs/](../docs/README.md) describes the present. [bugs/](bugs
 - [A load generator that can be the city](city-generator.md)
 - [The whole city](whole-city.md)
 - [Where the city's time goes](city-time.md)
-- [Feedback loops under overload](overload.md)
-- [A fleet that does not amplify a shortage of CPU](metastability.md)
 - [What the fixes since 7edd28b cost](cost-of-the-fixes.md)

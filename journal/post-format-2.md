@@ -135,7 +135,7 @@ owner. If R3 applies to handovers, both lapse and the feed has no owner. If not,
 
 ## Review of the second design
 
-The reviewer had not worked on the design. No history was found in which promises 2 to 4 fail: the verdict is format 1's, over the whole past. Promises 1 and 5 are not modelled.
+A model that had not worked on the design reviewed it. No history was found in which promises 2 to 4 fail: the verdict is format 1's, over the whole past. Promises 1 and 5 are not modelled.
 The counterexamples are in what honest devices leave out of that past, so the promises hold while a user gets less from them. All were found by reasoning.
 The scenarios of `test_revoked_access.py` run in both formats, and format 1 passes each.
 
@@ -275,7 +275,7 @@ Not modelled: the automatic new grants and removals, the refusal of a large iden
 
 ## Review of the last decisions
 
-The reviewer had not worked on the design. No history was found that breaks promises 2 to 4, and none against the era's bytes or the verdicts of `seniors` and generations. One verdict and one body type changed.
+A model that had not worked on the design reviewed it. No history was found that breaks promises 2 to 4, and none against the era's bytes or the verdicts of `seniors` and generations. One verdict and one body type changed.
 All counterexamples were found by reasoning. Each has a test, except the body type.
 
 ### Repaired
