@@ -7,45 +7,18 @@ Expected: one notification for each mention that is allowed, no request to the r
 previous release with the same posts.
 """
 
-import http.server
 import json
-import threading
 import time
 from contextlib import ExitStack
 
 from harness import Network, require, wait_for_convergence, wait_until
+from push_service import PushService
 from releases import use_previous_release
 
 from community import run_tangle
 
-# The base point of P-256 and its scalar 1.
-PUBLIC_KEY = "BGsX0fLhLEJH-Lzm5WOkQPJ3A32BLeszoPShOUXYmMKWT-NC4v4af5uO5-tKfA-eFivOM1drMV7Oy7ZAaDe_UfU"
-PRIVATE_KEY = "A" * 42 + "E"
 # Covers the turns of all homes.
 SILENCE_S = 6
-
-
-class PushService(http.server.ThreadingHTTPServer):
-    def __init__(self) -> None:
-        super().__init__(("127.0.0.1", 0), PushHandler)
-        self.origin, self.paths, self.next_statuses = f"http://127.0.0.1:{self.server_port}", [], []
-        threading.Thread(target=self.serve_forever, daemon=True).start()
-
-
-class PushHandler(http.server.BaseHTTPRequestHandler):
-    def do_POST(self) -> None:
-        self.rfile.read(int(self.headers.get("Content-Length", 0)))
-        self.server.paths.append(self.path)
-        self.send_response(self.server.next_statuses.pop() if self.server.next_statuses else 201)
-        self.send_header("Location", f"{self.server.origin}/redirected")
-        self.send_header("Content-Length", "0")
-        self.end_headers()
-
-    def do_GET(self) -> None:
-        self.do_POST()
-
-    def log_message(self, *_: object) -> None:
-        pass
 
 
 def main() -> None:
@@ -69,11 +42,7 @@ def main() -> None:
         member.kill()
         author.kill()
         path = network.directory / "subscription.json"
-        keys = {
-            "keys": {"p256dh": PUBLIC_KEY, "auth": "A" * 22},
-            "vapid_keys": {"public_key": PUBLIC_KEY, "private_key": PRIVATE_KEY},
-        }
-        path.write_text(json.dumps({"endpoint": f"{service.origin}/member", **keys}))
+        path.write_text(json.dumps(service.create_subscription("/member")))
         run_tangle(member, "notifications", "--subscribe", str(path))
 
         def mention_member(expected_count: int) -> None:

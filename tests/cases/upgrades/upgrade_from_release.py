@@ -1,7 +1,8 @@
-# Requires: TANGLE_OLD_BINARY
-"""Data written by release 0.1.1 (TANGLE_OLD_BINARY) must open whole with the new binary.
+# Requires: TANGLE_OLD_BINARY TANGLE_PREVIOUS_BINARY
+# Variants: --previous
+"""Data written by release 0.1.1, or with --previous by the previous release, must open whole with the new binary.
 
-Steps: 0.1.1 runs four relays and eight devices. They write members-only and public feeds with replies, edits,
+Steps: that release runs four relays and eight devices. They write members-only and public feeds with replies, edits,
 deletions, hidings, a large text, a batch, an app, a revoked device with concurrent changes, a removed member, a
 left and an unfollowed feed, unsaved posts and changes, held posts, invites, a pending request to join, idempotency
 keys, cursors, an export and a relay backup. All processes are killed. The new binary then runs on the same
@@ -9,7 +10,7 @@ directories, and its first starts are killed too.
 Expected: every device answers as before; unsaved posts get saved; tokens, cursors, tickets, the recovery phrase,
 the export and the backup work; and new devices read everything while the authors are down.
 With the bug: prints each difference, and exits 1 if there is any.
---control restarts 0.1.1 instead of the new binary. It leaves out the cases that have their own scripts:
+--control restarts that release instead of the new binary. It leaves out the cases that have their own scripts:
 upgraded_edit_never_saved, restore_drops_upgraded_edit, upgrade_ignores_pending_join and
 import_erases_restored_text.
 """
@@ -30,7 +31,8 @@ from harness import ApiError, Device, Node, allocate_address, find_binary, requi
 
 os.environ.update(TANGLE_LISTEN="127.0.0.1:0", TANGLE_NO_DISCOVERY="true")
 
-OLD_BINARY = os.environ["TANGLE_OLD_BINARY"]
+IS_PREVIOUS_RELEASE = "--previous" in sys.argv
+OLD_BINARY = os.environ["TANGLE_PREVIOUS_BINARY" if IS_PREVIOUS_RELEASE else "TANGLE_OLD_BINARY"]
 NEW_BINARY = OLD_BINARY if "--control" in sys.argv else find_binary("tangle")
 POST_FIELDS = (
     "id",
@@ -306,8 +308,10 @@ with Cluster(4) as cluster:
     )
 
     tablet = cluster.link_device("tablet", bob)
-    wait_for_convergence(garden, [bob, tablet])
-    create_held_posts(cluster, tablet, garden, "by Carol 5 " + "c" * 90)
+    for feed in (garden, news):
+        wait_for_convergence(feed, [bob, tablet])
+    # The previous release encrypts the texts of the members-only feed.
+    create_held_posts(cluster, tablet, news if IS_PREVIOUS_RELEASE else garden, "by Carol 5 " + "c" * 90)
     carol.set_online(False)
     for feed in (garden, news):
         carol.publish_post(feed, "unsaved " * 20)
@@ -320,6 +324,9 @@ with Cluster(4) as cluster:
     snapshots = {label: read_snapshot(device) for label, device in cluster.devices.items()}
     for label, snapshot in snapshots.items():
         subtract_concealed_posts(snapshot, read_feed=garden if label == "bob" else None)
+    # In the previous release, Bob's device has admitted Erin. Posts from before a member's grant are no longer unread.
+    for row in (row for row in snapshots["erin"]["feeds"] if row[0] == garden):
+        row[5] = 0
     unsaved_counts = {label: device.get_status()["unsaved_count"] for label, device in cluster.devices.items()}
     event_post_ids = read_event_post_ids(alice, f"feed={garden}&after={event_cursor}")
     paged_posts = read_posts(alice, garden, page_cursor)
@@ -428,7 +435,11 @@ with Cluster(4) as cluster:
     cluster.run_command("import", export_path, "--data-dir", importer.data_directory)
     for feed, posts in exported_posts.items():
         importer.follow_feed(feed)
-        compare("the export", lambda: read_posts(importer, feed), posts)
+        if IS_PREVIOUS_RELEASE and feed == garden:
+            # The importer has no key. In store_2_opens_whole, a member imports an encrypted feed.
+            compare("the encrypted export", lambda: importer.read_post_ids(feed), [post["id"] for post in posts])
+        else:
+            compare("the export", lambda: read_posts(importer, feed), posts)
 
 print("\n".join(differences) or "no differences")
 sys.exit(bool(differences))

@@ -328,3 +328,33 @@ fn random_faults_fork_no_view_and_end_in_a_settled_log() {
 fn a_seed_determines_all_views() {
     assert!((3..5).all(|seed| run_random_faults(seed) == run_random_faults(seed)));
 }
+
+/// The disks of five relays in release 0.2. Relays 0 and 1 were killed together, and relay 2 later lost its disk.
+const PINNED_DISKS: [&[u8]; 5] = [
+    include_bytes!("../fixtures/version-1/relay-0"),
+    include_bytes!("../fixtures/version-1/relay-1"),
+    include_bytes!("../fixtures/version-1/relay-2"),
+    include_bytes!("../fixtures/version-1/relay-3"),
+    include_bytes!("../fixtures/version-1/relay-4"),
+];
+
+/// A relay that cannot decode its state takes new IDs without an error, as if it had lost its disk.
+#[test]
+fn relays_continue_the_log_that_release_0_2_stored() {
+    let mut network = Network::start(PINNED_DISKS.len(), 3, 0);
+    (0..PINNED_DISKS.len()).for_each(|index| network.kill_host(index));
+    (network.queues, network.adopted_histories) = Default::default();
+    for (index, disk) in PINNED_DISKS.iter().enumerate() {
+        network.hosts[index].disk = Some(disk.to_vec());
+        network.start_host(index);
+        let state = network.hosts[index].log.as_ref().unwrap().encode_state();
+        assert!(state.starts_with(disk), "the stored state of relay {index} has another layout; append new fields");
+    }
+    let list_ids = |network: &Network| {
+        Vec::from_iter(network.hosts.iter().flat_map(|host| &host.log).map(|log| (log.get_log_id(), log.get_store())))
+    };
+    let (status, ids) = (network.get_status(4), list_ids(&network));
+    assert_eq!((status.view, status.gap_count, network.list_excluded(4)), (6, 1, vec![0, 1]));
+    network.wait_until(5.0, |network| network.is_settled() && network.get_status(4).gap_count == 0);
+    assert_eq!(list_ids(&network), ids);
+}

@@ -3,10 +3,10 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use serde::de::value::{Error, U32Deserializer};
-use serde::de::{self, DeserializeOwned, DeserializeSeed, Deserializer, EnumAccess, SeqAccess, VariantAccess, Visitor};
+use serde::de::{self, Deserialize, DeserializeSeed, Deserializer, EnumAccess, SeqAccess, VariantAccess, Visitor};
 
 /// Returns one sample for each variant, named `Enum::Variant`. Each option is `Some`, and each list has one element.
-pub fn generate_samples<T: DeserializeOwned>() -> Vec<(String, T)> {
+pub fn generate_samples<T: Deserialize<'static>>() -> Vec<(String, T)> {
     let (mut generator, mut samples) = (Generator::default(), Vec::new());
     // This run only discovers the outermost enum.
     T::deserialize(&mut generator).expect("the first variant has a valid sample");
@@ -117,7 +117,7 @@ impl<'de> Deserializer<'de> for &mut Generator {
         deserialize_bool => visit_bool(true),
         deserialize_str => visit_str("text"),
         deserialize_string => visit_str("text"),
-        deserialize_bytes => visit_bytes(b"bytes"),
+        deserialize_bytes => visit_borrowed_bytes(b"bytes"),
         deserialize_byte_buf => visit_bytes(b"bytes"),
         deserialize_unit => visit_unit(),
         deserialize_option => visit_some(self),
