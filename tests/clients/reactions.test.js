@@ -11,7 +11,7 @@ test("members react, an owner pins and renames, and a Chinese phrase recovers", 
   context.after(checkNoFaults);
   const { owner, feedPath, link, community, createPhone } = await createGarden(context);
   const appPage = await createPhone().openPage(link);
-  await appPage.locator(".setup").getByRole("button", { name: "中文" }).click();
+  await appPage.locator(".setup").getByRole("button", { name: "中文", exact: true }).click();
   await appPage.getByLabel("你的名字").fill("赵敏");
   await clickButton(appPage, "加入");
   await appPage.locator(".phrase").waitFor();

@@ -205,16 +205,17 @@ mod tests {
     fn the_features_keep_their_promises() {
         for workload in workloads::FEATURE_WORKLOADS {
             let (names, mut report) = (["encryption", "two-homes", workload.name].map(String::from), Report::default());
-            for (seed, format) in (0..4).zip([PostFormat::V1, PostFormat::V2].into_iter().cycle()) {
+            let count_name = format!("checked_{}", workload.name);
+            // Four seeds always run. Further ones run until the actions have left something to check.
+            for (seed, format) in (0..16).zip([PostFormat::V1, PostFormat::V2].into_iter().cycle()) {
+                if seed >= 4 && report.counts.contains_key(&*count_name) {
+                    break;
+                }
                 let result = simulate_in_format(seed, Some(&names), format);
                 report.add_result(seed, result.inspect_err(|error| print_failure(seed, Some(&names), error)), false);
             }
             assert_eq!(report.failed_seeds, [0; 0]);
-            assert!(
-                report.counts.contains_key(&*format!("checked_{}", workload.name)),
-                "{} checks nothing",
-                workload.name
-            );
+            assert!(report.counts.contains_key(&*count_name), "{} checks nothing", workload.name);
         }
     }
 

@@ -172,6 +172,7 @@ impl World {
                 self.probe_relay()?;
             }
         }
+        self.run_hooks(|workload| workload.before_healing)?;
         self.heal_faults()?;
         self.run_hooks(|workload| workload.after_healing)?;
         self.check_convergence()?;

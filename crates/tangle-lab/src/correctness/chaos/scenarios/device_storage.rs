@@ -91,6 +91,8 @@ pub fn run_full_disk(scenario: &mut Scenario) -> Result<()> {
         // A removed member gets only the past of its revocation, which lacks the dense post of the removal.
         let has_late_post = || Ok(owner.device.api.get_feed(&feed)?.post_count == 2);
         scenario.fleet.harness.wait_until("the owner has the writer's post", super::STEP_TIMEOUT, has_late_post)?;
+        let is_removed = || Ok(writer.device.api.get_feed(&feed)?.extra["is_removed"] == true);
+        scenario.fleet.harness.wait_until("the writer has its revocation", super::STEP_TIMEOUT, is_removed)?;
         scenario.wait_until_converged(&[&owner, &member])?;
     }
     member.read_timelines()?;

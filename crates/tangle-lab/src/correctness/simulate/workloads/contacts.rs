@@ -19,19 +19,19 @@ pub const WORKLOAD: Workload = Workload {
     name: "contacts",
     actions: &[(20, start_conversation), (12, ask_to_follow), (10, answer_request), (8, toggle_block)],
     set_up: World::link_device,
-    after_healing: send_open_requests,
+    before_healing: send_open_requests,
     check_convergence: check_requests,
     ..Workload::DEFAULT
 };
 
-/// The requests that are attempted after each healing.
+/// The requests that are attempted before each healing.
 const OPEN_REQUEST_COUNT: usize = 4;
 
 #[derive(Default)]
 pub struct State {
     /// The sender, the recipient and the kind of every request that a call may have signed.
     requests: Vec<(IdentityId, IdentityId, RequestKind)>,
-    /// The blocker and the subject of every block that a call may have signed.
+    /// The blocker and the subject of every block that a call has signed.
     blocks: BTreeSet<(IdentityId, IdentityId)>,
 }
 
@@ -102,12 +102,14 @@ fn answer_request(world: &mut World) -> Result<()> {
 
 fn toggle_block(world: &mut World) -> Result<()> {
     let Some((host, identity, peer)) = choose_device_and_person(world) else { return Ok(()) };
-    world.state.contacts.blocks.insert((identity, peer));
-    record_ended_conversations(world);
-    world.call_device("set_blocked", host, |node, now| {
+    let result = world.call_device("set_blocked", host, |node, now| {
         let is_blocked = node.list_blocked_people()?.contains_key(&peer);
         node.set_blocked(now, peer, !is_blocked)
     });
+    if result.is_some() {
+        world.state.contacts.blocks.insert((identity, peer));
+        record_ended_conversations(world);
+    }
     Ok(())
 }
 

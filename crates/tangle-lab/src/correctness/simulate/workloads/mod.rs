@@ -127,6 +127,8 @@ pub struct Workload {
     /// Gets the entries that became durable on a machine, and after a start all of them.
     pub after_commit: fn(&mut World, HostId, &[Entry]) -> Result<()>,
     pub after_action: Hook,
+    /// Runs after the last action of a round, while its faults still last.
+    pub before_healing: Hook,
     pub after_healing: Hook,
     /// A further condition of convergence. It may fail until the timeout.
     pub check_convergence: Hook,
@@ -146,6 +148,7 @@ impl Workload {
         set_up: |_| Ok(()),
         after_commit: |_, _, _| Ok(()),
         after_action: |_| Ok(()),
+        before_healing: |_| Ok(()),
         after_healing: |_| Ok(()),
         check_convergence: |_| Ok(()),
         after_convergence: |_| Ok(()),
