@@ -67,6 +67,8 @@ code of its time; [docs/](../docs/README.md) describes the present. [bugs/](bugs
 - [Keeping the tail flat when a relay is slow](slow-relays.md)
 - [Feedback loops under overload](overload.md)
 - [A fleet that does not amplify a shortage of CPU](metastability.md)
+- [Telling a waiting device to stay](queued-devices.md)
+- [A saturated fleet that recovers](recovery.md)
 - [Who may fill the disks](vouching.md)
 - [10,000 devices lose their gateway](gateway-failover.md)
 - [Repair that costs what was lost](repair-cost.md)

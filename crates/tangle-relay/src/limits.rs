@@ -90,6 +90,15 @@ pub const LATE_ROUND_TRIP_MARGIN: Duration = Duration::from_millis(50);
 /// A commit is late if it takes this long, and a tick if it runs this long after its time.
 pub const LATE_COMMIT_TIME: Duration = Duration::from_millis(150);
 pub const LATE_TICK_TIME: Duration = Duration::from_millis(250);
+/// While more relays call themselves slow than may, and at least this many, each tick multiplies that margin by the
+/// first factor, up to the maximum. Otherwise it shrinks by the second, to half in 10 s. Commits and ticks get the same extra.
+pub const MIN_NOISY_FLEET_SLOW_COUNT: usize = 4;
+pub const MARGIN_GROWTH_FACTOR: f64 = 1.1;
+pub const MARGIN_DECAY_FACTOR: f64 = 0.983;
+pub const MAX_ROUND_TRIP_MARGIN: Duration = Duration::from_millis(400);
+/// A slow relay is avoided even in a congested fleet if its round trips exceed this, and this many typical ones.
+pub const MIN_OUTLIER_ROUND_TRIP: Duration = Duration::from_millis(500);
+pub const OUTLIER_ROUND_TRIP_FACTOR: u32 = 4;
 /// A relay is slow once delays have recurred for this long, each within the gap of the one before.
 pub const SLOW_DETECTION_TIME: Duration = Duration::from_millis(600);
 pub const MAX_DELAY_GAP: Duration = Duration::from_millis(1200);
@@ -112,6 +121,11 @@ pub const SHED_SESSIONS_PER_RELAY_AND_TICK: usize = 3;
 pub const MAX_PROBED_SESSIONS_PER_TICK: usize = 4096;
 /// The channels that a gateway moves in one tick from homes that still work. The channels of a tangle move together.
 pub const MOVED_ROUTES_PER_TICK: usize = 256;
+/// The devices in the background that a gateway tells in one tick to open channels again, and their channels.
+pub const RESYNCED_DEVICES_PER_TICK: usize = 256;
+pub const RESYNCED_CHANNELS_PER_TICK: usize = 2048;
+/// A device's new channel moves the others of its tangle from a slow home only while fewer have moved in the tick.
+pub const MOVED_ROUTES_PER_TICK_FOR_OPENS: usize = 64;
 /// A tangle that has left a working home stays at the next one for one to two such periods, even if that is slow.
 pub const MOVED_TANGLE_PERIOD: Duration = Duration::from_secs(60);
 /// The ticks after which a gateway moves its channels from a connected relay that the fleet log has excluded.
@@ -123,6 +137,9 @@ pub const STALL_PERIOD: Duration = Duration::from_secs(60);
 pub const STEADY_TIME: Duration = Duration::from_secs(15);
 /// No work starts to move for this long after many relays were busy or slow.
 pub const CONGESTION_HOLD_TIME: Duration = Duration::from_secs(10);
+/// In a congested fleet of at least this many relays, a connection to an included relay has this many times its timeout.
+pub const MIN_CONGESTED_TIMEOUT_RELAYS: usize = 16;
+pub const CONGESTED_TIMEOUT_FACTOR: u32 = 4;
 /// A second process with a relay's key is forgotten once it has not dialled in for this long.
 pub const DUPLICATE_EXPIRY: Duration = Duration::from_secs(10);
 /// How often a relay reads the free space of its data directory.
@@ -144,7 +161,7 @@ pub const READ_WRITE_BURST_COUNT: u64 = 256;
 /// A home has at most about this many unread `Open`s from all gateways, each of which has an equal share, or the minimum.
 pub const MAX_UNREAD_OPENS: usize = 8192;
 pub const MIN_OPEN_WINDOW: usize = 32;
-/// An `Open` without an answer counts as read after this long.
+/// An `Open` counts as read once its home has answered none for this long.
 pub const OPEN_WINDOW_TIMEOUT: Duration = Duration::from_secs(1);
 /// The most `Open`s that wait at a gateway for those shares, at about 200 bytes each. Further channels are refused.
 pub const MAX_WAITING_OPENS: usize = 128 << 10;
@@ -373,7 +390,7 @@ pub const MAX_OFFER_HEADS: usize = 8;
 pub const REPLICA_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A replica channel is closed after its tangle has had no new post for this long.
 pub const REPLICA_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
-/// A relay hands off a copy after no other relay has asked it to hold that copy for this long.
+/// A relay hands off a copy, or stops fetching it, after no other relay has asked it to hold that copy for this long.
 pub const HANDOFF_DELAY: Duration = Duration::from_secs(2);
 
 /// The unanswered offers of retained copies to one relay.
@@ -394,9 +411,13 @@ pub const PROGRESS_REPORTS_PER_TICK: usize = 10;
 pub const MAX_REMEMBERED_RUNS: usize = 256;
 /// The pause between two passes of the scrub, which reads 1 MiB of the store in each tick.
 pub const SCRUB_INTERVAL: Duration = Duration::from_secs(3600);
-/// The most tangles that are repaired or handed off in the background at one time.
+/// The most tangles that a home repairs at one time, and the most further ones whose bytes are paced.
 pub const MAX_BACKGROUND_TRANSFERS: usize = 64;
-/// A substitute's copy starts only while fewer transfers than this run, so that a home's repair always finds a slot.
+pub const MAX_PACED_REPAIRS: usize = 256;
+/// A relay that has been catching up for this long may be included while it lacks at most this many posts.
+pub const EARLY_INCLUSION_DELAY: Duration = Duration::from_secs(5);
+pub const MAX_EARLY_INCLUSION_POSTS: usize = 16_384;
+/// A substitute's copy starts only while fewer transfers than this run.
 pub const MAX_SUBSTITUTE_TRANSFERS: usize = 56;
 /// An included home does not pace the fetch of this many posts from the only other available home.
 pub const MAX_URGENT_REPAIR_POSTS: u32 = 64;
@@ -434,6 +455,11 @@ pub const ESTIMATED_POST_BYTES: u64 = 512;
 /// reconciled. It bounds their share of a core.
 pub const SCAN_INTERVAL_PER_TANGLE: Duration = Duration::from_micros(3);
 pub const SCAN_INTERVAL_PER_RECONCILIATION: Duration = Duration::from_micros(50);
+/// While devices have traffic, repeated scans wait this many times as long for their reconciliations, after a burst of
+/// this much. That adds at most the last delay to an interval.
+pub const REPEATED_SCAN_FACTOR: u32 = 8;
+pub const REPEATED_SCAN_BURST: Duration = Duration::from_secs(2);
+pub const MAX_REPEATED_SCAN_DELAY: Duration = Duration::from_millis(500);
 /// The send queue size of a peer connection from which offers wait. It exceeds the size at which posts wait.
 pub const OFFER_QUEUE_BYTES: usize = 4 * SEND_QUEUE_BYTES;
 /// The most lookups of an identity's grants that wait for the disk. The devices repeat the others.

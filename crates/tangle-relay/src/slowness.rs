@@ -5,7 +5,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{
-    LATE_ROUND_TRIP_MARGIN, LOADED_SLOW_HOLD_TIME, MAX_DELAY_GAP, MAX_SLOW_HOLD_TIME, MIN_SLOW_HOLD_TIME,
+    LATE_ROUND_TRIP_MARGIN, LOADED_SLOW_HOLD_TIME, MARGIN_DECAY_FACTOR, MARGIN_GROWTH_FACTOR, MAX_DELAY_GAP,
+    MAX_ROUND_TRIP_MARGIN, MAX_SLOW_HOLD_TIME, MIN_OUTLIER_ROUND_TRIP, MIN_SLOW_HOLD_TIME, OUTLIER_ROUND_TRIP_FACTOR,
     SLOW_DETECTION_TIME,
 };
 
@@ -27,8 +28,29 @@ pub(crate) struct LocalLoad {
     pub has_late_tick: bool,
 }
 
-pub(crate) fn is_delayed(round_trip: Duration, typical: Option<Duration>) -> bool {
-    typical.is_some_and(|typical| round_trip > (2 * typical).max(typical + LATE_ROUND_TRIP_MARGIN))
+/// What a delay must exceed beyond its fixed threshold. It grows while many relays call themselves slow, so that in a
+/// noisy fleet only the slowest do.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct DelayTolerance {
+    pub extra_delay: Duration,
+}
+
+impl DelayTolerance {
+    /// Runs once a tick.
+    pub fn update_extra_delay(&mut self, has_many_slow_relays: bool) {
+        let factor = if has_many_slow_relays { MARGIN_GROWTH_FACTOR } else { MARGIN_DECAY_FACTOR };
+        let margin = (LATE_ROUND_TRIP_MARGIN + self.extra_delay).mul_f64(factor).min(MAX_ROUND_TRIP_MARGIN);
+        self.extra_delay = margin.saturating_sub(LATE_ROUND_TRIP_MARGIN);
+    }
+
+    pub fn is_delayed(self, round_trip: Duration, typical: Option<Duration>) -> bool {
+        typical.is_some_and(|typical| round_trip > typical + typical.max(LATE_ROUND_TRIP_MARGIN) + self.extra_delay)
+    }
+}
+
+/// Tells whether a relay with `round_trip` is worth leaving even for others that have no spare capacity.
+pub(crate) fn is_outlier(round_trip: Duration, typical: Option<Duration>) -> bool {
+    typical.is_some_and(|typical| round_trip > MIN_OUTLIER_ROUND_TRIP.max(OUTLIER_ROUND_TRIP_FACTOR * typical))
 }
 
 /// Is set by delays that persist, and stays set for a while after them. A relay looks healthy once it has shed its

@@ -26,6 +26,8 @@ pub(super) struct InclusionState {
     transfer_time: Duration,
     /// When a view last included a store.
     inclusion_time: Duration,
+    /// How much longer than usual a silent connection lasts before it is dialled again.
+    extra_link_timeout: Duration,
 }
 
 impl InclusionState {
@@ -63,6 +65,11 @@ struct Choice<'a> {
 }
 
 impl FleetLog {
+    /// A link counts as cut only once a new connection has had its chance.
+    pub fn set_extra_link_timeout(&mut self, timeout: Duration) {
+        self.inclusion.extra_link_timeout = timeout;
+    }
+
     pub(super) fn update_absences(&mut self, now: Duration) {
         let log = self.get_log_id();
         for peer in self.peers.values_mut() {
@@ -100,7 +107,10 @@ impl FleetLog {
         let reports = reports.filter_map(|(key, peer)| Some((*key, peer.report.as_ref()?)));
         let reports: BTreeMap<_, _> = reports.chain([(self.key, &local_report)]).collect();
         let cut_times = self.list_cut_links(now, &reports);
-        let cut_relay = choose_cut_relay(&cut_times, now, &self.key, |key| self.is_behind(key));
+        let cut_relay =
+            choose_cut_relay(&cut_times, now.saturating_sub(self.inclusion.extra_link_timeout), &self.key, |key| {
+                self.is_behind(key)
+            });
         let can_propose = self.log.as_ref().is_some_and(|log| log.group.can_propose())
             && self.durable_position == Some(self.get_position());
         // A leader with cut links first excludes itself, since a successor would start the delay again.

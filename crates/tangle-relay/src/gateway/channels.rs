@@ -95,6 +95,9 @@ impl Gateway {
         reader: Reader,
     ) -> Result<RouteId, Refusal> {
         self.charge_session(context, device.connection, length as u64 + REQUEST_COST_BYTES, Traffic::Request)?;
+        for id in self.routes.list_routes_on_slow_home(context.now.monotonic, context.mesh, open.tangle) {
+            self.close_route(context, id, Some(CloseReason::Resync), true);
+        }
         let session = self.sessions.get_mut(&device.connection).expect("the caller has the session's reader");
         let limits = &context.options.limits;
         let route_count = self.routes.count_device_routes(device.connection);
@@ -183,7 +186,7 @@ impl Gateway {
         let Route { device, holding, .. } = *route;
         if !std::mem::replace(&mut route.is_answered, true) {
             self.setups.record_answer(context.now.monotonic, device.connection);
-            self.open_windows.record_answer(id);
+            self.open_windows.record_answer(context.now.monotonic, id);
         }
         match holding {
             Holding::None => self.deliver_message(context, id, device, body),
@@ -253,7 +256,11 @@ impl Gateway {
         if !route.is_answered {
             self.setups.record_answer(context.now.monotonic, route.device.connection);
         }
-        if let Some(reason) = reason {
+        let is_queued = matches!(reason, Some(CloseReason::Resync))
+            && route.holding == Holding::None
+            && route.is_answered
+            && self.queue_resync(route.device);
+        if let Some(reason) = reason.filter(|_| !is_queued) {
             send_channel_message(context.io, route.device, &ChannelMessage::Close(reason));
         }
         let message = ChannelMessage::Close(CloseReason::Finished);

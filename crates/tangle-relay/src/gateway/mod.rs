@@ -12,6 +12,7 @@ mod rate_limit;
 mod relay_probes;
 mod requests;
 mod rerouting;
+mod resyncs;
 mod roster;
 mod routes;
 mod saves;
@@ -34,6 +35,7 @@ use self::open_windows::OpenWindows;
 use self::rate_limit::RateLimiter;
 pub(crate) use self::rate_limit::get_limited_address;
 use self::rerouting::FleetChanges;
+use self::resyncs::ResyncQueue;
 use self::routes::RouteTable;
 use self::saves::HeldReceipts;
 use self::session::Session;
@@ -54,6 +56,7 @@ pub(crate) struct Gateway {
     closed_connections: Vec<ConnectionId>,
     routes: RouteTable,
     open_windows: OpenWindows,
+    resyncs: ResyncQueue,
     release_schedule: ReleaseSchedule,
     /// When each session with batched posts is checked for a quiet period, ascending.
     quiet_timers: VecDeque<(Duration, ConnectionId)>,
@@ -111,6 +114,8 @@ impl Gateway {
             return self.refuse_session(context, connection, RefusalCode::SizeLimit, reason, POLICY_RETRY_DELAY);
         }
         context.io.get_shards().watch_send_queue(connection);
+        // The device may be uploading on such a channel, or come to the foreground.
+        self.resyncs.send_closes(context, connection);
         // A session may wait for seconds, and needs no heartbeats meanwhile either.
         if let Frame::Control(ControlMessage::Background(is_background)) = frame {
             return self.set_background(context, connection, is_background);
@@ -148,6 +153,7 @@ impl Gateway {
             (self.start_timeout, self.changes.affects_all) = (None, true);
         }
         self.reroute_sessions(context);
+        self.send_due_resyncs(context);
         self.start_queued_setups(context);
         self.send_admitted_opens(context);
         self.release_due_answers(context);
@@ -161,6 +167,7 @@ impl Gateway {
         self.expire_pending_sessions(context);
         self.expire_setups(context);
         self.open_windows.handle_tick();
+        self.resyncs.renew_budget();
         self.run_quiet_timers(context);
         self.update_shedding(context);
         self.resume_route_moves(context.now.monotonic);

@@ -2,6 +2,9 @@
 //!
 //! A home reads its peer connections in order, so a long run of `Open`s there would delay the live posts behind it, and
 //! would be answered even for devices that have left. The excess waits here instead, and ends with its channel.
+//!
+//! After the loss of a zone, most of it is the channels that devices in the background open again. Those have a queue of
+//! their own, which takes turns with the other, and alone fills only a part of the window.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -13,9 +16,12 @@ use tangle_sync::{
 
 use super::Gateway;
 use super::routes::RouteId;
+use super::urgency::Pace;
 use crate::context::Context;
 use crate::limits::{MAX_UNREAD_OPENS, MAX_WAITING_OPENS, MIN_OPEN_WINDOW, OPEN_WINDOW_TIMEOUT, OVERLOAD_RETRY_DELAY};
 use crate::mesh::Mesh;
+
+const BACKGROUND_WINDOW_DIVISOR: usize = 3;
 
 struct WaitingOpen {
     device_connection: ConnectionId,
@@ -31,13 +37,34 @@ struct Window {
     unread: VecDeque<(u64, Duration)>,
     /// By channel number, which is the order of their arrival.
     waiting: BTreeMap<u64, WaitingOpen>,
+    background_waiting: BTreeMap<u64, WaitingOpen>,
+    is_background_next: bool,
+    answer_time: Duration,
 }
 
 impl Window {
-    fn has_room(&mut self, now: Duration, (size, timeout): (usize, Duration)) -> bool {
-        // A home answers nothing on a channel that lacks its votes.
-        while self.unread.pop_front_if(|(_, time)| *time + timeout <= now).is_some() {}
-        self.unread.len() < size
+    fn count_waiting(&self) -> usize {
+        self.waiting.len() + self.background_waiting.len()
+    }
+
+    fn get_queue(&mut self, is_background: bool) -> &mut BTreeMap<u64, WaitingOpen> {
+        if is_background { &mut self.background_waiting } else { &mut self.waiting }
+    }
+
+    /// Returns the next waiting `Open` for which there is room, and counts it as unread.
+    fn pop_waiting(&mut self, now: Duration, limits: (usize, Duration)) -> Option<(u64, WaitingOpen)> {
+        let is_background = self.waiting.is_empty() || (self.is_background_next && !self.background_waiting.is_empty());
+        let has_room = self.has_room(now, limits, self.waiting.is_empty());
+        let (number, open) = has_room.then(|| self.get_queue(is_background).pop_first())??;
+        self.is_background_next = !is_background;
+        self.unread.push_back((number, now));
+        Some((number, open))
+    }
+
+    fn has_room(&mut self, now: Duration, (size, timeout): (usize, Duration), is_background: bool) -> bool {
+        // A home answers nothing on a channel that lacks its votes. One that still answers others is only behind.
+        while self.unread.pop_front_if(|(_, time)| self.answer_time.max(*time) + timeout <= now).is_some() {}
+        self.unread.len() < if is_background { size.div_ceil(BACKGROUND_WINDOW_DIVISOR) } else { size }
     }
 }
 
@@ -58,6 +85,10 @@ impl OpenWindows {
         self.limit_override.unwrap_or((share.max(MIN_OPEN_WINDOW), OPEN_WINDOW_TIMEOUT))
     }
 
+    pub fn get_waiting_count(&self) -> usize {
+        self.waiting_count
+    }
+
     pub fn check_capacity(&self, context: &mut Context) -> Result<(), Refusal> {
         if self.waiting_count < MAX_WAITING_OPENS {
             return Ok(());
@@ -67,13 +98,12 @@ impl OpenWindows {
     }
 
     /// Records the first message on a route, which shows that its home has read all earlier `Open`s too.
-    pub fn record_answer(&mut self, id: RouteId) {
+    pub fn record_answer(&mut self, now: Duration, id: RouteId) {
         let Some(window) = self.windows.get_mut(&id.peer_connection) else { return };
-        if let Some(position) = window.unread.iter().position(|(number, _)| *number >= id.number)
-            && window.unread[position].0 == id.number
-        {
+        window.answer_time = now;
+        if let Some(position) = window.unread.iter().position(|(number, _)| *number == id.number) {
             window.unread.drain(..=position);
-            self.reopened.extend((!window.waiting.is_empty()).then_some(id.peer_connection));
+            self.reopened.extend((window.count_waiting() > 0).then_some(id.peer_connection));
         }
     }
 
@@ -83,24 +113,24 @@ impl OpenWindows {
     }
 
     pub fn remove_connection(&mut self, peer_connection: ConnectionId) {
-        self.waiting_count -= self.windows.remove(&peer_connection).map_or(0, |window| window.waiting.len());
+        self.waiting_count -= self.windows.remove(&peer_connection).map_or(0, |window| window.count_waiting());
     }
 
     pub fn handle_tick(&mut self) {
-        self.blocked.retain(|connection| self.windows.get(connection).is_some_and(|found| !found.waiting.is_empty()));
+        self.blocked.retain(|connection| self.windows.get(connection).is_some_and(|found| found.count_waiting() > 0));
         self.reopened.extend(&self.blocked);
     }
 
     fn take_open(&mut self, id: RouteId) -> Option<WaitingOpen> {
         let window = (self.waiting_count > 0).then(|| self.windows.get_mut(&id.peer_connection))??;
-        window.waiting.remove(&id.number).inspect(|_| self.waiting_count -= 1)
+        let open = window.waiting.remove(&id.number).or_else(|| window.background_waiting.remove(&id.number));
+        open.inspect(|_| self.waiting_count -= 1)
     }
 
     /// Returns the next `Open` for which `peer_connection` has room.
     fn pop_open(&mut self, context: &Context, peer_connection: ConnectionId) -> Option<(RouteId, WaitingOpen)> {
         let (limits, window) = (self.get_limits(context.mesh), self.windows.get_mut(&peer_connection)?);
-        let (number, open) = window.has_room(context.now.monotonic, limits).then(|| window.waiting.pop_first())??;
-        window.unread.push_back((number, context.now.monotonic));
+        let (number, open) = window.pop_waiting(context.now.monotonic, limits)?;
         self.waiting_count -= 1;
         Some((RouteId { peer_connection, number }, open))
     }
@@ -121,13 +151,17 @@ impl Gateway {
     ) {
         // The local home reads at once. Only an `Open` without a hint has a bounded size, and few have one.
         if id.peer_connection != ConnectionId::LOOPBACK && open.hint.is_empty() {
+            let is_background = !self.setups.is_running(device_connection)
+                && self.sessions.get(&device_connection).is_some_and(|session| session.pace != Pace::Foreground);
             let (windows, now) = (&mut self.open_windows, context.now.monotonic);
             let (limits, window) =
                 (windows.get_limits(context.mesh), windows.windows.entry(id.peer_connection).or_default());
-            if !window.waiting.is_empty() || !window.has_room(now, limits) {
+            if !window.get_queue(is_background).is_empty() || !window.has_room(now, limits, is_background) {
                 let Open { tangle, count, digest, window_log2, will_send_synced, features, hint: _ } = open;
                 let open = Open { tangle, count, digest, window_log2, will_send_synced, features, hint: &[] };
-                window.waiting.insert(id.number, WaitingOpen { device_connection, open, reader, salt });
+                window
+                    .get_queue(is_background)
+                    .insert(id.number, WaitingOpen { device_connection, open, reader, salt });
                 windows.waiting_count += 1;
                 windows.blocked.insert(id.peer_connection);
                 return;
@@ -166,5 +200,52 @@ impl Gateway {
         let message = ChannelMessage::ProxiedOpen { reader, salt, gateway_features: Features::SUPPORTED, open };
         send_batched_channel_message(context.io, id.to_channel(), &message);
         self.setups.record_sent_open(device_connection);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tangle_core::TangleId;
+
+    use super::*;
+
+    fn add_opens(window: &mut Window, numbers: std::ops::Range<u64>, is_background: bool) {
+        for number in numbers {
+            let (tangle, features) = (TangleId::from([0; 32]), Features::NONE);
+            let open = Open {
+                tangle,
+                count: 0,
+                digest: Default::default(),
+                window_log2: 0,
+                will_send_synced: false,
+                features,
+                hint: &[],
+            };
+            let waiting =
+                WaitingOpen { device_connection: ConnectionId(1), open, reader: Reader::Relay, salt: [0; 32] };
+            window.get_queue(is_background).insert(number, waiting);
+        }
+    }
+
+    #[test]
+    fn the_window_of_a_home_that_is_behind_but_answers_does_not_time_out() {
+        let (mut window, limits) = (Window::default(), (1, OPEN_WINDOW_TIMEOUT));
+        add_opens(&mut window, 0..2, false);
+        assert!(window.pop_waiting(Duration::ZERO, limits).is_some());
+        window.answer_time = OPEN_WINDOW_TIMEOUT;
+        assert!(window.pop_waiting(OPEN_WINDOW_TIMEOUT * 3 / 2, limits).is_none());
+        assert!(window.pop_waiting(OPEN_WINDOW_TIMEOUT * 2, limits).is_some());
+    }
+
+    #[test]
+    fn background_opens_leave_room_for_the_others_and_take_turns_with_them() {
+        let (mut window, limits) = (Window::default(), (12, OPEN_WINDOW_TIMEOUT));
+        let pop_numbers = |window: &mut Window| {
+            Vec::from_iter(std::iter::from_fn(|| window.pop_waiting(Duration::ZERO, limits)).map(|(number, _)| number))
+        };
+        add_opens(&mut window, 0..100, true);
+        assert_eq!(pop_numbers(&mut window), [0, 1, 2, 3]);
+        add_opens(&mut window, 100..103, false);
+        assert_eq!(pop_numbers(&mut window), [100, 4, 101, 5, 102]);
     }
 }

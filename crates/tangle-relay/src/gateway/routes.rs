@@ -11,7 +11,7 @@ use tangle_sync::{ChannelId, ConnectionId, KeyedSlab};
 
 use super::rate_limit::Traffic;
 use super::urgency::Pace;
-use crate::limits::{FLOOD_TIMEOUT, MOVED_ROUTES_PER_TICK, MOVED_TANGLE_PERIOD};
+use crate::limits::{FLOOD_TIMEOUT, MOVED_ROUTES_PER_TICK, MOVED_ROUTES_PER_TICK_FOR_OPENS, MOVED_TANGLE_PERIOD};
 use crate::mesh::{CachedHomes, Mesh};
 use crate::placement::RelayId;
 use crate::slowness::SlowResource;
@@ -306,34 +306,52 @@ impl RouteTable {
         let (mut routes, mut tangles) = (Vec::new(), Vec::from_iter(tangles));
         tangles.sort_unstable();
         for tangle in tangles {
-            let Some(subscription) = self.subscriptions.get_mut(&tangle) else { continue };
-            // A flood would slow the next home down as much, and all followers would have to catch up.
-            let is_flooding = subscription.flood_end_time > now;
-            let is_home = mesh.get_homes(&tangle.0, &mut subscription.homes).contains(&subscription.server);
-            // No flood delays a relay's timers.
-            let is_starved = mesh.get_health(subscription.server).slow_resource == Some(SlowResource::Cpu);
-            let is_optional = is_home && mesh.is_available(subscription.server);
-            // Each move costs a read, and may make the next home slow. A device in the background waits 5 s in any case.
-            let is_worth_moving = || {
-                subscription.followers.iter().any(|&index| self.routes[index].pace == Pace::Foreground)
-                    && !self.moved_tangles.iter().any(|moved| moved.contains(&tangle))
-            };
-            let is_pinned = is_optional
-                && ((is_flooding && !is_starved)
-                    || self.moved_count >= MOVED_ROUTES_PER_TICK
-                    || (mesh.is_included(subscription.server) && !is_worth_moving()));
-            if !is_pinned && mesh.is_server_obsolete(subscription.server, &tangle.0, &mut subscription.homes) {
-                if is_optional {
-                    self.moved_count += subscription.followers.len();
-                    self.moved_tangles[0].insert(tangle);
-                }
+            if self.start_move(now, mesh, tangle, false) {
                 routes.extend(self.iterate_followers(&tangle).map(|(id, _)| id));
-            } else if subscription.is_provisional(mesh, &tangle) {
-                self.provisional_tangles.insert(tangle);
             }
         }
         routes.sort_unstable();
         routes
+    }
+
+    /// Lists the routes of `tangle` that must leave a slow home, so that a device's new channel does not wait for that.
+    pub fn list_routes_on_slow_home(&mut self, now: Duration, mesh: &Mesh, tangle: TangleId) -> Vec<RouteId> {
+        let is_moving = self.moved_count < MOVED_ROUTES_PER_TICK_FOR_OPENS
+            && self.provisional_tangles.contains(&tangle)
+            && self.subscriptions.get(&tangle).is_some_and(|subscription| mesh.is_avoided(subscription.server))
+            && self.start_move(now, mesh, tangle, true);
+        if is_moving { self.iterate_followers(&tangle).map(|(id, _)| id).collect() } else { Vec::new() }
+    }
+
+    /// Returns whether the routes of `tangle` must move now. `is_awaited` tells whether a device is opening a further one.
+    fn start_move(&mut self, now: Duration, mesh: &Mesh, tangle: TangleId, is_awaited: bool) -> bool {
+        let Some(subscription) = self.subscriptions.get_mut(&tangle) else { return false };
+        // A flood would slow the next home down as much, and all followers would have to catch up.
+        let is_flooding = subscription.flood_end_time > now;
+        let is_home = mesh.get_homes(&tangle.0, &mut subscription.homes).contains(&subscription.server);
+        // No flood delays a relay's timers.
+        let is_starved = mesh.get_health(subscription.server).slow_resource == Some(SlowResource::Cpu);
+        let is_optional = is_home && mesh.is_available(subscription.server);
+        // Each move costs a read, and may make the next home slow. A device in the background waits 5 s in any case.
+        let is_worth_moving = || {
+            (is_awaited || subscription.followers.iter().any(|&index| self.routes[index].pace == Pace::Foreground))
+                && !self.moved_tangles.iter().any(|moved| moved.contains(&tangle))
+        };
+        let is_pinned = is_optional
+            && ((is_flooding && !is_starved)
+                || self.moved_count >= MOVED_ROUTES_PER_TICK
+                || (mesh.is_included(subscription.server) && !is_worth_moving()));
+        if !is_pinned && mesh.is_server_obsolete(subscription.server, &tangle.0, &mut subscription.homes) {
+            if is_optional {
+                self.moved_count += subscription.followers.len();
+                self.moved_tangles[0].insert(tangle);
+            }
+            return true;
+        }
+        if subscription.is_provisional(mesh, &tangle) {
+            self.provisional_tangles.insert(tangle);
+        }
+        false
     }
 }
 

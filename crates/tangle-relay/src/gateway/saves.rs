@@ -31,6 +31,9 @@ struct Save {
     is_counted: bool,
     /// Whether its receipts passed at the last evaluation.
     is_released: bool,
+    /// When its request is repeated next, unless the view is no longer that of the last repetition.
+    repeat_time: Duration,
+    repeat_view: u64,
 }
 
 impl Save {
@@ -108,8 +111,13 @@ impl Gateway {
                 incomplete_time: None,
                 is_counted: false,
                 is_released: false,
+                repeat_time: now,
+                repeat_view: 0,
             };
             let save = held.saves.entry(*post).or_insert_with(create_save);
+            if !save.stamps.contains(&(relay, stamp)) {
+                save.repeat_time = now;
+            }
             save.stamps.retain(|(signer, _)| *signer != relay);
             save.stamps.push((relay, stamp));
         }
@@ -156,11 +164,12 @@ impl Gateway {
             self.sessions.contains_key(connection) && receipt.post_ids.iter().all(|post| saves.contains_key(post))
         });
         let view = context.mesh.fleet.get_history().get_view();
+        let is_due = |save: &Save| !save.is_released && (now >= save.repeat_time || save.repeat_view != view);
         let mut requests = BTreeMap::<_, BTreeSet<_>>::new();
         for (&(connection, ..), receipt) in &*receipts {
             changed_sessions.insert(connection);
             for (post, save) in
-                receipt.post_ids.iter().map(|post| (post, &saves[post])).filter(|(_, save)| !save.is_released)
+                receipt.post_ids.iter().map(|post| (post, &saves[post])).filter(|(_, save)| is_due(save))
             {
                 // A first receipt in the present view awaits a request that its partner has already.
                 let is_usable = |stamp: &Stamp| stamp.view >= view && stamp.is_acting && stamp.is_complete;
@@ -177,6 +186,11 @@ impl Gateway {
                     }
                 }
             }
+        }
+        // After the loss of a zone, thousands of saves wait for copies, which their repeated requests would slow down.
+        for save in saves.values_mut().filter(|save| is_due(save)) {
+            let delay = (now - save.start_time).saturating_sub(2 * INCOMPLETE_SAVE_DELAY);
+            (save.repeat_time, save.repeat_view) = (now + delay, view);
         }
         for ((connection, relay), posts) in requests {
             for posts in Vec::from_iter(posts).chunks(MAX_RECEIPT_REQUEST_IDS) {

@@ -359,6 +359,7 @@ impl Gateway {
             .io
             .set_keepalive(connection, if is_background { BACKGROUND_GATEWAY_KEEPALIVE } else { GATEWAY_KEEPALIVE });
         context.io.get_shards().set_background(connection, is_background);
+        self.setups.set_background(connection, is_background);
         self.set_pace(context, connection, if is_background { Pace::Quiet } else { Pace::Foreground });
     }
 
@@ -400,6 +401,7 @@ impl Gateway {
         self.closed_connections.push(connection);
         self.pending_sessions.remove(&connection);
         self.setups.remove_session(connection);
+        self.resyncs.remove_connection(connection);
         self.pending_bytes -= session.deferred_bytes + session.held_answers.byte_count;
         for route in self.routes.list_device_routes(connection).into_iter().rev() {
             self.close_route(context, route, None, true);

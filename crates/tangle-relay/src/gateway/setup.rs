@@ -2,7 +2,7 @@
 //!
 //! Further sessions wait before they cost any home anything. A refused device would dial its next relay at once, and so
 //! would one without an answer after 0.75 s. So a gateway whose setups finish tells its waiting devices to stay, and
-//! serves them in order: each then costs one handshake, however long it waits.
+//! serves them in order, those in the foreground first: each then costs one handshake, however long it waits.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -48,6 +48,8 @@ pub(super) struct SetupLimiter {
     /// The arrival time and the jitter, from 1 to 2, of each waiting session.
     queued: BTreeMap<ConnectionId, (Duration, f64)>,
     arrival_order: BTreeSet<(Duration, ConnectionId)>,
+    /// Those of `arrival_order` that are in the foreground.
+    foreground_order: BTreeSet<(Duration, ConnectionId)>,
     /// When the last [`MAX_CONCURRENT_SETUPS`] setups finished, ascending.
     finish_times: VecDeque<Duration>,
     /// The latest start of a setup that has had the answers to half of its channels.
@@ -64,6 +66,7 @@ impl SetupLimiter {
         } else {
             self.queued.insert(connection, (now, 1.0 + f64::from(salt[0]) / 256.0));
             self.arrival_order.insert((now, connection));
+            self.foreground_order.insert((now, connection));
         }
     }
 
@@ -71,7 +74,19 @@ impl SetupLimiter {
         self.running.remove(&connection);
         if let Some((arrival_time, _)) = self.queued.remove(&connection) {
             self.arrival_order.remove(&(arrival_time, connection));
+            self.foreground_order.remove(&(arrival_time, connection));
         }
+    }
+
+    pub fn set_background(&mut self, connection: ConnectionId, is_background: bool) {
+        if let Some(&(arrival_time, _)) = self.queued.get(&connection) {
+            self.foreground_order.remove(&(arrival_time, connection));
+            self.foreground_order.extend((!is_background).then_some((arrival_time, connection)));
+        }
+    }
+
+    pub fn is_running(&self, connection: ConnectionId) -> bool {
+        self.running.contains_key(&connection)
     }
 
     pub fn is_queued(&self, connection: ConnectionId) -> bool {
@@ -147,7 +162,9 @@ impl SetupLimiter {
     }
 
     fn start_next_setup(&mut self, now: Duration) -> Option<ConnectionId> {
-        let &(_, connection) = self.arrival_order.first().filter(|_| self.has_capacity(now))?;
+        // A device reports the background a round trip after its `Hello`, so a new session does not overtake yet.
+        let foreground = self.foreground_order.first().filter(|(time, _)| *time + OVERTAKING_TIME <= now);
+        let &(_, connection) = foreground.or(self.arrival_order.first()).filter(|_| self.has_capacity(now))?;
         self.remove_session(connection);
         self.running.insert(connection, Setup { start_time: now, ..Setup::default() });
         Some(connection)
@@ -222,6 +239,18 @@ mod tests {
         let (order, duration, refusal_count) = run_burst(1000, |_| Duration::from_millis(600));
         assert!(order.is_sorted() && duration > 2 * SETUP_QUEUE_TIMEOUT, "{duration:?}");
         assert_eq!((order.len(), refusal_count), (1000, 0));
+    }
+
+    #[test]
+    fn a_session_in_the_foreground_overtakes_those_in_the_background() {
+        let (mut limiter, first_queued) = (SetupLimiter::default(), MIN_CONCURRENT_SETUPS as u64);
+        for index in 0..1000 {
+            limiter.add_session(Duration::ZERO, ConnectionId(index), &[0; 32]);
+            limiter.set_background(ConnectionId(index), index != 900);
+        }
+        (0..2).for_each(|index| limiter.remove_session(ConnectionId(index)));
+        let started = Vec::from_iter(std::iter::from_fn(|| limiter.start_next_setup(OVERTAKING_TIME)));
+        assert_eq!(started, [900, first_queued].map(ConnectionId));
     }
 
     #[test]

@@ -61,9 +61,13 @@ impl Mesh {
 
     /// Like [`Self::list_acting`]. It ranks the relays only if fewer than two of `homes` are included.
     pub fn list_acting_with_homes(&self, name: &[u8; 32], homes: &[RelayId]) -> RelaySet {
-        let included: RelaySet = homes.iter().copied().filter(|&home| self.is_included(home)).collect();
-        if included.len() >= QUORUM_COUNT && self.is_roster_logged() {
-            return included;
+        if self.is_roster_logged() {
+            let mut acting: RelaySet = homes.iter().copied().filter(|&home| self.is_included(home)).collect();
+            if let Some(substitute_count @ 1..) = QUORUM_COUNT.checked_sub(acting.len()) {
+                let ranked = self.placement.select_relays(name, |relay| self.is_included(relay));
+                acting.extend(ranked.into_iter().filter(|relay| !homes.contains(relay)).take(substitute_count));
+            }
+            return acting;
         }
         let keys = self.fleet.get_history().get_membership().list_acting_relays(name);
         keys.iter().filter_map(|key| self.ids.get(key).copied()).collect()

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::SliceRandom;
-use tangle_sync::{ConnectionId, ConnectionInfo, DisconnectReason, Features, Io, Keepalive, send_relay_message};
+use tangle_sync::{ConnectionId, ConnectionInfo, DisconnectReason, Features, Io, send_relay_message};
 
 use super::absence::AbsenceStage;
 use super::duplicates::Verdict;
@@ -143,13 +143,6 @@ impl Mesh {
         }
     }
 
-    /// Gives the established peer connections the timeout of `options`.
-    pub fn apply_options(&self, io: &mut dyn Io, options: &RelayOptions) {
-        for connection in self.list_other_relays().filter_map(|relay| self.get_connection(relay)) {
-            set_timeouts(io, connection.id, options);
-        }
-    }
-
     fn send_hello(&self, io: &mut dyn Io, connection: ConnectionId) {
         let (roster_version, health) = (self.get_roster_version(), self.get_health(RelayId::LOCAL));
         let hello = RelayMessage::PeerHello {
@@ -229,7 +222,7 @@ impl Mesh {
             self.connections.remove(&attempt);
         }
         self.connections.insert(connection, relay);
-        set_timeouts(io, connection, options);
+        self.set_timeouts(io, connection, options);
         if info.is_outbound {
             // Changes go only to peer connections, so the health in this end's `PeerHello` may be outdated.
             send_relay_message(io, connection, &RelayMessage::Health(self.get_health(RelayId::LOCAL)));
@@ -240,24 +233,6 @@ impl Mesh {
         self.restart_probes(now, io, relay);
         self.events.push_back(MeshEvent::Connected(relay));
         true
-    }
-
-    /// Tells the fleet log if `connection` is a peer connection that has fallen silent.
-    pub fn handle_silent(&mut self, now: Duration, connection: ConnectionId) {
-        if let Some(relay) = self.find_connected_relay(connection) {
-            self.fleet.set_silent(now, &self.get_key(relay), true);
-            self.silent_relays.insert(relay);
-        }
-    }
-
-    /// Runs once a tick, since heartbeats cause no event.
-    pub fn update_silent_relays(&mut self, now: Duration, io: &dyn Io) {
-        for relay in std::mem::take(&mut self.silent_relays) {
-            match self.get_connection(relay).filter(|connection| io.is_silent(connection.id)) {
-                Some(_) => _ = self.silent_relays.insert(relay),
-                None => self.fleet.set_silent(now, &self.get_key(relay), false),
-            }
-        }
     }
 
     pub fn list_duplicates(&self, now: Duration) -> Vec<DuplicateRelay> {
@@ -299,7 +274,9 @@ impl Mesh {
             tracing::info!(relay = %peer.key, address = peer.address, %reason, "peer connection lost");
             peer.peer_connection = None;
             // A relay that is short of CPU loses connections, and is back within seconds.
-            let is_peer_late = peer.health.slow_resource == Some(SlowResource::Cpu) || now < peer.late_expiry_time;
+            let is_peer_late = peer.health.slow_resource == Some(SlowResource::Cpu)
+                || now < peer.late_expiry_time
+                || self.silences.has_long_timeout;
             if is_local_late || (is_timeout && is_peer_late) {
                 peer.absence.expect_restart(now);
             }
@@ -333,10 +310,4 @@ impl Mesh {
 
 fn get_attempt_timeout(options: &RelayOptions) -> Duration {
     options.peer_timeout * 3 / 2
-}
-
-fn set_timeouts(io: &mut dyn Io, connection: ConnectionId, options: &RelayOptions) {
-    io.set_keepalive(connection, Keepalive { interval: options.peer_timeout / 4, timeout: options.peer_timeout });
-    io.watch_silence(connection, options.peer_timeout * 3 / 4);
-    io.mark_relay_link(connection);
 }

@@ -4,7 +4,8 @@
 //! connections at once, so it diagnoses itself, and tells all others.
 //!
 //! Moving work costs reconnects and catch-ups, so none starts to move while the fleet is congested. Relays report that
-//! they are busy from their first delay on, which is before any of them calls itself slow.
+//! they are busy from their first delay on, which is before any of them calls itself slow. The exception is
+//! a home whose own queue keeps growing: most devices have a feed on it.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -13,12 +14,12 @@ use tangle_sync::{Io, send_relay_message};
 
 use super::{Mesh, MeshEvent};
 use crate::limits::{
-    CONGESTION_HOLD_TIME, MAX_DELAY_GAP, MAX_UNANSWERED_PROBES, MIN_SHED_SESSIONS_PER_TICK, PROBES_PER_TICK,
-    SHED_SESSIONS_PER_RELAY_AND_TICK, TICK_INTERVAL,
+    CONGESTION_HOLD_TIME, MAX_DELAY_GAP, MAX_UNANSWERED_PROBES, MIN_NOISY_FLEET_SLOW_COUNT, MIN_SHED_SESSIONS_PER_TICK,
+    PROBES_PER_TICK, SHED_SESSIONS_PER_RELAY_AND_TICK, TICK_INTERVAL,
 };
 use crate::message::RelayMessage;
 use crate::placement::RelayId;
-use crate::slowness::{LocalLoad, SlownessDetector, is_delayed};
+use crate::slowness::{DelayTolerance, LocalLoad, SlownessDetector, is_outlier};
 
 #[derive(Default)]
 pub(super) struct PeerLatency {
@@ -34,7 +35,20 @@ pub(super) struct PeerLatency {
     /// Until when the peer's last `Busy` applies.
     busy_expiry_time: Duration,
     detector: SlownessDetector,
+    /// Gets only the round trips of an outlier.
+    outlier_detector: SlownessDetector,
     pub is_avoided: bool,
+}
+
+impl PeerLatency {
+    fn check_round_trip(&mut self, now: Duration, round_trip: Duration, local: &LocalLatency) {
+        if local.tolerance.is_delayed(round_trip, local.typical_round_trip) {
+            self.detector.record_delay(now);
+        }
+        if is_outlier(round_trip, local.typical_round_trip) {
+            self.outlier_detector.record_delay(now);
+        }
+    }
 }
 
 #[derive(Default)]
@@ -42,6 +56,7 @@ pub(super) struct LocalLatency {
     /// The lower median of the round trips to the other relays.
     typical_round_trip: Option<Duration>,
     detector: SlownessDetector,
+    tolerance: DelayTolerance,
     congestion_end_time: Duration,
     is_shedding: bool,
     /// Whether the network or the CPU had a recent delay at the last tick.
@@ -54,21 +69,26 @@ pub(super) fn get_max_slow_count(relay_count: usize) -> usize {
 }
 
 impl Mesh {
-    /// Runs once a tick. It probes the same few relays for a second, and those whose answers are overdue.
+    /// Runs once a tick. It probes the same few relays for a second, and a few of those that may be outliers.
     pub fn probe_relays(&mut self, now: Duration, io: &mut dyn Io) {
         let relays: Vec<_> = self.list_peers().filter(|&relay| self.get_connection(relay).is_some()).collect();
         let offset = self.incarnation.wrapping_add(now.as_secs() * PROBES_PER_TICK as u64) % relays.len().max(1) as u64;
-        let (mut probed_count, mut overdue_count) = (0, 0);
+        let (mut probed_count, mut overdue_count, tolerance) = (0, 0, self.latency.tolerance);
+        let mut extra_probe_count = if self.is_congested(now) { PROBES_PER_TICK / 2 } else { 0 };
         for (index, &relay) in relays.iter().enumerate() {
-            let latency = &mut self.peers[relay.to_index()].latency;
+            let super::Peer { latency, health, .. } = &mut self.peers[relay.to_index()];
             let age = latency.probe_times.front().map(|time| now - *time);
-            if age.is_some_and(|age| is_delayed(age, self.latency.typical_round_trip)) {
-                latency.detector.record_delay(now);
-            }
+            age.into_iter().for_each(|age| latency.check_round_trip(now, age, &self.latency));
             latency.round_trip = latency.round_trip.max(age);
             probed_count += usize::from(age.is_some() || now < latency.answer_expiry_time);
-            overdue_count += usize::from(age.is_some_and(|age| is_delayed(age, latency.peer_round_trip)));
-            if (index + offset as usize) % relays.len() < PROBES_PER_TICK {
+            overdue_count += usize::from(age.is_some_and(|age| tolerance.is_delayed(age, latency.peer_round_trip)));
+            let is_suspect = health.slow_resource.is_some()
+                && !latency.is_avoided
+                && age.is_none()
+                && latency.answer_expiry_time < now + 2 * TICK_INTERVAL;
+            let has_turn = (index + offset as usize) % relays.len() < PROBES_PER_TICK;
+            if has_turn || (is_suspect && extra_probe_count > 0) {
+                extra_probe_count -= usize::from(!has_turn);
                 self.send_probe(now, io, relay);
             }
         }
@@ -118,8 +138,26 @@ impl Mesh {
             self.peers.iter().filter(|peer| peer.peer_connection.is_some() && predicate(peer)).count()
         };
         let busy_count = count_peers(&|peer| now < peer.latency.busy_expiry_time);
-        (busy_count >= 2 && 3 * busy_count > count_peers(&|peer| now < peer.latency.answer_expiry_time))
-            || count_peers(&|peer| peer.health.slow_resource.is_some()) > get_max_slow_count(self.get_connected_count())
+        busy_count >= 2 && 3 * busy_count > count_peers(&|peer| now < peer.latency.answer_expiry_time)
+    }
+
+    fn update_congestion(&mut self, now: Duration) {
+        let connected = self.peers.iter().filter(|peer| peer.peer_connection.is_some());
+        let slow_count = connected.filter(|peer| peer.health.slow_resource.is_some()).count();
+        let has_many_slow_relays = slow_count > get_max_slow_count(self.get_connected_count());
+        self.latency.tolerance.update_extra_delay(has_many_slow_relays && slow_count >= MIN_NOISY_FLEET_SLOW_COUNT);
+        if has_many_slow_relays || self.is_fleet_busy(now) {
+            self.latency.congestion_end_time = now + CONGESTION_HOLD_TIME;
+        }
+    }
+
+    /// Tells whether the other relays may have no capacity for work that moves to them.
+    pub(super) fn is_congested(&self, now: Duration) -> bool {
+        now < self.latency.congestion_end_time || !self.latency.tolerance.extra_delay.is_zero()
+    }
+
+    pub fn get_delay_tolerance(&self) -> DelayTolerance {
+        self.latency.tolerance
     }
 
     /// `typical_round_trip` is that of `relay`.
@@ -128,10 +166,8 @@ impl Mesh {
         let Some(round_trip) = latency.probe_times.pop_front().map(|time| now - time) else { return };
         (latency.round_trip, latency.answer_expiry_time) = (Some(round_trip), now + MAX_DELAY_GAP);
         latency.peer_round_trip = typical_round_trip;
-        if is_delayed(round_trip, self.latency.typical_round_trip) {
-            latency.detector.record_delay(now);
-        }
-        if !is_delayed(round_trip, typical_round_trip) {
+        latency.check_round_trip(now, round_trip, &self.latency);
+        if !self.latency.tolerance.is_delayed(round_trip, typical_round_trip) {
             return;
         }
         latency.delay_expiry_time = now + MAX_DELAY_GAP;
@@ -151,7 +187,7 @@ impl Mesh {
         self.latency.detector.is_slow(now)
     }
 
-    /// Avoids the slow relays. No further one is avoided while many are slow or busy, since the rest would follow.
+    /// Avoids the slow relays. While many are slow or busy, that starts only for a few outliers, since the rest would follow.
     pub fn update_avoided_relays(&mut self, now: Duration, load: LocalLoad) {
         let connected = self.peers.iter().filter(|peer| peer.peer_connection.is_some());
         let mut round_trips: Vec<_> = connected.filter_map(|peer| peer.latency.round_trip).collect();
@@ -167,25 +203,29 @@ impl Mesh {
         }
         for peer in self.peers.iter_mut().filter(|peer| !peer.latency.is_avoided) {
             peer.latency.detector.shorten_hold_time(now);
+            peer.latency.outlier_detector.shorten_hold_time(now);
         }
         let is_slow = |peer: &super::Peer| {
             peer.peer_connection.is_some()
                 && (peer.health.slow_resource.is_some() || peer.latency.detector.is_slow(now))
         };
-        if self.is_fleet_busy(now) {
-            self.latency.congestion_end_time = now + CONGESTION_HOLD_TIME;
-        }
-        let slow_count = self.peers.iter().filter(|peer| is_slow(peer)).count();
-        let has_spare_capacity = slow_count <= get_max_slow_count(self.get_connected_count());
-        let can_move_work = has_spare_capacity && now >= self.latency.congestion_end_time;
+        self.update_congestion(now);
+        let max_slow_count = get_max_slow_count(self.get_connected_count());
+        let has_spare_capacity = self.peers.iter().filter(|peer| is_slow(peer)).count() <= max_slow_count;
+        let can_move_work = has_spare_capacity && !self.is_congested(now);
+        let mut avoided_count = self.peers.iter().filter(|peer| peer.latency.is_avoided).count();
         self.latency.has_recent_delay = load.has_late_tick || self.latency.detector.has_recent_delay(now);
         // Devices that were just set up would cost the next relay as much.
         let can_start_shedding = can_move_work && !load.has_session_burst;
         self.latency.is_shedding = self.get_health(RelayId::LOCAL).is_slow_gateway()
             && (can_start_shedding || (self.latency.is_shedding && has_spare_capacity));
         for (peer, relay) in self.peers.iter_mut().zip((0..).map(RelayId)) {
-            let is_avoided = is_slow(peer) && (can_move_work || peer.latency.is_avoided);
+            let is_outlier = peer.health.slow_resource.is_some()
+                && peer.latency.outlier_detector.is_slow(now)
+                && avoided_count < max_slow_count;
+            let is_avoided = is_slow(peer) && (can_move_work || is_outlier || peer.latency.is_avoided);
             if !std::mem::replace(&mut peer.latency.is_avoided, is_avoided) && is_avoided {
+                avoided_count += 1;
                 tracing::debug!(relay = %peer.key, "avoiding a slow relay");
                 self.events.push_back(MeshEvent::Avoided(relay));
             }
@@ -212,7 +252,7 @@ impl Mesh {
 
     /// Returns how many of those devices the fleet can take in one tick.
     pub fn get_shedding_limit(&self, now: Duration) -> usize {
-        if now < self.latency.congestion_end_time {
+        if self.is_congested(now) {
             return 0;
         }
         let slow_count =

@@ -8,6 +8,7 @@ mod duplicates;
 mod latency;
 mod roster_wait;
 mod selection;
+mod silence;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -25,6 +26,7 @@ use self::duplicates::DuplicateDetector;
 use self::latency::{LocalLatency, PeerLatency};
 use self::roster_wait::RosterWait;
 pub(crate) use self::selection::{CachedHomes, CopyReason, Targets};
+use self::silence::Silences;
 use crate::limits::{HOME_COUNT, MAX_FORMER_PLACEMENTS};
 use crate::message::{Health, RelayMessage};
 use crate::placement::{Placement, RelayId};
@@ -133,8 +135,7 @@ pub(crate) struct Mesh {
     rng: ChaCha8Rng,
     next_timeout: Option<Duration>,
     events: VecDeque<MeshEvent>,
-    /// The connected relays that the fleet log takes for silent.
-    silent_relays: std::collections::BTreeSet<RelayId>,
+    silences: Silences,
 }
 
 impl Peer {
@@ -193,7 +194,7 @@ impl Mesh {
             rng,
             next_timeout: None,
             events: VecDeque::new(),
-            silent_relays: Default::default(),
+            silences: Silences::default(),
         };
         mesh.index_roster(Duration::ZERO);
         mesh

@@ -167,7 +167,14 @@ impl Mesh {
         let get_penalty = |&relay: &RelayId| {
             let (is_local, is_home) = (relay == RelayId::LOCAL, homes.contains(&relay));
             let is_blocked = is_local && self.lacks_voters(name, homes);
-            (is_blocked, !is_home, self.is_behind(relay, name), self.is_avoided(relay), !is_local)
+            (
+                is_blocked,
+                !is_home,
+                self.has_long_silence(relay),
+                self.is_behind(relay, name),
+                self.is_avoided(relay),
+                !is_local,
+            )
         };
         candidates.into_iter().min_by_key(get_penalty).unwrap_or(RelayId::LOCAL)
     }

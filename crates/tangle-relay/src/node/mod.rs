@@ -179,6 +179,7 @@ impl RelayNode {
     pub fn with_minimal_read_limits(mut self) -> Self {
         self.read_batcher.rate_override = Some(tangle_sync::Rate::per_second(200, 1));
         self.roles.gateway.override_open_window(2, TICK_INTERVAL);
+        self.roles.gateway.override_resync_limit(1);
         self
     }
 
@@ -431,7 +432,7 @@ impl Roles {
         let lateness = now - std::mem::replace(&mut self.tick_time, now + TICK_INTERVAL);
         self.update_slowness(context, lateness);
         self.read_monitor.handle_tick(now, lateness, context.engine.get_store_mut(), context.mesh);
-        context.mesh.update_silent_relays(now, context.io);
+        context.mesh.update_silent_relays(now, context.io, context.options, self.monitor.get_load(now));
         self.update_disk_state(context);
         if context.mesh.fleet.get_adopted_view().is_some() {
             // A log that has started takes the bootstrap with its next checkpoint.

@@ -8,7 +8,7 @@ use crate::limits::{
     BUSY_LATE_COMMIT_TIME, BUSY_LOOP_LATENESS, BUSY_SESSION_RATE, LATE_COMMIT_TIME, LATE_TICK_TIME, MAX_DELAY_GAP,
     PROBE_IDLE_TIMEOUT, STALL_LATENESS, STALL_PERIOD, STALLED_COMMIT_TIMEOUT, STEADY_TIME, TICK_INTERVAL,
 };
-use crate::slowness::{LocalLoad, SlowResource, SlownessDetector};
+use crate::slowness::{DelayTolerance, LocalLoad, SlowResource, SlownessDetector};
 use crate::status::Counters;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -23,6 +23,7 @@ pub(super) enum DiskState {
 #[derive(Default)]
 pub(super) struct ResourceMonitor {
     pub disk_state: DiskState,
+    pub tolerance: DelayTolerance,
     /// The barrier behind the oldest uncommitted write, and the time of its request plus the lateness of later ticks.
     barrier: Option<(BarrierId, Duration)>,
     disk_detector: SlownessDetector,
@@ -81,7 +82,8 @@ impl ResourceMonitor {
 
     fn check_commit_delay(&mut self, now: Duration) {
         let max_delay = if self.get_load(now).is_loop_busy { BUSY_LATE_COMMIT_TIME } else { LATE_COMMIT_TIME };
-        if self.get_commit_delay(now) >= max_delay && self.disk_state != DiskState::Failed {
+        if self.get_commit_delay(now) >= max_delay + self.tolerance.extra_delay && self.disk_state != DiskState::Failed
+        {
             self.disk_detector.record_delay(now);
         }
     }
@@ -94,7 +96,7 @@ impl ResourceMonitor {
         }
         self.barrier = self.barrier.map(|(barrier, start_time)| (barrier, now.min(start_time + lateness)));
         self.check_commit_delay(now);
-        if lateness >= LATE_TICK_TIME {
+        if lateness >= LATE_TICK_TIME + self.tolerance.extra_delay {
             self.cpu_detector.record_delay(now);
         }
         if lateness >= STALL_LATENESS {

@@ -24,6 +24,7 @@ impl Replication {
             self.retained.start_recheck();
         }
         self.pacer.grant_budget(context, has_traffic);
+        self.transfers.slots.is_paced = self.pacer.is_pacing();
         let has_work = self.schedule.has_background_tangles() || self.get_batch_time().is_some_and(|time| time <= now);
         let batch_size = self.pacer.take_batch_size(has_work);
         self.advance_scan(context, batch_size);

@@ -11,7 +11,7 @@ use super::Replication;
 use super::tangles::{Direction, LocalCopy};
 use crate::context::Context;
 use crate::limits::{MAX_BACKGROUND_TRANSFERS, REPLICA_RETRY_DELAY};
-use crate::placement::RelayId;
+use crate::placement::{RelayId, RelaySet};
 
 /// Tells whether the peer of `channel` has acknowledged the whole committed log as durable, with its content.
 pub(super) fn has_delivered_log(engine: &mut Engine, channel: ChannelId) -> bool {
@@ -27,7 +27,17 @@ impl Replication {
         first_unconfirmed_index: Option<u32>,
     ) {
         let relays = context.mesh.list_active(&tangle.0, &mut self.tangles.get_or_add_state(tangle).homes);
-        for relay in relays.into_iter().filter(|&relay| relay != RelayId::LOCAL) {
+        self.open_channels(context, tangle, &relays, first_unconfirmed_index);
+    }
+
+    fn open_channels(
+        &mut self,
+        context: &mut Context,
+        tangle: &TangleId,
+        relays: &[RelayId],
+        first_unconfirmed_index: Option<u32>,
+    ) {
+        for &relay in relays.iter().filter(|&&relay| relay != RelayId::LOCAL) {
             let is_new = self.tangles.get_or_add_state(tangle).get_channel(relay).is_none()
                 && self.open_channel(context, tangle, relay, first_unconfirmed_index).is_some();
             let is_spare = self.is_spare_channel(context, tangle, relay);
@@ -42,7 +52,15 @@ impl Replication {
         if context.mesh.is_available(RelayId::LOCAL)
             && !self.tangles.list_homes(context.mesh, tangle).contains(&RelayId::LOCAL)
         {
-            self.open_active_channels(context, tangle, None);
+            let state = self.tangles.get_or_add_state(tangle);
+            state.demand_time = context.now.monotonic;
+            let mut relays = context.mesh.list_active(&tangle.0, &mut state.homes);
+            let homes = context.mesh.get_homes(&tangle.0, &mut state.homes);
+            // A channel between two substitutes would bring each of them the whole copy twice, and echo it to the home.
+            if relays.iter().any(|relay| homes.contains(relay) && context.mesh.is_included(*relay)) {
+                relays.retain(|relay| homes.contains(relay));
+            }
+            self.open_channels(context, tangle, &relays, None);
             self.schedule.mark_due(tangle);
         }
         let replicas = self.tangles.find_state(tangle).into_iter().flat_map(|state| &state.peers);
@@ -188,13 +206,19 @@ impl Replication {
             return;
         }
         let active = context.mesh.list_active(&tangle.0, &mut state.homes);
+        let mut former_substitutes = RelaySet::from_iter(state.peers.iter().map(|peer| peer.relay));
+        former_substitutes
+            .retain(|relay| !active.contains(relay) && !state.is_copy_expected(context.mesh, tangle, *relay));
         let mut obsolete = Vec::new();
         for (peer, channel) in state.peers.iter().filter_map(|peer| Some((peer, peer.channel?))) {
             let is_active = active.contains(&peer.relay);
             let is_fetched = channel.is_opener && peer.is_synced && peer.content.is_none();
             let is_obsolete = match peer.direction {
                 Direction::Both => {
-                    is_fetched && !is_active && !is_handing_off && context.engine.has_delivered_content(channel)
+                    is_fetched
+                        && !is_active
+                        && !is_handing_off
+                        && (former_substitutes.contains(&peer.relay) || context.engine.has_delivered_content(channel))
                 }
                 Direction::Inbound => is_fetched || is_active || is_handing_off,
                 Direction::Outbound => channel.is_opener && !is_handing_off,

@@ -1,5 +1,6 @@
 //! Epochs: how a relay catches up with the reachable relays after a start, pause, isolation or roster change.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tangle_core::SignedRoster;
@@ -13,7 +14,7 @@ use super::message::{DiskProgress, RepairMessage};
 use super::peers::PeerState;
 use super::scan::Scope;
 use crate::context::Context;
-use crate::limits::{EXCLUDED_RELAY_WAIT, INVENTORY_TIMEOUT};
+use crate::limits::{EARLY_INCLUSION_DELAY, EXCLUDED_RELAY_WAIT, INVENTORY_TIMEOUT, MAX_EARLY_INCLUSION_POSTS};
 use crate::mesh::Mesh;
 use crate::message::Health;
 use crate::placement::RelayId;
@@ -37,6 +38,8 @@ pub(super) struct Epoch {
     is_caught_up: bool,
     /// Whether it has also fetched their content.
     has_fetched_content: bool,
+    /// Whether the fleet log may include the store before that.
+    is_nearly_caught_up: bool,
     fetched_roster_version: u64,
     /// Whether something has changed that `update_progress` depends on.
     pub is_progress_stale: bool,
@@ -60,6 +63,7 @@ impl Replication {
     /// Channels cannot take back `is_current`, so all are closed, and their peers open them again.
     pub fn forget_currentness(&mut self, context: &mut Context) {
         (self.epoch.is_caught_up, self.epoch.has_fetched_content) = (false, false);
+        self.epoch.is_nearly_caught_up = false;
         self.publish_health(context);
         for (tangle, state) in self.tangles.iterate_states() {
             state.peers.iter_mut().for_each(|peer| peer.is_synced = false);
@@ -138,10 +142,32 @@ impl Replication {
         context.mesh.fleet.set_local_state(LocalState {
             is_store_checked: self.epoch.is_store_checked,
             is_writable: context.mesh.is_available(RelayId::LOCAL),
-            is_caught_up: self.epoch.is_caught_up && self.damaged_tangles.is_empty(),
+            is_caught_up: (self.epoch.is_caught_up || self.epoch.is_nearly_caught_up)
+                && self.damaged_tangles.is_empty(),
             synced_view,
             excluded_sources: excluded_sources.unwrap_or_default(),
         });
+    }
+
+    /// Runs once a tick. A home that lacks a few posts acts at a far lower cost than a substitute that needs whole tangles,
+    /// so the slowest source does not decide its inclusion. The rule calls it complete for each tangle that it has fetched.
+    pub(super) fn check_early_inclusion(&mut self, context: &Context) {
+        let epoch = &self.epoch;
+        let is_due = epoch.is_settled() && context.now.monotonic >= epoch.start_time + EARLY_INCLUSION_DELAY;
+        let offer_count: usize = self.peers.iter().map(|peer| peer.inventory_tangles.len()).sum();
+        if epoch.is_caught_up || epoch.is_nearly_caught_up || !is_due || offer_count > MAX_EARLY_INCLUSION_POSTS {
+            return;
+        }
+        let count_missing_posts = |tangle| {
+            let replicas = self.tangles.find_state(tangle).into_iter().flat_map(|state| &state.peers);
+            let offered_count = replicas.filter_map(|replica| Some(replica.offer.as_ref()?.count)).max().unwrap_or(0);
+            offered_count.saturating_sub(context.engine.get_store().get_committed_log(tangle).len()) as usize
+        };
+        let tangles = BTreeSet::from_iter(self.peers.iter().flat_map(|peer| &peer.inventory_tangles));
+        let missing_count: usize = tangles.into_iter().map(count_missing_posts).sum();
+        if missing_count <= MAX_EARLY_INCLUSION_POSTS && context.mesh.is_available(RelayId::LOCAL) {
+            (self.epoch.is_nearly_caught_up, self.epoch.is_progress_stale) = (true, true);
+        }
     }
 
     fn update_catch_up(&mut self, context: &mut Context) {

@@ -9,6 +9,7 @@
 //! of votes. A relay catches up in an `epoch`, and the `history` of its `disk` shows a rollback.
 
 mod background;
+mod cancellation;
 mod channels;
 mod content;
 mod currentness;
@@ -351,6 +352,7 @@ impl Replication {
         self.history.exchange_progress(context);
         self.reads.expire_early_votes();
         self.retained.handle_tick();
+        self.check_early_inclusion(context);
         // The tangles of a home may have arrived while those of a substitute have not.
         self.epoch.is_progress_stale |= self.peers.iter().any(|peer| !peer.inventory_content_tangles.is_empty());
         self.epoch.is_progress_stale |= !self.epoch.is_settled();

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use tangle_core::TangleId;
-use tangle_sync::{ChannelId, Features, Pacing};
+use tangle_sync::{ChannelId, ChannelPacing, Features, Pacing};
 
 use super::Replication;
 use super::message::RepairMessage;
@@ -93,21 +93,31 @@ impl Pacer {
 }
 
 impl Replication {
-    /// Sets the pacing of a replica channel at this end, and returns the previous one. A substitute needs whole tangles, and
-    /// after the loss of a zone more saves wait for those than the fleet can copy at once, so its channels are always paced.
+    /// Sets the pacing of a replica channel at this end, and returns whether it was in the background.
+    ///
+    /// A substitute needs whole tangles, and after the loss of a zone more saves wait for those than the fleet can copy in
+    /// minutes. So what goes to a substitute is always paced, and yields to what goes to a home.
     pub(super) fn set_local_pacing(
         &self,
         context: &mut Context,
         (relay, channel): (RelayId, ChannelId),
         is_background: bool,
-    ) -> Option<Pacing> {
+    ) -> Option<bool> {
         let homes = self.tangles.list_homes(context.mesh, &context.engine.get_tangle(channel)?);
-        let pacing = match is_background {
-            true => Pacing::Background,
-            false if homes.contains(&relay) && homes.contains(&RelayId::LOCAL) => Pacing::Unlimited,
-            false => Pacing::Urgent,
+        // What a substitute sends to a home that has caught up is mostly an echo of its own copy.
+        let is_preferred = |receiver| {
+            homes.contains(&receiver)
+                && ((homes.contains(&relay) && homes.contains(&RelayId::LOCAL))
+                    || !context.mesh.get_health(receiver).is_caught_up)
         };
-        context.engine.set_pacing(channel, pacing)
+        let [input, output] = [RelayId::LOCAL, relay].map(|receiver| match (is_preferred(receiver), is_background) {
+            (true, false) => Pacing::Unlimited,
+            (true, true) => Pacing::Repair,
+            (false, false) => Pacing::Urgent,
+            (false, true) => Pacing::Background,
+        });
+        let previous = context.engine.set_pacing(channel, ChannelPacing { input, output })?;
+        Some(matches!(previous.input, Pacing::Repair | Pacing::Background))
     }
 
     /// Sets whether no device waits for the channel to `relay`, at both ends.
@@ -118,8 +128,7 @@ impl Replication {
         is_background: bool,
     ) {
         let Some(channel) = self.tangles.find_state(tangle).and_then(|state| state.get_channel(relay)) else { return };
-        let previous = self.set_local_pacing(context, (relay, channel), is_background);
-        if previous.is_none_or(|previous| (previous == Pacing::Background) == is_background) {
+        if self.set_local_pacing(context, (relay, channel), is_background) != Some(!is_background) {
             return;
         }
         if context

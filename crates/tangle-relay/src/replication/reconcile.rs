@@ -38,6 +38,7 @@ impl Replication {
         }
         self.resolve_offers(context, tangle);
         self.close_late_channels(context, tangle);
+        self.cancel_obsolete_copy(context, tangle);
         self.finish_repair(context, tangle);
         self.raise_readiness(context, tangle);
         let need = self.find_need(context, tangle);
@@ -195,7 +196,8 @@ impl Replication {
             state.waiting_time.and_then(|time| get_future(time + SYNCING_TIMEOUT)),
             state.peers.iter().filter_map(Replica::find_late_offer_timeout).min().and_then(get_future),
             is_deferred.then_some(now + TICK_INTERVAL),
-            has_unindexed_channel.then_some(now + HANDOFF_DELAY),
+            (has_unindexed_channel || (!is_home && state.peers.iter().any(Replica::has_running_fetch)))
+                .then_some(now + HANDOFF_DELAY),
             get_future(state.retry_time).filter(|_| need != Need::None),
             get_future(state.demand_time + HANDOFF_DELAY).filter(|_| is_stored && !is_home),
             (need == Need::Handoff && self.transfers.is_running(tangle)).then_some(now + REPLICA_RETRY_DELAY),

@@ -10,7 +10,10 @@ use super::Replication;
 use super::message::{InventoryRequest, OfferKind};
 use super::tangles::{LocalCopy, TangleTable};
 use crate::context::Context;
-use crate::limits::{BATCH_TANGLES, SCAN_INTERVAL_PER_RECONCILIATION, SCAN_INTERVAL_PER_TANGLE};
+use crate::limits::{
+    BATCH_TANGLES, MAX_REPEATED_SCAN_DELAY, REPEATED_SCAN_BURST, REPEATED_SCAN_FACTOR,
+    SCAN_INTERVAL_PER_RECONCILIATION, SCAN_INTERVAL_PER_TANGLE,
+};
 use crate::mesh::Mesh;
 use crate::placement::{RelayId, RelaySet};
 
@@ -39,6 +42,8 @@ pub(super) struct Scan {
     requests: BTreeMap<RelayId, InventoryRequest>,
     moved_tangles: Vec<TangleId>,
     earliest_start_time: Duration,
+    /// When the reconciliations of the earlier scans are paid for.
+    debt_time: Duration,
     running: Option<RunningScan>,
 }
 
@@ -184,9 +189,14 @@ impl Replication {
             });
         }
         let awaited_count = self.schedule.mark_awaited_due() + read_tangles.len();
-        scan.earliest_start_time = context.now.monotonic
-            + SCAN_INTERVAL_PER_TANGLE * unvisited_tangles.len() as u32
-            + SCAN_INTERVAL_PER_RECONCILIATION * awaited_count as u32;
+        let (now, interval) = (context.now.monotonic, SCAN_INTERVAL_PER_RECONCILIATION * awaited_count as u32);
+        scan.earliest_start_time = now + SCAN_INTERVAL_PER_TANGLE * unvisited_tangles.len() as u32 + interval;
+        // Every relay's announcement and listing of every view asks for a scan.
+        if self.pacer.is_pacing() {
+            let max_debt_time = now + REPEATED_SCAN_BURST + MAX_REPEATED_SCAN_DELAY;
+            scan.debt_time = (scan.debt_time.max(now) + REPEATED_SCAN_FACTOR * interval).min(max_debt_time);
+            scan.earliest_start_time = scan.earliest_start_time.max(scan.debt_time.saturating_sub(REPEATED_SCAN_BURST));
+        }
         scan.running = Some(RunningScan { scope, unvisited_tangles, requests });
         read_tangles.iter().for_each(|tangle| self.retry_reads(context, tangle));
     }

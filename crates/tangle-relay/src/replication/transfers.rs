@@ -11,8 +11,8 @@ use tangle_core::TangleId;
 use tangle_sync::{Rate, TokenBucket};
 
 use crate::limits::{
-    HANDOFF_RATE, MAX_BACKGROUND_TRANSFERS, MAX_PACED_TRANSFERS, MAX_SUBSTITUTE_TRANSFERS, SINGLE_COPY_RATE,
-    SMALL_COPY_RATE, THIRD_COPY_RATE, TRANSFER_COST_BYTES,
+    HANDOFF_RATE, MAX_BACKGROUND_TRANSFERS, MAX_PACED_REPAIRS, MAX_PACED_TRANSFERS, MAX_SUBSTITUTE_TRANSFERS,
+    SINGLE_COPY_RATE, SMALL_COPY_RATE, THIRD_COPY_RATE, TRANSFER_COST_BYTES,
 };
 use crate::mesh::CopyReason;
 
@@ -60,13 +60,46 @@ impl TransferKind {
         })
     }
 
-    fn can_start(self, running_count: usize, has_budget: impl Fn(bool) -> bool) -> bool {
-        let slot_count = match self {
-            _ if self <= Self::Repair => MAX_BACKGROUND_TRANSFERS,
-            _ if self <= Self::Copy(CopyReason::SingleCopy) => MAX_SUBSTITUTE_TRANSFERS,
-            _ => MAX_PACED_TRANSFERS,
+    fn get_pool(self) -> Pool {
+        match self {
+            Self::UrgentRepair | Self::Repair => Pool::Repairs,
+            Self::SingleCopyRepair | Self::InventoryRepair => Pool::BackgroundRepairs,
+            Self::SubstituteRepair | Self::Copy(_) | Self::Handoff => Pool::Copies,
+        }
+    }
+}
+
+/// A copy may hold its slot for minutes, so the repairs of a home have slots of their own.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Pool {
+    Repairs,
+    BackgroundRepairs,
+    Copies,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Slots {
+    /// Indexed by [`Pool`].
+    running_counts: [usize; 3],
+    /// Whether background transfers have small windows, and a budget limits their starts.
+    pub is_paced: bool,
+}
+
+impl Slots {
+    fn can_start(self, kind: TransferKind, has_budget: impl Fn(bool) -> bool) -> bool {
+        let (pool, total_count) = (kind.get_pool(), self.running_counts.iter().sum());
+        let (running_count, slot_count) = match pool {
+            Pool::BackgroundRepairs if self.is_paced => (self.running_counts[pool as usize], MAX_PACED_REPAIRS),
+            Pool::Repairs if self.is_paced => (self.running_counts[pool as usize], MAX_BACKGROUND_TRANSFERS),
+            Pool::Repairs | Pool::BackgroundRepairs => {
+                (total_count - self.running_counts[Pool::Copies as usize], MAX_BACKGROUND_TRANSFERS)
+            }
+            Pool::Copies if kind <= TransferKind::Copy(CopyReason::SingleCopy) => {
+                (total_count, MAX_SUBSTITUTE_TRANSFERS)
+            }
+            Pool::Copies => (total_count, MAX_PACED_TRANSFERS),
         };
-        running_count < slot_count && (!self.is_background() || has_budget(self <= Self::Repair))
+        running_count < slot_count && (!kind.is_background() || has_budget(pool != Pool::Copies))
     }
 }
 
@@ -80,6 +113,7 @@ struct Queue {
 #[derive(Default)]
 pub(super) struct Transfers {
     running: BTreeMap<TangleId, TransferKind>,
+    pub slots: Slots,
     queues: BTreeMap<TransferKind, Queue>,
     /// The queue and the arrival number of each waiting tangle.
     positions: HashMap<TangleId, (TransferKind, u64)>,
@@ -93,6 +127,10 @@ impl Transfers {
 
     pub fn is_running_in_background(&self, tangle: &TangleId) -> bool {
         self.running.get(tangle).is_some_and(|kind| kind.is_background())
+    }
+
+    pub fn is_handing_off(&self, tangle: &TangleId) -> bool {
+        self.running.get(tangle) == Some(&TransferKind::Handoff)
     }
 
     pub fn is_waiting(&self, tangle: &TangleId) -> bool {
@@ -112,7 +150,9 @@ impl Transfers {
 
     /// Ends the transfer of `tangle`, or its wait.
     pub fn release_slot(&mut self, tangle: &TangleId) {
-        self.running.remove(tangle);
+        if let Some(kind) = self.running.remove(tangle) {
+            self.slots.running_counts[kind.get_pool() as usize] -= 1;
+        }
         if let Some((kind, number)) = self.positions.remove(tangle) {
             self.queues.entry(kind).or_default().tangles.remove(&number);
         }
@@ -126,8 +166,8 @@ impl Transfers {
         cost_factor: u64,
         has_budget: impl Fn(bool) -> bool + Copy,
     ) -> Option<(TangleId, TransferKind)> {
-        let running_count = self.running.len();
-        for (&kind, queue) in self.queues.iter_mut().filter(|(kind, _)| kind.can_start(running_count, has_budget)) {
+        let slots = self.slots;
+        for (&kind, queue) in self.queues.iter_mut().filter(|(kind, _)| slots.can_start(**kind, has_budget)) {
             let Some(entry) = queue.tangles.first_entry() else { continue };
             let cost_factor = if kind == TransferKind::Handoff { 1 } else { cost_factor };
             let limit = kind.get_rate_and_cost(entry.get().1);
@@ -135,6 +175,7 @@ impl Transfers {
                 let (tangle, _) = entry.remove();
                 self.positions.remove(&tangle);
                 self.running.insert(tangle, kind);
+                self.slots.running_counts[kind.get_pool() as usize] += 1;
                 return Some((tangle, kind));
             }
         }
@@ -147,13 +188,29 @@ impl Transfers {
             kind.get_rate_and_cost(0)
                 .map_or(Duration::ZERO, |(rate, _)| queue.bucket.get_ready_time(rate) + BATCH_DELAY)
         };
-        waiting.filter(|(kind, _)| kind.can_start(self.running.len(), has_budget)).map(get_start_time).min()
+        waiting.filter(|(kind, _)| self.slots.can_start(**kind, has_budget)).map(get_start_time).min()
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn running_copies_take_no_slot_from_the_repairs_of_a_home() {
+        let mut transfers = Transfers::default();
+        transfers.slots.is_paced = true;
+        let mut count_starts = |kind, domain: u8| {
+            for index in 0..1000_u16 {
+                let tangle = TangleId::from(<[u8; 32]>::from(blake3::keyed_hash(&[domain; 32], &index.to_le_bytes())));
+                transfers.request_slot(&tangle, kind, 0);
+            }
+            std::iter::from_fn(|| transfers.start_next(Duration::ZERO, 1, |_| true)).count()
+        };
+        assert_eq!(count_starts(TransferKind::SubstituteRepair, 0), MAX_SUBSTITUTE_TRANSFERS);
+        assert_eq!(count_starts(TransferKind::InventoryRepair, 1), MAX_PACED_REPAIRS);
+        assert_eq!(count_starts(TransferKind::Repair, 2), MAX_BACKGROUND_TRANSFERS);
+    }
 
     #[test]
     fn a_single_copy_overtakes_third_copies_that_wait_for_their_bytes() {

@@ -164,3 +164,50 @@ fn a_relay_catches_up_and_is_included_while_no_relay_has_idle_time() {
     }
     println!("the inclusion took {:?}", fleet.network.get_elapsed() - start_time);
 }
+
+#[test]
+fn a_home_that_lacks_few_posts_is_included_while_their_bytes_are_still_on_their_way() {
+    let mut fleet = Fleet::start(RELAY_COUNT);
+    let (author, mut feeds) = fleet.start_author(8);
+    feeds.retain(|feed| fleet.rank_relays(feed)[..3].contains(&0));
+    let follower = fleet.start_follower(&feeds[1..2]);
+    fleet.network.cut_links(fleet.hosts[1..].iter().map(|&relay| (follower, relay)));
+    fleet.kill_and_exclude_relay(0);
+    (0..5 * FEED_POST_COUNT).for_each(|_| _ = fleet.publish_post(author, feeds[0], POST_BYTES));
+    fleet.wait_until_saved(author);
+    fleet.network.set_work_cost(fleet.hosts[0], Some(WorkCost { is_saturated: true, ..WORK_COST }));
+    fleet.network.set_bandwidth(fleet.hosts[0], 500_000);
+    fleet.start_relay(0);
+    for _ in 0..32 {
+        fleet.publish_post(author, feeds[1], 100);
+        fleet.network.run_for(Duration::from_millis(250));
+    }
+    let post_count = fleet.get_post_count(0, &feeds[0]) as usize;
+    assert!(fleet.get_status(0).fleet.unwrap().is_included && post_count < 5 * FEED_POST_COUNT, "{post_count} posts");
+    assert!(!fleet.is_current(0, &feeds[0]));
+    let reader = fleet.start_follower(&feeds[..1]);
+    fleet.wait_until_device_is_current(reader);
+    assert_eq!(fleet.count_shown_posts(reader, &feeds[..1]) as usize, 5 * FEED_POST_COUNT);
+}
+
+#[test]
+fn copies_end_once_the_homes_have_returned() {
+    let mut scenario = Scenario::start(|_| WorkCost { is_saturated: true, ..WORK_COST });
+    let run_traffic = |scenario: &mut Scenario, second_count| {
+        for _ in 0..second_count {
+            scenario.small_feeds.iter().for_each(|&feed| _ = scenario.fleet.publish_post(scenario.author, feed, 100));
+            scenario.fleet.network.run_for(Duration::from_secs(1));
+        }
+    };
+    run_traffic(&mut scenario, 2);
+    scenario.large_feeds.iter().for_each(|&feed| _ = scenario.fleet.publish_post(scenario.author, feed, 100));
+    run_traffic(&mut scenario, 1);
+    LOST_RELAYS.into_iter().for_each(|index| scenario.fleet.start_relay(index));
+    run_traffic(&mut scenario, 6);
+    let count_commits = |scenario: &mut Scenario| scenario.fleet.sum_statuses(|status| status.committed_post_count);
+    let commit_count = count_commits(&mut scenario);
+    // Without traffic, nothing is paced.
+    scenario.fleet.network.run_for(Duration::from_secs(20));
+    assert_eq!(count_commits(&mut scenario), commit_count);
+    assert_eq!(scenario.fleet.sum_statuses(|status| status.substitute_count + status.under_replicated_count), 0);
+}

@@ -169,3 +169,36 @@ fn no_session_is_refused_because_its_feeds_cannot_become_current() {
     assert!(status.subscription_count >= (devices.len() * feeds.len()) as u64);
     assert_eq!(status.counters.refusal_count, initial.counters.refusal_count);
 }
+
+#[test]
+fn devices_in_the_background_leave_a_lost_home_at_a_bounded_rate_and_get_every_post() {
+    const DEVICE_COUNT: usize = 800;
+    let mut fleet = start_fleet(6);
+    let (author, mut feeds) = fleet.start_author(8);
+    feeds.retain(|feed| !fleet.rank_relays(feed)[..3].contains(&0));
+    let feeds = &feeds[..1];
+    let mut start_device = |_| {
+        let device = fleet.start_follower(feeds);
+        fleet.network.cut_links(fleet.hosts[1..].iter().map(|&relay| (device, relay)));
+        fleet.network.run_for(Duration::from_millis(5));
+        device
+    };
+    let devices = Vec::from_iter((0..DEVICE_COUNT).map(&mut start_device));
+    devices.iter().for_each(|&device| fleet.wait_until_device_is_current(device));
+    let (background_devices, [foreground_device]) = devices.split_at(DEVICE_COUNT - 1) else { unreachable!() };
+    for &device in background_devices {
+        fleet.call_device(device, |node, now| node.set_background(now, true));
+    }
+    fleet.network.run_for(Duration::from_secs(1));
+    let initial_count = fleet.get_status(0).subscription_count;
+    fleet.kill_relay(fleet.rank_relays(&feeds[0])[0]);
+    fleet.network.run_for(Duration::from_millis(100));
+    assert!(fleet.get_status(0).subscription_count + DEVICE_COUNT as u64 / 4 < initial_count);
+
+    fleet.publish_post(author, feeds[0], 100);
+    fleet.network.run_for(Duration::from_millis(150));
+    assert_eq!(fleet.count_shown_posts(*foreground_device, feeds), 1);
+    fleet.network.run_for(Duration::from_secs(6));
+    assert!(devices.iter().all(|&device| fleet.count_shown_posts(device, feeds) == 1));
+    assert_eq!(fleet.get_status(0).subscription_count, initial_count);
+}

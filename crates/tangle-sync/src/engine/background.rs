@@ -17,10 +17,19 @@ use crate::node::Io;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Pacing {
     Unlimited,
+    /// The receiver is a home, whose repair ends the need for the other copies. Such channels take turns.
+    Repair,
     /// Somebody waits for the copy. Such channels finish one after the other, the oldest first.
     Urgent,
     /// Such channels take turns with what the urgent ones leave.
     Background,
+}
+
+/// The pacing of the two directions of a channel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ChannelPacing {
+    pub input: Pacing,
+    pub output: Pacing,
 }
 
 /// The position of a waiting channel: its pacing, and when it became urgent or began to wait.
@@ -30,6 +39,9 @@ type Rank = (Pacing, u64);
 pub(super) struct Account {
     /// `None` without a limit.
     balance_bytes: Option<i64>,
+    /// The paced channels, each with the rank that it got with its pacing.
+    ranks: BTreeMap<ChannelKey, Rank>,
+    rank_count: u64,
     waiting: BTreeMap<Rank, ChannelKey>,
     waiting_ranks: BTreeMap<ChannelKey, Rank>,
     /// The channels that have left `waiting`, and have yet to take their turn.
@@ -46,7 +58,30 @@ impl Account {
     }
 
     fn has_urgent_channel(&self) -> bool {
-        self.waiting.first_key_value().is_some_and(|((pacing, _), _)| *pacing == Pacing::Urgent)
+        self.waiting.first_key_value().is_some_and(|((pacing, _), _)| *pacing <= Pacing::Urgent)
+    }
+
+    fn create_rank(&mut self, pacing: Pacing) -> Rank {
+        self.rank_count += 1;
+        (pacing, self.rank_count)
+    }
+
+    /// Returns the rank for the next turn of a paced channel.
+    fn take_rank(&mut self, key: ChannelKey) -> Option<Rank> {
+        let rank = *self.ranks.get(&key)?;
+        Some(if rank.0 == Pacing::Urgent { rank } else { self.create_rank(rank.0) })
+    }
+
+    /// Returns the previous pacing, and whether the change has ended a wait of the channel.
+    fn set_pacing(&mut self, key: ChannelKey, pacing: Pacing) -> (Pacing, bool) {
+        let previous = self.ranks.get(&key).map_or(Pacing::Unlimited, |rank| rank.0);
+        if previous == pacing {
+            return (previous, false);
+        }
+        let rank = self.create_rank(pacing);
+        self.ranks.remove(&key);
+        self.ranks.extend((pacing != Pacing::Unlimited).then_some((key, rank)));
+        (previous, self.end_wait(key))
     }
 
     /// Tells whether the channel may take a turn now. Otherwise it waits.
@@ -69,13 +104,13 @@ impl Account {
 
     fn admit_next(&mut self) -> Option<ChannelKey> {
         let key = *self.waiting.first_key_value().filter(|_| self.has_balance())?.1;
-        self.remove_channel(key);
+        self.end_wait(key);
         self.admitted.insert(key);
         Some(key)
     }
 
     /// Returns whether the channel was waiting.
-    fn remove_channel(&mut self, key: ChannelKey) -> bool {
+    fn end_wait(&mut self, key: ChannelKey) -> bool {
         self.admitted.remove(&key);
         self.waiting_ranks.remove(&key).and_then(|rank| self.waiting.remove(&rank)).is_some()
     }
@@ -83,31 +118,14 @@ impl Account {
 
 #[derive(Default)]
 pub(super) struct BackgroundChannels {
-    /// The paced channels, each with the rank that it got with its pacing.
-    ranks: BTreeMap<ChannelKey, Rank>,
-    rank_count: u64,
     pub output: Account,
     pub input: Account,
 }
 
 impl BackgroundChannels {
-    fn create_rank(&mut self, pacing: Pacing) -> Rank {
-        self.rank_count += 1;
-        (pacing, self.rank_count)
-    }
-
-    /// Returns the rank for the next turn of a paced channel.
-    fn take_rank(&mut self, key: ChannelKey) -> Option<Rank> {
-        let rank = *self.ranks.get(&key)?;
-        Some(if rank.0 == Pacing::Urgent { rank } else { self.create_rank(rank.0) })
-    }
-
-    /// Returns whether the channel was waiting to send, and whether it was waiting to widen its window.
-    pub fn remove_channel(&mut self, key: ChannelKey) -> (bool, bool) {
-        match self.ranks.remove(&key) {
-            Some(_) => (self.output.remove_channel(key), self.input.remove_channel(key)),
-            None => (false, false),
-        }
+    pub fn remove_channel(&mut self, key: ChannelKey) {
+        self.output.set_pacing(key, Pacing::Unlimited);
+        self.input.set_pacing(key, Pacing::Unlimited);
     }
 
     pub fn has_due_channel(&self) -> bool {
@@ -117,16 +135,12 @@ impl BackgroundChannels {
 
 impl Engine {
     /// Returns the previous pacing of the channel, if that is open.
-    pub fn set_pacing(&mut self, channel: ChannelId, pacing: Pacing) -> Option<Pacing> {
+    pub fn set_pacing(&mut self, channel: ChannelId, pacing: ChannelPacing) -> Option<ChannelPacing> {
         let key = self.channels.find_key(channel)?;
-        let previous = self.background.ranks.get(&key).map_or(Pacing::Unlimited, |rank| rank.0);
-        if previous != pacing {
-            let (has_output, has_input) = self.background.remove_channel(key);
-            self.resume_background_channels(has_output.then_some(key), has_input.then_some(key));
-            let rank = self.background.create_rank(pacing);
-            self.background.ranks.extend((pacing != Pacing::Unlimited).then_some((key, rank)));
-        }
-        Some(previous)
+        let (output, has_output) = self.background.output.set_pacing(key, pacing.output);
+        let (input, has_input) = self.background.input.set_pacing(key, pacing.input);
+        self.resume_background_channels(has_output.then_some(key), has_input.then_some(key));
+        Some(ChannelPacing { input, output })
     }
 
     /// Lets the paced channels move `byte_count` further bytes in each direction, or with `None` any number.
@@ -140,7 +154,7 @@ impl Engine {
 
     /// Tells whether a further background channel may be opened. The running ones go first, unless it `is_preferred`.
     pub fn can_start_background_channel(&self, is_preferred: bool) -> bool {
-        self.background.input.is_free((Pacing::Background, if is_preferred { 0 } else { u64::MAX }))
+        self.background.input.is_free(if is_preferred { (Pacing::Repair, 0) } else { (Pacing::Background, u64::MAX) })
     }
 
     /// Charges the first window of a new background channel, of which the peer will use `byte_count`.
@@ -158,7 +172,7 @@ impl Engine {
 
     /// Returns whether a turn that sends a backlog is charged, or `None` if the channel must wait.
     pub(super) fn request_output_turn(&mut self, key: ChannelKey) -> Option<bool> {
-        let Some(rank) = self.background.take_rank(key) else { return Some(false) };
+        let Some(rank) = self.background.output.take_rank(key) else { return Some(false) };
         let is_small =
             || self.channels.get_active(key).is_none_or(|found| found.count_moved_bytes() < UNPACED_FIRST_BYTES);
         (is_small() || self.background.output.request_turn(key, rank)).then_some(true)
@@ -183,12 +197,12 @@ impl Engine {
             return;
         }
         let has_backlog = || self.channels.get_active(key).is_some_and(|channel| channel.is_receiving_backlog());
-        let rank = self.background.take_rank(key).filter(|_| has_backlog());
+        let rank = self.background.input.take_rank(key).filter(|_| has_backlog());
         if rank.is_some_and(|rank| !self.background.input.request_turn(key, rank)) {
             return;
         }
         let has_small_window =
-            self.background.input.balance_bytes.is_some() && rank.is_some_and(|rank| rank.0 == Pacing::Background);
+            self.background.input.balance_bytes.is_some() && rank.is_some_and(|rank| rank.0 != Pacing::Urgent);
         let mut byte_count = 0;
         self.run_channel(io, key, |channel, context| {
             channel.set_paced_window(has_small_window);

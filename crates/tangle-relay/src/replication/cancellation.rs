@@ -1,0 +1,65 @@
+//! Ending the copy to a substitute that no absence needs any more. The part that it has is handed off like any copy.
+
+use tangle_core::TangleId;
+
+use super::Replication;
+use super::message::OfferKind;
+use super::tangles::{Direction, Replica, TangleState};
+use crate::context::Context;
+use crate::limits::HANDOFF_DELAY;
+use crate::mesh::Mesh;
+use crate::placement::RelayId;
+
+impl TangleState {
+    /// Tells whether `relay` is a home or should have a copy, in this relay's view.
+    pub fn is_copy_expected(&mut self, mesh: &Mesh, tangle: &TangleId, relay: RelayId) -> bool {
+        mesh.get_homes(&tangle.0, &mut self.homes).contains(&relay)
+            || mesh.list_active(&tangle.0, &mut self.homes).contains(&relay)
+            || mesh.list_holders(&tangle.0, &mut self.homes).contains(&relay)
+    }
+}
+
+impl Replica {
+    /// Tells whether this relay has opened the channel, and still receives its first transfer.
+    pub fn has_running_fetch(&self) -> bool {
+        self.channel.is_some_and(|channel| channel.is_opener)
+            && !self.is_synced
+            && self.direction != Direction::Outbound
+    }
+}
+
+impl Replication {
+    /// Discards the offers of `tangle` and then ends its fetches, each once nobody has asked for it in [`HANDOFF_DELAY`].
+    /// A relay that sees other absences repeats its offer in between.
+    pub(super) fn cancel_obsolete_copy(&mut self, context: &mut Context, tangle: &TangleId) {
+        let (state, mesh, now) = (self.tangles.get_or_add_state(tangle), &*context.mesh, context.now.monotonic);
+        let replica_count = state.peers.iter().filter(|peer| peer.channel.is_some()).count();
+        let is_obsolete = now >= state.demand_time + HANDOFF_DELAY
+            && state.peers.iter().any(|peer| peer.offer.is_some() || peer.has_running_fetch())
+            && !state.is_copy_expected(mesh, tangle, RelayId::LOCAL)
+            && state.watcher_count == 0
+            && context.engine.list_channels(tangle).len() <= replica_count
+            && !self.damaged_tangles.contains(tangle)
+            && !self.transfers.is_handing_off(tangle);
+        if !is_obsolete {
+            return;
+        }
+        // A listing's offer ends with the next listing. An earlier release would not repeat a discarded offer.
+        let is_discarded = |peer: &&Replica| {
+            peer.offer.is_some()
+                && peer.content.as_ref().is_some_and(|content| content.kind != OfferKind::Inventory)
+                && mesh.has_fleet_log_feature(peer.relay)
+        };
+        let relays = Vec::from_iter(state.peers.iter().filter(is_discarded).map(|peer| peer.relay));
+        let unoffered = state.peers.iter().filter(|peer| peer.content.is_none() && peer.has_running_fetch());
+        let channels = Vec::from_iter(unoffered.filter_map(|peer| peer.channel));
+        if !relays.is_empty() {
+            state.demand_time = now;
+        }
+        for relay in relays {
+            self.discard_offer(relay, tangle, |_| true);
+            self.outbox.get_batch(relay).discards.push(*tangle);
+        }
+        channels.into_iter().for_each(|channel| self.close_channel(context, tangle, channel));
+    }
+}
