@@ -25,6 +25,8 @@ pub const SEND_BUDGET_POSTS: u64 = 1024;
 pub const BACKGROUND_BURST_BYTES: i64 = 64 << 10;
 /// The largest window of a background channel while those are paced. Its peer may send all of that at once.
 pub const BACKGROUND_WINDOW_BYTES: u64 = 64 << 10;
+/// While an urgent copy waits in one direction, the grants of the other are divided by this.
+pub const YIELDING_GRANT_DIVISOR: u64 = 8;
 /// A paced channel sends this much without waiting, so that a small difference does not queue behind whole copies.
 pub const UNPACED_FIRST_BYTES: u64 = 16 << 10;
 /// What the start of a background channel, and each of its turns, costs beyond its bytes.

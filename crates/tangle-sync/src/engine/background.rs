@@ -9,7 +9,7 @@ use tangle_store::Priority;
 
 use super::Engine;
 use super::channel::ChannelKey;
-use crate::limits::{BACKGROUND_BURST_BYTES, BACKGROUND_TURN_BYTES, UNPACED_FIRST_BYTES};
+use crate::limits::{BACKGROUND_BURST_BYTES, BACKGROUND_TURN_BYTES, UNPACED_FIRST_BYTES, YIELDING_GRANT_DIVISOR};
 use crate::message::ChannelId;
 use crate::node::Io;
 
@@ -145,7 +145,11 @@ impl Engine {
 
     /// Lets the paced channels move `byte_count` further bytes in each direction, or with `None` any number.
     pub fn grant_background_bytes(&mut self, byte_count: Option<u64>) {
+        let has_urgent_channel = self.has_waiting_urgent_channel();
         for account in [&mut self.background.output, &mut self.background.input] {
+            // Both directions share one thread, so the one without an urgent copy yields to the other.
+            let divisor = if has_urgent_channel && !account.has_urgent_channel() { YIELDING_GRANT_DIVISOR } else { 1 };
+            let byte_count = byte_count.map(|count| count / divisor);
             let balance_bytes = account.balance_bytes.unwrap_or(BACKGROUND_BURST_BYTES);
             account.balance_bytes =
                 byte_count.map(|count| balance_bytes.saturating_add_unsigned(count).min(BACKGROUND_BURST_BYTES));
@@ -196,8 +200,13 @@ impl Engine {
         if self.defer_download(key, now) {
             return;
         }
-        let has_backlog = || self.channels.get_active(key).is_some_and(|channel| channel.is_receiving_backlog());
-        let rank = self.background.input.take_rank(key).filter(|_| has_backlog());
+        // The first `Ack` of a stream may precede the decoding of its first chunk. Only an urgent copy gets that one unpaced.
+        let has_backlog = |rank: &Rank| {
+            self.channels.get_active(key).is_some_and(|channel| {
+                channel.is_receiving_backlog() || (rank.0 != Pacing::Urgent && channel.has_open_stream())
+            })
+        };
+        let rank = self.background.input.take_rank(key).filter(has_backlog);
         if rank.is_some_and(|rank| !self.background.input.request_turn(key, rank)) {
             return;
         }

@@ -185,6 +185,11 @@ impl Channel {
         self.receiver.credit.is_paced = is_paced;
     }
 
+    /// Tells whether the last chunk that has arrived did not end its stream.
+    pub fn has_open_stream(&self) -> bool {
+        self.receiver.credit.has_open_stream()
+    }
+
     pub fn get_receive_limit(&self) -> u64 {
         self.receiver.credit.limit_bytes
     }
