@@ -74,6 +74,8 @@ pub(crate) struct Connection {
     pub is_silent: bool,
     pub last_receive_time: Duration,
     pub last_write_time: Duration,
+    /// The earliest deadline of the frames that were deferred since then, or [`Duration::MAX`].
+    pub deferral_end_time: Duration,
     pub stall_detector: StallDetector,
     pub bytes_sent: u64,
     pub bytes_received: u64,
@@ -108,6 +110,7 @@ impl Connection {
             is_silent: false,
             last_receive_time: Duration::ZERO,
             last_write_time: Duration::ZERO,
+            deferral_end_time: Duration::MAX,
             stall_detector: StallDetector::default(),
             bytes_sent: 0,
             bytes_received: 0,

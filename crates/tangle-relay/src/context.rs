@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tangle_sync::{Engine, NetworkTime, Refusal, RefusalCode, Time, send_batched_relay_message, send_relay_message};
+use tangle_sync::{DeferringIo, Engine, NetworkTime, Refusal, RefusalCode, Time, send_relay_message};
 
 use crate::io::RelayIo;
 use crate::mesh::Mesh;
@@ -30,16 +30,19 @@ impl Context<'_> {
     /// Sends `message` if there is a peer connection to `relay`.
     pub fn send_to_relay(&mut self, relay: RelayId, message: &RelayMessage) {
         if let Some(peer_connection) = self.mesh.get_connection(relay) {
-            send_relay_message(self.io, peer_connection.id, message);
+            message.send_on(self.io, peer_connection.id);
+        }
+    }
+
+    /// Like [`Self::send_to_relay`], but `message` may wait for another write for up to `max_delay`.
+    pub fn send_deferred_to_relay(&mut self, relay: RelayId, message: &RelayMessage, max_delay: Duration) {
+        if let Some(peer_connection) = self.mesh.get_connection(relay) {
+            send_relay_message(&mut DeferringIo(self.io, max_delay), peer_connection.id, message);
         }
     }
 
     pub fn send_repair_message(&mut self, relay: RelayId, message: RepairMessage) {
-        let (is_batched, message) = (message.is_part_of_read(), RelayMessage::Repair(message));
-        match self.mesh.get_connection(relay).filter(|_| is_batched) {
-            Some(peer_connection) => send_batched_relay_message(self.io, peer_connection.id, &message),
-            None => self.send_to_relay(relay, &message),
-        }
+        self.send_to_relay(relay, &RelayMessage::Repair(message));
     }
 
     /// Counts and logs a refusal.

@@ -1,7 +1,10 @@
 //! The [`Io`] of a relay's roles: that of its driver, extended by the loopback connection and the shards' connections.
 
+use std::time::Duration;
+
 use tangle_core::PublicKey;
 use tangle_store::Job;
+use tangle_sync::limits::MAX_SEND_DEFERRAL;
 use tangle_sync::{ConnectionId, Io, Keepalive};
 
 use crate::loopback::LoopbackQueue;
@@ -51,16 +54,16 @@ impl Io for RoutingIo<'_> {
     }
 
     /// Only for peer connections, which never move to a shard.
-    fn send_deferred(&mut self, connection: ConnectionId, parts: &[&[u8]]) {
+    fn send_deferred(&mut self, connection: ConnectionId, parts: &[&[u8]], max_delay: Duration) {
         match connection {
             ConnectionId::LOOPBACK => self.loopback.push_frame(parts),
-            _ => self.driver.send_deferred(connection, parts),
+            _ => self.driver.send_deferred(connection, parts, max_delay),
         }
     }
 
     /// Only for peer connections.
     fn send_batched(&mut self, connection: ConnectionId, parts: &[&[u8]]) {
-        self.send_deferred(connection, parts);
+        self.send_deferred(connection, parts, MAX_SEND_DEFERRAL);
         if connection != ConnectionId::LOOPBACK {
             self.read_batcher.add_connection(connection);
         }
@@ -73,7 +76,7 @@ impl Io for RoutingIo<'_> {
         }
     }
 
-    fn get_idle_time(&self) -> Option<std::time::Duration> {
+    fn get_idle_time(&self) -> Option<Duration> {
         self.driver.get_idle_time()
     }
 
@@ -82,7 +85,7 @@ impl Io for RoutingIo<'_> {
     }
 
     /// Only for peer connections, which stay with the driver.
-    fn watch_silence(&mut self, connection: ConnectionId, duration: std::time::Duration) {
+    fn watch_silence(&mut self, connection: ConnectionId, duration: Duration) {
         self.driver.watch_silence(connection, duration);
     }
 

@@ -158,6 +158,19 @@ pub const READ_WRITES_PER_RELAY: u64 = 25;
 pub const MIN_READ_WRITES_PER_SECOND: u64 = 1000;
 pub const MAX_READ_WRITES_PER_SECOND: u64 = 4000;
 pub const READ_WRITE_BURST_COUNT: u64 = 256;
+/// The queueing delay is the median of the samples of this period, if there are this many.
+pub const QUEUEING_DELAY_PERIOD: Duration = Duration::from_secs(2);
+pub const MIN_QUEUEING_DELAY_SAMPLES: usize = 8;
+/// Larger queueing delays count as this.
+pub const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(50);
+/// The least round trip to a relay rises by this fraction of the time since its last sample, since routes change.
+pub const BASE_ROUND_TRIP_DRIFT_DIVISOR: u32 = 10_000;
+/// These multiples of the queueing delay are lower bounds of the time in which the budget of read writes serves all
+/// relays, of [`VOTE_RETRY_DELAY`] and of [`ANSWER_BATCH_DELAY`]. A reconnect waits for the slowest of about 60 relays,
+/// which takes over ten times the median.
+pub const READ_TURN_QUEUEING_FACTOR: u32 = 8;
+pub const VOTE_RETRY_QUEUEING_FACTOR: u32 = 16;
+pub const ANSWER_BATCH_QUEUEING_FACTOR: u32 = 3;
 /// A home has at most about this many unread `Open`s from all gateways, each of which has an equal share, or the minimum.
 pub const MAX_UNREAD_OPENS: usize = 8192;
 pub const MIN_OPEN_WINDOW: usize = 32;
@@ -168,6 +181,10 @@ pub const MAX_WAITING_OPENS: usize = 128 << 10;
 /// A device's first answers wait for those of its other channels, for up to this long and up to this size.
 pub const ANSWER_BATCH_DELAY: Duration = Duration::from_millis(25);
 pub const ANSWER_BATCH_BYTES: usize = 8 << 10;
+/// The budgets of the writes of those answers: for the batches that are complete, large or await a reply, and for
+/// those whose delay has ended. Further answers join a batch while it waits for its turn.
+pub const DUE_ANSWER_WRITE_RATE: Rate = Rate::per_second(2000, 128);
+pub const PARTIAL_ANSWER_WRITE_RATE: Rate = Rate::per_second(250, 32);
 /// Without a leader, the stalled devices of a gateway that reaches this many relays do not move among those.
 pub const MIN_LARGE_PARTITION_RELAYS: usize = 8;
 /// The bounds of the number of sessions that a gateway sets up concurrently.
@@ -390,6 +407,12 @@ pub const MAX_OFFER_HEADS: usize = 8;
 pub const REPLICA_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A replica channel is closed after its tangle has had no new post for this long.
 pub const REPLICA_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The same while this relay serves the tangle to this many devices, which is more than one person has. A channel's
+/// start and end take about seven writes.
+pub const MIN_LIVE_FOLLOWERS: usize = 8;
+pub const FOLLOWED_REPLICA_IDLE_TIMEOUT: Duration = Duration::from_secs(300);
+/// The time for which an offer of new posts between homes, and any confirmation, may wait for another write.
+pub const OFFER_DEFERRAL: Duration = Duration::from_millis(300);
 /// A relay hands off a copy, or stops fetching it, after no other relay has asked it to hold that copy for this long.
 pub const HANDOFF_DELAY: Duration = Duration::from_secs(2);
 

@@ -11,8 +11,13 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tangle_core::{IdentityId, PostId, PublicKey, Receipt, SignedRoster, TangleId};
 use tangle_fleet::{FleetMessage, FleetStatus, Stamp};
-use tangle_sync::{Features, MailboxId, MailboxRemoval, Reader, Refusal};
+use tangle_sync::limits::MAX_SEND_DEFERRAL;
+use tangle_sync::{
+    ConnectionId, DeferringIo, Features, Io, MailboxId, MailboxRemoval, Reader, Refusal, send_batched_relay_message,
+    send_relay_message,
+};
 
+use crate::limits::OFFER_DEFERRAL;
 use crate::node::DialMessage;
 use crate::policy::PolicyMessage;
 use crate::replication::RepairMessage;
@@ -91,6 +96,26 @@ pub(crate) enum RelayMessage {
     /// A message of a later release, which the receiver skips.
     #[serde(other)]
     Unknown,
+}
+
+impl RelayMessage {
+    /// Sends the message at once, within the budget of writes for reads, or with another write if nobody waits for it.
+    pub fn send_on(&self, io: &mut dyn Io, connection: ConnectionId) {
+        use RepairMessage::{Confirm, ForwardVotes, RequestVotes, StampedVotes, Votes};
+        use SessionRequest::{Authenticate, End, MailboxUnwatch, MailboxWatch};
+        match self {
+            Self::Request { request: End | MailboxUnwatch(_), .. } | Self::BroadcastUrgency { .. } => {
+                send_relay_message(&mut DeferringIo(io, MAX_SEND_DEFERRAL), connection, self)
+            }
+            Self::Repair(Confirm(_)) => send_relay_message(&mut DeferringIo(io, OFFER_DEFERRAL), connection, self),
+            Self::Repair(ForwardVotes(_) | RequestVotes(_) | Votes { .. } | StampedVotes(_))
+            | Self::Request { request: Authenticate { .. } | MailboxWatch(_), .. }
+            | Self::Response { response: SessionResponse::Authenticated(Some(Reader::Key(_))), .. } => {
+                send_batched_relay_message(io, connection, self)
+            }
+            _ => send_relay_message(io, connection, self),
+        }
+    }
 }
 
 /// What a relay tells the others about its fitness as a home.

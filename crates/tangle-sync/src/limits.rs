@@ -197,6 +197,13 @@ pub const BACKGROUND_GATEWAY_KEEPALIVE: Keepalive =
     Keepalive { interval: Duration::from_secs(105), timeout: Duration::from_secs(630) };
 /// The longest time for which a deferred frame waits. It is the interval of the heartbeats between relays.
 pub const MAX_SEND_DEFERRAL: Duration = Duration::from_millis(500);
+/// A home defers the last chunk for a read that awaits its vote, up to this size and time, so that it shares one write
+/// with `Synced`. Larger chunks keep the device's downlink busy meanwhile.
+pub const MAX_DEFERRED_CHUNK_BYTES: usize = 4 << 10;
+pub const MAX_CHUNK_DEFERRAL: Duration = Duration::from_millis(50);
+/// A home defers its `Ack`s to another home for up to this time, until they cover this many bytes.
+pub const MAX_ACK_DEFERRAL: Duration = Duration::from_millis(250);
+pub const MAX_DEFERRED_ACK_BYTES: u64 = MIN_WINDOW_BYTES / 2;
 /// Heartbeats and the batches for devices in the background leave at multiples of this time, so that they share wake-ups.
 pub const WRITE_SLOT: Duration = Duration::from_millis(125);
 /// The time between two deliveries of live posts to a device in the background, and the longest for which a post waits.

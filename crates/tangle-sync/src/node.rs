@@ -149,9 +149,9 @@ pub trait Io {
         self.send(connection, parts);
     }
 
-    /// Like [`Io::send`], but the frame may wait for the connection's next write, for up to
-    /// [`MAX_SEND_DEFERRAL`](crate::limits::MAX_SEND_DEFERRAL). It keeps its order among the other frames.
-    fn send_deferred(&mut self, connection: ConnectionId, parts: &[&[u8]]) {
+    /// Like [`Io::send`], but the frame may wait for the connection's next write, for up to `max_delay`. It keeps its
+    /// order among the other frames.
+    fn send_deferred(&mut self, connection: ConnectionId, parts: &[&[u8]], _max_delay: Duration) {
         self.send(connection, parts);
     }
 
@@ -221,8 +221,9 @@ pub trait Io {
     fn spawn_job(&mut self, job: Job);
 }
 
-/// Defers every frame that is sent through it, so that the functions which encode messages need no second form.
-pub struct DeferringIo<'a>(pub &'a mut dyn Io);
+/// Defers every frame that is sent through it for up to the given time, so that the functions which encode messages
+/// need no second form.
+pub struct DeferringIo<'a>(pub &'a mut dyn Io, pub Duration);
 
 impl Io for DeferringIo<'_> {
     fn connect(&mut self, address: &str, expected_key: Option<PublicKey>) -> ConnectionId {
@@ -230,7 +231,7 @@ impl Io for DeferringIo<'_> {
     }
 
     fn send(&mut self, connection: ConnectionId, parts: &[&[u8]]) {
-        self.0.send_deferred(connection, parts);
+        self.0.send_deferred(connection, parts, self.1);
     }
 
     fn get_queued_bytes(&self, connection: ConnectionId) -> usize {

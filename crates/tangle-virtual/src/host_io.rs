@@ -38,8 +38,8 @@ impl Io for HostIo<'_> {
         self.transport.send_urgent_frame(connection, parts.concat().into());
     }
 
-    fn send_deferred(&mut self, connection: ConnectionId, parts: &[&[u8]]) {
-        self.transport.defer_frame(connection, parts.concat().into());
+    fn send_deferred(&mut self, connection: ConnectionId, parts: &[&[u8]], max_delay: Duration) {
+        self.transport.defer_frame(connection, parts.concat().into(), max_delay);
     }
 
     fn write_deferred(&mut self, connection: ConnectionId) {

@@ -53,9 +53,16 @@ pub struct Traffic {
     pub deferred_frame_count: u64,
     /// By sender and receiver.
     link_bytes: BTreeMap<(HostId, HostId), u64>,
+    /// The number of times at which frames of channels have left, and the last of those times.
+    channel_writes: BTreeMap<(HostId, HostId), (u64, Duration)>,
 }
 
 impl Traffic {
+    /// Returns the number of writes from `sender` to `receiver` that had a frame of a channel.
+    pub fn count_channel_writes(&self, sender: HostId, receiver: HostId) -> u64 {
+        self.channel_writes.get(&(sender, receiver)).map_or(0, |(count, _)| *count)
+    }
+
     /// Returns the frame bytes between `side` and all other hosts, in both directions.
     pub fn count_crossing_bytes(&self, side: &[HostId]) -> u64 {
         let crossing = self.link_bytes.iter().filter(|((from, to), _)| side.contains(from) != side.contains(to));

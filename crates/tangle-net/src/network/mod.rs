@@ -19,8 +19,10 @@ use foldhash::HashMap;
 use mio::Registry;
 use tangle_core::PublicKey;
 use tangle_store::Job;
-use tangle_sync::limits::{MAX_SEND_DEFERRAL, SEND_QUEUE_BYTES};
-use tangle_sync::{ConnectionId, DetachedConnection, DisconnectReason, Event, Io, Keepalive, LinkOffsets};
+use tangle_sync::limits::SEND_QUEUE_BYTES;
+use tangle_sync::{
+    ConnectionId, DetachedConnection, DisconnectReason, Event, Io, Keepalive, LinkOffsets, round_down_time,
+};
 
 use self::arrivals::Arrivals;
 pub(crate) use self::datagrams::QuicSettings;
@@ -34,7 +36,7 @@ pub(crate) use self::transfer::ReadQueue;
 use crate::buffer_pool::BufferPool;
 use crate::connection::{Connection, Phase, WriteState};
 use crate::handle::{LoopSender, Notification};
-use crate::limits::{COALESCING_BYTES, COALESCING_DELAY, LINGER_TIMEOUT, READ_CHUNK_BYTES};
+use crate::limits::{COALESCING_BYTES, COALESCING_DELAY, HEARTBEAT_SLOT_COUNT, LINGER_TIMEOUT, READ_CHUNK_BYTES};
 use crate::listener::InboundLimiter;
 use crate::loop_counters::LocalLoopCounters;
 use crate::resolver::Resolver;
@@ -260,17 +262,22 @@ impl Io for Network {
         }
     }
 
-    fn send_deferred(&mut self, id: ConnectionId, parts: &[&[u8]]) {
+    fn send_deferred(&mut self, id: ConnectionId, parts: &[&[u8]], max_delay: Duration) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
-        // The next heartbeat writes the frame if nothing else does.
         let may_defer = connection.phase == Phase::Open
+            && !max_delay.is_zero()
             && connection.quic.is_none()
-            && connection.keepalive.interval <= MAX_SEND_DEFERRAL
             && connection.get_queued_bytes() + parts.iter().map(|part| part.len()).sum::<usize>() < COALESCING_BYTES;
         if !may_defer || connection.session.queue_frame(parts, &mut self.buffer_pool).is_err() {
             return self.send(id, parts);
         }
         self.loop_counters.add_count(LoopCounter::LinkFramesSent, 1);
+        // The deadlines of many connections then share one wake-up.
+        let end_time = round_down_time(self.now + max_delay, max_delay / HEARTBEAT_SLOT_COUNT);
+        if end_time < connection.deferral_end_time {
+            connection.deferral_end_time = end_time;
+            self.arm_timer(id);
+        }
     }
 
     fn write_deferred(&mut self, id: ConnectionId) {

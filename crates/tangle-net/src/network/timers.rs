@@ -66,6 +66,10 @@ impl Network {
             }
             self.events.push_back(Event::Silent { connection: id });
         }
+        let is_deferral_over = connection.deferral_end_time < self.now;
+        if is_deferral_over {
+            connection.deferral_end_time = Duration::MAX;
+        }
         if get_heartbeat_time(connection) < self.now {
             connection.last_write_time = self.now;
             if connection.has_output() {
@@ -73,6 +77,8 @@ impl Network {
             } else {
                 self.send(id, &[]);
             }
+        } else if is_deferral_over {
+            self.schedule_write(id);
         }
         self.arm_timer(id);
         true
@@ -95,6 +101,7 @@ fn get_timer_time(connection: &Connection) -> Duration {
         .min(quic_time)
         .min(connection.stall_detector.check_time.unwrap_or(Duration::MAX))
         .min(get_heartbeat_time(connection))
+        .min(connection.deferral_end_time)
         .min(get_silence_time(connection))
 }
 

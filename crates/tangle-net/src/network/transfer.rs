@@ -3,6 +3,7 @@
 use std::io::{ErrorKind, Read};
 use std::net::Shutdown;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use tangle_sync::limits::SEND_QUEUE_BYTES;
 use tangle_sync::{ConnectionId, ConnectionInfo, DisconnectReason, Event, Io};
@@ -256,7 +257,7 @@ impl Network {
 
     /// Makes one write on each connection that has output and is not blocked or within its coalescing delay.
     pub fn write_scheduled(&mut self) {
-        let write_time = if self.is_coalescing { self.now } else { std::time::Duration::MAX };
+        let write_time = if self.is_coalescing { self.now } else { Duration::MAX };
         while let Some((_, id)) = self.delayed_writes.pop_front_if(|(time, _)| *time <= write_time) {
             if self
                 .connections
@@ -293,7 +294,7 @@ impl Network {
         if connection.write_state != WriteState::Scheduled {
             return;
         }
-        connection.last_write_time = self.now;
+        (connection.last_write_time, connection.deferral_end_time) = (self.now, Duration::MAX);
         self.loop_counters.add_count(connection.select_counter(LoopCounter::LinkWrites, LoopCounter::DeviceWrites), 1);
         connection.write_state =
             match connection.write_once(&mut self.write_buffer, &mut self.buffer_pool, &self.counters) {

@@ -98,12 +98,25 @@ fn deferred_frames_share_the_write_of_the_next_frame_or_heartbeat() {
     let mut sent_byte_counts = std::collections::BTreeSet::new();
     for index in 0..40u8 {
         sent_byte_counts.insert(client.run_on_loop(move |io| {
-            io.send_deferred(connection, &[&[index]]);
+            io.send_deferred(connection, &[&[index]], MAX_SEND_DEFERRAL);
             io.get_traffic(connection).0
         }));
     }
     assert!(sent_byte_counts.len() < 20, "40 deferred frames took {} writes", sent_byte_counts.len());
     client.send_frame(connection, &[40]);
-    client.run_on_loop(move |io| io.send_deferred(connection, &[&[41]]));
+    client.run_on_loop(move |io| io.send_deferred(connection, &[&[41]], MAX_SEND_DEFERRAL));
     (0..=41).for_each(|index| assert_eq!(server.expect_frame(), &[index][..]));
+}
+
+#[test]
+fn the_earliest_deadline_of_the_deferred_frames_starts_a_write() {
+    let (client, server) = (Peer::start(), Peer::start());
+    let (connection, _) = client.connect_to(&server);
+    client.run_on_loop(move |io| {
+        io.set_keepalive(connection, Keepalive { interval: 2 * TIMEOUT, timeout: 2 * TIMEOUT });
+        for (index, max_delay) in [(0, 2 * TIMEOUT), (1, Duration::from_millis(20)), (2, 2 * TIMEOUT)] {
+            io.send_deferred(connection, &[&[index]], max_delay);
+        }
+    });
+    (0..3).for_each(|index| assert_eq!(server.expect_frame(), &[index][..]));
 }

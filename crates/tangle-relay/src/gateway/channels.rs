@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tangle_sync::limits::MIN_LINK_OFFER_BYTES;
+use tangle_sync::limits::{MAX_SEND_DEFERRAL, MIN_LINK_OFFER_BYTES};
 use tangle_sync::{
     ChannelId, ChannelMessage, CloseReason, ConnectionId, DeferringIo, Features, LinkOffer, Open, Reader, Refusal,
     RefusalCode, send_batched_channel_message, send_channel_body, send_channel_message,
@@ -65,12 +65,18 @@ impl Gateway {
                 self.forward_upload(context, route, body, 0)
             }
             (Ok(ChannelMessage::OfferLinks(offer)), Some(route)) => self.forward_link_offer(context, route, offer),
+            (Ok(message @ ChannelMessage::Ack { .. }), Some(id)) => {
+                match self.routes.get_route(id).is_some_and(|route| route.is_window_idle) {
+                    true => send_channel_body(&mut DeferringIo(context.io, MAX_SEND_DEFERRAL), id.to_channel(), body),
+                    false => send_batched_channel_message(context.io, id.to_channel(), &message),
+                }
+            }
             (Ok(message), Some(route)) => {
                 // The device has sent `Synced` behind posts that the gateway discarded, so it would be untrue.
                 let is_refusing = self.routes.get_route(route).is_some_and(|route| route.is_refusing);
                 let result = match message {
                     ChannelMessage::Synced(_) if is_refusing => return,
-                    ChannelMessage::Synced(_) | ChannelMessage::Ack { .. } => Ok(()),
+                    ChannelMessage::Synced(_) => Ok(()),
                     _ => self.charge_session(
                         context,
                         device.connection,
@@ -183,12 +189,20 @@ impl Gateway {
     pub fn forward_to_device(&mut self, context: &mut Context, channel: ChannelId, body: &Bytes) -> bool {
         let id = RouteId { peer_connection: channel.connection, number: channel.number };
         let Some(route) = self.routes.get_route(id) else { return false };
-        let Route { device, holding, .. } = *route;
+        let Route { device, holding, delivery, .. } = *route;
         if !std::mem::replace(&mut route.is_answered, true) {
             self.setups.record_answer(context.now.monotonic, device.connection);
             self.open_windows.record_answer(context.now.monotonic, id);
         }
         match holding {
+            // After a stale answer, each channel of a device would become current in a write of its own.
+            Holding::None
+                if delivery == Delivery::Skipped
+                    && id.peer_connection != ConnectionId::LOOPBACK
+                    && matches!(ChannelMessage::decode(body), Ok(ChannelMessage::Synced(_))) =>
+            {
+                self.hold_message(context, id, body)
+            }
             Holding::None => self.deliver_message(context, id, device, body),
             Holding::AwaitingSynced | Holding::Synced => self.hold_message(context, id, body),
         }
@@ -197,7 +211,13 @@ impl Gateway {
 
     pub(super) fn deliver_message(&mut self, context: &mut Context, id: RouteId, device: ChannelId, body: &Bytes) {
         context.io.get_shards().watch_send_queue(device.connection);
-        match ChannelMessage::decode(body) {
+        let message = ChannelMessage::decode(body);
+        if let Ok(message @ (ChannelMessage::Live | ChannelMessage::Posts { .. })) = &message
+            && let Some(route) = self.routes.get_route(id)
+        {
+            route.is_window_idle = matches!(message, ChannelMessage::Live);
+        }
+        match message {
             Ok(ChannelMessage::Live) => self.routes.set_delivery(id, Delivery::Live),
             Ok(ChannelMessage::Close(reason)) => self.close_route(context, id, Some(reason), false),
             Ok(ChannelMessage::Admitted(byte_count)) => self.refund_upload(context, id, byte_count),
@@ -269,7 +289,7 @@ impl Gateway {
             Delivery::Skipped => send_batched_channel_message(context.io, id.to_channel(), &message),
             // The home of a live route sends it nothing but broadcasts, unless the device has asked for more.
             Delivery::Held | Delivery::Live => {
-                send_channel_message(&mut DeferringIo(context.io), id.to_channel(), &message)
+                send_channel_message(&mut DeferringIo(context.io, MAX_SEND_DEFERRAL), id.to_channel(), &message)
             }
         }
     }

@@ -3,7 +3,6 @@
 //! Before the session is authenticated, the device may be sent none of them. Afterwards, short ones wait for those of the
 //! other channels. The device is current only with the last, and each would otherwise take a write of its own.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,8 +10,9 @@ use tangle_sync::{ChannelMessage, CloseReason, ConnectionId};
 
 use super::Gateway;
 use super::routes::{Delivery, Holding, RouteId};
+use super::urgency::Pace;
 use crate::context::Context;
-use crate::limits::{ANSWER_BATCH_BYTES, ANSWER_BATCH_DELAY, MAX_PENDING_BYTES};
+use crate::limits::{ANSWER_BATCH_BYTES, MAX_PENDING_BYTES};
 
 /// Those of one session.
 #[derive(Default)]
@@ -30,20 +30,6 @@ pub(super) struct HeldAnswers {
 impl HeldAnswers {
     fn is_due(&self) -> bool {
         self.has_urgent_message || self.unsynced_count == 0 || self.byte_count >= ANSWER_BATCH_BYTES
-    }
-}
-
-#[derive(Default)]
-pub(super) struct ReleaseSchedule {
-    /// The sessions whose messages the next flush releases.
-    due: Vec<ConnectionId>,
-    /// Ascending.
-    timers: VecDeque<(Duration, ConnectionId)>,
-}
-
-impl ReleaseSchedule {
-    pub fn get_next_timeout(&self) -> Option<Duration> {
-        if self.due.is_empty() { self.timers.front().map(|(time, _)| *time) } else { Some(Duration::ZERO) }
     }
 }
 
@@ -80,25 +66,21 @@ impl Gateway {
             return;
         }
         if held.is_due() && held.release_time.replace(Duration::ZERO) != Some(Duration::ZERO) {
-            self.release_schedule.due.push(connection);
+            self.release_schedule.add_due_session(connection, session.pace == Pace::Foreground);
         } else if held.release_time.is_none() {
-            held.release_time = Some(now + ANSWER_BATCH_DELAY);
-            self.release_schedule.timers.push_back((now + ANSWER_BATCH_DELAY, connection));
+            held.release_time = Some(self.release_schedule.start_timer(now, connection));
         }
     }
 
     pub(super) fn release_due_answers(&mut self, context: &mut Context) {
-        while let Some(&(time, connection)) = self.release_schedule.timers.front() {
-            let is_set =
-                self.sessions.get(&connection).is_some_and(|found| found.held_answers.release_time == Some(time));
-            if is_set && time > context.now.monotonic {
-                break;
+        loop {
+            // Held messages count against the memory for sessions that await their authentication.
+            let ignores_budget = self.pending_bytes > MAX_PENDING_BYTES / 4;
+            let get_release_time = |connection| self.sessions.get(&connection)?.held_answers.release_time;
+            match self.release_schedule.pop_session(context.now.monotonic, ignores_budget, get_release_time) {
+                Some(connection) => self.release_answers(context, connection),
+                None => return,
             }
-            self.release_schedule.timers.pop_front();
-            self.release_schedule.due.extend(is_set.then_some(connection));
-        }
-        for connection in std::mem::take(&mut self.release_schedule.due) {
-            self.release_answers(context, connection);
         }
     }
 

@@ -10,6 +10,7 @@ mod held_answers;
 mod open_windows;
 mod rate_limit;
 mod relay_probes;
+mod release_schedule;
 mod requests;
 mod rerouting;
 mod resyncs;
@@ -30,10 +31,10 @@ use foldhash::HashMap;
 use tangle_core::SignedRoster;
 use tangle_sync::{ConnectionId, ControlMessage, Frame, RefusalCode};
 
-use self::held_answers::ReleaseSchedule;
 use self::open_windows::OpenWindows;
 use self::rate_limit::RateLimiter;
 pub(crate) use self::rate_limit::get_limited_address;
+use self::release_schedule::ReleaseSchedule;
 use self::rerouting::FleetChanges;
 use self::resyncs::ResyncQueue;
 use self::routes::RouteTable;
@@ -94,6 +95,10 @@ impl Gateway {
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
         self.start_timeout.or(self.release_schedule.get_next_timeout())
+    }
+
+    pub fn override_answer_rate(&mut self, rate: tangle_sync::Rate) {
+        self.release_schedule.rate_override = Some(rate);
     }
 
     /// Makes sessions wait until the peer connections are up, as after a start.
@@ -168,6 +173,7 @@ impl Gateway {
         self.expire_setups(context);
         self.open_windows.handle_tick();
         self.resyncs.renew_budget();
+        self.release_schedule.queueing_delay = context.mesh.queueing.get_delay();
         self.run_quiet_timers(context);
         self.update_shedding(context);
         self.resume_route_moves(context.now.monotonic);

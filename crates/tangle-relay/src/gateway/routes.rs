@@ -42,6 +42,8 @@ pub(super) struct Route {
     /// Whether the home has sent anything on it.
     pub is_answered: bool,
     pub delivery: Delivery,
+    /// Whether the home has sent no `Posts` since `Live`, so that it does not wait for the device's window.
+    pub is_window_idle: bool,
     pace: Pace,
     /// Whether it has had a broadcast since its `pace` was set.
     has_delivery: bool,
@@ -172,6 +174,7 @@ impl RouteTable {
             holding: Holding::None,
             is_answered: false,
             delivery: Delivery::Skipped,
+            is_window_idle: false,
             pace: Pace::Batched,
             has_delivery: false,
             subscription_index,

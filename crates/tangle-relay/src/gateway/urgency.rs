@@ -3,7 +3,7 @@
 //! Most devices are in the background and get their posts in batches. In a large fleet, a write for each of their
 //! gateways would be most of a home's work.
 
-use tangle_sync::{ConnectionId, DeferringIo, send_relay_message};
+use tangle_sync::ConnectionId;
 
 use super::Gateway;
 use crate::context::Context;
@@ -51,8 +51,7 @@ impl Gateway {
     pub(super) fn send_urgency_changes(&mut self, context: &mut Context) {
         for (peer_connection, tangle, is_urgent) in std::mem::take(&mut self.routes.urgency_changes) {
             if peer_connection != ConnectionId::LOOPBACK {
-                let message = RelayMessage::BroadcastUrgency { tangle, is_urgent };
-                send_relay_message(&mut DeferringIo(context.io), peer_connection, &message);
+                RelayMessage::BroadcastUrgency { tangle, is_urgent }.send_on(context.io, peer_connection);
             }
         }
     }

@@ -27,7 +27,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tangle_store::{Source, Store, StoreEvent};
-use tangle_sync::{CloseReason, ConnectionId, send_relay_message};
+use tangle_sync::{CloseReason, ConnectionId};
 
 pub(crate) use self::admission::{Admission, convert_store_error};
 use self::authentication::Authenticator;
@@ -58,11 +58,7 @@ struct Client {
 
 impl Client {
     fn send_response(self, context: &mut Context, response: SessionResponse) {
-        send_relay_message(
-            context.io,
-            self.peer_connection,
-            &RelayMessage::Response { session: self.session, response },
-        );
+        RelayMessage::Response { session: self.session, response }.send_on(context.io, self.peer_connection);
     }
 }
 

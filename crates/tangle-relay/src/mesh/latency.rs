@@ -166,6 +166,7 @@ impl Mesh {
         let Some(round_trip) = latency.probe_times.pop_front().map(|time| now - time) else { return };
         (latency.round_trip, latency.answer_expiry_time) = (Some(round_trip), now + MAX_DELAY_GAP);
         latency.peer_round_trip = typical_round_trip;
+        self.queueing.record_round_trip(now, relay, round_trip);
         latency.check_round_trip(now, round_trip, &self.latency);
         if !self.latency.tolerance.is_delayed(round_trip, typical_round_trip) {
             return;

@@ -6,6 +6,7 @@ mod connections;
 mod cuts;
 mod duplicates;
 mod latency;
+mod queueing;
 mod roster_wait;
 mod selection;
 mod silence;
@@ -24,6 +25,7 @@ use self::absence::Absence;
 pub(crate) use self::cuts::{Cut, Reach};
 use self::duplicates::DuplicateDetector;
 use self::latency::{LocalLatency, PeerLatency};
+use self::queueing::QueueingMeter;
 use self::roster_wait::RosterWait;
 pub(crate) use self::selection::{CachedHomes, CopyReason, Targets};
 use self::silence::Silences;
@@ -113,6 +115,7 @@ struct Peer {
 
 pub(crate) struct Mesh {
     pub fleet: FleetLog,
+    pub queueing: QueueingMeter,
     roster: SignedRoster,
     roster_generation: u32,
     /// The versions of the rosters that this relay has used before since its start, with their placements.
@@ -178,6 +181,7 @@ impl Mesh {
         };
         let mut mesh = Self {
             fleet,
+            queueing: QueueingMeter::default(),
             roster,
             placement: Placement::default(),
             logged_membership: None,

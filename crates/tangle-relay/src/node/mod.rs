@@ -178,6 +178,7 @@ impl RelayNode {
     #[must_use]
     pub fn with_minimal_read_limits(mut self) -> Self {
         self.read_batcher.rate_override = Some(tangle_sync::Rate::per_second(200, 1));
+        self.roles.gateway.override_answer_rate(tangle_sync::Rate::per_second(100, 1));
         self.roles.gateway.override_open_window(2, TICK_INTERVAL);
         self.roles.gateway.override_resync_limit(1);
         self
@@ -374,6 +375,7 @@ impl Node for RelayNode {
             });
         }
         self.read_batcher.relay_count = self.mesh.get_roster().roster.relays.len();
+        self.read_batcher.queueing_delay = self.mesh.queueing.get_delay();
         while let Some(connection) = self.read_batcher.pop_due_connection(now.monotonic) {
             io.write_deferred(connection);
         }
@@ -432,6 +434,7 @@ impl Roles {
         let lateness = now - std::mem::replace(&mut self.tick_time, now + TICK_INTERVAL);
         self.update_slowness(context, lateness);
         self.read_monitor.handle_tick(now, lateness, context.engine.get_store_mut(), context.mesh);
+        context.mesh.queueing.handle_tick(now);
         context.mesh.update_silent_relays(now, context.io, context.options, self.monitor.get_load(now));
         self.update_disk_state(context);
         if context.mesh.fleet.get_adopted_view().is_some() {

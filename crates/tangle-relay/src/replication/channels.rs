@@ -194,6 +194,11 @@ impl Replication {
         if !sends_posts {
             context.engine.set_receive_only(context.io, channel);
         }
+        // Handoffs and substitutes' copies wait for their `Ack`s. Between homes, only the status reads them.
+        let homes = context.mesh.get_homes(&tangle.0, &mut state.homes);
+        if homes.contains(&relay) && homes.contains(&RelayId::LOCAL) {
+            context.engine.enable_deferred_acks(channel);
+        }
         self.set_local_pacing(context, (relay, channel), false);
         self.schedule.mark_due(tangle);
     }

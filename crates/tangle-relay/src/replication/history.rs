@@ -11,7 +11,8 @@ use tangle_store::{BarrierId, Store};
 
 use super::message::{DiskProgress, RepairMessage};
 use crate::context::Context;
-use crate::limits::{MAX_REMEMBERED_RUNS, PROGRESS_REPORTS_PER_TICK};
+use crate::limits::{MAX_REMEMBERED_RUNS, PROGRESS_REPORTS_PER_TICK, TICK_INTERVAL};
+use crate::message::RelayMessage;
 use crate::placement::RelayId;
 use crate::values::{read_value, write_value};
 
@@ -130,10 +131,13 @@ impl DiskHistory {
         let progress = self.get_progress(context.engine.get_store());
         let (sequences, next) = (&self.reported_sequences, RelayId(self.last_recipient.0 + 1));
         let recipients = sequences.range(next..).chain(sequences.range(..next)).take(PROGRESS_REPORTS_PER_TICK);
+        // A tenth of the time in which all relays get a report.
+        let max_delay = TICK_INTERVAL * (sequences.len() / PROGRESS_REPORTS_PER_TICK) as u32 / 10;
         for relay in recipients.map(|(relay, _)| *relay).collect::<Vec<_>>() {
             self.last_recipient = relay;
             if self.reported_sequences.insert(relay, progress.sequence) < Some(progress.sequence) {
-                context.send_repair_message(relay, RepairMessage::Progress(progress));
+                let message = RelayMessage::Repair(RepairMessage::Progress(progress));
+                context.send_deferred_to_relay(relay, &message, max_delay);
             }
         }
     }

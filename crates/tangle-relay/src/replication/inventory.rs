@@ -13,7 +13,8 @@ use super::disk::get_known_roster_version;
 use super::legacy::StoreClaim;
 use super::message::{InventoryRequest, Offer, OfferKind, RepairMessage};
 use crate::context::Context;
-use crate::limits::{BATCH_TANGLES, MAX_OFFER_HEADS, OFFER_QUEUE_BYTES};
+use crate::limits::{BATCH_TANGLES, MAX_OFFER_HEADS, OFFER_DEFERRAL, OFFER_QUEUE_BYTES};
+use crate::message::RelayMessage;
 use crate::placement::RelayId;
 
 /// The delay before offers are tried again, if the send queue is full or a checkpoint is being loaded.
@@ -104,7 +105,16 @@ impl Replication {
             }
             if !offers.is_empty() {
                 context.counters.offer_count += offers.len() as u64;
-                context.send_repair_message(relay, RepairMessage::Offers(offers));
+                // The home that got these posts from a device has normally sent them to `relay` too.
+                let is_routine = offers.iter().all(|offer| {
+                    let homes = self.tangles.list_homes(context.mesh, &offer.tangle);
+                    offer.kind == OfferKind::Update && homes.iter().all(|&home| context.mesh.is_available(home))
+                });
+                let message = RelayMessage::Repair(RepairMessage::Offers(offers));
+                match is_routine {
+                    true => context.send_deferred_to_relay(relay, &message, OFFER_DEFERRAL),
+                    false => context.send_to_relay(relay, &message),
+                }
             }
             if let Some(number) = queue.inventory_end.take_if(|_| queue.inventory.is_empty()) {
                 let (roster_version, claim) = (context.mesh.get_roster_version(), StoreClaim::new(context.mesh));

@@ -79,12 +79,6 @@ pub(crate) enum RepairMessage {
     Unknown,
 }
 
-impl RepairMessage {
-    pub fn is_part_of_read(&self) -> bool {
-        matches!(self, Self::ForwardVotes(_) | Self::RequestVotes(_) | Self::Votes { .. } | Self::StampedVotes(_))
-    }
-}
-
 /// Asks for an offer of every tangle that the sender should hold under `roster_version`, and then `InventoryEnd`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct InventoryRequest {

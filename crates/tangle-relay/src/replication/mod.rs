@@ -351,6 +351,7 @@ impl Replication {
     pub fn handle_tick(&mut self, context: &mut Context) {
         self.history.exchange_progress(context);
         self.reads.expire_early_votes();
+        self.reads.queueing_delay = context.mesh.queueing.get_delay();
         self.retained.handle_tick();
         self.check_early_inclusion(context);
         // The tangles of a home may have arrived while those of a substitute have not.

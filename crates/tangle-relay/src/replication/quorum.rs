@@ -14,7 +14,7 @@ use super::inventory::has_prefix;
 use super::message::{Ballot, ChannelOffset, Currentness, Vote};
 use super::reads::{Read, StampedVote, VoteList};
 use crate::context::Context;
-use crate::limits::{MAX_PENDING_VOTES, QUORUM_COUNT, SYNCING_TIMEOUT, UNANSWERED_VOTE_TIMEOUT, VOTE_RETRY_DELAY};
+use crate::limits::{MAX_PENDING_VOTES, QUORUM_COUNT, SYNCING_TIMEOUT, UNANSWERED_VOTE_TIMEOUT};
 use crate::placement::RelayId;
 
 const MAX_INSUFFICIENT_VOTE_LISTS: usize = 8;
@@ -260,6 +260,7 @@ impl Replication {
     pub(super) fn retry_reads(&mut self, context: &mut Context, tangle: &TangleId) {
         self.update_reads(context, tangle, Readiness::Syncing);
         let (mesh, ballot, now) = (&*context.mesh, self.reads.get_ballot(), context.now.monotonic);
+        let retry_delay = self.reads.get_retry_delay();
         let Some(reads) = self.reads.find_reads(tangle) else { return };
         let mut voters = mesh.list_acting_with_homes(&tangle.0, &self.tangles.list_homes(mesh, tangle));
         voters.retain(|voter| mesh.get_connection(*voter).is_some());
@@ -268,7 +269,7 @@ impl Replication {
             reads.reads.values().any(|read| now < read.start_time + SYNCING_TIMEOUT),
         );
         // The reads of a tangle that waits for an absent relay may last for hours.
-        let is_overdue = now >= reads.request_time + if is_recent { VOTE_RETRY_DELAY } else { SYNCING_TIMEOUT / 2 };
+        let is_overdue = now >= reads.request_time + if is_recent { retry_delay } else { SYNCING_TIMEOUT / 2 };
         if now >= reads.request_time + UNANSWERED_VOTE_TIMEOUT {
             reads.unanswered_voters.clear();
         }
@@ -280,7 +281,7 @@ impl Replication {
             let is_due = |read: &Read| {
                 let has_changed = read.request_view != view || read.has_outdated_vote(voter, voter_view);
                 !read.has_final_vote(voter, view)
-                    && (has_changed || (is_overdue && !is_unanswered && now >= read.start_time + VOTE_RETRY_DELAY))
+                    && (has_changed || (is_overdue && !is_unanswered && now >= read.start_time + retry_delay))
             };
             if reads.reads.values().any(is_due) {
                 self.outbox.get_batch(voter).vote_requests.push((*tangle, ballot));

@@ -10,7 +10,7 @@ use tangle_fleet::Stamp;
 use tangle_sync::{ChannelId, Readiness};
 
 use super::message::{Ballot, Vote};
-use crate::limits::{MAX_EARLY_VOTES, MAX_PARKED_VOTES, VOTE_RETRY_DELAY};
+use crate::limits::{MAX_EARLY_VOTES, MAX_PARKED_VOTES, VOTE_RETRY_DELAY, VOTE_RETRY_QUEUEING_FACTOR};
 use crate::placement::{RelayId, RelaySet};
 
 pub(super) type StampedVote = (Vote, Stamp);
@@ -72,7 +72,9 @@ pub(super) struct ReadTable {
     channels: HashMap<u64, ChannelId>,
     /// The votes that overtook their read, by its ID: those since the last tick, then those of the tick before.
     early_votes: [HashMap<u64, Vec<(RelayId, StampedVote)>>; 2],
-    /// Ascending, since all timers have one delay.
+    /// [`VOTE_RETRY_DELAY`] is at least [`VOTE_RETRY_QUEUEING_FACTOR`] times this.
+    pub queueing_delay: Duration,
+    /// Ascending.
     retry_timers: VecDeque<(Duration, TangleId)>,
     read_count: u64,
     /// The votes that this relay gives once the tangle's checkpoint is loaded, each with its serving home.
@@ -181,10 +183,16 @@ impl ReadTable {
     }
 
     pub fn start_retry_timer(&mut self, now: Duration, tangle: &TangleId) {
+        let time = (now + self.get_retry_delay()).max(self.retry_timers.back().map_or(now, |(time, _)| *time));
         if let Some(reads) = self.tangles.get_mut(tangle).filter(|reads| reads.retry_time.is_none()) {
-            reads.retry_time = Some(now + VOTE_RETRY_DELAY);
-            self.retry_timers.push_back((now + VOTE_RETRY_DELAY, *tangle));
+            reads.retry_time = Some(time);
+            self.retry_timers.push_back((time, *tangle));
         }
+    }
+
+    /// Returns the time after which a vote is late.
+    pub fn get_retry_delay(&self) -> Duration {
+        VOTE_RETRY_DELAY.max(VOTE_RETRY_QUEUEING_FACTOR * self.queueing_delay)
     }
 
     /// Returns a tangle whose timer has expired. It also discards the leading timers of finished reads.

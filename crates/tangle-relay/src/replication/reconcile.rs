@@ -13,8 +13,8 @@ use super::tangles::{ChangeFetch, Direction, LocalCopy, Replica, TangleState};
 use super::transfers::TransferKind;
 use crate::context::Context;
 use crate::limits::{
-    ESTIMATED_POST_BYTES, HANDOFF_DELAY, MAX_URGENT_REPAIR_POSTS, REPLICA_IDLE_TIMEOUT, REPLICA_RETRY_DELAY,
-    SMALL_COPY_DELAY, SYNCING_TIMEOUT, TICK_INTERVAL,
+    ESTIMATED_POST_BYTES, FOLLOWED_REPLICA_IDLE_TIMEOUT, HANDOFF_DELAY, MAX_URGENT_REPAIR_POSTS, MIN_LIVE_FOLLOWERS,
+    REPLICA_IDLE_TIMEOUT, REPLICA_RETRY_DELAY, SMALL_COPY_DELAY, SYNCING_TIMEOUT, TICK_INTERVAL,
 };
 use crate::mesh::{CopyReason, Mesh};
 use crate::placement::{RelayId, RelaySet};
@@ -155,7 +155,9 @@ impl Replication {
     /// Closes this relay's own channels that are idle, or that bring it posts that it no longer needs.
     fn close_unused_channels(&mut self, context: &mut Context, tangle: &TangleId) {
         let state = self.tangles.get_or_add_state(tangle);
-        let is_idle = context.now.monotonic >= state.activity_time + REPLICA_IDLE_TIMEOUT;
+        let is_followed = !state.peers.is_empty() && context.engine.has_live_followers(tangle, MIN_LIVE_FOLLOWERS);
+        let idle_timeout = if is_followed { FOLLOWED_REPLICA_IDLE_TIMEOUT } else { REPLICA_IDLE_TIMEOUT };
+        let is_idle = context.now.monotonic >= state.activity_time + idle_timeout;
         let needs_posts = context.mesh.list_available(&tangle.0, &mut state.homes).contains(&RelayId::LOCAL);
         let unused = state.peers.iter().filter(|peer| is_idle || (peer.is_synced && !needs_posts));
         let channels =

@@ -12,7 +12,7 @@ use super::channel::{
 use super::connections::Turn;
 use super::subscribers::BroadcastCache;
 use super::{Admission, ChannelError, Engine, EngineEvent};
-use crate::limits::SEND_QUEUE_BYTES;
+use crate::limits::{MAX_SEND_DEFERRAL, SEND_QUEUE_BYTES};
 use crate::message::{
     ChannelId, ChannelMessage, CloseReason, Reader, send_batched_channel_message, send_channel_message,
 };
@@ -331,7 +331,7 @@ impl Engine {
         let _guard = tangle_store::Store::forbid_blocking();
         let urgent_tangles = self.connections.get(connection).and_then(|found| found.urgent_tangles.as_ref());
         let is_urgent = urgent_tangles.is_none_or(|tangles| tangles.contains(tangle));
-        let group_io: &mut dyn Io = if is_urgent { &mut *io } else { &mut DeferringIo(&mut *io) };
+        let group_io: &mut dyn Io = if is_urgent { &mut *io } else { &mut DeferringIo(&mut *io, MAX_SEND_DEFERRAL) };
         let result =
             group.find_denied_member(&mut self.store, tangle, &self.channels).and_then(|denied| match denied {
                 Some(_) => Ok((denied, 0)),

@@ -394,6 +394,12 @@ impl Engine {
         }
     }
 
+    /// Lets the `Ack`s of channel `id` for a few live posts wait for up to [`MAX_ACK_DEFERRAL`](crate::limits::MAX_ACK_DEFERRAL).
+    pub fn enable_deferred_acks(&mut self, id: ChannelId) {
+        let channel = self.channels.find_key(id).and_then(|key| self.channels.expand(key));
+        channel.into_iter().for_each(Channel::enable_deferred_acks);
+    }
+
     /// Makes a channel that was opened or accepted since the last flush send no posts. Its `Synced` has `Access::None`.
     pub fn set_receive_only(&mut self, io: &mut dyn Io, id: ChannelId) {
         if let Some(key) = self.channels.find_key(id) {
@@ -518,6 +524,11 @@ impl Engine {
 
     pub fn has_channels(&self, tangle: &TangleId) -> bool {
         self.subscribers.contains(tangle)
+    }
+
+    /// Tells whether at least `min_count` channels take broadcasts of `tangle`.
+    pub fn has_live_followers(&self, tangle: &TangleId, min_count: usize) -> bool {
+        self.subscribers.has_group_members(tangle, min_count)
     }
 
     pub fn list_channels(&self, tangle: &TangleId) -> Vec<ChannelId> {

@@ -62,6 +62,11 @@ impl Subscribers {
         self.0.find_index(tangle).is_some()
     }
 
+    pub fn has_group_members(&self, tangle: &TangleId, min_count: usize) -> bool {
+        let groups = self.0.get(tangle).into_iter().flat_map(|subscribers| &subscribers.groups);
+        groups.flat_map(|group| &group.members).take(min_count).count() == min_count
+    }
+
     pub fn add_channel(&mut self, tangle: TangleId, key: ChannelKey) {
         let index = self.0.find_or_insert(tangle, TangleSubscribers::default);
         self.0[index].ungrouped.insert(key);

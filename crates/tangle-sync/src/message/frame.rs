@@ -57,6 +57,10 @@ pub enum Frame {
 }
 
 impl Frame {
+    pub fn is_channel_frame(frame: &[u8]) -> bool {
+        matches!(frame.first(), Some(&(OPENER_TAG | ACCEPTOR_TAG)))
+    }
+
     pub fn decode(connection: ConnectionId, frame: &Bytes) -> Result<Self, FrameError> {
         let (&tag, payload) = frame.split_first().ok_or(FrameError::Empty)?;
         match tag {

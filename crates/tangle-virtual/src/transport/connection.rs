@@ -7,8 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::Rng;
 use tangle_core::PublicKey;
-use tangle_sync::limits::{MAX_FRAME_BYTES, MAX_SEND_DEFERRAL, SEND_QUEUE_BYTES};
-use tangle_sync::{ConnectionId, ConnectionInfo, DisconnectReason, Event, Keepalive};
+use tangle_sync::limits::{MAX_FRAME_BYTES, SEND_QUEUE_BYTES};
+use tangle_sync::{ConnectionId, ConnectionInfo, DisconnectReason, Event, Frame, Keepalive};
 
 use super::Transport;
 use crate::HostId;
@@ -57,6 +57,8 @@ pub(super) struct Endpoint {
     inbox_bytes: usize,
     /// The frames that wait for this end's next write.
     deferred_frames: Vec<Bytes>,
+    /// The earliest deadline of `deferred_frames`.
+    deferral_end_time: Option<Duration>,
     is_receive_scheduled: bool,
     /// Since when nothing arrives because of the network.
     stall_start: Option<Duration>,
@@ -104,16 +106,20 @@ impl Transport {
             .min()
     }
 
-    /// Keeps `frame` until the next one is sent, or for the longest time that a real transport may.
-    pub fn defer_frame(&mut self, id: ConnectionId, frame: Bytes) {
-        let Some(frames) = self.endpoints.get_mut(&id).map(|endpoint| &mut endpoint.deferred_frames) else { return };
+    /// Keeps `frame` until the next one is sent, or for `max_delay`.
+    pub fn defer_frame(&mut self, id: ConnectionId, frame: Bytes, max_delay: Duration) {
+        let Some(Endpoint { deferred_frames: frames, deferral_end_time, .. }) = self.endpoints.get_mut(&id) else {
+            return;
+        };
         if frames.iter().chain([&frame]).map(Bytes::len).sum::<usize>() >= MAX_DEFERRED_BYTES {
             return self.send_frame(id, frame);
         }
         frames.push(frame);
         self.traffic.deferred_frame_count += 1;
-        if frames.len() == 1 {
-            self.schedule_action(self.schedule.get_now() + MAX_SEND_DEFERRAL, id, ConnectionAction::SendDeferred);
+        let end_time = self.schedule.get_now() + max_delay;
+        if frames.len() == 1 || deferral_end_time.is_none_or(|time| end_time < time) {
+            *deferral_end_time = Some(end_time);
+            self.schedule_action(end_time, id, ConnectionAction::SendDeferred);
         }
     }
 
@@ -132,6 +138,10 @@ impl Transport {
                 self.traffic.frame_bytes += frame.len() as u64;
                 if let Endpoint { host, peer_host: Some(peer_host), .. } = self.endpoints[&id] {
                     *self.traffic.link_bytes.entry((host, peer_host)).or_default() += frame.len() as u64;
+                    if Frame::is_channel_frame(&frame) {
+                        let (count, time) = self.traffic.channel_writes.entry((host, peer_host)).or_default();
+                        *count += u64::from(std::mem::replace(time, self.schedule.get_now()) != *time);
+                    }
                 }
                 self.send_packet(get_peer_id(id), Packet::Frame(frame));
             }
@@ -265,7 +275,11 @@ impl Transport {
                 (!self.machines[endpoint.host.0].is_paused).then_some(Event::Silent { connection: id })
             }
             ConnectionAction::SendDeferred => {
-                self.send_deferred_frames(id);
+                let now = self.schedule.get_now();
+                if self.endpoints.get(&id).is_some_and(|found| found.deferral_end_time.is_some_and(|time| time <= now))
+                {
+                    self.send_deferred_frames(id);
+                }
                 None
             }
             ConnectionAction::ReportDrained => Some(Event::Drained { connection: id }),
@@ -316,6 +330,7 @@ impl Transport {
             inbox: VecDeque::new(),
             inbox_bytes: 0,
             deferred_frames: Vec::new(),
+            deferral_end_time: None,
             is_receive_scheduled: false,
             stall_start: None,
             hears_heartbeats: true,

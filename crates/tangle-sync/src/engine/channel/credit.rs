@@ -11,8 +11,8 @@ use super::{ChannelKey, Delivery};
 use crate::engine::connections::Connection;
 use crate::engine::window::NetworkWindow;
 use crate::limits::{
-    BACKGROUND_WINDOW_BYTES, INITIAL_UPLOAD_WINDOW_BYTES, MAX_DEVICE_UNCOMMITTED_BYTES, MAX_UNCOMMITTED_BYTES,
-    MAX_WINDOW_BUDGET_BYTES, MIN_WINDOW_BYTES, STREAM_CHUNK_BYTES, TRANSFER_WINDOW_BUDGET_BYTES,
+    BACKGROUND_WINDOW_BYTES, INITIAL_UPLOAD_WINDOW_BYTES, MAX_DEFERRED_ACK_BYTES, MAX_DEVICE_UNCOMMITTED_BYTES,
+    MAX_UNCOMMITTED_BYTES, MAX_WINDOW_BUDGET_BYTES, MIN_WINDOW_BYTES, STREAM_CHUNK_BYTES, TRANSFER_WINDOW_BUDGET_BYTES,
     UNCOMMITTED_BYTES_PER_WORKER,
 };
 use crate::message::{ChannelId, ChannelMessage, Violation};
@@ -47,6 +47,8 @@ pub(super) struct ReceiveCredit {
     pub is_update_due: bool,
     /// Whether every commit is acknowledged even if this end is the opener.
     pub has_commit_acks: bool,
+    /// Set if `Ack`s may be deferred: `committed_bytes` in the last one that was not.
+    pub undeferred_ack_bytes: Option<u64>,
     /// Whether the window is at most [`BACKGROUND_WINDOW_BYTES`].
     pub is_paced: bool,
     /// The limit before [`Self::restart_window`]. Chunks that are in flight may still use it.
@@ -128,6 +130,16 @@ impl ReceiveCredit {
         self.acknowledged_bytes = self.committed_bytes;
         let window_bytes = self.limit_bytes.saturating_sub(self.committed_bytes);
         Some(ChannelMessage::Ack { committed_bytes: self.committed_bytes, window_bytes })
+    }
+
+    /// Tells whether the `Ack` that was just created may be deferred, since the peer's window is still open without it.
+    pub fn defer_ack(&mut self) -> bool {
+        let Some(acknowledged_bytes) = &mut self.undeferred_ack_bytes else { return false };
+        let is_deferred = self.stream.is_none() && self.received_bytes - *acknowledged_bytes < MAX_DEFERRED_ACK_BYTES;
+        if !is_deferred {
+            *acknowledged_bytes = self.committed_bytes;
+        }
+        is_deferred
     }
 
     /// Returns the limit with which the peer starts its next stream, once half of the present window is used.

@@ -12,8 +12,9 @@ use super::receiver::{ReceiveState, SubmittedInput};
 use super::{Channel, Context, Delivery, Result, check_store_capacity};
 use crate::engine::decoding::{DecodedInput, DecodedPosts, Inbox, Input, InputSize, Stream, Turn};
 use crate::engine::{Admission, ChannelError, EngineEvent, Upload};
-use crate::limits::{MAX_FETCH_IDS, MAX_FINAL_HEADS};
-use crate::message::{Access, ChannelMessage, Features, Refusal, SyncStatus, Violation};
+use crate::limits::{MAX_ACK_DEFERRAL, MAX_FETCH_IDS, MAX_FINAL_HEADS};
+use crate::message::{Access, ChannelMessage, Features, Refusal, SyncStatus, Violation, send_channel_message};
+use crate::node::DeferringIo;
 
 impl Channel {
     pub fn handle_message(&mut self, context: &mut Context, body: &Bytes, admission: &mut Admission) -> Result {
@@ -93,6 +94,10 @@ impl Channel {
         self.receiver.credit.has_commit_acks = true;
     }
 
+    pub fn enable_deferred_acks(&mut self) {
+        self.receiver.credit.undeferred_ack_bytes.get_or_insert(0);
+    }
+
     pub fn is_ack_due(&self) -> bool {
         self.receiver.credit.is_update_due && self.phase.is_streaming()
     }
@@ -107,7 +112,10 @@ impl Channel {
             && let Some(ack) =
                 self.receiver.credit.create_ack(now, context.connection, (self.key, self.id), worker_count)
         {
-            self.send_message(context, &ack);
+            match self.receiver.credit.defer_ack() {
+                true => send_channel_message(&mut DeferringIo(context.io, MAX_ACK_DEFERRAL), self.id, &ack),
+                false => self.send_message(context, &ack),
+            }
         }
         self.send_page_request(context);
         self.request_bodies(context, now)

@@ -41,8 +41,9 @@ use super::decoding::DecodingQueue;
 use super::readers::ReaderCache;
 use super::refill::Refills;
 use super::types::{EngineEvent, Readiness, StreamOffsets};
+use crate::limits::{MAX_CHUNK_DEFERRAL, MAX_DEFERRED_CHUNK_BYTES};
 use crate::message::{ChannelId, ChannelMessage, Features, Reader, send_batched_channel_message, send_channel_message};
-use crate::node::Io;
+use crate::node::{DeferringIo, Io};
 use crate::reconcile::ScanBudget;
 
 pub(super) type Result<T = ()> = std::result::Result<T, ChannelError>;
@@ -231,7 +232,14 @@ impl Channel {
     }
 
     fn send_message(&self, context: &mut Context, message: &ChannelMessage) {
+        let may_await_vote = || match message {
+            ChannelMessage::Posts { is_last: true, data } => data.len() <= MAX_DEFERRED_CHUNK_BYTES,
+            _ => false,
+        };
         match self.delivery {
+            Delivery::Proxied if self.readiness == Readiness::Unconfirmed && may_await_vote() => {
+                send_channel_message(&mut DeferringIo(context.io, MAX_CHUNK_DEFERRAL), self.id, message)
+            }
             Delivery::Proxied => send_batched_channel_message(context.io, self.id, message),
             Delivery::Direct | Delivery::Broadcast => send_channel_message(context.io, self.id, message),
         }
