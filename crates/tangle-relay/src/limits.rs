@@ -239,8 +239,10 @@ pub const SHARDING_CPU_SHARE: f64 = 0.6;
 /// At least this share of its work must have been writing to devices.
 pub const SHARDING_WRITE_SHARE: f64 = 0.25;
 pub const SHARDING_WINDOW: Duration = Duration::from_millis(200);
-/// They return once the whole process has used less than this share for this long.
+/// They return once the whole process, or else the shards, have used less than these shares for this long. The second
+/// is the least that the writes took when the connections moved.
 pub const UNSHARDING_CPU_SHARE: f64 = 0.4;
+pub const UNSHARDING_SHARD_SHARE: f64 = SHARDING_CPU_SHARE * SHARDING_WRITE_SHARE;
 pub const UNSHARDING_WINDOW: Duration = Duration::from_secs(2);
 /// A busy relay moves this many connections to its shards in each interval, except those that await more bytes.
 pub const MAX_MOVED_CONNECTIONS: usize = 256;

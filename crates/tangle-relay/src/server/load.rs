@@ -7,7 +7,8 @@ use rustix::time::{ClockId, clock_gettime};
 use tangle_net::{LoopCounter, TrafficCounters};
 
 use crate::limits::{
-    SHARDING_CPU_SHARE, SHARDING_WINDOW, SHARDING_WRITE_SHARE, UNSHARDING_CPU_SHARE, UNSHARDING_WINDOW,
+    SHARDING_CPU_SHARE, SHARDING_WINDOW, SHARDING_WRITE_SHARE, UNSHARDING_CPU_SHARE, UNSHARDING_SHARD_SHARE,
+    UNSHARDING_WINDOW,
 };
 
 /// The counters at the start or the end of a window.
@@ -17,6 +18,8 @@ struct Sample {
     /// The wall-clock time of the main loop outside `poll`, and the part of it that writes took.
     work_ns: u64,
     write_ns: u64,
+    /// The same time of all shards.
+    shard_ns: u64,
     device_write_count: u64,
     link_write_count: u64,
 }
@@ -29,6 +32,7 @@ impl Sample {
             cpu_time,
             work_ns: phases.into_iter().map(&get_value).sum(),
             write_ns: get_value(LoopCounter::WriteTime),
+            shard_ns: get_value(LoopCounter::ShardTime),
             device_write_count: get_value(LoopCounter::DeviceWrites),
             link_write_count: get_value(LoopCounter::LinkWrites),
         }
@@ -66,8 +70,12 @@ impl LoadDetector {
         let start = self.window_start.get_or_insert_with(|| take_sample(clock));
         if now >= start.time + window {
             let end = take_sample(clock);
-            self.is_busy = end.cpu_time.saturating_sub(start.cpu_time).div_duration_f64(now - start.time) >= min_share
-                && (self.is_busy || end.estimate_device_write_share(start) >= SHARDING_WRITE_SHARE);
+            let get_share = |time: Duration| time.div_duration_f64(now - start.time);
+            let has_many_writes = match self.is_busy {
+                false => end.estimate_device_write_share(start) >= SHARDING_WRITE_SHARE,
+                true => get_share(Duration::from_nanos(end.shard_ns - start.shard_ns)) >= UNSHARDING_SHARD_SHARE,
+            };
+            self.is_busy = get_share(end.cpu_time.saturating_sub(start.cpu_time)) >= min_share && has_many_writes;
             self.window_start = None;
         }
         self.is_busy
@@ -88,6 +96,8 @@ mod tests {
                 let get_rate = |counter| match counter {
                     LoopCounter::WriteTime => write_percent,
                     LoopCounter::InputTime => 100 - write_percent,
+                    // The shards have all of the process's other time.
+                    LoopCounter::ShardTime => ((process_share - thread_share) * 1e9) as u64,
                     LoopCounter::DeviceWrites => 1,
                     LoopCounter::LinkWrites => link_ratio,
                     _ => 0,
@@ -109,6 +119,11 @@ mod tests {
             (0.1, 0.5, 0, 0, true),
             (0.1, 0.3, 0, 0, false),
         ]);
+    }
+
+    #[test]
+    fn connections_return_from_shards_that_have_little_work() {
+        check_steps(&[(0.7, 0.7, 70, 0, true), (0.5, 0.7, 0, 0, true), (0.5, 0.6, 0, 0, false)]);
     }
 
     #[test]
