@@ -64,6 +64,8 @@ pub struct Timeline {
     pub delivery_counts: BTreeMap<u32, u64>,
     /// By the second of each healing: the times from it until the operations that were pending then completed.
     pub healings: BTreeMap<u32, Latencies<32>>,
+    /// The part of `Counts::false_current_count` in the load, by the second in which the channel opened.
+    pub false_current_counts: BTreeMap<u32, u64>,
 }
 
 impl Timeline {
@@ -76,10 +78,12 @@ impl Timeline {
         for (own, others) in [(&mut self.latencies, &other.latencies), (&mut self.healings, &other.healings)] {
             others.iter().for_each(|(second, latencies)| own.entry(*second).or_default().merge(latencies));
         }
-        other
-            .delivery_counts
-            .iter()
-            .for_each(|(second, count)| *self.delivery_counts.entry(*second).or_default() += count);
+        for (own, others) in [
+            (&mut self.delivery_counts, &other.delivery_counts),
+            (&mut self.false_current_counts, &other.false_current_counts),
+        ] {
+            others.iter().for_each(|(second, count)| *own.entry(*second).or_default() += count);
+        }
     }
 }
 
@@ -190,6 +194,15 @@ impl Recorder {
             && let Some(timeline) = &mut self.timeline
         {
             *timeline.delivery_counts.entry(offset.as_secs() as u32).or_default() += post_count;
+        }
+    }
+
+    pub fn record_false_current(&mut self, open_time: Duration) {
+        self.progress.counts.false_current_count += 1;
+        if let Some(offset) = self.get_offset(open_time)
+            && let Some(timeline) = &mut self.timeline
+        {
+            *timeline.false_current_counts.entry(offset.as_secs() as u32).or_default() += 1;
         }
     }
 

@@ -214,7 +214,9 @@ impl Session {
         let log = missing.peek().and_then(|_| feed.lock_log());
         let lacks_post = log.is_some_and(|log| missing.any(|entry| log.was_saved_before(entry, channel.open_time)));
         let lacks_body = feed.uploads.is_empty() && channel.found_body_count < feed.expected_bodies.len();
-        context.recorder.progress.counts.false_current_count += u64::from(lacks_post || lacks_body);
+        if lacks_post || lacks_body {
+            context.recorder.record_false_current(channel.open_time);
+        }
     }
 
     fn close_channel(&mut self, context: &mut Context, index: usize, delay: Duration) {

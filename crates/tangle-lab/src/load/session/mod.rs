@@ -353,8 +353,9 @@ impl Session {
         }
         for subscription in self.subscriptions.iter().filter(|_| self.is_reader && self.presence != Presence::Offline) {
             let Some(log) = population.feeds[subscription.feed].lock_log() else { continue };
-            for offset in subscription.posts.iterate_missing(log.graph.len()).filter_map(|index| log.get_offset(index))
-            {
+            let offsets = subscription.posts.iterate_missing(log.graph.len()).filter_map(|index| log.get_offset(index));
+            // Earlier posts belong to the reconnect.
+            for offset in offsets.filter(|offset| *offset >= self.first_live_offset) {
                 recorder.record_latency(self.get_delivery_metric(), offset, None);
             }
         }

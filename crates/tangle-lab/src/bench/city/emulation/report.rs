@@ -1,14 +1,16 @@
 //! The emulated devices' part of the report, and their checks.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::Serialize;
 
 use super::EmulationResult;
 use crate::bench::city::measurements::Measurements;
+use crate::bench::city::phases::CONVERGENCE_S;
 use crate::bench::city::plan::Plan;
 use crate::bench::city::report::{UsageReport, round_to_hundredths};
-use crate::bench::city::workload::FaultKind;
+use crate::bench::city::workload::{Fault, FaultKind};
 use crate::load::district::DistrictSize;
 use crate::load::{Counts, Latencies, Timeline};
 use crate::statistics::LatencySummary;
@@ -62,6 +64,7 @@ struct PeriodReport {
     name: Option<String>,
     second: u32,
     deliveries_per_s: u64,
+    false_current_count: u64,
     #[serde(flatten)]
     latencies: LatencyReport,
 }
@@ -72,7 +75,8 @@ impl PeriodReport {
         timeline.latencies.range(seconds.clone()).for_each(|(_, second)| latencies.merge(second));
         let delivery_count: u64 = timeline.delivery_counts.range(seconds.clone()).map(|(_, count)| count).sum();
         let deliveries_per_s = delivery_count / seconds.len() as u64;
-        Self { name, second: seconds.start, deliveries_per_s, latencies: (&latencies).into() }
+        let false_current_count = timeline.false_current_counts.range(seconds.clone()).map(|(_, count)| count).sum();
+        Self { name, second: seconds.start, deliveries_per_s, false_current_count, latencies: (&latencies).into() }
     }
 }
 
@@ -84,11 +88,22 @@ struct HealingReport {
     pending: LatencyReport,
 }
 
+/// Sums the counts of the seconds from the start of a partition until it must have converged. In those, one side can be
+/// current without a post that the other has saved with an excluded relay.
+fn count_during_partitions(faults: &[Fault], counts: &BTreeMap<u32, u64>) -> u64 {
+    let is_partitioned = |second: &u32| {
+        faults.iter().any(|fault| {
+            matches!(fault.kind, FaultKind::Partition | FaultKind::ExternalPartition)
+                && (fault.start_s..fault.get_end_s() + CONVERGENCE_S).contains(second)
+        })
+    };
+    counts.iter().filter(|(second, _)| is_partitioned(second)).map(|(_, count)| count).sum()
+}
+
 /// Records a failure for each check that the emulated devices have failed.
 fn check_result(plan: &Plan, result: &EmulationResult, measurements: &mut Measurements) {
     let (counts, person_count) = (&result.progress.counts, u64::from(plan.workload.emulation.people));
-    // While relays are absent, substitutes may save a post that a home does not know of.
-    let has_relay_fault = plan.workload.faults.iter().any(|fault| fault.kind != FaultKind::Carrier);
+    let partitioned_count = count_during_partitions(&plan.workload.faults, &result.timeline.false_current_counts);
     let first_error = result.progress.first_error.as_deref().unwrap_or_default();
     for (kind, count, description) in [
         ("emulated_missing_delivery", counts.incomplete_count, "subscriptions, uploads or reconnects are incomplete"),
@@ -96,7 +111,7 @@ fn check_result(plan: &Plan, result: &EmulationResult, measurements: &mut Measur
         ("emulated_duplicate_delivery", counts.duplicate_count, "posts came twice on one channel"),
         (
             "emulated_false_current",
-            counts.false_current_count * u64::from(!has_relay_fault),
+            counts.false_current_count - partitioned_count,
             "channels were current without a saved post",
         ),
         ("emulated_error", counts.error_count, &format!("errors, such as: {first_error}")),
@@ -146,5 +161,18 @@ impl EmulationReport {
             counts: progress.counts,
             latencies: (&progress.latencies).into(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_partition_excuses_a_false_current() {
+        let faults = ["kill:0:50:2", "partition:20:10:0.2"].map(|text| text.parse().unwrap());
+        let counts = BTreeMap::from([(19, 1), (20, 10), (39, 100), (40, 1000)]);
+        assert_eq!(count_during_partitions(&faults, &counts), 110);
+        assert_eq!(count_during_partitions(&faults[..1], &counts), 0);
     }
 }
