@@ -73,3 +73,20 @@ run beside it and arrange just that. The same short run, once for each bug, at b
 
 At bd1196f, `simulate` caught all 15 bugs, each by seed 55 and with a message that fits it. The control failed at seed 342,
 on a real fault of invites, so only the seeds below that count as evidence.
+
+## Release 0.2
+
+At de0fc085, `CHECKS=simulate SEED_COUNT=200` caught all 20 bugs, and the control passed those 200 seeds.
+
+| Lowest failing seed | Bugs |
+| ---: | --- |
+| 0 | A copy dropped before handoff, two receipts from one relay, order by arrival, an envelope for a revoked key, no rotation, a plaintext fallback |
+| 2 | Saved after one receipt, a commit without fsync, dropping held posts on a load, a members-only feed served to anyone |
+| 3 | No repair from inventories, dropping held posts, skipping signature verification |
+| 5 to 9 | A receipt before fsync, judging by current membership, an invite's use without a reservation, ignoring a key's revocation |
+| 17 | A receipt without ancestors |
+| 38 | A wiped relay that calls itself current |
+| 194 | Trusting a key proof alone |
+
+The last is beyond the 100 seeds of `cargo test`, so it also ran against the relay's `authentication` tests. Two of those fail.
+The other three checks did not run. `tests/power-loss` passed at 14d27f38: 6 cuts, 2,253 saved posts and no violation.
