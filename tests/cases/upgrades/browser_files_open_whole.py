@@ -1,9 +1,9 @@
 # Requires: chromium browser-app
-# Variants: --format-3
+# Variants: --format-3 --format-5
 """The files that a browser device of store format 2 wrote to its origin-private file system open whole.
 
 The fixture has an encrypted feed with a reply, an edit, a deleted post and an attachment, all of them unsaved.
-`--format-3` takes the fixture of store format 3.
+`--format-3` and `--format-5` take the fixtures of those store formats.
 `--write FILE` writes a fixture with the present build.
 """
 
@@ -14,7 +14,7 @@ from pathlib import Path
 from browser import run_browser_test
 from harness import require
 
-STORE_VERSION = 3 if "--format-3" in sys.argv else 2
+STORE_VERSION = next((version for version in (3, 5) if f"--format-{version}" in sys.argv), 2)
 FIXTURE_PATH = (
     Path(__file__).resolve().parents[3] / f"crates/tangle/tests/fixtures/version-{STORE_VERSION}/browser.json"
 )

@@ -310,8 +310,9 @@ with Cluster(4) as cluster:
     tablet = cluster.link_device("tablet", bob)
     for feed in (garden, news):
         wait_for_convergence(feed, [bob, tablet])
-    # The previous release encrypts the texts of the members-only feed.
-    create_held_posts(cluster, tablet, news if IS_PREVIOUS_RELEASE else garden, "by Carol 5 " + "c" * 90)
+    # In the previous release a damaged text may cost only that body. store_2_opens_whole has its held posts.
+    if not IS_PREVIOUS_RELEASE:
+        create_held_posts(cluster, tablet, garden, "by Carol 5 " + "c" * 90)
     carol.set_online(False)
     for feed in (garden, news):
         carol.publish_post(feed, "unsaved " * 20)
