@@ -13,6 +13,8 @@ before it, in a review separate from the change. The verdicts are model-labelled
 | a1fc5bc0: the selector of the language button | Slightly too lenient | It is narrower in scope, but matched any name that contains the text | `exact: true` again |
 | 14d27f38: the push test waits until the worker has shown a notification | As strict | It adds a wait and keeps both assertions. The product never calls `getNotifications`, so the race is the test's own | |
 | 71c7b5b0: a relay of `bench city` is idle below 200 ms of CPU a second, not 100 ms | No check | It only ends waits of the setup, and only the setup's own figures include them. Work that is left makes the results worse. Since 160986b7 the relay must also have nothing to fetch | |
+| The simulator's search takes larger pages as its results grow, and resumes after a parked read | As strict | It still compares all results in order, and the first 18 still come three at a time | |
+| The simulator's app may read the successor of its feed | As strict | That is the documented scope. The predecessor and all other members-only feeds must still be refused | |
 | 26ca9802: `create_person` vouches for everybody | Lost coverage | See below | The case `strangers_use_default_network` |
 
 ## Open requests of the contacts workload
