@@ -10,6 +10,7 @@ code of its time; [docs/](../docs/README.md) describes the present. [bugs/](bugs
 - [Encoding and verifying posts](post-encoding.md)
 - [Edits, deletions and names](edits-and-names.md)
 - [Encrypting members-only feeds](encryption.md)
+- [Leases for the answers to key requests](answer-leases.md)
 - [Authentication while an identity's homes are unreachable](revoked-keys.md)
 - [Getting a revocation past quotas](revocation-delivery.md)
 - [Cascades that name their causes](cascades.md)

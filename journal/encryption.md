@@ -73,11 +73,11 @@ make deliveries slower still.
 | Longer delays | A sole holder must answer within the 10 s of convergence |
 | Delays that grow with the request's age at its arrival | Not built. A partition makes requests old, and a device that only reads has no other measure |
 | A round trip to the home between two slots | Not built. It needs a message that is ordered behind the channel's posts, from every member |
-| **A device signs its share of the open requests, drawn at random, and waits for their save** | Chosen. The answers slow down with the network, and cover different requests |
+| **A device signs its share of the open requests, drawn at random, and waits for their save** | Chosen at first, and replaced by [leases](answer-leases.md). The answers slow down with the network, and cover different requests |
 
 With 15 holders whose commits take 4 s, 15 requests got 242 answers before, and get at most 60 (`slow_members_do_not_each_answer_every_request`).
 
-**What remains.** The city was repeated only with dev builds at a load average of 155 on 32 cores, and both runs were stopped before their end. They
+**What remained.** The city was repeated only with dev builds at a load average of 155 on 32 cores, and both runs were stopped before their end. They
 are no comparison with the release builds above, but show that the duplicates have not ended.
 
 | Build | Requests | Answers | For each |

@@ -98,8 +98,8 @@ pub(crate) const MAX_KEPT_OWN_EPOCHS: usize = 8;
 pub(crate) const KEY_REQUEST_DELAY: Duration = Duration::from_secs(1);
 /// The longest that a device waits for another to answer a request for an epoch.
 pub(crate) const MAX_KEY_ANSWER_DELAY: Duration = Duration::from_secs(4);
-/// The longest that a device waits for the save of its answers before it signs further ones.
-pub(crate) const MAX_KEY_ANSWER_PAUSE: Duration = Duration::from_secs(30);
+/// The longest that a device waits for the relays' lease before it answers a request without one.
+pub(crate) const MAX_ANSWER_LEASE_WAIT: Duration = Duration::from_hours(1);
 pub(crate) const MAX_KEY_REQUESTS_PER_ROUND: usize = 4;
 /// For one member of one feed.
 pub(crate) const MAX_KEY_ANSWERS_PER_HOUR: u32 = 32;

@@ -489,6 +489,12 @@ pub const MAX_REPEATED_SCAN_DELAY: Duration = Duration::from_millis(500);
 pub const OFFER_QUEUE_BYTES: usize = 4 * SEND_QUEUE_BYTES;
 /// The most lookups of an identity's grants that wait for the disk. The devices repeat the others.
 pub const MAX_PARKED_GRANT_LOOKUPS: usize = 1024;
+/// The requests for epochs whose leases a home remembers. It forgets the oldest, which can only cause a duplicate answer.
+pub const MAX_ANSWER_LEASES: usize = 8192;
+/// The most requests for such a lease that wait for the disk. The devices repeat the others.
+pub const MAX_PARKED_LEASE_REQUESTS: usize = 1024;
+/// Each lease that expires doubles the duration of the next, up to this.
+pub const MAX_ANSWER_LEASE_DURATION: Duration = Duration::from_secs(64);
 /// The most feeds that a relay names to a device that asks where its identity has posted.
 pub const MAX_LISTED_AUTHOR_FEEDS: usize = 4096;
 /// How many tangles of an earlier release, or parts of large ones, a tick or a load adds to the index of authors.

@@ -13,8 +13,8 @@ use tangle_core::{IdentityId, PostId, PublicKey, Receipt, SignedRoster, TangleId
 use tangle_fleet::{FleetMessage, FleetStatus, Stamp};
 use tangle_sync::limits::MAX_SEND_DEFERRAL;
 use tangle_sync::{
-    ConnectionId, DeferringIo, Features, Io, MailboxId, MailboxRemoval, Reader, Refusal, send_batched_relay_message,
-    send_relay_message,
+    AnswerLeaseId, ConnectionId, DeferringIo, Features, Io, MailboxId, MailboxRemoval, Reader, Refusal,
+    send_batched_relay_message, send_relay_message,
 };
 
 use crate::limits::OFFER_DEFERRAL;
@@ -176,9 +176,19 @@ pub(crate) enum SessionRequest {
     },
     /// From another home, outside any session: it has sent the push notifications of this mailbox.
     PushSent(MailboxId),
+    AnswerLease(LeaseRequest),
     /// A message of a later release, which the receiver skips.
     #[serde(other)]
     Unknown,
+}
+
+/// A device's `AnswerLeaseRequest`, with the identity and the key that its gateway has authenticated.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct LeaseRequest {
+    pub id: AnswerLeaseId,
+    pub answer_count: u8,
+    pub identity: IdentityId,
+    pub key: PublicKey,
 }
 
 /// From a home to a gateway, about a device.
@@ -207,6 +217,7 @@ pub(crate) enum SessionResponse {
         feed: TangleId,
         grants: Vec<PostId>,
     },
+    AnswerLease(AnswerLeaseId),
     /// A message of a later release, which the receiver skips.
     #[serde(other)]
     Unknown,

@@ -121,6 +121,8 @@ pub const MAX_UNCOMMITTED_BODY_BYTES: u64 = 4 << 20;
 /// The most posts that one `Fetch`, `FetchBodies` or `BodiesAvailable` names, and slices that one `FetchParts` does.
 pub const MAX_FETCH_IDS: usize = 1024;
 
+/// The duration of the first `AnswerLease` for a request, and the interval at which a device asks for one.
+pub const ANSWER_LEASE_DURATION: Duration = Duration::from_secs(2);
 /// The most post IDs in one `Grants`.
 pub const MAX_REPORTED_GRANTS: usize = 8;
 /// The most post IDs in one `FinalHeads`.

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use tangle_core::{PostId, Receipt, TangleId};
 use tangle_sync::limits::{MAX_RECEIPT_REQUEST_IDS, MAX_WATCHED_MAILBOXES};
 use tangle_sync::{
-    ConnectionId, ControlMessage, Features, MailboxId, Reader, Refusal, RefusalCode, send_control_message,
-    send_relay_message,
+    AnswerLeaseId, ConnectionId, ControlMessage, Features, MailboxId, Reader, Refusal, RefusalCode,
+    send_control_message, send_relay_message,
 };
 
 use super::Gateway;
@@ -17,7 +17,7 @@ use super::session::{Session, send_request};
 use crate::context::Context;
 use crate::limits::{MAX_MAILBOX_MESSAGE_BYTES, MAX_SESSION_RECEIPTS, POLICY_RETRY_DELAY, REQUEST_COST_BYTES};
 use crate::mesh::CachedHomes;
-use crate::message::{RelayMessage, SessionRequest};
+use crate::message::{LeaseRequest, RelayMessage, SessionRequest};
 use crate::placement::RelayId;
 
 /// What the verification of a signature costs against the upload rates.
@@ -58,6 +58,10 @@ impl Gateway {
             }
             ControlMessage::GrantsRequest(feed) => {
                 request_grants(context, connection, session, feed);
+                Ok(())
+            }
+            ControlMessage::AnswerLeaseRequest { id, answer_count } => {
+                request_answer_lease(context, connection, session, id, answer_count);
                 Ok(())
             }
             ControlMessage::Stalled
@@ -209,6 +213,27 @@ fn request_grants(context: &mut Context, connection: ConnectionId, session: &Ses
     for relay in context.mesh.list_active(&feed.0, &mut CachedHomes::default()) {
         send_request(context, relay, connection, SessionRequest::Grants { feed, identity: principal.identity });
     }
+}
+
+/// Asks every home that has the feature, so that no single one can withhold the lease. Without such a home, it is granted.
+fn request_answer_lease(
+    context: &mut Context,
+    connection: ConnectionId,
+    session: &Session,
+    id: AnswerLeaseId,
+    answer_count: u8,
+) {
+    let Some(Reader::Key(principal) | Reader::UnconfirmedKey(principal)) = &session.reader else { return };
+    let mut relays = context.mesh.list_active(&id.feed.0, &mut CachedHomes::default());
+    relays.retain(|relay| {
+        *relay == RelayId::LOCAL
+            || context.mesh.get_connection(*relay).is_some_and(|found| found.features.contains(Features::ANSWER_LEASES))
+    });
+    if relays.is_empty() {
+        send_control_message(context.io, connection, &ControlMessage::AnswerLease(id));
+    }
+    let request = LeaseRequest { id, answer_count, identity: principal.identity, key: principal.key };
+    relays.into_iter().for_each(|relay| send_request(context, relay, connection, SessionRequest::AnswerLease(request)));
 }
 
 /// Names the relays that [`request_receipts`] asks.

@@ -276,6 +276,7 @@ impl Gateway {
             SessionResponse::MailboxMessage { mailbox, message } => ControlMessage::MailboxMessage { mailbox, message },
             SessionResponse::AuthorFeeds { feeds, relay_count } => ControlMessage::AuthorFeeds { feeds, relay_count },
             SessionResponse::Grants { feed, grants } => ControlMessage::Grants { feed, grants },
+            SessionResponse::AnswerLease(id) => ControlMessage::AnswerLease(id),
             SessionResponse::Refused(refusal) => ControlMessage::Refused(refusal),
         };
         self.send_roster(context, connection);
@@ -321,7 +322,10 @@ impl Gateway {
             connection,
             &ControlMessage::Welcome {
                 status,
-                features: Features::SUPPORTED.union(Features::AUTHOR_FEEDS).union(Features::STALL_ADVICE),
+                features: Features::SUPPORTED
+                    .union(Features::AUTHOR_FEEDS)
+                    .union(Features::STALL_ADVICE)
+                    .union(Features::ANSWER_LEASES),
             },
         );
         if !was_presumed {

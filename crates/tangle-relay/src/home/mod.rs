@@ -3,6 +3,7 @@
 //! The channels themselves run in the [`Engine`](tangle_sync::Engine), and `replication` decides how current they are.
 
 mod admission;
+mod answer_leases;
 mod authentication;
 mod author_feeds;
 mod control_posts;
@@ -78,6 +79,7 @@ pub(crate) struct Home {
     control_posts: ControlPosts,
     signer_logs: SignerLogs,
     grant_lookups: grant_lookups::GrantLookups,
+    answer_leases: answer_leases::AnswerLeases,
     start_time: Option<Duration>,
 }
 
@@ -87,6 +89,7 @@ impl Home {
             admission: Admission::load(store),
             link_offers: Default::default(),
             grant_lookups: Default::default(),
+            answer_leases: Default::default(),
             authenticator: Authenticator::default(),
             receipts: ReceiptIssuer::default(),
             mailboxes: Mailboxes::default(),
@@ -128,6 +131,7 @@ impl Home {
             SessionRequest::Grants { feed, identity } => {
                 self.grant_lookups.answer_request(context, client, feed, identity)
             }
+            SessionRequest::AnswerLease(request) => self.answer_leases.handle_request(context, client, request),
             SessionRequest::Unknown => {}
             SessionRequest::MailboxUnwatch(mailbox) => self.mailboxes.remove_watch(client, mailbox),
             SessionRequest::MailboxRemove(removal) => self.mailboxes.remove_messages(context, &removal),
@@ -192,6 +196,7 @@ impl Home {
                 self.control_posts.handle_load(context, &mut self.admission);
                 self.receipts.check_loaded_tangle(context, tangle);
                 self.grant_lookups.handle_load(context, tangle);
+                self.answer_leases.handle_load(context, tangle);
                 self.authenticator.answer_clients(context, replication, tangle);
             }
             _ => {}

@@ -88,9 +88,24 @@ pub enum ControlMessage {
     Stalled,
     /// The answer: whether the device should stay, because no other gateway would do better.
     ShouldStay(bool),
+    /// Asks the homes of the feed for `AnswerLease`. `answer_count` is the number of answers that the request asks for.
+    AnswerLeaseRequest {
+        id: AnswerLeaseId,
+        answer_count: u8,
+    },
+    /// From one home: the device may sign that answer. A home that has given the lease to another device sends nothing.
+    AnswerLease(AnswerLeaseId),
     /// Reported as [`Frame::Unknown`](super::Frame::Unknown).
     #[serde(other)]
     Unknown,
+}
+
+/// Names the answer to `request`, a post of `feed` that asks for the secret of `epoch`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct AnswerLeaseId {
+    pub feed: TangleId,
+    pub request: PostId,
+    pub epoch: PostId,
 }
 
 /// A device's first message. It depends on nothing from the handshake, and its receiver stores nothing of it.

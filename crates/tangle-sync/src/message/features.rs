@@ -47,6 +47,8 @@ impl Features {
     pub const POST_FORMAT_2: Self = Self(1 << 39);
     /// A relay paces the replica channels that the other end calls background. It is set in `PeerHello` alone.
     pub const BACKGROUND_CHANNELS: Self = Self(1 << 44);
+    /// A relay grants leases for the answers to requests for epochs. It is set in `Welcome` and `PeerHello` alone.
+    pub const ANSWER_LEASES: Self = Self(1 << 45);
     /// The opener, a device, takes a long backlog of post format 2 with the newest page first. A gateway need not have it.
     pub const PAGES: Self = Self(1 << 58);
     /// That page has more messages.
@@ -62,6 +64,7 @@ impl Features {
         Self::REFERENCES.union(Self::HEADERS_FIRST).union(Self::RESTORED_PARTS).union(Self::FINAL_HEADS);
     /// The features of a peer connection between relays of this release.
     pub const SUPPORTED_BY_RELAYS: Self = Self::SUPPORTED
+        .union(Self::ANSWER_LEASES)
         .union(Self::AUTHOR_FEEDS)
         .union(Self::BACKGROUND_CHANNELS)
         .union(Self::DIAL_CHECKS)

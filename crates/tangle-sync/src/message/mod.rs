@@ -17,7 +17,7 @@ pub use channel::{
     Access, BacklogPosition, ChannelMessage, CloseReason, LinkOffer, Open, PrefixDigest, Reader, ShortDigest,
     SyncStatus, blind_tangle_id, shorten_digest,
 };
-pub use control::{ControlMessage, Hello, HelloError, KeyStatus, decode_key_proof};
+pub use control::{AnswerLeaseId, ControlMessage, Hello, HelloError, KeyStatus, decode_key_proof};
 pub use features::Features;
 pub use frame::{
     ChannelId, Frame, FrameError, send_batched_channel_message, send_batched_relay_message, send_channel_body,

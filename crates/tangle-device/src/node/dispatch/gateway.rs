@@ -126,6 +126,7 @@ impl DeviceNode {
                 Some(ControlMessage::Grants { feed, grants }) => {
                     self.invites.joins.handle_grants(&self.context, feed, grants)
                 }
+                Some(ControlMessage::AnswerLease(id)) => self.key_repair.handle_lease(id),
                 Some(ControlMessage::ReceiptsOutdated) => {
                     self.audit.restart();
                     self.invites.handle_home_loss();

@@ -2,16 +2,15 @@
 
 use tangle_core::TangleId;
 use tangle_store::{Source, StoreEvent};
-use tangle_sync::Time;
+use tangle_sync::{Io, Time};
 
 use crate::node::{DeviceNode, IMPORT_SOURCE, LOCAL_SOURCE};
 
 impl DeviceNode {
-    pub(super) fn flush_keys(&mut self, now: Time) {
+    pub(super) fn flush_keys(&mut self, now: Time, io: &mut dyn Io) {
         let (is_relay_expected, subscriptions) = (self.is_relay_expected(), &self.subscriptions);
         let has_caught_up = |tangle: &TangleId| !is_relay_expected || subscriptions.is_synced(tangle);
-        let is_saving = |tangle: &TangleId| is_relay_expected && self.outbox.has_unsaved_posts(tangle);
-        let may_have_new_keys = self.key_repair.flush(&mut self.context, now, &has_caught_up, &is_saving);
+        let may_have_new_keys = self.key_repair.flush(&mut self.context, now, io, &self.gateway, &has_caught_up);
         for (feed, is_timed_out) in self.list_releasable_feeds(now, may_have_new_keys) {
             self.run_step(now, feed, "release deferred events", move |node, _| node.release_events(feed, is_timed_out));
         }
@@ -43,6 +42,9 @@ impl DeviceNode {
             StoreEvent::Committed { tangle, ref range, source, .. }
                 if self.key_repair.handle_commit(store, tangle, range.clone()) =>
             {
+                if self.subscriptions.is_gateway_source(&tangle, source) {
+                    self.key_repair.record_relayed_posts(&tangle, range.end);
+                }
                 self.complete_key_parts(now, tangle, range.clone(), source);
             }
             StoreEvent::PartsCommitted { tangle, index, source, concerns_readers: true } if source != LOCAL_SOURCE => {

@@ -65,7 +65,7 @@ impl Node for DeviceNode {
             self.commits.retry_failed_writes(self.context.get_store_mut(), now);
             self.repeat_failed_steps(now);
             self.damage_log.flush(&mut self.context, now);
-            self.flush_keys(now);
+            self.flush_keys(now, io);
             self.feed_list.flush(&mut self.context, now);
             self.flush_access(now);
             crate::view::Purges::flush(self, now);

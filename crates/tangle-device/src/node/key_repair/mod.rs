@@ -3,6 +3,7 @@
 //! The author of an epoch and the author of a concurrent grant repair theirs at once. Any other gap is requested by the
 //! device that has it, and answered by one member.
 
+mod answers;
 mod duties;
 mod identity;
 mod requests;
@@ -13,11 +14,13 @@ use std::time::Duration;
 
 use tangle_core::{Graph, Kind, PrincipalError, TangleId};
 use tangle_store::Store;
-use tangle_sync::Time;
+use tangle_sync::{AnswerLeaseId, Features, Io, Time};
 
+use self::answers::{AnswerRoute, Answers};
 use self::identity::IdentityRepair;
 use self::requests::Requests;
 use super::Context;
+use super::gateway::Gateway;
 use super::keyring::{EpochRow, SealingRight};
 use super::values::Table;
 use crate::Result;
@@ -39,6 +42,8 @@ pub(super) struct KeyRepair {
     parked_feeds: BTreeSet<TangleId>,
     /// The feeds whose requests and answers wait until they have caught up.
     unsynced_feeds: BTreeSet<TangleId>,
+    /// The feeds with pending answers that had no connection at their last check.
+    offline_feeds: BTreeSet<TangleId>,
     /// The feeds with a gap that only the recovery phrase may open.
     feeds_needing_phrase: BTreeSet<TangleId>,
 }
@@ -48,6 +53,7 @@ struct FeedState {
     /// Whether the last check found no gap and no open request.
     is_settled: bool,
     requests: Requests,
+    answers: Answers,
 }
 
 impl KeyRepair {
@@ -132,14 +138,25 @@ impl KeyRepair {
         self.check_times.insert(feed, Duration::ZERO);
     }
 
-    /// `has_caught_up` tells whether no relay is about to send more of a tangle, and `is_saving` whether own posts of it are on
-    /// their way to one. Returns whether it checked a feed.
+    /// Records that the first `entry_count` entries of `feed` end with key posts from the gateway.
+    pub fn record_relayed_posts(&mut self, feed: &TangleId, entry_count: u32) {
+        self.feeds.entry(*feed).and_modify(|state| state.answers.relayed_count = entry_count);
+    }
+
+    pub fn handle_lease(&mut self, id: AnswerLeaseId) {
+        if self.feeds.get_mut(&id.feed).is_some_and(|state| state.answers.handle_lease(id)) {
+            self.check_times.insert(id.feed, Duration::ZERO);
+        }
+    }
+
+    /// `has_caught_up` tells whether no relay is about to send more of a tangle. Returns whether it checked a feed.
     pub fn flush(
         &mut self,
         context: &mut Context,
         now: Time,
+        io: &mut dyn Io,
+        gateway: &Gateway,
         has_caught_up: &dyn Fn(&TangleId) -> bool,
-        is_saving: &dyn Fn(&TangleId) -> bool,
     ) -> bool {
         self.identity.flush(context, now, has_caught_up(&context.identity.id));
         let key_generation = context.get_key_generation();
@@ -150,10 +167,14 @@ impl KeyRepair {
             self.check_times.extend(unsettled.map(|(feed, _)| (*feed, Duration::ZERO)));
         }
         let due_feeds = self.check_times.extract_if(.., |_, time| *time <= now.monotonic).map(|(feed, _)| feed);
-        let feeds = BTreeSet::from_iter(due_feeds.chain(self.unsynced_feeds.extract_if(.., has_caught_up)));
+        let mut feeds = BTreeSet::from_iter(due_feeds.chain(self.unsynced_feeds.extract_if(.., has_caught_up)));
+        feeds.extend(
+            self.offline_feeds.extract_if(.., |feed| get_route(context, gateway, feed) != AnswerRoute::Offline),
+        );
         for &feed in &feeds {
+            let route = get_route(context, gateway, &feed);
             let result = Store::try_step(context, |context| {
-                self.check_feed(context, now, feed, has_caught_up(&feed), is_saving(&feed))
+                self.check_feed(context, now, io, (feed, route), has_caught_up(&feed))
             });
             let Some(result) = result else {
                 self.parked_feeds.insert(feed);
@@ -178,9 +199,9 @@ impl KeyRepair {
         &mut self,
         context: &mut Context,
         now: Time,
-        feed: TangleId,
+        io: &mut dyn Io,
+        (feed, route): (TangleId, AnswerRoute),
         has_caught_up: bool,
-        is_saving: bool,
     ) -> Result<()> {
         let state = self.feeds.entry(feed).or_default();
         let (mut gaps, requests) = match duties::share_due_epochs(context, now, feed)? {
@@ -200,13 +221,24 @@ impl KeyRepair {
         if has_caught_up || state.is_settled {
             let times = [
                 state.requests.request_gaps(context, now, gaps)?,
-                state.requests.answer_requests(context, now, (feed, is_saving), requests)?,
+                state.answers.answer_requests(context, now, io, (feed, route), requests)?,
             ];
+            self.offline_feeds
+                .extend((route == AnswerRoute::Offline && state.answers.has_pending_answers()).then_some(feed));
             self.check_times.extend(times.into_iter().flatten().min().map(|time| (feed, time)));
         } else {
             self.unsynced_feeds.insert(feed);
         }
         Ok(())
+    }
+}
+
+fn get_route(context: &Context, gateway: &Gateway, feed: &TangleId) -> AnswerRoute {
+    let has_peer = || context.engine.list_channels(feed).iter().any(|channel| !gateway.is_session(channel.connection));
+    match gateway.get_trusted_connection().filter(|_| gateway.is_connected()) {
+        Some(connection) if gateway.get_features().contains(Features::ANSWER_LEASES) => AnswerRoute::Leased(connection),
+        None if !has_peer() => AnswerRoute::Offline,
+        _ => AnswerRoute::Unleased,
     }
 }
 

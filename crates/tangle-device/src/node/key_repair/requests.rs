@@ -1,27 +1,18 @@
-//! When a device requests the gaps of one feed, and when it answers the requests of others.
+//! When a device requests the gaps of one feed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::Rng;
-use rand::seq::SliceRandom;
-use tangle_core::encryption::{Audience, KeyPost};
-use tangle_core::{Graph, IdentityId, PostId, TangleId};
+use tangle_core::{Graph, PostId};
 use tangle_sync::Time;
 
 use crate::Result;
-use crate::limits::{
-    KEY_REQUEST_DELAY, MAX_BATCH_REQUEST_EPOCHS, MAX_KEY_ANSWER_DELAY, MAX_KEY_ANSWER_PAUSE, MAX_KEY_ANSWERS_PER_HOUR,
-    MAX_KEY_REQUESTS_PER_ROUND,
-};
+use crate::limits::{KEY_REQUEST_DELAY, MAX_BATCH_REQUEST_EPOCHS, MAX_KEY_ANSWER_DELAY, MAX_KEY_REQUESTS_PER_ROUND};
 use crate::node::Context;
-use crate::node::keyring::{EpochRow, RequestRow};
+use crate::node::keyring::EpochRow;
 
 const HOUR: Duration = Duration::from_hours(1);
-/// The number of devices that a member is assumed to have.
-const DEVICES_PER_MEMBER: u32 = 4;
-/// How often a device with due answers checks whether its earlier ones are saved.
-const SAVE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct Requests {
@@ -35,13 +26,6 @@ pub(super) struct Requests {
     answer_deadline: Option<Duration>,
     /// The gaps that a batch request of this run has named.
     batched_gaps: BTreeSet<PostId>,
-    /// By request.
-    answer_times: BTreeMap<PostId, Duration>,
-    /// The answers that each member has got until `quota_end_time`. Requests must not use up this device's own quotas.
-    answer_counts: BTreeMap<IdentityId, u32>,
-    quota_end_time: Duration,
-    /// When this device last signed an answer, unless that has been saved since.
-    unsaved_answer_time: Option<Duration>,
 }
 
 impl Requests {
@@ -101,58 +85,6 @@ impl Requests {
         let delay = (KEY_REQUEST_DELAY * 2u32.saturating_pow(self.round_count)).clamp(min_delay, HOUR);
         Ok(Some(*self.round_time.get_or_insert_with(|| now.monotonic + context.rng.random_range(delay..2 * delay))))
     }
-
-    /// Answers those of `requests` that no other member has answered within this device's delay. Returns when to call
-    /// it again. `is_saving` tells whether own posts of `feed` are on their way to a relay.
-    ///
-    /// Once answers take longer than the delays, those suppress nothing, and each duplicate slows all members further. So a
-    /// device signs only its share of the open requests, drawn at random, and then waits until that is saved.
-    pub fn answer_requests(
-        &mut self,
-        context: &mut Context,
-        now: Time,
-        (feed, is_saving): (TangleId, bool),
-        mut requests: Vec<RequestRow>,
-    ) -> Result<Option<Duration>> {
-        if now.monotonic >= self.quota_end_time {
-            (self.answer_counts, self.quota_end_time) = (BTreeMap::new(), now.monotonic + HOUR);
-        }
-        let (mut answer_times, own_identity) = (BTreeMap::new(), context.identity.id);
-        self.unsaved_answer_time.take_if(|time| !is_saving || *time + MAX_KEY_ANSWER_PAUSE <= now.monotonic);
-        let (open_count, mut signed_count) = (if self.unsaved_answer_time.is_some() { 0 } else { requests.len() }, 0);
-        requests.shuffle(&mut context.rng);
-        for request in requests.into_iter().filter(|request| !request.answerers.contains(&own_identity)) {
-            let row = context.get_key_rows(feed).get_epoch(request.epoch_index)?;
-            let Some(row) = row.filter(|row| row.secret.is_some()) else { continue };
-            // The requester gets the epoch that opens this one by an envelope or by another answer.
-            if row.is_linked
-                && matches!(context.read_key_post(feed, request.index)?, Some(KeyPost::BatchRequest { .. }))
-            {
-                context.get_key_rows(feed).put_request(&RequestRow { answer_count: 0, ..request });
-                continue;
-            }
-            let read = |graph: &Graph| (graph.get_author(request.index), graph.get_member_count());
-            let ((identity, key), member_count) = context.get_store_mut().read_uncommitted_graph(&feed, read)?;
-            let answer_count = self.answer_counts.entry(identity).or_default();
-            let time = match self.answer_times.get(&request.id).or(answer_times.get(&request.id)) {
-                _ if *answer_count >= MAX_KEY_ANSWERS_PER_HOUR => self.quota_end_time,
-                Some(time) => *time,
-                None => now.monotonic + draw_answer_delay(&mut context.rng, member_count * DEVICES_PER_MEMBER),
-            };
-            if time > now.monotonic || signed_count >= open_count.div_ceil(member_count.max(1) as usize) {
-                answer_times.insert(request.id, time);
-            } else if context.share_epoch(now, &row, Some(request.id), &Audience::Key(identity, key))? {
-                tracing::debug!(%feed, request = %request.id, "answered a request for an epoch");
-                (*answer_count, signed_count) = (*answer_count + 1, signed_count + 1);
-                self.unsaved_answer_time = Some(now.monotonic);
-            } else {
-                context.get_key_rows(feed).put_request(&RequestRow { answer_count: 0, ..request });
-            }
-        }
-        self.answer_times = answer_times;
-        let next_time = self.answer_times.values().copied().min();
-        Ok(next_time.map(|time| if time > now.monotonic { time } else { now.monotonic + SAVE_POLL_INTERVAL }))
-    }
 }
 
 /// Members drop the request of someone without a role, so one from before the person's last change of role does not count.
@@ -163,33 +95,4 @@ fn awaits_answer(context: &mut Context, gap: &EpochRow, request: &PostId) -> Res
         graph.list_role_changes(&identity).last().is_none_or(|&index| graph.is_in_past(index, request.index))
     };
     Ok(context.get_store_mut().read_uncommitted_graph(&feed, is_latest)?)
-}
-
-/// Returns a delay in one of several slots, each twice as likely as the one before. However many of `device_count`
-/// devices are online, the first slot that any of them draws has only a few, and their answer cancels the others.
-fn draw_answer_delay(rng: &mut impl Rng, device_count: u32) -> Duration {
-    let slot_count = device_count.max(1).ilog2() + 1;
-    let (slot, slot_length) = (rng.random_range(1..1u64 << slot_count).ilog2(), MAX_KEY_ANSWER_DELAY / slot_count);
-    slot_length * slot + rng.random_range(Duration::ZERO..slot_length)
-}
-
-#[cfg(test)]
-mod tests {
-    use rand::SeedableRng;
-
-    use super::*;
-
-    #[test]
-    fn few_devices_answer_before_the_first_answer_reaches_them() {
-        let (rng, latency) = (&mut rand_chacha::ChaCha8Rng::seed_from_u64(1), Duration::from_millis(120));
-        for online_count in [1, 10, 500, 8000] {
-            let count_answers = |_| {
-                let delays = Vec::from_iter((0..online_count).map(|_| draw_answer_delay(rng, 8000)));
-                assert!(delays.iter().all(|delay| *delay < MAX_KEY_ANSWER_DELAY));
-                let first = *delays.iter().min().unwrap();
-                delays.iter().filter(|delay| **delay < first + latency).count()
-            };
-            assert!((0..50).map(count_answers).sum::<usize>() < 100);
-        }
-    }
 }

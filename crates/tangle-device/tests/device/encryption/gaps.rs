@@ -3,100 +3,20 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use rand::SeedableRng;
-use tangle_core::encryption::{
-    Audience, BodyKey, Epoch, EpochOrigin, EpochSecret, KeyPost, KeyRecord, build_key_parts,
-};
-use tangle_core::{Composer, Graph, Kind, Post, PostId, PostParts, RequiredAncestors, Role, TangleId};
+use tangle_core::encryption::{EpochSecret, KeyPost, KeyRecord};
+use tangle_core::{Kind, PostParts, Role, TangleId};
 use tangle_device::view::EventKind;
 use tangle_device::{AccessWarning, Contact};
 use tangle_virtual::{HostId, Stop};
 
+use super::modified_client::ModifiedClient;
 use super::{HISTORY, list_texts};
 use crate::support::{TIMEOUT, World};
 
-const EXTENDED_HISTORY: [&str; 4] = ["first", "second", "third", "fourth"];
+pub const EXTENDED_HISTORY: [&str; 4] = ["first", "second", "third", "fourth"];
 const INCOMPLETE_HISTORY: [&str; 4] = ["first", "second", "third", "AwaitingKey"];
 /// Less than any device waits before a request.
 const IMMEDIATE: Duration = Duration::from_millis(900);
-
-/// Signs with the key of a stopped device, on copies of its graphs.
-struct ModifiedClient {
-    host: HostId,
-    log: Graph,
-    feed: Graph,
-}
-
-impl ModifiedClient {
-    fn replace_device(world: &mut World, host: HostId, feed: TangleId) -> Self {
-        let node = world.get_node(host);
-        let [log, feed] = [node.get_identity(), feed]
-            .map(|id| node.get_store_mut().read_uncommitted_graph(&id, Graph::clone).unwrap());
-        world.network.stop_node(host, Stop::Kill);
-        Self { host, log, feed }
-    }
-
-    fn create_epoch(&self, world: &World, tangle: TangleId) -> (Epoch, EpochSecret) {
-        let (secret, key) = (EpochSecret::from_bytes([7; 32]), world.get_secret_key(self.host).public_key());
-        (Epoch::from_secret(EpochOrigin { tangle, identity: self.log.tangle(), key }, &secret), secret)
-    }
-
-    /// Signs a post, and has `courier` import it.
-    fn send_post(
-        &mut self,
-        world: &mut World,
-        courier: HostId,
-        (kind, body): (Kind, Bytes),
-        epoch: Option<PostId>,
-        parts: Option<PostParts>,
-    ) -> PostId {
-        let (secret_key, rng) = (&world.get_secret_key(self.host), &mut rand_chacha::ChaCha8Rng::seed_from_u64(1));
-        let timestamp = world.network.get_time(courier).unix_ms;
-        let mut composer = Composer { secret_key, identity_log: &self.log, timestamp, rng };
-        let epoch = epoch.and_then(|id| self.feed.get_index(&id));
-        let required = RequiredAncestors { epochs: epoch.as_slice(), ..Default::default() };
-        let composition = match kind.is_in_identity_log() {
-            true => composer.compose_identity_post(kind, body),
-            false => composer.compose_sequence(&self.feed, vec![(kind, body)], required),
-        };
-        let composition = parts.into_iter().fold(composition.unwrap(), tangle_core::Composition::with_parts);
-        self.feed.insert(composition.posts.clone());
-        let posts = composition.posts.into_iter().map(Post::from).collect();
-        world.call(courier, |node, _| node.start_import(composition.tangle, posts)).unwrap();
-        composition.ids[0]
-    }
-
-    /// Announces an epoch without an envelope for `victim`, and posts "fourth" under it.
-    fn rotate_without(&mut self, world: &mut World, courier: HostId, victim: HostId, withholds_parts: bool) -> PostId {
-        self.rotate_without_all(world, courier, &[victim], withholds_parts)
-    }
-
-    fn rotate_without_all(
-        &mut self,
-        world: &mut World,
-        courier: HostId,
-        victims: &[HostId],
-        withholds_parts: bool,
-    ) -> PostId {
-        let victims = Vec::from_iter(victims.iter().map(|&victim| world.get_node(victim).get_identity()));
-        let (feed, past) = (self.feed.tangle(), self.feed.get_next_past());
-        let (epoch, secret) = self.create_epoch(world, feed);
-        let members =
-            past.list_audience_members(&Audience::AllMembers).into_iter().filter(|member| !victims.contains(member));
-        let recipients = members.map(|member| (member, past.find_identity_epoch(&member).unwrap().public_key));
-        let mut parts = build_key_parts((&epoch, &secret), Bytes::new(), recipients.collect()).unwrap();
-        if withholds_parts {
-            let index = parts.root.get_addressed_index(&world.get_node(courier).get_identity()).unwrap();
-            parts.slices = vec![parts.slices[0].extract_slice(parts.root.get_smallest_slice(index)).unwrap()];
-        }
-        let body = KeyPost::Epoch { commitment: epoch.commitment, parts: parts.root }.encode();
-        let id = self.send_post(world, courier, (Kind::Merge, body), None, Some(parts));
-        let key = BodyKey::derive(&secret, &feed, &id, (epoch.origin.identity, epoch.origin.key));
-        let body = key.encrypt_body(b"\x01fourth", &mut rand_chacha::ChaCha8Rng::seed_from_u64(2));
-        self.send_post(world, courier, (Kind::Content, body), Some(id), None);
-        id
-    }
-}
 
 /// ```text
 /// third ── revoke ─┬─ epoch ── fourth      (the writer)
@@ -173,28 +93,6 @@ fn one_member_answers_the_request_after_a_dishonest_rotation_and_a_wrong_answer(
     assert!(request_count == 2 && (16..=18).contains(&share_count), "{request_count} requests, {share_count} shares");
     let events = world.get_node(victim).list_events(sequence, None).unwrap().events;
     assert_eq!(Vec::from_iter(events.iter().map(|event| event.kind)), [EventKind::Key]);
-}
-
-/// No answer leaves its device within the longest delay, so none suppresses another.
-#[test]
-fn slow_members_do_not_each_answer_every_request() {
-    const GROUP_SIZE: usize = 15;
-    let mut world = World::start();
-    let (owner, members) = (world.add_person(), [(); 2 * GROUP_SIZE].map(|()| world.add_person()));
-    let feed = world.create_rotated_feed(owner, &members);
-    let (holders, victims) = members.split_at(GROUP_SIZE);
-    ModifiedClient::replace_device(&mut world, holders[0], feed).rotate_without_all(&mut world, owner, victims, false);
-    world.wait_for_texts(holders[1], feed, &EXTENDED_HISTORY);
-    world.network.run_for(Duration::from_millis(500));
-    let initial_share_count = world.count_key_posts(owner, feed)[1];
-    let slow_hosts = [&holders[1..], &[owner]].concat();
-    slow_hosts.iter().for_each(|&host| world.network.set_disk_delay(host, Duration::from_secs(4)));
-    world.network.run_for(Duration::from_secs(20));
-    slow_hosts.iter().for_each(|&host| world.network.set_disk_delay(host, Duration::ZERO));
-    world.network.run_for(TIMEOUT);
-    victims.iter().for_each(|&victim| _ = world.wait_for_texts(victim, feed, &EXTENDED_HISTORY));
-    let answer_count = world.count_key_posts(owner, feed)[1] - initial_share_count;
-    assert!(answer_count <= 4 * GROUP_SIZE, "{answer_count} answers to {GROUP_SIZE} requests");
 }
 
 #[test]

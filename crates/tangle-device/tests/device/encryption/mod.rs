@@ -1,6 +1,8 @@
 //! Who reads the encrypted history, and when.
 
+mod answers;
 mod gaps;
+mod modified_client;
 mod pages;
 
 use std::time::Duration;

@@ -1,0 +1,42 @@
+# Leases for the answers to key requests
+
+## Problem
+
+Random delays suppress duplicate answers only while a delivery is faster than a delay slot. After [pacing by saves](encryption.md#every-member-answered-every-request),
+a starved city still had 19 answers for each request, and each answer goes to every member. A device in the background gets its posts in batches of 5 s, so it is always that slow.
+
+No rule of the holders alone can bound this. A sole holder must answer within the 10 s of convergence, and it cannot tell whether the others are absent or slow.
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+| --- | --- |
+| The requester names the answerers, and widens the set after each timeout | It cannot tell slow holders from absent ones either |
+| A holder's delay slot lasts one round trip through its disk and its home | Bounds slow holders. It misses a slow commit at the home, and costs each online member up to 13 round trips |
+| Envelopes go to a mailbox, and the requester posts one | A requester of 90e0eba8, or one behind a courier, reads no mailbox, so the unbounded path would stay |
+| Holders put claims in a mailbox, and the first answers | Needs no change to relays. But claims have no author, so one member could stall every answer, and each watch replays all claims: quadratic again |
+| One home grants a lease | A dishonest or hung home would stall the feed's repairs |
+| **Each home grants a lease, and any grant suffices** | Chosen. The gateway has authenticated the identity, so a member can delay an answer by one lease. Simultaneous requests can give each home another winner |
+
+A lease must expire, since its holder may crash. The durations double from 2 s to 64 s, so a delay of D costs about log2(D) answers from each home.
+A factor of 4 would cost fewer, but two dishonest identities could then use up the 10 s.
+
+## Measurements
+
+`crates/tangle-device/tests/device/encryption/answers.rs`, in virtual time, with 12 holders and one request. "Before" is the pacing by saves.
+The tests now have 30 holders, and assert three answers for each lease, since two traces differed in how often the homes chose different members.
+
+| After the request has arrived | Answers before | With leases |
+| --- | ---: | ---: |
+| The holders' commits take 20 s | 12 | Up to 5 |
+| The relays' commits take 2.5 s | 11 | Up to 4 |
+| All holders are offline for 10 minutes, and return at once | 12 | 3 |
+
+With 15 requests and 15 holders whose commits take 4 s, there are 51 answers. Pacing, which is deleted, kept that case under the same bound of 60.
+
+## Wrong guesses
+
+- That slow deliveries were the only cause. A holder that lost its gateway during its delay signed its answer offline, and uploaded it after the partition.
+- That holders who return together would cause one answer. The three homes each saw another holder first.
