@@ -6,4 +6,6 @@
 - **Fix:** Reads wait for a roster that a peer has announced, and then for the logs of the relays that it adds, unless the local log has ordered it.
 - **Wrong guess:** That the operator's own roster could wait too. A relay that it adds may be silent, which held every read for 3 s.
 - **Test:** `no_read_is_current_between_the_return_of_a_lost_roster_and_that_of_its_log` in `crates/tangle-relay/tests/fleet/lost_rosters.rs`.
-- **Limit:** If the added relay is unreachable again by then, the three cannot tell the roster from a new addition. Relays on new machines start such a log only after the operator's `network status`, from a directory that lacks roster 2 too.
+- **Second symptom:** The wait ended once the fourth relay was unreachable again, and the three took the roster for a new addition.
+- **Second fix:** The sender's views travel in the roster's frame, so the three join the real log with it. A mark on the roster would have needed its own storage, forwarding and remedy, which the log has already. The test is `no_read_is_current_if_the_relay_that_returns_a_lost_roster_fails_at_once`.
+- **Limit:** A roster from the operator, or from a relay without a log, carries no views. Relays on new machines start their own log only after the operator's `network status`, from a directory that lacks roster 2 too.

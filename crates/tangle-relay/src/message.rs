@@ -93,6 +93,9 @@ pub(crate) enum RelayMessage {
         tangle: TangleId,
         is_urgent: bool,
     },
+    /// Precedes `Roster` to a relay that may have another log. It can precede the receiver's `PeerHello`, so it has no feature
+    /// bit: earlier releases skip it.
+    RosterWithViews(SignedRoster, FleetMessage),
     /// A message of a later release, which the receiver skips.
     #[serde(other)]
     Unknown,

@@ -7,7 +7,7 @@ use tangle_core::PublicKey;
 use super::FleetLog;
 use crate::group::RaftStorage;
 use crate::limits::MAX_RECENT_CHANGES;
-use crate::message::{LogHeader, LogId, LogRank, Message, Position};
+use crate::message::{FleetMessage, LogHeader, LogId, LogRank, Message, Position};
 use crate::unobserved::UnobservedStores;
 use crate::{Change, History};
 
@@ -67,6 +67,26 @@ impl FleetLog {
             _ => Message::History(log.header.clone(), self.history.clone(), log.unobserved.clone()),
         };
         self.send_message(key, message);
+    }
+
+    /// Returns the local views for the relay `key`, unless that has announced the local log. They accompany a roster.
+    pub fn export_views(&self, key: &PublicKey) -> Option<FleetMessage> {
+        let log = self.log.as_ref().filter(|_| self.find_position(key).is_none())?;
+        // A sole voter's views are committed only once they are durable.
+        let is_committed =
+            log.group.get_voters() != [self.member] || self.get_adopted_view() == Some(self.history.get_view());
+        is_committed
+            .then(|| FleetMessage(Message::History(log.header.clone(), self.history.clone(), log.unobserved.clone())))
+    }
+
+    /// Joins the log of a result of [`Self::export_views`] if that replaces the local one. `sender` need not be connected.
+    pub fn import_views(&mut self, sender: PublicKey, FleetMessage(message): FleetMessage) {
+        if let Message::History(header, history, unobserved) = message
+            && self.peers.contains_key(&sender)
+            && self.get_log_id().is_some_and(|id| id != header.id)
+        {
+            self.handle_history(sender, header, (history, unobserved));
+        }
     }
 
     pub(super) fn handle_changes(&mut self, now: Duration, (log, first_view): (LogId, u64), changes: Vec<Change>) {

@@ -1,11 +1,9 @@
 //! Routing each frame and event to the role that handles it.
 
-use std::cmp::Ordering;
-
 use bytes::Bytes;
 use smallvec::SmallVec;
-use tangle_core::TangleId;
-use tangle_fleet::FleetLog;
+use tangle_core::{SignedRoster, TangleId};
+use tangle_fleet::{FleetLog, FleetMessage};
 use tangle_store::Store;
 use tangle_sync::{
     Admission, ChannelId, ChannelMessage, CloseReason, ConnectionId, ConnectionInfo, ControlMessage, DisconnectReason,
@@ -14,6 +12,7 @@ use tangle_sync::{
 };
 
 use super::fleet::send_fleet_messages;
+use super::roster::compare_roster_versions;
 use super::{DialMessage, Roles};
 use crate::clock::FleetClock;
 use crate::context::Context;
@@ -114,25 +113,19 @@ impl Roles {
                     self.connections.remove_connection(connection);
                     context.mesh.record_peer_roster_version(context.now.monotonic, roster_version);
                 }
-                compare_roster_versions(context, connection, roster_version);
+                compare_roster_versions(context, (connection, info.peer_key), roster_version);
             }
             RelayMessage::Unknown | RelayMessage::RetiredReservation => {}
             RelayMessage::RosterVersion(version) => {
                 if is_operator && version <= context.mesh.get_roster_version() {
                     self.replication.confirm_roster(context);
                 }
-                compare_roster_versions(context, connection, version)
+                compare_roster_versions(context, (connection, info.peer_key), version)
             }
-            RelayMessage::Roster(roster) => {
-                let is_adopted = self.offer_roster(context, roster)?;
-                if is_adopted && !is_operator {
-                    context.mesh.await_added_relays(context.now.monotonic);
-                }
-                // The new relay's `PeerHello` came too early, so it must dial again.
-                if is_adopted && !info.is_outbound && context.mesh.find_listed_relay(&info.peer_key).is_some() {
-                    context.io.close(connection);
-                    self.connections.remove_connection(connection);
-                }
+            RelayMessage::Roster(roster) if is_operator => _ = self.offer_roster(context, roster)?,
+            RelayMessage::Roster(roster) => self.handle_first_roster(context, (connection, &info), roster, None)?,
+            RelayMessage::RosterWithViews(roster, views) => {
+                self.handle_first_roster(context, (connection, &info), roster, Some(views))?
             }
             RelayMessage::IncarnationRequest if context.mesh.find_listed_relay(&info.peer_key).is_some() => {
                 context.mesh.send_incarnation(context.io, connection);
@@ -160,6 +153,22 @@ impl Roles {
                 self.bootstrap_connections.insert(connection, context.now.monotonic);
             }
             _ => return Err(Violation::Unexpected),
+        }
+        Ok(())
+    }
+
+    fn handle_first_roster(
+        &mut self,
+        context: &mut Context,
+        (connection, info): (ConnectionId, &ConnectionInfo),
+        roster: SignedRoster,
+        views: Option<FleetMessage>,
+    ) -> Result<(), Violation> {
+        let is_adopted = self.offer_peer_roster(context, info.peer_key, roster, views)?;
+        // The new relay's `PeerHello` came too early, so it must dial again.
+        if is_adopted && !info.is_outbound && context.mesh.find_listed_relay(&info.peer_key).is_some() {
+            context.io.close(connection);
+            self.connections.remove_connection(connection);
         }
         Ok(())
     }
@@ -244,7 +253,7 @@ impl Roles {
             RelayMessage::Unknown => {}
             RelayMessage::RosterVersion(version) => {
                 context.mesh.record_peer_roster_version(context.now.monotonic, version);
-                compare_roster_versions(context, peer_connection, version);
+                compare_roster_versions(context, (peer_connection, context.mesh.get_key(relay)), version);
             }
             RelayMessage::Fleet(message) => {
                 let key = context.mesh.get_key(relay);
@@ -260,9 +269,10 @@ impl Roles {
                 }
             }
             RelayMessage::Roster(roster) => {
-                if self.offer_roster(context, roster)? {
-                    context.mesh.await_added_relays(context.now.monotonic);
-                }
+                _ = self.offer_peer_roster(context, context.mesh.get_key(relay), roster, None)?
+            }
+            RelayMessage::RosterWithViews(roster, views) => {
+                self.offer_peer_roster(context, context.mesh.get_key(relay), roster, Some(views))?;
             }
             RelayMessage::PeerHello { .. }
             | RelayMessage::IncarnationRequest
@@ -423,15 +433,4 @@ impl Roles {
         }
         has_events
     }
-}
-
-/// Makes the end with the older roster get the newer one.
-fn compare_roster_versions(context: &mut Context, connection: ConnectionId, peer_version: u64) {
-    let version = context.mesh.get_roster_version();
-    let message = match peer_version.cmp(&version) {
-        Ordering::Less => RelayMessage::Roster(context.mesh.get_roster().clone()),
-        Ordering::Greater => RelayMessage::RosterVersion(version),
-        Ordering::Equal => return,
-    };
-    send_relay_message(context.io, connection, &message);
 }

@@ -1,10 +1,15 @@
 //! Adopting a newer roster, from the fleet log or from anyone who has it, and passing the operator's proposal to the log.
 
-use tangle_core::{Roster, RosterError, SignedRoster};
+use std::cmp::Ordering;
+
+use tangle_core::{PublicKey, Roster, RosterError, SignedRoster};
+use tangle_fleet::FleetMessage;
+use tangle_sync::{ConnectionId, send_relay_message};
 
 use super::{ROSTER_KEY, Roles, provisional};
 use crate::context::Context;
 use crate::limits::ROSTER_SERIES_LENGTH;
+use crate::message::RelayMessage;
 use crate::placement::RelayId;
 use crate::values::write_value;
 
@@ -25,7 +30,45 @@ pub(crate) fn is_roster_lost(present: &Roster, device_roster: &Roster) -> bool {
         || (device_roster.version == present.version && device_roster != present && !device_roster.is_summary())
 }
 
+/// Makes the end of `connection` with the older roster get the newer one. `key` is that of the other end.
+pub(super) fn compare_roster_versions(
+    context: &mut Context,
+    (connection, key): (ConnectionId, PublicKey),
+    peer_version: u64,
+) {
+    let (roster, version) = (context.mesh.get_roster(), context.mesh.get_roster_version());
+    match peer_version.cmp(&version) {
+        Ordering::Less => {
+            if let Some(views) = roster.roster.find_relay(&key).and_then(|_| context.mesh.fleet.export_views(&key)) {
+                send_relay_message(context.io, connection, &RelayMessage::RosterWithViews(roster.clone(), views));
+            }
+            send_relay_message(context.io, connection, &RelayMessage::Roster(roster.clone()));
+        }
+        Ordering::Greater => send_relay_message(context.io, connection, &RelayMessage::RosterVersion(version)),
+        Ordering::Equal => {}
+    }
+}
+
 impl Roles {
+    /// Takes a roster from the relay `sender`, and returns whether it was adopted.
+    ///
+    /// It may be a lost one, whose devices trust this relay from then on. So the sender's `views` apply in the same step.
+    pub(super) fn offer_peer_roster(
+        &mut self,
+        context: &mut Context,
+        sender: PublicKey,
+        roster: SignedRoster,
+        views: Option<FleetMessage>,
+    ) -> Result<bool, RosterError> {
+        let is_adopted = self.offer_roster(context, roster)?;
+        if is_adopted {
+            context.mesh.await_added_relays(context.now.monotonic);
+            views.into_iter().for_each(|views| context.mesh.fleet.import_views(sender, views));
+            self.apply_fleet_changes(context);
+        }
+        Ok(is_adopted)
+    }
+
     /// Ignores a `roster` that is not the successor of the present one.
     pub(super) fn propose_roster(&mut self, context: &mut Context, roster: SignedRoster) -> Result<(), RosterError> {
         let present = context.mesh.get_roster();

@@ -73,6 +73,23 @@ fn no_read_is_current_between_the_return_of_a_lost_roster_and_that_of_its_log() 
 }
 
 #[test]
+fn no_read_is_current_if_the_relay_that_returns_a_lost_roster_fails_at_once() {
+    let (mut fleet, reader, feed) = lose_roster();
+    fleet.network.set_extra_delay(fleet.hosts[3], Duration::from_millis(200));
+    fleet.start_relay(3);
+    fleet.wait_until(|fleet| (0..3).any(|index| fleet.get_node(index).get_roster().roster.version == 2));
+    fleet.network.partition_hosts(&[fleet.hosts[3]]);
+    fleet.kill_relay(3);
+    fleet.set_online(reader, true);
+    let is_current = |fleet: &mut Fleet| fleet.get_device(reader).get_feed(feed).unwrap().is_current;
+    fleet.assert_during(3 * CONVERGENCE_TIMEOUT, |fleet| !is_current(fleet));
+    fleet.network.heal_links();
+    fleet.start_relay(3);
+    fleet.wait_until(is_current);
+    assert_eq!(fleet.count_shown_posts(reader, &[feed]), 1);
+}
+
+#[test]
 fn a_relay_that_has_missed_a_roster_does_not_take_it_for_a_lost_one() {
     let mut fleet = Fleet::start(3);
     let (device, _) = fleet.start_author(1);
