@@ -12,13 +12,11 @@ use crate::{
 };
 
 impl Composer<'_> {
-    /// Composes a `key_notice` in `feed`. One by the owner that names `successor` converts the feed, or upholds its conversion.
-    pub fn compose_key_notice(
-        &mut self,
-        feed: &Graph,
-        successor: Option<TangleId>,
-    ) -> Result<Composition, ComposeError> {
-        let body = successor.map(|id| ControlField::Successor.encode_id(&id)).unwrap_or_default();
+    /// Composes a `key_notice` in `feed`. One by the owner converts the feed to the first of `successors`, or upholds that
+    /// conversion. The others are superseded.
+    pub fn compose_key_notice(&mut self, feed: &Graph, successors: &[TangleId]) -> Result<Composition, ComposeError> {
+        let append_id = |body: Bytes, id| ControlField::Successor.append_id(&body, id);
+        let body = successors.iter().try_fold(Bytes::new(), append_id).expect("a body of fields takes another");
         self.compose_feed_post(feed, Kind::KeyNotice, body)
     }
 

@@ -23,7 +23,7 @@ pub enum ControlField {
     Batch = 4,
     /// Marks a `control_merge` whose parents are the revocations about admins.
     Summary = 5,
-    /// In the owner's `key_notice` in a feed of format 1: the feed that it is converted to.
+    /// In the owner's `key_notice` in a feed of format 1: the feed that it is converted to. Further ones name superseded successors.
     Successor = 6,
     /// The grant or revocation that this one copies from the other tangle of a converted feed.
     Source = 7,
@@ -44,10 +44,16 @@ impl ControlField {
         self.append_id(&[], id).expect("an empty body takes any field")
     }
 
-    /// Returns the ID in this field of the body of `post`.
+    /// Returns the first ID in this field of the body of `post`.
     pub fn find_id(self, post: &Post) -> Option<PostId> {
-        let fields = post.body().bytes_or_empty().strip_prefix(&MARKER_BODY[..])?.as_chunks::<FIELD_BYTES>().0;
-        fields.iter().find(|field| field[0] == self as u8)?.last_chunk().copied().map(PostId)
+        self.iterate_ids(post).next()
+    }
+
+    /// Iterates over the IDs of all such fields in the body of `post`.
+    pub(crate) fn iterate_ids(self, post: &Post) -> impl Iterator<Item = PostId> {
+        let fields = post.body().bytes_or_empty().strip_prefix(&MARKER_BODY[..]).unwrap_or_default();
+        let fields = fields.as_chunks::<FIELD_BYTES>().0.iter().filter(move |field| field[0] == self as u8);
+        fields.filter_map(|field| field.last_chunk().copied().map(PostId))
     }
 
     /// Returns the body that consists of this tag.

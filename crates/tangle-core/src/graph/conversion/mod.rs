@@ -66,6 +66,7 @@ impl Graph {
         let mut conversions = Vec::from_iter(conversions);
         conversions.sort_by(|&left, &right| self.compare_display_order(get_index(right), get_index(left)));
         let mut listed_ids = BTreeSet::new();
-        conversions.into_iter().filter_map(find_id).filter(|id| listed_ids.insert(*id)).collect()
+        let iterate_ids = |notice: u32| ControlField::Successor.iterate_ids(authority.get_post(notice));
+        conversions.into_iter().flat_map(iterate_ids).filter(|id| listed_ids.insert(*id)).collect()
     }
 }

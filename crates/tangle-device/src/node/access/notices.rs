@@ -6,7 +6,7 @@ use std::time::Duration;
 use tangle_core::{Composition, Graph, KeyLevel, Kind, PostId, TangleId};
 use tangle_sync::Time;
 
-use super::conversion::{find_awaited_successor, find_upheld_successor};
+use super::conversion::{list_awaited_successors, list_upheld_successors};
 use crate::Result;
 use crate::error::{ErrorKind, log_failure};
 use crate::node::Context;
@@ -108,7 +108,7 @@ impl Notices {
         self.scheduled.append(&mut self.parked);
     }
 
-    /// The notice in a converted feed also waits until the successor `is_settled`, so that it can name that.
+    /// The notice in a converted feed also waits until each successor `is_settled`, so that it can name them.
     pub fn post_due_notices(
         &mut self,
         context: &mut Context,
@@ -122,8 +122,8 @@ impl Notices {
                 continue;
             }
             let result = tangle_store::Store::try_step(context, |context| {
-                let successor = find_awaited_successor(context, feed)?;
-                match is_current(&context.identity.id) && is_current(&feed) && successor.iter().all(&is_settled) {
+                let successors = list_awaited_successors(context, feed)?;
+                match is_current(&context.identity.id) && is_current(&feed) && successors.iter().all(&is_settled) {
                     true => self.post_notices(context, now, &[feed]).map(drop),
                     false => link_revocations(context, now, feed),
                 }
@@ -205,8 +205,8 @@ fn compose_due_notice(context: &mut Context, now: Time, feed: TangleId) -> Resul
     if !is_notice_due(context, feed)? {
         return Ok(None);
     }
-    let successor = find_upheld_successor(context, feed)?;
-    match context.compose_posts(now, feed, None, |composer, graph| composer.compose_key_notice(graph, successor)) {
+    let successors = list_upheld_successors(context, feed)?;
+    match context.compose_posts(now, feed, None, |composer, graph| composer.compose_key_notice(graph, &successors)) {
         // Only a later control post can change that, and it schedules another check.
         Err(error) if error.get_kind() == ErrorKind::Forbidden => {
             tracing::warn!(%feed, %error, "cannot post a key notice");

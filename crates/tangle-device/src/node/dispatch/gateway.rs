@@ -215,8 +215,8 @@ impl DeviceNode {
         match *event {
             EngineEvent::Synced { tangle, status, .. } => {
                 self.access.notices.handle_synced(&self.context, tangle);
-                if let Some(partner) = self.access.conversions.find_partner(&tangle) {
-                    self.access.notices.handle_synced(&self.context, partner);
+                for feed in self.access.conversions.iterate_naming_feeds(tangle) {
+                    self.access.notices.handle_synced(&self.context, feed);
                 }
                 self.access.conversions.schedule_review(tangle);
                 self.advance_cascades(now);

@@ -48,7 +48,7 @@ impl World {
     }
 
     /// Returns the committed posts with all stored parts.
-    fn read_feed(&mut self, host: HostId, feed: TangleId) -> Vec<Post> {
+    pub fn read_feed(&mut self, host: HostId, feed: TangleId) -> Vec<Post> {
         self.get_node(host).get_store_mut().read_posts_with_slices(&feed, 0..u32::MAX, usize::MAX).unwrap()
     }
 

@@ -15,7 +15,7 @@ fn sign_conversion(world: &mut World, owner: HostId, feed: TangleId) -> TangleId
     successor
 }
 
-fn convert_feed(world: &mut World, owner: HostId, feed: TangleId) -> TangleId {
+pub fn convert_feed(world: &mut World, owner: HostId, feed: TangleId) -> TangleId {
     let successor = sign_conversion(world, owner, feed);
     world.network.run_for(TIMEOUT);
     successor
@@ -91,6 +91,54 @@ fn an_absent_member_gets_the_posts_of_concurrent_conversions() {
     let listed_feeds = successors.into_iter().chain([feed]).filter(|tangle| !node.is_secondary_tangle(tangle));
     assert_eq!(Vec::from_iter(listed_feeds), [present]);
     assert!(node.is_feed_current(present) && node.is_current());
+}
+
+#[test]
+fn an_absent_member_gets_a_superseded_successor_whose_converting_key_is_revoked() {
+    let (mut world, feed, [phone, member]) = World::start_with_feed(PostFormat::V1);
+    let devices = [(); 2].map(|()| world.link_device(phone));
+    world.network.run_for(TIMEOUT);
+    devices.into_iter().chain([member]).for_each(|host| world.set_online(host, false));
+    let successors = devices.map(|host| sign_conversion(&mut world, host, feed));
+    for (host, successor) in std::iter::zip(devices, successors) {
+        world.send_text(host, successor, "concurrent");
+    }
+    devices.into_iter().for_each(|host| reconnect_device(&mut world, host));
+    world.network.run_for(TIMEOUT);
+    let present = world.get_node(phone).get_successors().resolve_feed(feed);
+    for host in devices {
+        world.revoke_device(phone, host);
+        world.network.run_for(TIMEOUT);
+    }
+    reconnect_device(&mut world, member);
+    world.network.run_for(TIMEOUT);
+    assert_eq!(world.get_node(member).get_successors().resolve_feed(feed), present);
+    for successor in successors {
+        assert!(world.get_node(member).is_feed_followed(&successor), "is present: {}", successor == present);
+        assert_eq!(list_texts(&mut world, member, successor), ["concurrent"]);
+    }
+}
+
+#[test]
+fn following_a_stored_tangle_of_a_converted_feed_gets_the_other() {
+    for is_successor in [false, true] {
+        let (mut world, feed, [owner]) = World::start_with_feed(PostFormat::V1);
+        world.send_text(owner, feed, "earlier");
+        let (successor, newcomer) = (convert_feed(&mut world, owner, feed), world.add_person());
+        grant_role(&mut world, owner, successor, newcomer, Role::Reader);
+        world.send_text(owner, successor, "later");
+        let tangle = if is_successor { successor } else { feed };
+        let posts = world.read_feed(owner, tangle);
+        world.call(newcomer, |node, _| node.start_import(tangle, posts)).unwrap();
+        world.network.run_for(TIMEOUT);
+        world.restart_device(newcomer, true);
+        world.network.run_for(TIMEOUT);
+        world.network.set_disk_delay(newcomer, std::time::Duration::from_millis(100));
+        world.call(newcomer, |node, now| node.follow_feed(now, tangle)).unwrap();
+        world.wait_until(newcomer, |node| node.is_current());
+        assert!([feed, successor].iter().all(|tangle| world.get_node(newcomer).is_feed_followed(tangle)));
+        assert_eq!(list_texts(&mut world, newcomer, successor), ["earlier", "later"]);
+    }
 }
 
 #[test]

@@ -5,7 +5,7 @@ mod approvals;
 mod cascade_records;
 mod cascades;
 mod clocks;
-mod conversion;
+pub mod conversion;
 mod departures;
 mod forged_cascades;
 mod history;

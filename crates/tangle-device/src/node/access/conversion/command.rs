@@ -57,7 +57,7 @@ impl DeviceNode {
         }
         let notice = self
             .context
-            .compose_posts(now, feed, None, |composer, graph| composer.compose_key_notice(graph, Some(successor)))?;
+            .compose_posts(now, feed, None, |composer, graph| composer.compose_key_notice(graph, &[successor]))?;
         self.context.insert_composition(notice)?;
         let link =
             Link { successor: Some(successor), has_caught_up: true, needs_announcement: true, ..Link::default() };
@@ -86,7 +86,11 @@ impl DeviceNode {
         self.check_admin(feed)?;
         match self.get_store_mut().read_uncommitted_graph(&feed, Graph::format)? {
             PostFormat::V2 => Ok(Some(feed)),
-            PostFormat::V1 => super::find_upheld_successor(&mut self.context, feed),
+            PostFormat::V1 => {
+                let present = super::list_awaited_successors(&mut self.context, feed)?.first().copied();
+                let upheld = super::list_upheld_successors(&mut self.context, feed)?;
+                Ok(present.filter(|successor| upheld.contains(successor)))
+            }
         }
     }
 

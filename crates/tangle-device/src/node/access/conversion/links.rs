@@ -54,24 +54,24 @@ impl Root {
     }
 }
 
-/// Returns the successor that the person, as the owner of `feed`, must have caught up on before a key notice there.
-pub(in crate::node::access) fn find_awaited_successor(
-    context: &mut Context,
-    feed: TangleId,
-) -> Result<Option<TangleId>> {
+/// Lists the successors that the person, as the owner of `feed`, must have caught up on before a key notice there: the present
+/// one, and the superseded ones that members follow.
+pub(in crate::node::access) fn list_awaited_successors(context: &mut Context, feed: TangleId) -> Result<Vec<TangleId>> {
     let identity = context.identity.id;
-    let find_successor = |graph: &Graph| graph.find_successor().filter(|_| graph.get_owner() == Some(identity));
-    Ok(context.get_store_mut().read_uncommitted_graph(&feed, find_successor)?)
+    let list_successors = |graph: &Graph| (graph.get_owner() == Some(identity)).then(|| graph.list_successors());
+    let mut successors = context.get_store_mut().read_uncommitted_graph(&feed, list_successors)?.unwrap_or_default();
+    successors.truncate(1 + MAX_FOLLOWED_SUCCESSORS as usize);
+    Ok(successors)
 }
 
-/// Returns the successor that the person's next key notice in `feed` names. A stolen key's withheld one ends with that notice.
-pub(in crate::node::access) fn find_upheld_successor(
-    context: &mut Context,
-    feed: TangleId,
-) -> Result<Option<TangleId>> {
-    let Some(successor) = find_awaited_successor(context, feed)? else { return Ok(None) };
-    let roots = Root::read_feed(context, &successor)?.zip(Root::read_feed(context, &feed)?);
-    Ok(roots.filter(|(new, old)| new.can_succeed(feed, old)).map(|_| successor))
+/// Lists the successors that the person's next key notice in `feed` names. A stolen key's withheld one ends with that notice.
+pub(in crate::node::access) fn list_upheld_successors(context: &mut Context, feed: TangleId) -> Result<Vec<TangleId>> {
+    let mut successors = Vec::new();
+    for successor in list_awaited_successors(context, feed)? {
+        let roots = Root::read_feed(context, &successor)?.zip(Root::read_feed(context, &feed)?);
+        successors.extend(roots.filter(|(new, old)| new.can_succeed(feed, old)).map(|_| successor));
+    }
+    Ok(successors)
 }
 
 impl DeviceNode {
@@ -100,6 +100,7 @@ impl DeviceNode {
         };
         let previous = self.access.conversions.claims.get(&feed).copied();
         if previous.is_none() && !self.is_feed_followed(&feed) {
+            self.access.conversions.set_unreviewed(self.context.get_store_mut(), feed, true);
             return Ok(());
         }
         let old_root = Root::read(&mut self.context, &predecessor)?;
@@ -127,6 +128,10 @@ impl DeviceNode {
         let mut link = match self.access.conversions.links.get(&feed).cloned() {
             Some(link) => link,
             None if successor.is_some() && self.is_feed_followed(&feed) => Link::default(),
+            None if successor.is_some() => {
+                self.access.conversions.set_unreviewed(self.context.get_store_mut(), feed, true);
+                return Ok(());
+            }
             None => return Ok(()),
         };
         let old_root = Root::read_feed(&mut self.context, &feed)?;

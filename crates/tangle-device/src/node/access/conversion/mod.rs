@@ -16,7 +16,7 @@ use tangle_store::Store;
 use tangle_sync::Time;
 
 pub(super) use self::copies::list_inherited_grants;
-pub(super) use self::links::{find_awaited_successor, find_upheld_successor};
+pub(super) use self::links::{list_awaited_successors, list_upheld_successors};
 pub use self::successors::Successors;
 use self::superseded::{SUPERSEDED_SUCCESSORS, SupersededSuccessors};
 use super::{AccessWarning, Subjects};
@@ -28,6 +28,8 @@ use crate::node::values::{Setting, Table};
 const LINKS: Table<Link> = Table::new("successor/1/");
 /// By successor.
 const CLAIMS: Table<Claim> = Table::new("predecessor/1/");
+/// The tangles that named another while they were not followed, as after an import.
+const UNREVIEWED_TANGLES: Table<()> = Table::new("unreviewed-conversion/1/");
 /// Whether the feeds that an earlier release stored have been searched for conversions.
 const ARE_FEEDS_SEARCHED: Setting<bool> = Setting::new("conversion-search/1");
 
@@ -77,6 +79,7 @@ pub(in crate::node) struct Conversions {
     successors: Successors,
     /// By predecessor.
     superseded: BTreeMap<TangleId, SupersededSuccessors>,
+    unreviewed_tangles: BTreeSet<TangleId>,
     /// The tangles that the next flush reviews.
     due_tangles: BTreeSet<TangleId>,
     /// By predecessor: when this device signs the copies that it has left to other devices.
@@ -93,6 +96,7 @@ impl Conversions {
             successors.set_successor(*feed, link.successor);
         }
         Self {
+            unreviewed_tangles: UNREVIEWED_TANGLES.list(store).into_iter().map(|(tangle, ())| tangle.into()).collect(),
             due_tangles: links.keys().copied().collect(),
             links,
             claims: CLAIMS.list(store).into_iter().map(|(feed, claim)| (feed.into(), claim)).collect(),
@@ -126,7 +130,7 @@ impl Conversions {
     }
 
     /// Iterates over the feeds whose notices name `tangle` as a successor, superseded or not.
-    fn iterate_naming_feeds(&self, tangle: TangleId) -> impl Iterator<Item = TangleId> {
+    pub fn iterate_naming_feeds(&self, tangle: TangleId) -> impl Iterator<Item = TangleId> {
         let linkers = self.links.iter().filter(move |(_, link)| link.successor == Some(tangle)).map(|(feed, _)| *feed);
         linkers.chain(
             self.superseded.iter().filter(move |(_, records)| records.contains_key(&tangle)).map(|(feed, _)| *feed),
@@ -142,6 +146,7 @@ impl Conversions {
     pub fn schedule_review(&mut self, tangle: TangleId) {
         if self.links.contains_key(&tangle)
             || self.claims.contains_key(&tangle)
+            || self.unreviewed_tangles.contains(&tangle)
             || self.iterate_naming_feeds(tangle).next().is_some()
             || self.claims.values().any(|claim| claim.predecessor == tangle)
         {
@@ -162,7 +167,17 @@ impl Conversions {
         }
     }
 
+    /// With `is_unreviewed`, following `tangle` will review it.
+    fn set_unreviewed(&mut self, store: &mut Store, tangle: TangleId, is_unreviewed: bool) {
+        if is_unreviewed && self.unreviewed_tangles.insert(tangle) {
+            UNREVIEWED_TANGLES.put(store, &tangle.0, &());
+        } else if !is_unreviewed && self.unreviewed_tangles.remove(&tangle) {
+            UNREVIEWED_TANGLES.delete(store, &tangle.0);
+        }
+    }
+
     fn store_link(&mut self, store: &mut Store, feed: TangleId, link: Link) {
+        self.set_unreviewed(store, feed, false);
         if self.links.get(&feed) != Some(&link) {
             LINKS.put(store, &feed.0, &link);
             self.links.insert(feed, link);
@@ -170,6 +185,7 @@ impl Conversions {
     }
 
     fn store_claim(&mut self, store: &mut Store, feed: TangleId, claim: Claim) {
+        self.set_unreviewed(store, feed, false);
         if self.claims.insert(feed, claim) != Some(claim) {
             CLAIMS.put(store, &feed.0, &claim);
         }
