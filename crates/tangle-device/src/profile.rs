@@ -26,6 +26,9 @@ pub(crate) struct ProfileRecord {
     /// Makes an `identity_merge` a cascade record. It lists the earlier records that stay in force without a live signer.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub endorsed_cascades: Option<Vec<PostId>>,
+    /// In an `identity_merge`, a post of the feed list that unblocks someone.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unblock: Option<PostId>,
 }
 
 impl ProfileRecord {

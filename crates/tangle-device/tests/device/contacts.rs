@@ -78,6 +78,33 @@ fn a_decline_and_a_block_apply_on_all_devices() {
 }
 
 #[test]
+fn a_block_spares_only_a_grant_that_follows_an_unblock_on_another_device() {
+    for is_unblocked in [true, false] {
+        let (mut world, _, [phone, follower]) = World::start_with_feed(PostFormat::V1);
+        let laptop = world.link_device(phone);
+        world.network.run_for(TIMEOUT);
+        let (identity, feed) =
+            (world.get_node(follower).get_identity(), world.get_status(phone).personal_feed.unwrap());
+        world.set_online(laptop, is_unblocked);
+        world.call(phone, |node, now| node.set_blocked(now, identity, true)).unwrap();
+        world.network.run_for(TIMEOUT);
+        world.set_online(laptop, false);
+        world.call(laptop, |node, now| node.set_blocked(now, identity, false)).unwrap();
+        world.add_member(laptop, feed, follower, Role::Reader);
+        world.network.run_for(TIMEOUT);
+        // The phone gets the personal feed long before the feed list.
+        let posts = world.read_feed(laptop, feed);
+        world.call(phone, |node, _| node.start_import(feed, posts)).unwrap();
+        for is_laptop_online in [false, true] {
+            world.set_online(laptop, is_laptop_online);
+            world.network.run_for(TIMEOUT);
+            let role = world.get_node(phone).get_store_mut().read_graph(&feed, |graph| graph.get_role(&identity));
+            assert_eq!(role.unwrap(), is_unblocked.then_some(Role::Reader));
+        }
+    }
+}
+
+#[test]
 fn only_a_present_member_with_a_live_key_reaches_another() {
     let (mut world, feed, [owner, sender, recipient]) = World::start_with_feed(PostFormat::V1);
     let (stranger, stolen) = (world.add_person(), world.link_device(owner));

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use tangle_core::{IdentityId, TangleId};
+use tangle_core::{IdentityId, Kind, PrincipalError, TangleId};
 use tangle_sync::Time;
 
 use crate::error::{AccessError, ConversationError};
+use crate::profile::ProfileRecord;
 use crate::view::annotations::{Annotation, Subject};
 use crate::{DeviceNode, Result};
 
@@ -57,6 +58,27 @@ impl DeviceNode {
         );
         let annotation = Annotation::Block { identity, name: is_blocked.then(|| name.unwrap_or_default()) };
         let parents = previous.map_or_else(Vec::new, |register| register.parents);
-        self.publish_annotations(now, list, (&[annotation], &parents), None).map(drop)
+        let ids = self.publish_annotations(now, list, (&[annotation], &parents), None)?;
+        if !is_blocked {
+            // Every later grant links this record, so no device gets one without learning that the unblock exists.
+            let body = ProfileRecord { unblock: ids.first().copied(), ..Default::default() }.encode();
+            self.context.post_to_identity_log(now, Kind::IdentityMerge, body)?;
+            self.propagate_changes(now);
+        }
+        Ok(())
+    }
+
+    /// Tells whether the posts of `feed` follow an unblock by a live key that the feed lists lack so far.
+    pub(super) fn is_unblock_missing(&mut self, feed: TangleId) -> Result<bool> {
+        let (store, identity) = (self.context.engine.get_store_mut(), &self.context.identity);
+        let mut ids = store.read_uncommitted_graph(&feed, |graph| {
+            let is_revoked = |key| identity.log.get_principal(key) == Err(PrincipalError::Revoked);
+            let posts = graph.iterate_identity_posts(&identity.id).filter(|post| !is_revoked(&post.header().key));
+            Vec::from_iter(posts.filter_map(|post| ProfileRecord::decode(post).unblock))
+        })?;
+        for list in self.list_stored_feed_lists() {
+            self.get_store_mut().read_graph(&list, |graph| ids.retain(|id| graph.get_index(id).is_none()))?;
+        }
+        Ok(!ids.is_empty())
     }
 }

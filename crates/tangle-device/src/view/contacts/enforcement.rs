@@ -11,7 +11,7 @@ use crate::error::log_failure;
 use crate::limits::READ_RETRY_INTERVAL;
 use crate::{DeviceNode, Error, ErrorKind, Result};
 
-/// The time after a change in which the blocking device's own removals, or an unblock that precedes a grant, can arrive.
+/// The time after a change in which the blocking device's own removals can arrive.
 const ENFORCEMENT_DELAY: Duration = Duration::from_secs(2);
 
 /// The next change that a block requires in one feed.
@@ -127,6 +127,10 @@ impl DeviceNode {
     /// A `standard` key may neither remove nor leave. It leaves a removal to the person's other devices.
     fn apply_block_action(&mut self, now: Time, feed: TangleId) -> Result<()> {
         let Some(action) = self.find_block_action(feed, &self.blocks.blocked_people.clone())? else { return Ok(()) };
+        // The arrival of the unblock schedules the feed again.
+        if self.is_unblock_missing(feed)? {
+            return Ok(());
+        }
         let result = match action {
             BlockAction::Remove(person) => self.revoke_members(now, feed, vec![person]).map(drop),
             BlockAction::Leave => self.leave_feed(now, feed).map(drop),
