@@ -187,7 +187,7 @@ fn describe_feed(node: &mut DeviceNode, feed: TangleId, has_preview: bool) -> ta
         is_followed: node.is_feed_followed(&feed),
         post_count: overview.post_count,
         unread_count: overview.unread_count,
-        is_muted: tangles.iter().any(|tangle| node.is_muted(tangle)),
+        is_muted: node.is_feed_muted(feed),
         last_post: last_post.map(|post| PostPreview {
             id: post.id.to_string(),
             identity: post.identity.to_string(),

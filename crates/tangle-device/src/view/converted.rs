@@ -13,6 +13,11 @@ impl DeviceNode {
         predecessor.into_iter().chain([feed]).collect()
     }
 
+    /// Tells whether either tangle of the feed that `tangle` belongs to is muted.
+    pub fn is_feed_muted(&self, tangle: TangleId) -> bool {
+        self.get_successors().list_tangles(tangle).iter().any(|tangle| self.is_muted(tangle))
+    }
+
     /// Returns the predecessor of `feed` if that has the post `id`.
     fn find_predecessor_with(&mut self, feed: TangleId, id: &PostId) -> Result<Option<TangleId>> {
         let [predecessor, _] = self.list_feed_tangles(feed)[..] else { return Ok(None) };

@@ -32,6 +32,9 @@ pub(super) enum Table {
     Annotations,
     /// By log index: what this device's keys open of a request.
     OpenedRequests,
+    NotificationProgress,
+    /// By log index: the unread messages that may concern this person.
+    NotificationCandidates,
 }
 
 impl Table {

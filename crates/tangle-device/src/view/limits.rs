@@ -61,7 +61,7 @@ pub const MAX_LISTED_REQUESTS: usize = 200;
 pub(super) const MAX_REQUEST_ENVELOPES: usize = 8;
 /// The mentions of one post that count, and the people whom it notifies.
 pub const MAX_MENTIONS: usize = 16;
-/// The newest unread posts of each feed that a list of notifications examines, and the notifications that it has.
+/// The notifications in one list, and the newest unread messages of each feed that it examines without an index.
 pub const MAX_NOTIFICATION_COUNT: usize = 200;
 /// The UTF-8 bytes of a reaction's emoji.
 pub const MAX_EMOJI_BYTES: usize = 40;

@@ -18,6 +18,7 @@ pub mod limits;
 mod lookup;
 mod moderation;
 mod names;
+mod notification_index;
 mod notifications;
 mod overview;
 mod page;

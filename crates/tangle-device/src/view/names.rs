@@ -89,13 +89,17 @@ impl FeedReader<'_> {
         Ok(format!("{name} {SUFFIX_MARK}{}", &id[..length]).trim_start().to_owned())
     }
 
+    /// Returns the name of `identity` as [`fold_text`] gives it, or an empty string.
+    pub fn get_folded_name(&mut self, identity: &IdentityId) -> Result<String> {
+        Ok(self.get_row::<NameRow>(Table::Names, &identity.0)?.map(|row| fold_text(&row.name)).unwrap_or_default())
+    }
+
     /// Lists the people whose names follow an `@` in `text`. The longest name counts, and a suffix selects among namesakes.
     pub fn find_mentions(&mut self, text: &str) -> Result<BTreeSet<IdentityId>> {
         let mut identities = BTreeSet::new();
         if !text.contains(MENTION_MARKS) {
             return Ok(identities);
         }
-        let fold_text = |text: &str| super::normalize_name(&text.to_lowercase());
         let (text, rows) = (fold_text(text), self.scan_rows::<NameRow>(Table::Names, &[])?);
         let names = Vec::from_iter(rows.iter().map(|row| (fold_text(&row.name), row.identity)));
         for (start, mark) in text.match_indices(MENTION_MARKS).take(MAX_MENTIONS) {
@@ -116,12 +120,11 @@ impl FeedReader<'_> {
 
     /// Lists the people whom `query` names, with or without the suffix, or whose ID starts with it.
     pub fn find_identities(&mut self, query: &str) -> Result<Vec<IdentityId>> {
-        let fold_name = |name: &str| super::normalize_name(&name.to_lowercase());
         let suffixed_query = query.rsplit_once(SUFFIX_MARK).filter(|(_, prefix)| !prefix.is_empty());
         let (whole_name, suffixed_query) =
-            (fold_name(query), suffixed_query.map(|(name, prefix)| (fold_name(name), prefix)));
+            (fold_text(query), suffixed_query.map(|(name, prefix)| (fold_text(name), prefix)));
         let is_match = |identity: &IdentityId, name: &str| {
-            let name = fold_name(name);
+            let name = fold_text(name);
             name == whole_name
                 || (suffixed_query.as_ref())
                     .is_some_and(|(query_name, prefix)| name == *query_name && identity.to_string().starts_with(prefix))
@@ -129,6 +132,19 @@ impl FeedReader<'_> {
         };
         let rows = self.scan_rows::<NameRow>(Table::Names, &[])?;
         Ok(rows.iter().filter(|row| is_match(&row.identity, &row.name)).map(|row| row.identity).collect())
+    }
+}
+
+fn fold_text(text: &str) -> String {
+    super::normalize_name(&text.to_lowercase())
+}
+
+/// Tells whether `text` mentions the person with `folded_name`, unless another's longer name fits too.
+pub(super) fn may_mention(text: &str, folded_name: &str, identity: &IdentityId) -> bool {
+    let is_match = |rest: &str| match_mention(rest, folded_name, identity).is_some();
+    text.contains(MENTION_MARKS) && {
+        let text = fold_text(text);
+        text.match_indices(MENTION_MARKS).take(MAX_MENTIONS).any(|(start, mark)| is_match(&text[start + mark.len()..]))
     }
 }
 

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use tangle_core::push::{MAX_SUBSCRIPTIONS, Subscription};
-use tangle_core::{IdentityId, PostId, PublicKey, TangleId};
+use tangle_core::{Graph, IdentityId, PostId, PublicKey, TangleId};
 use tangle_sync::Time;
 
 use super::annotations::{Annotation, Subject};
-use super::limits::{MAX_MENTIONS, MAX_NOTIFICATION_COUNT};
+use super::limits::{MAX_MENTIONS, MAX_NOTIFICATION_COUNT, READ_CHUNK_POST_COUNT};
 use super::names::MENTION_MARKS;
 use super::reader::{FeedReader, decode_message};
 use super::{RenderedPost, TextState};
@@ -33,6 +33,15 @@ pub struct Notification {
 }
 
 impl FeedReader<'_> {
+    /// Returns the author of the post `id` of this tangle or of its predecessor.
+    pub(super) fn find_author(&mut self, id: &PostId) -> Result<Option<IdentityId>> {
+        let find_author = |graph: &Graph| Some(graph.get_author(graph.get_index(id)?).0);
+        match self.read_graph(|graph| (find_author(graph), graph.get_predecessor()))? {
+            (None, Some(predecessor)) => Ok(self.context.get_store_mut().read_graph(&predecessor, find_author)?),
+            (author, _) => Ok(author),
+        }
+    }
+
     /// Lists the other members whom `post` concerns. `peer` is its author's counterpart, if the feed is a conversation.
     fn list_addressees(
         &mut self,
@@ -43,9 +52,8 @@ impl FeedReader<'_> {
             return Ok(Vec::new());
         }
         let mentions = if peer.is_some() { Default::default() } else { self.find_mentions(&post.text)? };
+        let replied_author = post.reply_to.map(|id| self.find_author(&id)).transpose()?.flatten();
         self.read_graph(|graph| {
-            let replied_author =
-                post.reply_to.and_then(|id| graph.get_index(&id)).map(|index| graph.get_author(index).0);
             let first = peer
                 .map(|peer| (peer, NotificationKind::Message))
                 .or(replied_author.map(|author| (author, NotificationKind::Reply)));
@@ -63,29 +71,28 @@ impl DeviceNode {
     /// It skips the feeds in which nothing has arrived after `after_sequence`.
     pub fn list_notifications(&mut self, after_sequence: u64) -> Result<Vec<Notification>> {
         let (identity, blocked, mut notifications) = (self.get_identity(), self.list_blocked_people()?, Vec::new());
+        let mut feeds = Vec::new();
+        // A long scan repeats this call many times, so all scans precede the rendering.
         for feed in self.list_followed_feeds() {
-            if self.is_muted(&feed)
-                || self.get_store().get_last_arrival(&feed) <= after_sequence
-                || self.get_overview(feed)?.unread_count == 0
+            if !self.is_feed_muted(feed)
+                && self.get_store().get_last_arrival(&feed) > after_sequence
+                && self.get_overview(feed)?.unread_count > 0
             {
-                continue;
+                let ranges = self.list_unread_ranges(feed)?;
+                feeds.push((feed, self.read_feed(feed, |reader| reader.scan_unread_messages(ranges))?));
             }
-            let (ranges, recipient) = (self.list_unread_ranges(feed)?, self.find_peer(feed)?.map(|_| identity));
+        }
+        for (feed, unread) in feeds {
+            let (recipient, max_count) =
+                (self.find_peer(feed)?.map(|_| identity), notifications.len() + MAX_NOTIFICATION_COUNT);
             self.read_feed(feed, |reader| {
-                let indexes = reader.read_graph(|graph| {
-                    let is_candidate = |&index: &u32| graph.is_content(index) && graph.get_author(index).0 != identity;
-                    Vec::from_iter(
-                        ranges.iter().cloned().flatten().rev().filter(is_candidate).take(MAX_NOTIFICATION_COUNT),
-                    )
-                })?;
-                for post in
-                    reader.render_posts(&indexes)?.into_iter().filter(|post| !blocked.contains_key(&post.identity))
-                {
-                    let own = reader
-                        .list_addressees(&post, recipient)?
-                        .into_iter()
-                        .find(|(addressee, _)| *addressee == identity);
-                    notifications.extend(own.map(|(_, kind)| Notification { kind, post }));
+                for indexes in reader.list_notification_candidates(unread)?.chunks(READ_CHUNK_POST_COUNT) {
+                    let posts = if notifications.len() < max_count { reader.render_posts(indexes)? } else { break };
+                    for post in posts.into_iter().filter(|post| !blocked.contains_key(&post.identity)) {
+                        let addressees = reader.list_addressees(&post, recipient)?;
+                        let own = addressees.into_iter().find(|(addressee, _)| *addressee == identity);
+                        notifications.extend(own.map(|(_, kind)| Notification { kind, post }));
+                    }
                 }
                 Ok(())
             })?;

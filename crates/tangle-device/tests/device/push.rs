@@ -6,6 +6,7 @@ use std::time::Duration;
 use tangle_core::push::Subscription;
 use tangle_core::{KeyLevel, PostFormat, PostId, TangleId};
 use tangle_device::PublishRequest;
+use tangle_device::view::limits::MAX_NOTIFICATION_COUNT;
 use tangle_device::view::{NotificationKind, encode_message};
 use tangle_relay::{RelayNode, RelayOptions};
 use tangle_virtual::{HostId, Stop};
@@ -59,6 +60,10 @@ fn send_reply(world: &mut World, host: HostId, feed: TangleId, target: PostId) {
     world.call(host, |node, now| node.publish(now, feed, request)).unwrap();
 }
 
+fn list_kinds(world: &mut World, host: HostId) -> Vec<NotificationKind> {
+    world.get_node(host).list_notifications(0).unwrap().iter().map(|notification| notification.kind).collect()
+}
+
 #[test]
 fn replies_and_mentions_notify_a_closed_phone_unless_another_device_mutes_or_blocks() {
     for format in [PostFormat::V1, PostFormat::V2] {
@@ -83,8 +88,7 @@ fn replies_and_mentions_notify_a_closed_phone_unless_another_device_mutes_or_blo
             world.network.run_for(Duration::from_millis(500));
         }
         assert_eq!(log.take_paths(&mut world), ["/phone"; 2]);
-        let kinds =
-            Vec::from_iter(world.get_node(laptop).list_notifications(0).unwrap().iter().map(|found| found.kind));
+        let kinds = list_kinds(&mut world, laptop);
         assert_eq!(kinds, [&[NotificationKind::Reply; 20][..], &[NotificationKind::Mention]].concat());
 
         let identity = world.get_node(author).get_identity();
@@ -99,6 +103,50 @@ fn replies_and_mentions_notify_a_closed_phone_unless_another_device_mutes_or_blo
             assert_eq!(log.take_paths(&mut world).len(), expected_count, "muted {is_muted}, blocked {is_blocked}");
             assert_eq!(world.get_node(laptop).list_notifications(0).unwrap().is_empty(), expected_count == 0);
         }
+    }
+}
+
+#[test]
+fn a_conversion_keeps_the_notifications_and_the_muting_of_a_feed() {
+    let (mut world, feed, [owner, phone, muter]) = World::start_with_feed(PostFormat::V1);
+    let log = PushLog::attach(&mut world);
+    let question = world.send_text(phone, feed, "question");
+    for (host, name) in [(phone, "phone"), (muter, "muter")] {
+        world.call(host, |node, now| node.set_display_name(now, name)).unwrap();
+        subscribe(&mut world, host, &format!("{ORIGIN}/{name}"));
+    }
+    world.call(muter, |node, _| node.set_muted(feed, true)).unwrap();
+    world.set_online(phone, false);
+    let successor = crate::invites::conversion::convert_feed(&mut world, owner, feed);
+    world.send_text(owner, successor, "@phone @muter");
+    assert_eq!(log.take_paths(&mut world), ["/phone"]);
+    assert_eq!(world.get_node(muter).list_notifications(0), Ok(Vec::new()));
+
+    world.set_online(phone, true);
+    world.network.run_for(TIMEOUT);
+    send_reply(&mut world, owner, successor, question);
+    assert_eq!(log.take_paths(&mut world), ["/phone"]);
+    assert_eq!(list_kinds(&mut world, phone), [NotificationKind::Reply, NotificationKind::Mention]);
+}
+
+#[test]
+fn the_list_has_an_unread_reply_and_mention_however_many_posts_follow() {
+    for format in [PostFormat::V1, PostFormat::V2] {
+        let (mut world, feed, [author, member]) = World::start_with_feed(format);
+        world.call(member, |node, now| node.set_display_name(now, "Wu")).unwrap();
+        let question = world.send_text(member, feed, "question");
+        world.set_online(member, false);
+        let mention = world.send_text(author, feed, "@wu hello");
+        world.send_text(author, feed, "@wuhan hello");
+        send_reply(&mut world, author, feed, question);
+        for _ in 0..2 {
+            world.publish(author, feed, 2 * MAX_NOTIFICATION_COUNT).unwrap();
+            world.restart_device(member, true);
+            world.network.run_for(TIMEOUT);
+            assert_eq!(list_kinds(&mut world, member), [NotificationKind::Reply, NotificationKind::Mention]);
+        }
+        world.call(member, |node, _| node.mark_read_through(feed, mention)).unwrap();
+        assert!(!list_kinds(&mut world, member).contains(&NotificationKind::Mention));
     }
 }
 

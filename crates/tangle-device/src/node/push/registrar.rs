@@ -134,7 +134,7 @@ fn build_preferences(node: &mut DeviceNode) -> Result<Preferences> {
         return Ok(Preferences::default());
     }
     let mut feeds = node.list_followed_feeds();
-    feeds.retain(|feed| !node.is_muted(feed));
+    feeds.retain(|feed| !node.is_feed_muted(*feed));
     feeds.sort_by_cached_key(|feed| std::cmp::Reverse(node.get_store().get_last_arrival(feed)));
     let mut feed_tags = BTreeSet::new();
     for feed in feeds.into_iter().take(MAX_TAGS) {

@@ -88,7 +88,11 @@ fn list_wakes(
     PendingWake { feed, recipient, .. }: PendingWake,
 ) -> Result<Vec<(MailboxId, Wake)>> {
     let recipients = recipient.map_or_else(|| node.list_recipients(feed, id), |recipient| Ok(vec![recipient]))?;
-    let (Some(secret), sender) = (load_member_secret(node, feed)?, node.get_identity()) else { return Ok(Vec::new()) };
+    // A registration from before the conversion has only the predecessor's tag, and a later one has both.
+    let mut secrets =
+        node.list_feed_tangles(feed).into_iter().map(|tangle| load_member_secret(node, tangle).transpose());
+    let Some(secret) = secrets.find_map(|secret| secret).transpose()? else { return Ok(Vec::new()) };
+    let sender = node.get_identity();
     Ok(node.get_store_mut().read_graph(&feed, |graph| {
         let create_wake = |recipient: &IdentityId| {
             let wake = Wake {
