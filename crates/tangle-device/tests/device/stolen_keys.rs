@@ -214,7 +214,7 @@ fn check_backdated_revocation_of_recovery(key_format: PostFormat) {
     world.wait_for_post_count(reader, feed, 1);
 }
 
-/// An expected failure: journal/bugs/stolen-key-revokes-unconfirmed-recovery.md.
+/// A limit that post format 1 forces. `docs/specification/authorization.md` has the argument.
 #[test]
 #[should_panic(expected = "the recovered key is revoked")]
 fn stolen_key_backdates_revocation_of_recovery() {
