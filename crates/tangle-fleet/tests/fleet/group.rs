@@ -231,6 +231,20 @@ fn no_exclusion_leaves_fewer_than_two_included_stores() {
     network.wait_until(3.0, |network| network.list_excluded(2) == [1]);
 }
 
+/// The second voter fails silently, shortly before the first has been absent for long enough to be replaced.
+#[test]
+fn a_voter_is_not_removed_while_another_has_failed_unnoticed() {
+    let mut network = Network::start(4, 1, 0);
+    let leader = network.find_leader();
+    let followers = Vec::from_iter(network.list_voters(leader).into_iter().filter(|&voter| voter != leader));
+    network.kill_host(followers[0]);
+    network.run_for(0.8);
+    network.isolate_hosts(&followers[1..]);
+    network.run_for(3.0);
+    network.start_host(followers[0]);
+    network.wait_until(5.0, |network| network.list_excluded(leader) == followers[1..]);
+}
+
 #[test]
 fn a_flapping_relay_causes_a_bounded_number_of_views() {
     let mut network = Network::start(4, 1, 0);
