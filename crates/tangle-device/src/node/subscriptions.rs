@@ -88,6 +88,8 @@ struct Subscription {
 struct SessionState {
     channel: Option<ChannelId>,
     progress: Progress,
+    /// Whether `channel` has reported `Synced`. A request for a new channel resets `progress`, and leaves this.
+    is_channel_synced: bool,
     /// Whether `progress` covers only what a device without access may read.
     lacks_access: bool,
     failure_count: u32,
@@ -375,7 +377,7 @@ impl Subscriptions {
             let session = self.tangles.get_mut(&tangle).map(|state| &mut state.session);
             if let Some(session) = session.filter(|session| session.reopen_time == Some(time)) {
                 if session.heads_request == HeadsRequest::AwaitingRevocation && session.channel.is_some() {
-                    if !is_identity_synced || session.progress == Progress::Syncing {
+                    if !is_identity_synced || !session.is_channel_synced {
                         self.schedule_reopen(tangle, now.monotonic + REOPEN_DELAY_STEP);
                         continue;
                     }
@@ -409,7 +411,7 @@ impl Subscriptions {
         let session = session.filter(|session| session.channel == Some(channel))?;
         match event {
             EngineEvent::Synced { status, .. } => {
-                session.failure_count = 0;
+                (session.failure_count, session.is_channel_synced) = (0, true);
                 session.lacks_access = status.access != tangle_sync::Access::Full;
                 session.progress = if status.is_current { Progress::Current } else { Progress::Synced };
             }
@@ -555,7 +557,7 @@ impl Subscriptions {
                 Some(pages) => context.engine.open_paged_channel(io, connection, options, pages),
                 None => context.engine.open_channel(io, connection, options),
             });
-            state.source = context.engine.get_source(channel);
+            (state.source, state.session.is_channel_synced) = (context.engine.get_source(channel), false);
             if state.purpose == Purpose::Feed {
                 context.engine.order_download(channel);
             }

@@ -75,6 +75,21 @@ fn a_follower_without_a_role_cannot_pass_on_the_posts_of_a_removed_member() {
     assert!(upload_post(&mut world, owner, feed, post));
 }
 
+/// The end of the refill requests a new channel between the home's request for the final heads and the device's answer.
+#[test]
+fn a_removed_writer_uploads_to_a_feed_that_another_device_has_followed_again() {
+    let (mut world, feed, [_, phone, laptop]) = start_feed();
+    let post = world.publish(phone, feed, 1).unwrap()[0];
+    world.call(phone, |node, now| node.unfollow_feed(now, feed)).unwrap();
+    world.network.run_for(TIMEOUT);
+    world.call(laptop, |node, now| node.unfollow_feed(now, feed)).unwrap();
+    world.network.run_for(TIMEOUT);
+    world.call(laptop, |node, now| node.follow_feed(now, feed)).unwrap();
+    world.set_online(laptop, true);
+    world.network.run_for(TIMEOUT);
+    assert!(upload_post(&mut world, phone, feed, post));
+}
+
 /// The backlog is larger than what a home defers in memory.
 #[test]
 fn a_backlog_that_is_interrupted_for_longer_than_the_period_arrives_whole() {
