@@ -57,6 +57,23 @@ fn posts_are_saved_in_seconds_at_50_kilobits_and_600_ms() {
     }
 }
 
+/// In post format 2, a request names each post, and those of 120 posts take two seconds on this link.
+#[test]
+fn repeated_receipt_requests_leave_room_for_the_uploads_at_32_kilobits() {
+    let mut world = World::start();
+    world.feed_format = tangle_core::PostFormat::V2;
+    let phone = world.add_person();
+    let feeds = [(); 4].map(|()| world.create_feed(phone));
+    world.wait_until_settled(phone);
+    set_link(&mut world, phone, 32, 800);
+    // The send queue then has no room for all posts at once.
+    world.network.set_queue_scale(64);
+    feeds.into_iter().for_each(|feed| publish_bodies(&mut world, phone, feed, 30, 500));
+    // The posts alone take 20 s.
+    world.network.run_for(Duration::from_secs(60));
+    assert_eq!(world.get_node(phone).get_unsaved_count(), 0);
+}
+
 #[test]
 fn a_device_stays_connected_and_syncs_at_32_kilobits_and_2500_ms() {
     let (mut world, phone, feed) = start_offline_device(1);

@@ -35,6 +35,9 @@ use crate::{Error, OwnPostState, Result};
 const MAX_REQUEST_BATCH: usize = 256;
 pub(super) const MIN_REQUEST_BATCH: usize = 32;
 pub(super) const MAX_PACED_QUEUE_BYTES: usize = 16 << 10;
+/// While the send queue is not empty, repeated requests take at most this many IDs for each retry interval: a quarter of a
+/// link of 32 kbit/s. They could otherwise keep the queue too full for any upload.
+const BUSY_REPEAT_ID_COUNT: usize = 16;
 
 /// The stored bounds include at most this many needless log entries, which a start after a crash visits.
 const MAX_BOUNDS_LAG: u32 = 1024;
@@ -68,6 +71,8 @@ pub(crate) struct Outbox {
     /// The tangles whose channel waits for a peer. Requests for them would only take from the shared uplink.
     deferred_tangles: BTreeSet<TangleId>,
     repeat_time: Option<Duration>,
+    /// The repeated IDs that exceed [`BUSY_REPEAT_ID_COUNT`] for each interval since the send queue was last empty.
+    excess_repeat_count: usize,
     receipts: ReceiptWriter,
     saved_ranges: Vec<SavedRange>,
     /// The tangles for which the result of `has_unsaved_posts` may have changed.
@@ -287,11 +292,12 @@ impl Outbox {
             ids.into_iter().flatten().for_each(|id| _ = self.locations.remove(&id));
         }
         let Some(gateway) = gateway.filter(|_| !self.tangles.is_empty()) else {
-            self.repeat_time = None;
+            (self.repeat_time, self.excess_repeat_count) = (None, 0);
             return;
         };
-        let is_timer_due = take_due_timer(&mut self.repeat_time, now);
-        let is_congested = io.get_queued_bytes(gateway) >= MAX_PACED_QUEUE_BYTES;
+        let queued_bytes = io.get_queued_bytes(gateway);
+        let is_timer_due = take_due_timer(&mut self.repeat_time, now) && self.admit_repeat(queued_bytes);
+        let is_congested = queued_bytes >= MAX_PACED_QUEUE_BYTES;
         // Even one batch each second can exceed a narrow link, and the repeats would then queue ahead of everything else.
         let is_paced = self.tangles.len() > if is_congested { MIN_REQUEST_BATCH } else { MAX_REQUEST_BATCH };
         if is_timer_due && (!is_paced || self.due_tangles.is_empty()) {
@@ -336,6 +342,14 @@ impl Outbox {
             send_urgent_message(io, gateway, &ControlMessage::ReceiptRequest(posts.to_vec()));
         }
         send_receipt_requests(io, gateway, &requests);
+        self.excess_repeat_count += if is_repeat { requests.len() } else { 0 };
+    }
+
+    /// Accounts for one retry interval, and tells whether the requests may be repeated now.
+    fn admit_repeat(&mut self, queued_bytes: usize) -> bool {
+        let excess_count = self.excess_repeat_count.saturating_sub(BUSY_REPEAT_ID_COUNT);
+        self.excess_repeat_count = if queued_bytes == 0 { 0 } else { excess_count };
+        self.excess_repeat_count == 0
     }
 
     /// Returns nothing if the IDs of the requested posts must be loaded first.
