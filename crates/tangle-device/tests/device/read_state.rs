@@ -205,3 +205,41 @@ fn a_feed_that_a_full_disk_deletes_keeps_its_marks_and_muting() {
     world.wait_for_post_count(laptop, feed, 16_005);
     assert_eq!(fixture.get_state(laptop), (16_000, true));
 }
+
+#[test]
+fn a_mark_in_a_feed_that_was_left_reaches_the_other_device_once_the_feed_is_followed_again() {
+    let mut world = World::start();
+    let (writer, laptop) = (world.add_person(), world.add_person());
+    let (feed, phone) =
+        (world.call(writer, |node, now| node.create_feed(now, "feed", true)).unwrap(), world.link_device(laptop));
+    world.call(laptop, |node, now| node.follow_feed(now, feed)).unwrap();
+    world.network.run_for(5 * SECOND);
+    let post = world.publish(writer, feed, 1).unwrap()[0];
+    world.network.run_for(5 * SECOND);
+    world.set_online(phone, false);
+    world.call(laptop, |node, now| node.leave_feed(now, feed)).unwrap();
+    world.network.run_for(SECOND / 50);
+    world.call(laptop, |node, _| node.mark_read_through(feed, post)).unwrap();
+    world.network.run_for(SECOND / 1000);
+    world.call(laptop, |node, now| node.follow_feed(now, feed)).unwrap();
+    world.network.run_for(SECOND);
+    world.set_online(phone, true);
+    world.network.run_for(5 * SECOND);
+    assert_eq!(world.call(phone, |node, _| node.get_unread_count(feed)).unwrap(), 0);
+}
+
+#[test]
+fn a_device_that_has_deleted_a_left_feed_gets_its_muting_back_from_the_mailbox() {
+    let mut fixture = Fixture::start();
+    let Fixture { writer, laptop, phone, feed, .. } = fixture;
+    fixture.set_muted(phone, true);
+    fixture.world.network.run_for(5 * SECOND);
+    fixture.world.set_online(phone, false);
+    fixture.world.call(laptop, |node, now| node.leave_feed(now, feed)).unwrap();
+    fixture.world.wait_until(laptop, |node| !node.get_store().contains_tangle(&feed));
+    fixture.world.add_member(writer, feed, laptop, Role::Reader);
+    fixture.world.network.run_for(5 * SECOND);
+    fixture.world.set_online(phone, true);
+    fixture.world.network.run_for(5 * SECOND);
+    assert_eq!([laptop, phone].map(|host| fixture.get_state(host)), [(0, true); 2]);
+}

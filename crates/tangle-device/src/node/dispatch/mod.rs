@@ -165,6 +165,9 @@ impl DeviceNode {
         while let Some(tangle) = self.feed_list.poll_changed_tangle() {
             self.access.conversions.schedule_review(tangle);
             self.search.handle_following_change(tangle);
+            if self.feed_list.is_followed(&tangle) {
+                self.read_state.handle_follow(&mut self.context, now, tangle.get_prefix());
+            }
             let is_unfollowed = self.is_feed_evictable(&tangle);
             self.eviction.handle_following_change(self.context.get_store_mut(), tangle, is_unfollowed);
             self.invites.handle_following_change(&mut self.context, tangle);

@@ -75,6 +75,10 @@ impl MailboxContents {
         }
     }
 
+    pub fn list_feed_entries(&self, feed: &IdPrefix) -> Vec<FeedEntry> {
+        self.0.values().flatten().filter(|entry| entry.feed == *feed).cloned().collect()
+    }
+
     /// Lists the feeds of those of `entries` from which a reader of the mailbox would learn something.
     pub fn list_missing_feeds(&self, entries: &[FeedEntry]) -> Vec<IdPrefix> {
         let (mut heads, mut mute_counts) = (BTreeSet::new(), BTreeMap::<_, u64>::new());

@@ -122,6 +122,19 @@ impl ReadState {
         feeds
     }
 
+    /// Compares the record of `feed` with the mailbox again. While the person had left the feed, this device sent no change of
+    /// the record, and may have deleted what it had merged.
+    pub fn handle_follow(&mut self, context: &mut Context, now: Time, feed: IdPrefix) {
+        let record = FeedRecord::find(context.get_store(), &feed);
+        self.changed_feeds.extend(record.is_some().then_some(feed));
+        self.unsent_feeds.extend(record.as_ref().is_some_and(|record| record.is_unsent).then_some(feed));
+        let Some(exchange) = &self.exchange else { return };
+        let entry = record.map(|record| record.build_entry(feed));
+        self.unsent_feeds.extend(exchange.contents.list_missing_feeds(entry.as_slice()));
+        let entries = exchange.contents.list_feed_entries(&feed);
+        self.merge_entries(context, now, &entries);
+    }
+
     /// Exchanges the state with the mailbox. In the background, the device watches it only to confirm its own changes.
     pub fn flush_mailbox(
         &mut self,
