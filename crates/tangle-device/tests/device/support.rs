@@ -25,6 +25,8 @@ pub struct World {
     pub ticket: NetworkTicket,
     pub relays: Vec<HostId>,
     pub relay_disks: Vec<Arc<MemoryDisk>>,
+    /// Those of the relays that start from now on.
+    pub relay_store_options: StoreOptions,
     pub roster: SignedRoster,
     pub devices: BTreeMap<HostId, (SecretKey, Arc<MemoryDisk>)>,
     /// The format of new feeds. `TANGLE_FEED_FORMAT=2` changes the default, as in the cases.
@@ -48,13 +50,6 @@ pub fn get_operator_key() -> SecretKey {
     SecretKey::from_bytes([255; 32])
 }
 
-fn start_relay(network: &mut Network, roster: &SignedRoster, host: HostId, disk: Arc<MemoryDisk>) -> Arc<MemoryDisk> {
-    let store = Store::open(disk.clone(), StoreOptions::for_relay()).unwrap();
-    let node = RelayNode::new(get_relay_key(host), roster.clone(), RelayOptions::default(), store, host.0 as u64);
-    network.start_node(host, get_relay_key(host).public_key(), node.unwrap());
-    disk
-}
-
 impl World {
     pub fn start() -> Self {
         Self::start_with_relays(3)
@@ -67,15 +62,26 @@ impl World {
         let describe = |&host| RelayInfo::new(get_relay_key(host).public_key(), get_address(host), String::new());
         let roster = Roster::new(1, relays.iter().map(describe).collect());
         let roster = SignedRoster::sign(roster, &get_operator_key()).unwrap();
-        let relay_disks = relays.iter().map(|&host| start_relay(&mut network, &roster, host, Arc::default())).collect();
-        network.run_for(Duration::from_secs(5));
         let ticket = NetworkTicket {
             operator_key: roster.operator_key,
             addresses: relays.iter().copied().map(get_address).collect(),
         };
         let format = std::env::var("TANGLE_FEED_FORMAT").map(|text| text.parse::<u8>().unwrap().try_into().unwrap());
         let feed_format = format.unwrap_or_default();
-        Self { network, ticket, relays, relay_disks, roster, devices: BTreeMap::new(), feed_format, seed_count: 0 }
+        let mut world = Self {
+            network,
+            ticket,
+            relays,
+            relay_disks: vec![Arc::default(); relay_count],
+            relay_store_options: StoreOptions::for_relay(),
+            roster,
+            devices: BTreeMap::new(),
+            feed_format,
+            seed_count: 0,
+        };
+        (0..relay_count).for_each(|index| world.start_relay(HostId(index), Arc::default()));
+        world.network.run_for(Duration::from_secs(5));
+        world
     }
 
     pub fn wipe_relay(&mut self, relay: HostId) {
@@ -84,7 +90,10 @@ impl World {
     }
 
     pub fn start_relay(&mut self, relay: HostId, disk: Arc<MemoryDisk>) {
-        self.relay_disks[relay.0] = start_relay(&mut self.network, &self.roster, relay, disk);
+        let (key, store) = (get_relay_key(relay), Store::open(disk.clone(), self.relay_store_options.clone()).unwrap());
+        let node = RelayNode::new(key.clone(), self.roster.clone(), RelayOptions::default(), store, relay.0 as u64);
+        self.network.start_node(relay, key.public_key(), node.unwrap());
+        self.relay_disks[relay.0] = disk;
     }
 
     /// Gives the identity of `device` the full storage quota, as `tangle network vouch` does.

@@ -93,6 +93,34 @@ fn a_newcomer_opens_the_newest_page_through_a_share_and_a_link_and_pages_back() 
     assert_eq!(world.get_node(newcomer).get_feed(feed).unwrap().post_count, 301);
 }
 
+/// The feed has no message, so its newest page is empty. Its log starts with the owner's many keys, and the homes keep no page of
+/// a graph in memory, so the digest of the backlog's position needs a read.
+#[test]
+fn an_empty_newest_page_from_a_cold_home_is_followed_by_the_backlog() {
+    let mut world = World::start();
+    world.relay_store_options = world.relay_store_options.clone().with_minimal_graph_cache();
+    world.relay_store_options.flush_interval_bytes = 4096;
+    for relay in world.relays.clone() {
+        world.network.stop_node(relay, tangle_virtual::Stop::Kill);
+        world.start_relay(relay, world.relay_disks[relay.0].clone());
+    }
+    let [owner, follower] = [(); 2].map(|()| world.add_person());
+    for _ in 0..150 {
+        let key = tangle_core::SecretKey::from_bytes(world.draw_seed());
+        world.call(owner, |node, now| node.provision_device(now, &key, tangle_core::KeyLevel::Standard)).unwrap();
+    }
+    let feed = world.call(owner, |node, now| node.create_feed_in_format(now, "feed", true, PostFormat::V2)).unwrap();
+    world.wait_until_settled(owner);
+    world.set_online(owner, false);
+    world.network.run_for(TIMEOUT);
+    world.call(follower, |node, now| node.follow_feed(now, feed)).unwrap();
+    let disks = world.relay_disks.clone();
+    world.wait_until(follower, |node| {
+        disks.iter().for_each(|disk| disk.drop_cache());
+        node.is_tangle_current(&feed)
+    });
+}
+
 /// ```text
 /// epoch 1 ── removal ── epoch 2 ·· secret     the page has only `secret`, and the envelope of epoch 2
 ///        └── private epoch ·· reply

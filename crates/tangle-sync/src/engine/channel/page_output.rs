@@ -65,7 +65,9 @@ impl Sender {
     pub fn has_page_output(&self) -> bool {
         let has_request = self.page.as_ref().is_some_and(|page| page.request.is_some());
         self.get_divided_backlog().is_some_and(|backlog| {
-            backlog.stages.is_empty() && (has_request || (backlog.controls.is_empty() && self.queue.is_empty()))
+            let is_finished = backlog.controls.is_empty() && self.queue.is_empty();
+            // A parked read can end the turn that opened an empty page before its `PageSent`.
+            backlog.stages.is_empty() && (has_request || backlog.is_page_open || is_finished)
         })
     }
 
@@ -174,13 +176,14 @@ impl Channel {
         let (selection, is_missing) = (PageSelection::First { post_count }, |index| sender.queue.contains(index));
         let page =
             bundles::plan_page(context.store, &self.tangle, &selection, (&self.reader, range.start), is_missing)?;
+        // A parked read repeats this call, so all reads precede the first change.
+        let digest = context.store.read_graph(&self.tangle, |graph| graph.get_content_digest(range.start))?;
         let mut backlog =
             DividedBacklog { is_page_open: true, end_index: range.end, live_index: range.end, ..Default::default() };
         (backlog.controls, sender.queue) = sender.queue.partition(&controls);
         backlog.add_stages(page.stages, &mut sender.queue);
         sender.page.get_or_insert_default().backlog = Some(backlog);
         self.send_message(context, &ChannelMessage::PageKeys(&page.key_posts));
-        let digest = context.store.read_graph(&self.tangle, |graph| graph.get_content_digest(range.start))?;
         let entries = PrefixDigest { count: range.start, digest: digest.unwrap_or_default() };
         let position = BacklogPosition { entries, controls: entries };
         self.send_message(context, &ChannelMessage::BacklogPosition { position, has_control_posts: false });
