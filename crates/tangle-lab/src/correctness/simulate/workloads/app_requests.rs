@@ -97,7 +97,9 @@ fn check_app(world: &mut World, (approver, host): (HostId, HostId), feed: Tangle
     let post = wait_for_text(world, approver, id)?.context("the app's post does not arrive")?;
     ensure!((post.app_name.as_deref(), &post.data) == (Some(APP_NAME), &Some(data)), "the app's post is {post:?}");
 
-    let other_feeds = world.feeds.iter().filter(|(other, is_public)| *other != feed && !is_public);
+    // A scope covers the successor of each feed that it names, but not the predecessor.
+    let is_in_scope = |other: &TangleId| *other == feed || world.state.conversion.find_predecessor(other) == Some(feed);
+    let other_feeds = world.feeds.iter().filter(|(other, is_public)| !is_in_scope(other) && !is_public);
     let other_feeds = Vec::from_iter(other_feeds.map(|(other, _)| *other));
     for &other in &other_feeds {
         world.call_device("follow_as_app", host, |node, now| node.follow_feed(now, other));

@@ -25,6 +25,12 @@ pub const WORKLOAD: Workload = Workload {
 #[derive(Default)]
 pub struct State(BTreeMap<TangleId, TangleId>);
 
+impl State {
+    pub fn find_predecessor(&self, successor: &TangleId) -> Option<TangleId> {
+        self.0.get(successor).copied()
+    }
+}
+
 /// A fault may end the conversion between its two steps.
 fn convert_feed(world: &mut World) -> Result<()> {
     let has_format = |world: &World, feed: &TangleId| world.ledger.model.get_valid_post(feed).map(|root| root.format());

@@ -1,5 +1,7 @@
 //! Devices index tiny segments amid the changes and faults. A search then finds exactly what a scan of the shown posts does.
 
+use std::cell::RefCell;
+
 use anyhow::{Result, ensure};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -21,24 +23,41 @@ pub const WORKLOAD: Workload = Workload {
 };
 
 const LIMITS: SearchLimits = SearchLimits { min_total_count: 0, min_segment_length: 2, max_segment_length: 8 };
-const PAGE_POST_COUNT: usize = 3;
+const MIN_PAGE_POST_COUNT: usize = 3;
+const MAX_PAGE_POST_COUNT: usize = 1000;
 
 fn search_amid_faults(world: &mut World) -> Result<()> {
     let Some((host, feed)) = world.choose_device_and_feed() else { return Ok(()) };
     // A restart resets them.
     world.network.call_node(host, |node: &mut DeviceNode, _, _| node.set_search_limits(LIMITS));
     let query = char::from(world.rng.sample(rand::distr::Alphanumeric)).to_string();
-    world.call_device("search", host, |node, _| search_all_pages(node, feed, &query).map(|posts| posts.len()));
+    let search = RefCell::new(PagedSearch::start(feed, &query)?);
+    world.call_device("search", host, |node, _| search.borrow_mut().read_all_pages(node).map(|posts| posts.len()));
     Ok(())
 }
 
-fn search_all_pages(node: &mut DeviceNode, feed: TangleId, query: &str) -> tangle_device::Result<Vec<RenderedPost>> {
-    let (mut posts, mut search) = (Vec::new(), Search::new(query, &[feed], None, PAGE_POST_COUNT)?);
-    loop {
-        let Some(page) = search.advance(node)? else { continue };
-        posts.extend(page.posts);
-        let Some(cursor) = page.next else { return Ok(posts) };
-        search = Search::new(query, &[feed], Some(cursor), PAGE_POST_COUNT)?;
+/// Like the search of a device's driver, it keeps its progress when a read parks the call.
+struct PagedSearch<'a> {
+    feed: TangleId,
+    query: &'a str,
+    search: Search,
+    posts: Vec<RenderedPost>,
+}
+
+impl<'a> PagedSearch<'a> {
+    fn start(feed: TangleId, query: &'a str) -> tangle_device::Result<Self> {
+        Ok(Self { feed, query, search: Search::new(query, &[feed], None, MIN_PAGE_POST_COUNT)?, posts: Vec::new() })
+    }
+
+    /// Each page visits all entries that have no index, so the pages grow with the results.
+    fn read_all_pages(&mut self, node: &mut DeviceNode) -> tangle_device::Result<&[RenderedPost]> {
+        loop {
+            let Some(page) = self.search.advance(node)? else { continue };
+            self.posts.extend(page.posts);
+            let Some(cursor) = page.next else { return Ok(&self.posts) };
+            let post_count = (self.posts.len() / 4).clamp(MIN_PAGE_POST_COUNT, MAX_PAGE_POST_COUNT);
+            self.search = Search::new(self.query, &[self.feed], Some(cursor), post_count)?;
+        }
     }
 }
 
@@ -66,8 +85,9 @@ fn check_searches(world: &mut World) -> Result<()> {
             let mut expected = Vec::from_iter(matches.map(|post| (post.timestamp, post.id)));
             expected.sort_by(|left, right| right.cmp(left));
             *world.outcome.counts.entry("searched_indexed_entries").or_default() += node.count_indexed_entries(&feed);
-            let found =
-                Vec::from_iter(search_all_pages(node, feed, &query)?.iter().map(|post| (post.timestamp, post.id)));
+            let found = Vec::from_iter(
+                PagedSearch::start(feed, &query)?.read_all_pages(node)?.iter().map(|post| (post.timestamp, post.id)),
+            );
             ensure!(
                 found == expected,
                 "{} finds {found:?} for {query:?}, expected {expected:?}",
