@@ -90,3 +90,4 @@ One machine cannot give 40 relays their load of 10,000 devices each, so these ne
 1. With the changes that no run has had, does a fleet at its peak recover from a tenth of its relays failing, a lost zone, a carrier's return and a partition?
 2. Do VMs of eight cores with four relays each delay packets less than twice as many small ones?
 3. What are the whole city's latencies and CPU time on the release's code?
+4. A fifth of the city did not recover from a lost zone. Does it with the [changes to recovery](recovery.md)?
