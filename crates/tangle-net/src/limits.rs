@@ -161,6 +161,12 @@ pub const ARRIVAL_BACKLOG_TIME: Duration = Duration::from_millis(20);
 /// The handshakes that start while the node has paused them, so that other relays and the operator still connect.
 pub const PAUSED_HANDSHAKE_RATE: Rate = Rate::per_second(50, 8);
 
+/// While relays are expected: the most arrivals that wait, so that file descriptors remain, the most IP addresses that
+/// are remembered as dialled, and the rate at which connections from those start at once.
+pub const MAX_WAITING_ARRIVALS_BESIDE_RELAYS: usize = 1024;
+pub const MAX_DIALLED_ADDRESSES: usize = 4096;
+pub const RELAY_HANDSHAKE_RATE: Rate = Rate::per_second(200, 256);
+
 /// The most connections accepted in one loop iteration.
 pub const ACCEPT_BATCH_COUNT: usize = 256;
 

@@ -109,6 +109,10 @@ impl Io for RoutingIo<'_> {
         self.driver.set_handshakes_paused(is_paused);
     }
 
+    fn set_relays_expected(&mut self, is_expected: bool) {
+        self.driver.set_relays_expected(is_expected);
+    }
+
     fn spawn_job(&mut self, job: Job) {
         self.driver.spawn_job(job);
     }

@@ -138,7 +138,7 @@ pub const STEADY_TIME: Duration = Duration::from_secs(15);
 /// No work starts to move for this long after many relays were busy or slow.
 pub const CONGESTION_HOLD_TIME: Duration = Duration::from_secs(10);
 /// In a congested fleet of at least this many relays, a connection to an included relay has this many times its timeout.
-pub const MIN_CONGESTED_TIMEOUT_RELAYS: usize = 16;
+pub const MIN_LARGE_FLEET_RELAYS: usize = 16;
 pub const CONGESTED_TIMEOUT_FACTOR: u32 = 4;
 /// A second process with a relay's key is forgotten once it has not dialled in for this long.
 pub const DUPLICATE_EXPIRY: Duration = Duration::from_secs(10);
@@ -151,6 +151,8 @@ pub const ROSTER_BYTES_PER_TICK: usize = 128 << 10;
 pub const MAX_DEVICE_FRAME_BYTES: usize = MAX_FRAME_BYTES - (32 << 10);
 /// A starting gateway waits at most this long for its peer connections before it routes devices.
 pub const GATEWAY_START_TIMEOUT: Duration = Duration::from_millis(500);
+/// The same in a large fleet, whose devices find other gateways. It exceeds [`MAX_DIAL_DELAY`].
+pub const LARGE_FLEET_START_TIMEOUT: Duration = Duration::from_secs(2);
 pub const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(15);
 /// Devices' reads cause at most this many writes a second for each relay of the fleet, which is one every 40 ms, within
 /// the next two bounds. The burst covers a few reconnects.
@@ -178,6 +180,7 @@ pub const MIN_OPEN_WINDOW: usize = 32;
 pub const OPEN_WINDOW_TIMEOUT: Duration = Duration::from_secs(1);
 /// The most `Open`s that wait at a gateway for those shares, at about 200 bytes each. Further channels are refused.
 pub const MAX_WAITING_OPENS: usize = 128 << 10;
+pub const WAITING_OPENS_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// A device's first answers wait for those of its other channels, for up to this long and up to this size.
 pub const ANSWER_BATCH_DELAY: Duration = Duration::from_millis(25);
 pub const ANSWER_BATCH_BYTES: usize = 8 << 10;
@@ -370,6 +373,8 @@ pub const BOOTSTRAP_TIMEOUT: Duration = Duration::from_secs(2);
 pub const EXCLUDED_RELAY_WAIT: Duration = Duration::from_millis(750);
 /// The most posts, and the most receipts, that a gateway tracks until their saves count.
 pub const MAX_TRACKED_SAVES: usize = 100_000;
+/// A gateway passes a device's repeated request for a receipt on at intervals of a third of its age, up to this long.
+pub const MAX_RECEIPT_REPEAT_INTERVAL: Duration = Duration::from_secs(4);
 /// The most receipts of that period that a home signs again without a request.
 pub const MAX_RECENT_STAMPS: usize = 1024;
 /// How long a synced channel may take to bring the posts of a listing, before it is opened again.

@@ -206,6 +206,10 @@ pub trait Io {
     /// While paused, the driver starts few handshakes of inbound connections. The others wait, and are then refused.
     fn set_handshakes_paused(&mut self, _is_paused: bool) {}
 
+    /// While relays are expected, the driver drops no SYN, and no pause or queue delays a connection from an IP address
+    /// that it has dialled.
+    fn set_relays_expected(&mut self, _is_expected: bool) {}
+
     /// Stops or resumes the announcements and queries that cause [`Event::Discovered`].
     fn set_discovery_paused(&mut self, _is_paused: bool) {}
 

@@ -251,7 +251,7 @@ impl Gateway {
         {
             let address = &context.options.relays[link.relay_index].address;
             dialer.record_failure(now, address, &reason.to_string(), Duration::ZERO, context.rng);
-            link.refusal.iter().for_each(|refusal| dialer.record_refusal(now, address, refusal.retry_after));
+            link.refusal.iter().for_each(|refusal| dialer.record_refusal(now, address, refusal, context.rng));
         }
         if link.is_some() { LinkChange::Replaced } else { LinkChange::None }
     }

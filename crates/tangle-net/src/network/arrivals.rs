@@ -5,16 +5,20 @@
 //!
 //! Even accepting and closing a socket costs a tenth of serving it. So from the first expiry on the listener is **saturated**:
 //! it accepts only as many sockets as it admits, and the kernel drops the other SYNs at a short backlog.
+//!
+//! Those would include the SYNs of other relays. So while the node expects some, it accepts all, and admits theirs first.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use tangle_sync::{ConnectionId, TokenBucket};
 
 use super::{Network, ReadQueue};
 use crate::limits::{
-    ARRIVAL_BACKLOG_TIME, ARRIVAL_REFUSAL_RATE, ARRIVAL_TIMEOUT, EXTRA_ACCEPT_RATE, MAX_WAITING_ARRIVALS,
-    PAUSED_HANDSHAKE_RATE, SATURATED_LISTEN_BACKLOG,
+    ARRIVAL_BACKLOG_TIME, ARRIVAL_REFUSAL_RATE, ARRIVAL_TIMEOUT, EXTRA_ACCEPT_RATE, MAX_DIALLED_ADDRESSES,
+    MAX_WAITING_ARRIVALS, MAX_WAITING_ARRIVALS_BESIDE_RELAYS, PAUSED_HANDSHAKE_RATE, RELAY_HANDSHAKE_RATE,
+    SATURATED_LISTEN_BACKLOG,
 };
 use crate::session::{JOIN_PREFIX_BYTES, is_join_message};
 
@@ -30,9 +34,34 @@ pub(crate) struct Arrivals {
     /// `Some` while the listener is saturated: the admissions for which it has not yet accepted another socket.
     accept_credit: Option<usize>,
     extra_accept_budget: TokenBucket,
+    /// See [`Io::set_relays_expected`](tangle_sync::Io::set_relays_expected).
+    expects_relays: bool,
+    /// Those that were dialled while relays were expected.
+    relay_addresses: BTreeSet<IpAddr>,
+    relay_budget: TokenBucket,
 }
 
 impl Arrivals {
+    pub fn set_relays_expected(&mut self, is_expected: bool) {
+        self.expects_relays = is_expected;
+        self.accept_credit.take_if(|_| is_expected);
+    }
+
+    pub fn record_dial(&mut self, addresses: &[SocketAddr]) {
+        if self.relay_addresses.len() >= MAX_DIALLED_ADDRESSES {
+            self.relay_addresses.clear();
+        }
+        let addresses = addresses.iter().filter(|_| self.expects_relays);
+        self.relay_addresses.extend(addresses.map(|address| address.ip().to_canonical()));
+    }
+
+    /// Tells whether a connection from `address` starts at once, and counts it.
+    fn admit_relay(&mut self, now: Duration, address: IpAddr) -> bool {
+        self.expects_relays
+            && self.relay_addresses.contains(&address)
+            && self.relay_budget.take_tokens(1, RELAY_HANDSHAKE_RATE, now).is_ok()
+    }
+
     /// Tells whether a new connection would probably wait.
     pub fn has_backlog(&self, now: Duration) -> bool {
         self.is_saturated() || self.has_waiting_backlog(now)
@@ -82,9 +111,10 @@ impl Arrivals {
     }
 
     fn pop_expired(&mut self, now: Duration) -> Option<ConnectionId> {
-        let is_full = self.waiting.len() > MAX_WAITING_ARRIVALS;
+        let max_count = if self.expects_relays { MAX_WAITING_ARRIVALS_BESIDE_RELAYS } else { MAX_WAITING_ARRIVALS };
+        let is_full = self.waiting.len() > max_count;
         let (_, id) = self.waiting.pop_front_if(|(time, _)| is_full || *time + ARRIVAL_TIMEOUT <= now)?;
-        self.accept_credit.get_or_insert(0);
+        self.accept_credit = self.accept_credit.or(Some(0)).filter(|_| !self.expects_relays);
         Some(id)
     }
 }
@@ -94,9 +124,9 @@ impl Network {
     pub(super) fn add_arrival(&mut self, id: ConnectionId) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         let (socket, mut prefix) = (connection.socket.as_ref(), [0; JOIN_PREFIX_BYTES]);
+        let mut is_join = || socket.is_some_and(|socket| socket.peek(&mut prefix).is_ok()) && is_join_message(&prefix);
         connection.awaits_admission = !(self.arrivals.has_backlog(self.now)
-            && socket.is_some_and(|socket| socket.peek(&mut prefix).is_ok())
-            && is_join_message(&prefix));
+            && (is_join() || self.arrivals.admit_relay(self.now, connection.remote_ip)));
         match connection.awaits_admission {
             true => self.arrivals.waiting.push_back((self.now, id)),
             false => self.read_queues[ReadQueue::Handshaking as usize].push_back(id),
@@ -155,6 +185,20 @@ mod tests {
         arrivals.pop_newest(now);
         arrivals.record_empty_listener(now);
         assert_eq!(count_accepts(&mut arrivals), 1000);
+    }
+
+    #[test]
+    fn a_listener_that_expects_relays_is_not_saturated_and_admits_the_dialled_addresses_at_a_bounded_rate() {
+        let (mut arrivals, now) = (Arrivals { is_paused: true, ..Arrivals::default() }, Duration::from_secs(100));
+        let [relay, device] = ["192.0.2.1:1", "192.0.2.2:1"].map(|text| text.parse::<SocketAddr>().unwrap());
+        arrivals.waiting.extend([(now - ARRIVAL_TIMEOUT, ConnectionId(0)); 2]);
+        assert!(arrivals.pop_expired(now).is_some() && arrivals.is_saturated());
+        arrivals.set_relays_expected(true);
+        arrivals.record_dial(&[relay]);
+        assert!(arrivals.pop_expired(now).is_some() && !arrivals.is_saturated());
+        assert!(!arrivals.admit_relay(now, device.ip()));
+        let admitted_count = (0..1000).filter(|_| arrivals.admit_relay(now, relay.ip())).count() as u64;
+        assert_eq!(admitted_count, RELAY_HANDSHAKE_RATE.burst_count + 1);
     }
 
     #[test]

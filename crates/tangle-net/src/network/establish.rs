@@ -57,6 +57,7 @@ impl Network {
     fn dial_addresses(&mut self, id: ConnectionId, addresses: &[SocketAddr]) {
         let Some(dial) = self.connections.get_mut(&id).and_then(|connection| connection.dial.as_mut()) else { return };
         dial.set_addresses(addresses);
+        self.arrivals.record_dial(addresses);
         match addresses.first() {
             // The timer sends the SYN after the datagrams, so on a narrow link it is also answered after them.
             Some(&address) if self.start_quic(id, address) && !self.quic.is_tcp_preferred => self.arm_timer(id),

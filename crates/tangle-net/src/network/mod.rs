@@ -358,6 +358,10 @@ impl Io for Network {
         self.arrivals.is_paused = is_paused;
     }
 
+    fn set_relays_expected(&mut self, is_expected: bool) {
+        self.arrivals.set_relays_expected(is_expected);
+    }
+
     fn set_discovery_paused(&mut self, is_paused: bool) {
         self.discovery.iter_mut().for_each(|discovery| discovery.set_paused(is_paused));
     }

@@ -9,6 +9,7 @@ mod delivery;
 mod held_answers;
 mod open_windows;
 mod rate_limit;
+mod receipt_repeats;
 mod relay_probes;
 mod release_schedule;
 mod requests;
@@ -34,6 +35,7 @@ use tangle_sync::{ConnectionId, ControlMessage, Frame, RefusalCode};
 use self::open_windows::OpenWindows;
 use self::rate_limit::RateLimiter;
 pub(crate) use self::rate_limit::get_limited_address;
+use self::receipt_repeats::ReceiptRepeats;
 use self::release_schedule::ReleaseSchedule;
 use self::rerouting::FleetChanges;
 use self::resyncs::ResyncQueue;
@@ -44,7 +46,10 @@ use self::setup::SetupLimiter;
 use self::shedding::Shedder;
 use self::votes::VoteRequests;
 use crate::context::Context;
-use crate::limits::{GATEWAY_START_TIMEOUT, MAX_DEVICE_FRAME_BYTES, POLICY_RETRY_DELAY};
+use crate::limits::{
+    GATEWAY_START_TIMEOUT, LARGE_FLEET_START_TIMEOUT, MAX_DEVICE_FRAME_BYTES, MIN_LARGE_FLEET_RELAYS,
+    POLICY_RETRY_DELAY,
+};
 
 #[derive(Default)]
 pub(crate) struct Gateway {
@@ -63,6 +68,7 @@ pub(crate) struct Gateway {
     quiet_timers: VecDeque<(Duration, ConnectionId)>,
     vote_requests: VoteRequests,
     held_receipts: HeldReceipts,
+    receipt_repeats: ReceiptRepeats,
     /// While set, sessions wait for the first peer connections, so that they are not routed to substitutes.
     start_timeout: Option<Duration>,
     changes: FleetChanges,
@@ -102,8 +108,9 @@ impl Gateway {
     }
 
     /// Makes sessions wait until the peer connections are up, as after a start.
-    pub fn await_peers(&mut self, now: Duration) {
-        self.start_timeout = Some(now + GATEWAY_START_TIMEOUT);
+    pub fn await_peers(&mut self, now: Duration, relay_count: usize) {
+        let is_large = relay_count >= MIN_LARGE_FLEET_RELAYS;
+        self.start_timeout = Some(now + if is_large { LARGE_FLEET_START_TIMEOUT } else { GATEWAY_START_TIMEOUT });
     }
 
     /// Handles a frame from a device that has sent its `Hello`.
@@ -179,6 +186,7 @@ impl Gateway {
         self.resume_route_moves(context.now.monotonic);
         self.send_paced_rosters(context);
         self.repeat_receipt_requests(context);
+        self.receipt_repeats.remove_expired_requests(context.now.monotonic);
         let (shards, io) = context.io.split_shards();
         shards.check_send_queues(io, context.options.limits.max_send_queue_bytes);
     }

@@ -18,7 +18,9 @@ use super::Gateway;
 use super::routes::RouteId;
 use super::urgency::Pace;
 use crate::context::Context;
-use crate::limits::{MAX_UNREAD_OPENS, MAX_WAITING_OPENS, MIN_OPEN_WINDOW, OPEN_WINDOW_TIMEOUT, OVERLOAD_RETRY_DELAY};
+use crate::limits::{
+    MAX_UNREAD_OPENS, MAX_WAITING_OPENS, MIN_OPEN_WINDOW, OPEN_WINDOW_TIMEOUT, WAITING_OPENS_RETRY_DELAY,
+};
 use crate::mesh::Mesh;
 
 const BACKGROUND_WINDOW_DIVISOR: usize = 3;
@@ -94,7 +96,7 @@ impl OpenWindows {
             return Ok(());
         }
         let reason = format!("{MAX_WAITING_OPENS} channels wait for their homes, which is the limit");
-        Err(context.create_refusal(RefusalCode::Overloaded, reason, OVERLOAD_RETRY_DELAY))
+        Err(context.create_refusal(RefusalCode::Overloaded, reason, WAITING_OPENS_RETRY_DELAY))
     }
 
     /// Records the first message on a route, which shows that its home has read all earlier `Open`s too.

@@ -13,6 +13,7 @@ use tangle_sync::{
 
 use super::Gateway;
 use super::rate_limit::Traffic;
+use super::receipt_repeats::ReceiptRepeats;
 use super::session::{Session, send_request};
 use crate::context::Context;
 use crate::limits::{MAX_MAILBOX_MESSAGE_BYTES, MAX_SESSION_RECEIPTS, POLICY_RETRY_DELAY, REQUEST_COST_BYTES};
@@ -45,7 +46,7 @@ impl Gateway {
         let Some(session) = self.sessions.get_mut(&connection) else { return };
         let result = result.and_then(|()| match message {
             ControlMessage::ReceiptRequest(posts) if session.reader.is_some() => {
-                request_receipts(context, connection, session, &posts);
+                request_receipts(context, (connection, session), &mut self.receipt_repeats, &posts);
                 Ok(())
             }
             ControlMessage::HomesRequest(tangles) if session.reader.is_some() => {
@@ -177,18 +178,21 @@ impl Session {
 
 fn request_receipts(
     context: &mut Context,
-    connection: ConnectionId,
-    session: &mut Session,
+    (connection, session): (ConnectionId, &mut Session),
+    repeats: &mut ReceiptRepeats,
     posts: &[(TangleId, PostId)],
 ) {
     let mut requests = BTreeMap::<_, Vec<_>>::new();
     for &(tangle, post) in posts.iter().take(MAX_RECEIPT_REQUEST_IDS) {
+        let mut is_due = repeats.record_request(context.now.monotonic, (connection, post));
         for relay in context.mesh.list_active(&tangle.0, &mut CachedHomes::default()) {
-            requests.entry(relay).or_default().push((tangle, post));
+            session.receipt_relays.insert(relay);
+            if context.mesh.get_connection(relay).is_some_and(|found| is_due(found.id)) {
+                requests.entry(relay).or_default().push((tangle, post));
+            }
         }
     }
     for (relay, posts) in requests {
-        session.receipt_relays.insert(relay);
         send_request(context, relay, connection, SessionRequest::Receipts(posts));
     }
 }

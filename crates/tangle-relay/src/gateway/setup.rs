@@ -191,7 +191,10 @@ impl Gateway {
             self.pending_sessions.insert(connection, context.now.monotonic + AUTHENTICATION_TIMEOUT);
             self.reroute_session(context, connection, &BTreeSet::new());
         }
-        context.io.set_handshakes_paused(self.setups.is_queue_full(context.now.monotonic));
+        // A full relay would answer sooner than those with room, and so win the races of the devices' attempts.
+        let max_count = context.options.limits.max_connections;
+        let is_full = self.sessions.len() + max_count / 128 >= max_count;
+        context.io.set_handshakes_paused(is_full || self.setups.is_queue_full(context.now.monotonic));
     }
 
     pub(super) fn expire_setups(&mut self, context: &mut Context) {

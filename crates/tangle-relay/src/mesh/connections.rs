@@ -54,6 +54,7 @@ impl Mesh {
             return;
         }
         let absence_time = self.advance_absences(now, options);
+        io.set_relays_expected(self.are_relays_expected());
         for relay in self.list_other_relays() {
             let peer = &mut self.peers[relay.to_index()];
             self.events.extend(peer.rejoin_time.take_if(|time| *time <= now).map(|_| MeshEvent::Changed(relay)));
@@ -84,6 +85,13 @@ impl Mesh {
         let times = unconnected.map(|peer| peer.dial_time).chain(absence_time);
         let times = times.chain(self.peers.iter().filter_map(|peer| peer.rejoin_time));
         self.next_timeout = times.filter(|time| *time > now).min();
+    }
+
+    /// Tells whether a relay that probably runs has no connection. One end suffices, and this is the one that was away.
+    pub fn are_relays_expected(&self) -> bool {
+        let is_expected =
+            |relay| self.is_included(relay) || !self.is_included(RelayId::LOCAL) || !self.is_resolved(relay);
+        self.list_peers().any(|relay| self.get_connection(relay).is_none() && is_expected(relay))
     }
 
     /// Returns the time at which the next absence reaches a further stage.

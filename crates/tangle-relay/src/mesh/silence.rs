@@ -10,7 +10,7 @@ use std::time::Duration;
 use tangle_sync::{ConnectionId, DisconnectReason, Io, Keepalive};
 
 use super::Mesh;
-use crate::limits::{CONGESTED_TIMEOUT_FACTOR, CONGESTION_HOLD_TIME, MIN_CONGESTED_TIMEOUT_RELAYS, TICK_INTERVAL};
+use crate::limits::{CONGESTED_TIMEOUT_FACTOR, CONGESTION_HOLD_TIME, MIN_LARGE_FLEET_RELAYS, TICK_INTERVAL};
 use crate::options::RelayOptions;
 use crate::placement::RelayId;
 use crate::slowness::LocalLoad;
@@ -49,7 +49,7 @@ impl Mesh {
         if load.is_loop_busy {
             self.silences.busy_end_time = now + CONGESTION_HOLD_TIME;
         }
-        let has_long_timeout = self.get_relay_count() >= MIN_CONGESTED_TIMEOUT_RELAYS
+        let has_long_timeout = self.get_relay_count() >= MIN_LARGE_FLEET_RELAYS
             && (self.is_congested(now) || now < self.silences.busy_end_time);
         if std::mem::replace(&mut self.silences.has_long_timeout, has_long_timeout) != has_long_timeout {
             self.apply_options(io, options);

@@ -420,7 +420,7 @@ impl Roles {
         self.monitor.restart();
         self.read_monitor.restart();
         self.tick_time = now;
-        self.gateway.await_peers(now);
+        self.gateway.await_peers(now, context.mesh.get_relay_count());
         self.replication.handle_restart(context);
         self.handle_mesh_events(context);
     }
@@ -433,6 +433,7 @@ impl Roles {
         }
         let lateness = now - std::mem::replace(&mut self.tick_time, now + TICK_INTERVAL);
         self.update_slowness(context, lateness);
+        context.io.set_relays_expected(context.mesh.are_relays_expected());
         self.read_monitor.handle_tick(now, lateness, context.engine.get_store_mut(), context.mesh);
         context.mesh.queueing.handle_tick(now);
         context.mesh.update_silent_relays(now, context.io, context.options, self.monitor.get_load(now));

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tangle_core::TangleId;
-use tangle_relay::SlowResource;
+use tangle_relay::{RelayLimits, RelayNode, RelayOptions, SlowResource};
 use tangle_virtual::{DutyCycle, HostId, NetworkOptions};
 
 use crate::fleet::{Fleet, create_posts};
@@ -201,4 +201,28 @@ fn devices_in_the_background_leave_a_lost_home_at_a_bounded_rate_and_get_every_p
     fleet.network.run_for(Duration::from_secs(6));
     assert!(devices.iter().all(|&device| fleet.count_shown_posts(device, feeds) == 1));
     assert_eq!(fleet.get_status(0).subscription_count, initial_count);
+}
+
+#[test]
+fn a_device_that_full_relays_refuse_dials_rarely_and_connects_once_one_has_room() {
+    let mut fleet = start_fleet(10);
+    let device = fleet.start_device();
+    fleet.wait_until_saved(device);
+    fleet.set_online(device, false);
+    let set_connection_limit = |fleet: &mut Fleet, max_connections| {
+        for host in fleet.hosts.clone() {
+            let options =
+                RelayOptions { limits: RelayLimits { max_connections, ..Default::default() }, ..Default::default() };
+            fleet.network.call_node(host, |node: &mut RelayNode, now, io| node.set_options(now, io, options));
+        }
+    };
+    set_connection_limit(&mut fleet, 0);
+    fleet.network.take_traffic();
+    fleet.set_online(device, true);
+    fleet.network.run_for(Duration::from_secs(20));
+    let dial_count = fleet.network.take_traffic().dial_count;
+    assert!((5..=15).contains(&dial_count), "{dial_count} attempts");
+    set_connection_limit(&mut fleet, 1);
+    fleet.network.run_for(Duration::from_millis(4500));
+    assert!(fleet.get_device(device).is_current());
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::SliceRandom;
-use tangle_sync::{ConnectionId, DisconnectReason, Io, Time};
+use tangle_sync::{ConnectionId, DisconnectReason, Io, Refusal, RefusalCode, Time};
 
 /// The next attempt starts this long after the first, twice this long after the second, and so on up to
 /// `MAX_STAGGER_STEPS`. It is what a frozen relay costs, and exceeds a handshake over a 100 ms round trip.
@@ -27,6 +27,9 @@ const FALLBACK_PERIOD: u32 = 3;
 const MIN_VERSION_BACKOFF: Duration = Duration::from_secs(2);
 /// With backoff, the time between attempts once the network counts as unreachable. A round takes under 10 s.
 const BACKOFF_DELAY: Duration = Duration::from_secs(2);
+/// After the second refusal for overload in a row, no relay is dialled for half to all of the first. Each further one doubles that.
+const MIN_OVERLOAD_PAUSE: Duration = Duration::from_millis(250);
+const MAX_OVERLOAD_PAUSE: Duration = Duration::from_secs(4);
 const MAX_AVOIDANCE: Duration = Duration::from_secs(300);
 
 struct Candidate {
@@ -55,6 +58,8 @@ pub struct Dialer {
     avoided: BTreeMap<String, Duration>,
     /// The refusals since the last success.
     refusal_count: usize,
+    /// No attempt starts before this time.
+    pause_end_time: Duration,
     /// The addresses whose attempts have failed since the last refusal.
     failed_addresses: BTreeSet<String>,
     /// The address that is dialled first, and until when.
@@ -103,10 +108,14 @@ impl Dialer {
         self.has_failed() && self.failed_addresses.len() >= self.candidates.len().clamp(1, ROUND_LENGTH)
     }
 
-    pub fn record_refusal(&mut self, now: Time, address: &str, retry_after: Duration) {
+    pub fn record_refusal(&mut self, now: Time, address: &str, refusal: &Refusal, rng: &mut impl Rng) {
+        if self.refusal_count > 0 && matches!(refusal.code, RefusalCode::Overloaded | RefusalCode::ConnectionLimit) {
+            let pause = (MIN_OVERLOAD_PAUSE * (1 << (self.refusal_count - 1).min(8))).min(MAX_OVERLOAD_PAUSE);
+            self.pause_end_time = now.monotonic + pause.mul_f64(rng.random_range(0.5..1.0));
+        }
         self.refusal_count += 1;
         self.failed_addresses.clear();
-        self.avoid_address(now, address, retry_after);
+        self.avoid_address(now, address, refusal.retry_after);
     }
 
     /// For `retry_after`, tries `address` only after others have failed.
@@ -138,7 +147,7 @@ impl Dialer {
 
     /// Lets every address be tried at once.
     pub fn clear_delays(&mut self) {
-        self.refusal_count = 0;
+        (self.refusal_count, self.pause_end_time) = (0, Duration::ZERO);
         self.candidates.iter_mut().for_each(|candidate| candidate.ready_time = Duration::ZERO);
     }
 
@@ -151,6 +160,9 @@ impl Dialer {
     pub fn dial_with(&mut self, now: Time, excluded_address: Option<&str>, connect: impl FnOnce(&str) -> ConnectionId) {
         if self.next_attempt_time.is_some_and(|time| time > now.monotonic) {
             return;
+        }
+        if now.monotonic < self.pause_end_time {
+            return self.next_attempt_time = Some(self.pause_end_time);
         }
         self.avoided.retain(|_, time| *time > now.monotonic);
         let is_primary =

@@ -446,7 +446,7 @@ impl Gateway {
         let delay = refusal.map_or(Duration::ZERO, |refusal| refusal.retry_after.min(MAX_REFUSAL_DELAY));
         self.dialer.record_failure(now, &session.address, cause, delay, &mut context.rng);
         if let Some(refusal) = &session.refusal {
-            self.dialer.record_refusal(now, &session.address, refusal.retry_after);
+            self.dialer.record_refusal(now, &session.address, refusal, &mut context.rng);
         }
         self.refusal = refusal.cloned().or(self.refusal.take());
     }
