@@ -20,10 +20,11 @@ impl TangleState {
 }
 
 impl Replica {
-    /// Tells whether this relay has opened the channel, and still receives its first transfer.
+    /// Tells whether this relay has opened the channel for a copy, and still receives its first transfer.
     pub fn has_running_fetch(&self) -> bool {
         self.channel.is_some_and(|channel| channel.is_opener)
             && !self.is_synced
+            && !self.is_handoff
             && self.direction != Direction::Outbound
     }
 }
@@ -39,8 +40,7 @@ impl Replication {
             && !state.is_copy_expected(mesh, tangle, RelayId::LOCAL)
             && state.watcher_count == 0
             && context.engine.list_channels(tangle).len() <= replica_count
-            && !self.damaged_tangles.contains(tangle)
-            && !self.transfers.is_handing_off(tangle);
+            && !self.damaged_tangles.contains(tangle);
         if !is_obsolete {
             return;
         }

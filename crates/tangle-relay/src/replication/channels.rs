@@ -187,7 +187,7 @@ impl Replication {
         state.activity_time = context.now.monotonic;
         let replica = state.get_or_add_replica(relay);
         (replica.channel, replica.is_synced, replica.unacknowledged) = (Some(channel), false, None);
-        (replica.source_current_view, replica.late_offer_time) = (None, None);
+        (replica.source_current_view, replica.late_offer_time, replica.is_handoff) = (None, None, false);
         replica.direction = if sends_posts { Direction::Both } else { Direction::Inbound };
         replica.opened_count = Some(context.engine.get_store().get_committed_log(tangle).len());
         replica.content.iter_mut().for_each(|content| content.is_awaited = false);

@@ -57,7 +57,9 @@ impl Replication {
                 if change_fetch != Some(ChangeFetch::Running) {
                     context.send_repair_message(relay, RepairMessage::Handoff(*tangle));
                 }
-                self.open_directed_channel(context, tangle, relay, (None, true));
+                if self.open_directed_channel(context, tangle, relay, (None, true)).is_some() {
+                    self.tangles.get_or_add_state(tangle).get_or_add_replica(relay).is_handoff = true;
+                }
             }
         }
         let state = self.tangles.get_or_add_state(tangle);

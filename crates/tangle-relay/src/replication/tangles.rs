@@ -33,6 +33,8 @@ pub(super) struct Replica {
     /// The view in which the peer has reported its copy as current on `channel`.
     pub source_current_view: Option<u64>,
     pub direction: Direction,
+    /// Whether a handoff has opened `channel`.
+    pub is_handoff: bool,
     /// The durable count here when `channel` was opened; `None` if content has been committed since.
     pub opened_count: Option<u32>,
     /// The time of a commit that the peer has not acknowledged, and the bytes that `channel` had carried before it.
@@ -149,6 +151,7 @@ impl TangleState {
                 source_current_view: None,
                 late_offer_time: None,
                 direction: Direction::Both,
+                is_handoff: false,
                 opened_count: None,
                 unacknowledged: None,
                 offer: None,

@@ -129,10 +129,6 @@ impl Transfers {
         self.running.get(tangle).is_some_and(|kind| kind.is_background())
     }
 
-    pub fn is_handing_off(&self, tangle: &TangleId) -> bool {
-        self.running.get(tangle) == Some(&TransferKind::Handoff)
-    }
-
     pub fn is_waiting(&self, tangle: &TangleId) -> bool {
         self.positions.contains_key(tangle)
     }
