@@ -58,8 +58,6 @@ pub(crate) struct Output {
 
 pub(crate) struct Group {
     node: RawNode<RaftStorage>,
-    /// The voter that is to be removed, and the index of the empty entry that the other voters must acknowledge first.
-    removal_probe: Option<(MemberId, u64)>,
 }
 
 impl Group {
@@ -76,7 +74,7 @@ impl Group {
         };
         let logger = slog::Logger::root(slog::Discard, slog::o!());
         let node = RawNode::new(&config, storage, &logger).expect("the configuration is constant, and the ID is not 0");
-        Self { node, removal_probe: None }
+        Self { node }
     }
 
     pub fn get_storage(&self) -> &RaftStorage {
@@ -120,36 +118,13 @@ impl Group {
         self.node.transfer_leader(voter.0);
     }
 
-    /// A dropped proposal is made again, since each follows from the present state. `None` ends a pending removal.
-    pub fn propose_command(&mut self, command: Option<&Command>) {
-        let probe = self.removal_probe.take();
-        let Some(command) = command else { return };
-        if let Command::RemoveVoter(voter) = *command
-            && !self.probe_remaining_voters(voter, probe)
-        {
-            return;
-        }
+    /// A dropped proposal is made again, since each follows from the present state.
+    pub fn propose_command(&mut self, command: &Command) {
         let bytes = postcard::to_stdvec(command).expect("writing to a Vec cannot fail");
         let _ = match create_voter_change(command) {
             Some(change) => self.node.propose_conf_change(bytes, change),
             None => self.node.propose(bytes, Vec::new()),
         };
-    }
-
-    /// Tells whether most voters other than `removed` have acknowledged an entry since its removal became due. A voter that has
-    /// failed unnoticed would otherwise be needed for every quorum, once the vote of `removed` has committed the removal.
-    fn probe_remaining_voters(&mut self, removed: MemberId, probe: Option<(MemberId, u64)>) -> bool {
-        let Some((_, index)) = probe.filter(|(voter, _)| *voter == removed) else {
-            let is_appended = self.node.propose(Vec::new(), Vec::new()).is_ok();
-            self.removal_probe = is_appended.then(|| (removed, self.node.raft.raft_log.last_index()));
-            return false;
-        };
-        let has_entry = |voter: &&MemberId| {
-            **voter != removed && self.node.raft.prs().get(voter.0).is_some_and(|progress| progress.matched >= index)
-        };
-        let is_confirmed = 2 * self.get_voters().iter().filter(has_entry).count() >= self.get_voters().len();
-        self.removal_probe = probe.filter(|_| !is_confirmed);
-        is_confirmed
     }
 
     /// `view` is the last one of the local history.
@@ -181,7 +156,6 @@ impl Group {
         while self.node.has_ready() {
             catch_unwind(AssertUnwindSafe(|| self.process_ready(&mut output))).map_err(|_| StateLost)?;
         }
-        self.removal_probe = self.removal_probe.filter(|_| self.is_leader());
         Ok(output)
     }
 
@@ -258,10 +232,8 @@ mod tests {
         let create_group = |voter: &MemberId| Group::new(*voter, RaftStorage::with_voters(voters.clone(), 0));
         let mut groups = Vec::from_iter(voters.iter().map(create_group));
         groups[0].start_election();
-        for _ in 0..2 {
-            exchange_messages(&mut groups);
-            groups[0].propose_command(Some(&Command::RemoveVoter(voters[0])));
-        }
+        exchange_messages(&mut groups);
+        groups[0].propose_command(&Command::RemoveVoter(voters[0]));
         for _ in 0..2 * ELECTION_TICKS {
             exchange_messages(&mut groups);
             groups.iter_mut().enumerate().for_each(|(rank, group)| group.handle_tick(rank));

@@ -134,9 +134,7 @@ impl FleetLog {
         successor.inspect(|_| self.inclusion.transfer_time = now + LEADERSHIP_TRANSFER_INTERVAL);
         let Some(log) = &mut self.log else { return };
         successor.into_iter().for_each(|voter| log.group.transfer_leadership(voter));
-        if can_propose {
-            log.group.propose_command(command.as_ref());
-        }
+        command.iter().for_each(|command| log.group.propose_command(command));
         self.process_group_output(now);
     }
 

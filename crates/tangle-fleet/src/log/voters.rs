@@ -122,7 +122,10 @@ impl FleetLog {
         let mut zone_counts = BTreeMap::new();
         let candidates = self.roster.relays.iter().filter(|relay| !relay.is_draining).filter_map(|relay| {
             let &Announcement { position, is_caught_up, .. } = self.find_available(&relay.key)?;
-            let is_eligible = position.view == self.history.get_view() && !voters.contains(&position.member);
+            // A voter with another key's ID would count as destroyed, and be removed and added again without end.
+            let is_eligible = position.view == self.history.get_view()
+                && position.member.belongs_to(&relay.key)
+                && !voters.contains(&position.member);
             let zone_count =
                 *zone_counts.entry(&relay.zone).or_insert_with(|| self.count_zone_voters(voters, &relay.zone));
             is_eligible.then_some((zone_count, !is_caught_up, position.member))
@@ -152,6 +155,7 @@ impl FleetLog {
     }
 
     /// Changes one voter at a time. A replacement removes first, so that the quorum never grows by an absent voter.
+    /// Three voters add first instead: two would need each other, whereas with four the return of the absent one restores a quorum.
     pub(super) fn choose_voter_change(&self, now: Duration) -> Option<Command> {
         let (voters, target_count) = (self.get_voters(), self.choose_voter_count(now));
         let candidate = self.choose_candidate(voters);
@@ -178,8 +182,36 @@ impl FleetLog {
                 && 2 * available_count >= voters.len()
         };
         match worst.filter(is_removal_due) {
+            Some((defect, ..))
+                if defect < Defect::Destroyed && [voters.len(), target_count] == [MIN_REDUCED_VOTERS; 2] =>
+            {
+                candidate.map(|(_, member)| Command::AddVoter(member))
+            }
             Some((_, _, voter)) => Some(Command::RemoveVoter(voter)),
             None => candidate.filter(|_| !is_complete).map(|(_, member)| Command::AddVoter(member)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tangle_core::Roster;
+
+    use super::*;
+
+    #[test]
+    fn a_relay_that_announces_the_id_of_another_key_is_no_candidate() {
+        let keys = [1, 2, 3].map(|byte| PublicKey([byte; 32]));
+        let relays = keys[..2].iter().map(|key| RelayInfo::new(*key, String::new(), String::new()));
+        let mut log = FleetLog::new(keys[0], &Roster::new(1, relays.collect()), None, 0);
+        log.local.is_writable = true;
+        log.start_write();
+        log.finish_write();
+        for (key, expected) in [(keys[1], true), (keys[2], false)] {
+            let mut announcement = log.announcement.clone().unwrap();
+            announcement.position.member = MemberId::generate(&key, &mut log.rng);
+            log.peers[&keys[1]].announcement = Some(announcement);
+            assert_eq!(log.choose_candidate(&[log.member]).is_some(), expected);
         }
     }
 }

@@ -231,18 +231,20 @@ fn no_exclusion_leaves_fewer_than_two_included_stores() {
     network.wait_until(3.0, |network| network.list_excluded(2) == [1]);
 }
 
-/// The second voter fails silently, shortly before the first has been absent for long enough to be replaced.
+/// The second voter fails silently, before or in each step of the replacement of the first.
 #[test]
-fn a_voter_is_not_removed_while_another_has_failed_unnoticed() {
-    let mut network = Network::start(4, 1, 0);
-    let leader = network.find_leader();
-    let followers = Vec::from_iter(network.list_voters(leader).into_iter().filter(|&voter| voter != leader));
-    network.kill_host(followers[0]);
-    network.run_for(0.8);
-    network.isolate_hosts(&followers[1..]);
-    network.run_for(3.0);
-    network.start_host(followers[0]);
-    network.wait_until(5.0, |network| network.list_excluded(leader) == followers[1..]);
+fn one_absent_relay_does_not_block_the_log_after_a_replacement_of_a_voter() {
+    for step_count in (80..120).step_by(2) {
+        let mut network = Network::start(4, 1, 0);
+        let leader = network.find_leader();
+        let followers = Vec::from_iter(network.list_voters(leader).into_iter().filter(|&voter| voter != leader));
+        network.kill_host(followers[0]);
+        (0..step_count).for_each(|_| network.run_step());
+        network.isolate_hosts(&followers[1..]);
+        network.run_for(3.0);
+        network.start_host(followers[0]);
+        network.wait_until(5.0, |network| network.list_excluded(leader) == followers[1..]);
+    }
 }
 
 #[test]
