@@ -18,8 +18,9 @@ use tangle_sync::{
 
 use super::load_member_secret;
 use crate::Result;
+use crate::limits::READ_RETRY_INTERVAL;
 use crate::node::values::{Setting, encode_record};
-use crate::node::{Context, DeviceNode};
+use crate::node::{Context, DeviceNode, take_due_timer};
 
 /// The hash of what this device last registered, and when, in Unix milliseconds.
 const REGISTERED: Setting<([u8; 32], u64)> = Setting::new("push-registration/1");
@@ -52,6 +53,8 @@ pub(in crate::node) struct Registrar {
     compared_change_count: Option<u64>,
     earliest_comparison_time: Duration,
     is_comparison_postponed: bool,
+    /// When to repeat a read that has failed.
+    retry_time: Option<Duration>,
     attempt: Option<Attempt>,
 }
 
@@ -86,7 +89,15 @@ impl Attempt {
 impl Registrar {
     pub fn get_next_timeout(&self) -> Option<Duration> {
         let comparison_time = self.is_comparison_postponed.then_some(self.earliest_comparison_time);
-        self.attempt.iter().map(|attempt| attempt.retry_time).chain(comparison_time).min()
+        self.attempt.iter().map(|attempt| attempt.retry_time).chain(comparison_time).chain(self.retry_time).min()
+    }
+
+    /// Returns `result`, and schedules the retry if it is a failed read.
+    fn schedule_retry<T>(&mut self, now: Time, result: Result<T>) -> Result<T> {
+        if result.as_ref().is_err_and(|error| !error.is_loading()) {
+            self.retry_time = Some(now.monotonic + READ_RETRY_INTERVAL);
+        }
+        result
     }
 
     /// `change_count` is the context's.
@@ -98,6 +109,7 @@ impl Registrar {
     /// The next connection compares again.
     pub fn suspend(&mut self) {
         (self.attempt, self.compared_change_count, self.is_comparison_postponed) = (None, None, false);
+        self.retry_time = None;
     }
 
     pub fn watches_mailbox(&self, mailbox: &MailboxId) -> bool {
@@ -162,6 +174,9 @@ pub(super) fn update_registration(
         .filter(|attempt| attempt.retry_time <= now.monotonic)
         .for_each(|attempt| attempt.send_message(now, io));
     registrar.is_comparison_postponed = false;
+    if take_due_timer(&mut registrar.retry_time, now) {
+        registrar.compared_change_count = None;
+    }
     // A device with an old copy of the person's state would undo the changes of the others.
     let lists = node.feed_list.lists.iter();
     let is_informed = |tangle| node.subscriptions.is_synced(tangle);
@@ -172,12 +187,12 @@ pub(super) fn update_registration(
     let entry_count = lists.map(|list| node.get_store().get_committed_log(list).len()).sum();
     let list_version = Some((entry_count, node.context.get_key_generation()));
     if node.registrar.list_version != list_version {
-        // Without this, a failing read would be repeated in every flush.
-        let result = node.list_push_subscriptions();
-        if !result.as_ref().is_err_and(crate::Error::is_loading) {
-            node.registrar.list_version = list_version;
+        if node.registrar.retry_time.is_some() {
+            return Ok(());
         }
-        node.registrar.subscriptions = result?;
+        let result = node.list_push_subscriptions();
+        node.registrar.subscriptions = node.registrar.schedule_retry(now, result)?;
+        node.registrar.list_version = list_version;
     }
     let (registrar, change_count) = (&mut node.registrar, node.context.change_count);
     if registrar.subscriptions.is_empty() || registrar.compared_change_count == Some(change_count) {
@@ -194,7 +209,8 @@ pub(super) fn update_registration(
         node.registrar.compared_change_count = Some(node.context.change_count);
         node.registrar.earliest_comparison_time = now.monotonic + COMPARISON_INTERVAL;
     }
-    register_preferences(node, now, io, connection, &result?);
+    let preferences = node.registrar.schedule_retry(now, result)?;
+    register_preferences(node, now, io, connection, &preferences);
     Ok(())
 }
 
