@@ -115,10 +115,14 @@ impl Search {
         Ok(None)
     }
 
+    /// Returns the position that a further match must exceed, once the page is full.
+    fn find_oldest_match(&self) -> Option<&SearchCursor> {
+        self.matches.keys().next().filter(|_| self.matches.len() > self.limit)
+    }
+
     /// Tells whether a message with one of `timestamps` could enter the page. `is_bound` ignores the cursor.
     fn may_include(&self, timestamps: std::ops::RangeInclusive<u64>, is_bound: bool) -> bool {
-        let oldest_match = self.matches.first_key_value().filter(|_| self.matches.len() > self.limit);
-        oldest_match.is_none_or(|(oldest, _)| oldest.timestamp <= *timestamps.end())
+        self.find_oldest_match().is_none_or(|oldest| oldest.timestamp <= *timestamps.end())
             && (is_bound || self.after.is_none_or(|after| *timestamps.start() <= after.timestamp))
     }
 
@@ -178,7 +182,7 @@ impl Search {
             let positions = indexes
                 .map(|index| (index, SearchCursor { timestamp: graph.get_timestamp(index), id: graph.get_id(index) }));
             let is_in_range = |(_, position): &(u32, SearchCursor)| {
-                self.may_include(position.timestamp..=position.timestamp, true)
+                self.find_oldest_match().is_none_or(|oldest| oldest < position)
                     && self.after.is_none_or(|after| *position < after)
             };
             positions.filter(is_in_range).unzip()
