@@ -45,5 +45,5 @@ pub use server::{RelayServer, RunRecord, ServerError, back_up_relay, check_relay
 pub use shard::{ShardBatch, ShardDriver, ShardNode, ShardReport};
 pub use slowness::SlowResource;
 pub use status::{Counters, DuplicateRelay, HostStatus, RelayStatus, StatusDetails};
-pub use tangle_fleet::{FleetStatus, Stamp, is_save_counted};
+pub use tangle_fleet::{FleetStatus, Stamp, StoreId, is_save_counted};
 pub use tangle_sync::is_clock_wrong;

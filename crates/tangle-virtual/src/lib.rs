@@ -168,7 +168,12 @@ impl Network {
         self.cut_links(others.flat_map(|other| side.iter().flat_map(move |&host| [(host, other), (other, host)])));
     }
 
-    /// Ends all cuts, extra delays, packet loss and bandwidth limits.
+    /// Silently drops the dials to `host`, until `heal_links`. Its own dials and its open connections work.
+    pub fn block_inbound_dials(&mut self, host: HostId) {
+        self.transport.get_access_link(host).has_firewall = true;
+    }
+
+    /// Ends all cuts, firewalls, extra delays, packet loss and bandwidth limits.
     pub fn heal_links(&mut self) {
         self.transport.heal_links();
     }

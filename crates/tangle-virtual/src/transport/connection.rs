@@ -350,7 +350,9 @@ impl Transport {
         let Some(peer_host) = *peer_host else {
             return self.end_connection(id, DisconnectReason::Failed("no host has this address".to_owned()));
         };
-        let is_reachable = self.is_link_up(host, peer_host) && self.is_link_up(peer_host, host);
+        let is_reachable = self.is_link_up(host, peer_host)
+            && self.is_link_up(peer_host, host)
+            && !self.machines[peer_host.0].access_link.has_firewall;
         if !is_reachable || self.is_paused(host) || self.is_paused(peer_host) {
             if now >= deadline {
                 return self.end_connection(id, DisconnectReason::TimedOut);

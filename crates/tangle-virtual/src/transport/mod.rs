@@ -34,6 +34,8 @@ pub(crate) struct AccessLink {
     pub extra_delay: Duration,
     pub loss_fraction: f64,
     pub bytes_per_second: Option<u64>,
+    /// Whether it drops the dials of other machines.
+    pub has_firewall: bool,
 }
 
 pub(crate) struct Transport {

@@ -39,6 +39,7 @@ impl World {
         self.record_intact_relays();
         if self.count_absent_relays() == 0 {
             self.state.sudden_absence.removed_relays.clear();
+            self.state.sudden_absence.exclusions.clear();
         }
         Ok(())
     }

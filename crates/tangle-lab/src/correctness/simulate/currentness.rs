@@ -157,8 +157,9 @@ impl World {
 
     /// Tells whether the round has a fault against which the rule of currentness does not protect.
     fn may_mislead_relays(&self) -> bool {
-        // The rule needs two homes that kept their disks, so one stale disk misleads only with a second loss.
-        (self.round.has_stale_relay_disk && self.round.loss_count > 1) || !self.list_dishonest_relays().is_empty()
+        // The rule needs two homes that kept their disks, so one stale disk misleads only with a second loss or an absence.
+        (self.round.has_stale_relay_disk && self.round.loss_count + self.count_absent_relays() > 1)
+            || !self.list_dishonest_relays().is_empty()
     }
 
     /// Asks a relay about every tangle, as a new device would. Those that it calls current must have what all of their

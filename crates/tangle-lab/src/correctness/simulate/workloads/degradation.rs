@@ -93,7 +93,12 @@ fn narrow_link(world: &mut World, host: HostId) {
 }
 
 /// Has each of `hosts` publish texts of `lengths` in every feed that it may write, and waits until all are saved.
-fn publish_and_save(world: &mut World, hosts: &[HostId], lengths: &[usize], timeout: Duration) -> Result<()> {
+pub(super) fn publish_and_save(
+    world: &mut World,
+    hosts: &[HostId],
+    lengths: &[usize],
+    timeout: Duration,
+) -> Result<()> {
     let (history, mut posts) = (world.ledger.model.list_control_posts(), Vec::new());
     for &host in hosts {
         let node = world.network.get_node::<DeviceNode>(host);

@@ -311,6 +311,7 @@ fn check_use_limits(world: &mut World) -> Result<()> {
 }
 
 /// It checks the people whose requests all came from the device that left, and whose grants all answer requests.
+/// An owner's role is from no request.
 fn check_leaves(world: &mut World) -> Result<()> {
     let history = world.ledger.model.list_control_posts();
     for (key @ (identity, feed), disk) in world.state.invites.leave_disks.clone() {
@@ -321,6 +322,7 @@ fn check_leaves(world: &mut World) -> Result<()> {
                 && !state.signer_disks.contains_key(&find_dense_context(post).unwrap_or(post.id()))
         });
         if is_granted_by_name
+            || model.get_valid_post(&feed).is_some_and(|root| root.identity() == identity)
             || state.request_disks.get(&key) != Some(&BTreeSet::from([disk]))
             || !is_disk_intact(world, disk)
             || !world.machines[disk.0.0].is_awake_device(&world.network)

@@ -30,6 +30,7 @@ mod pairing;
 mod policy;
 mod push;
 mod quotas;
+mod reachability;
 mod reactions;
 mod read_errors;
 mod read_markers;
@@ -46,7 +47,8 @@ mod unreadable_relays;
 
 use anyhow::Result;
 use clap::builder::PossibleValuesParser;
-use rand::Rng;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use tangle_core::PostFormat;
 use tangle_virtual::HostId;
 
@@ -102,12 +104,17 @@ const WORKLOADS: &[&Workload] = &[
     &unreadable_relays::WORKLOAD,
 ];
 
-/// Each seed from [`FIRST_FEATURE_SEED`] on has at most one of these. They take no random draw, so lower seeds keep their traces.
-pub const FEATURE_WORKLOADS: &[&Workload] =
-    &[&moderation::WORKLOAD, &contacts::WORKLOAD, &conversion::WORKLOAD, &push::WORKLOAD, &reactions::WORKLOAD];
-const FIRST_FEATURE_SEED: u64 = 1000;
-/// One in this many of those seeds has each of them.
-const FEATURE_SEED_PERIOD: u64 = 10;
+/// A separate generator draws these, so a seed that has none keeps its trace when one is added.
+pub const FEATURE_WORKLOADS: &[&Workload] = &[
+    &moderation::WORKLOAD,
+    &contacts::WORKLOAD,
+    &conversion::WORKLOAD,
+    &push::WORKLOAD,
+    &reactions::WORKLOAD,
+    &reachability::FIREWALLS,
+    &reachability::CUT_GATEWAYS,
+];
+const FEATURE_PROBABILITY: f64 = 0.1;
 
 pub type Hook = fn(&mut World) -> Result<()>;
 
@@ -210,11 +217,11 @@ pub fn select_workloads(
         None => (format == PostFormat::V2 || !workload.needs_format_2) && rng.random_bool(workload.probability),
     };
     let mut workloads: Vec<_> = WORKLOADS.iter().copied().filter(is_selected).collect();
-    let features = FEATURE_WORKLOADS.iter().zip(0..).filter(|(workload, index)| match names {
+    let mut feature_rng = ChaCha8Rng::seed_from_u64(!seed);
+    workloads.extend(FEATURE_WORKLOADS.iter().filter(|workload| match names {
         Some(names) => names.iter().any(|name| name == workload.name),
-        None => seed >= FIRST_FEATURE_SEED && seed % FEATURE_SEED_PERIOD == *index,
-    });
-    workloads.extend(features.map(|(workload, _)| *workload));
+        None => feature_rng.random_bool(FEATURE_PROBABILITY),
+    }));
     tracing::info!("workloads: {:?}", workloads.iter().map(|workload| workload.name).collect::<Vec<_>>());
     workloads
 }

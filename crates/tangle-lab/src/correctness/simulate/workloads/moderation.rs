@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use tangle_core::{ClearBody, IdentityId, Kind, PostId, TangleId};
+use tangle_core::{ChangeBody, ChangeKind, ClearBody, Graph, IdentityId, Kind, PostId, PublicKey, TangleId};
 use tangle_device::view::{PageCursor, TextState};
 use tangle_device::{DeviceNode, InviteOptions};
 use tangle_virtual::HostId;
@@ -18,8 +18,10 @@ use crate::correctness::simulate::world::World;
 pub const WORKLOAD: Workload = Workload {
     name: "moderation",
     actions: &[(20, report_post), (5, dismiss_report), (10, purge_member), (12, ask_to_join), (10, decide_join)],
+    after_action: record_clocks,
+    after_healing: record_clocks,
     check_convergence: |world| {
-        [check_reports, check_purges, check_admissions].iter().try_for_each(|check| check(world))
+        [record_clocks, check_reports, check_purges, check_admissions].iter().try_for_each(|check| check(world))
     },
     ..Workload::DEFAULT
 };
@@ -28,12 +30,36 @@ pub const WORKLOAD: Workload = Workload {
 const INVITE_USE_TYPE: u8 = 19;
 const NEWCOMER_COUNT: usize = 2;
 
+/// A purge takes the posts that arrive in this time.
+const PURGE_LIFETIME: Duration = Duration::from_hours(30 * 24);
+
+struct Report {
+    target: PostId,
+    reason: String,
+    /// The keys that the reporter's copy of the feed had of each person with a revoked key. Until that copy has the person's next
+    /// identity epoch, a report is sealed to these keys alone.
+    known_keys: BTreeMap<IdentityId, BTreeSet<PublicKey>>,
+}
+
+/// A committed purge.
+#[derive(Clone)]
+struct Purge {
+    host: HostId,
+    disk_generation: u32,
+    feed: TangleId,
+    subject: IdentityId,
+    /// The subject's grants until then.
+    grants: BTreeSet<PostId>,
+    /// The posts that the device had when it reported the purge as complete.
+    known_posts: BTreeSet<PostId>,
+    /// The earliest time of any machine's clock at the start, and the latest since.
+    clock_times_ms: (u64, u64),
+}
+
 #[derive(Default)]
 pub struct State {
-    /// The target and the reason of each report.
-    reports: BTreeMap<PostId, (PostId, String)>,
-    /// The committed purges: the host and its disk generation, the feed, the subject, and the subject's grants until then.
-    purges: Vec<(HostId, u32, TangleId, IdentityId, BTreeSet<PostId>)>,
+    reports: BTreeMap<PostId, Report>,
+    purges: Vec<Purge>,
     /// The people who have used an invite that needs an approval, with whether an admin has given one.
     applicants: BTreeMap<(TangleId, IdentityId), bool>,
 }
@@ -47,6 +73,13 @@ impl World {
         Some((host, feed, *ids.choose(&mut self.rng)?))
     }
 
+    /// Tells whether any valid change of `target` has one of `kinds`.
+    pub(super) fn has_change(&self, target: &PostId, kinds: &[ChangeKind]) -> bool {
+        let posts = self.ledger.model.iterate_valid_posts();
+        let mut changes = posts.filter_map(|post| ChangeBody::decode(post.body().bytes()?));
+        changes.any(|change| change.target == *target && kinds.contains(&change.kind))
+    }
+
     /// Lists the followers of `feed` whose keys are live, and who may read all of it.
     pub(super) fn list_live_followers(&mut self, feed: TangleId) -> Vec<HostId> {
         let (history, mut hosts) = (self.ledger.model.list_control_posts(), self.list_followers(feed));
@@ -58,8 +91,32 @@ impl World {
 fn report_post(world: &mut World) -> Result<()> {
     let Some((host, feed, target)) = world.choose_message() else { return Ok(()) };
     let reason = world.draw_text();
-    let id = world.call_device("report_post", host, |node, now| node.report_post(now, feed, target, &reason));
-    world.state.moderation.reports.extend(id.map(|id| (id, (target, reason))));
+    let report = |node: &mut DeviceNode, now| {
+        let known_keys = node.get_store_mut().read_uncommitted_graph(&feed, list_keys_of_people_with_revocations)?;
+        Ok((node.report_post(now, feed, target, &reason)?, known_keys))
+    };
+    if let Some((id, known_keys)) = world.call_device("report_post", host, report) {
+        world.state.moderation.reports.insert(id, Report { target, reason, known_keys });
+    }
+    Ok(())
+}
+
+fn list_keys_of_people_with_revocations(graph: &Graph) -> BTreeMap<IdentityId, BTreeSet<PublicKey>> {
+    let revocations =
+        graph.iterate_control_posts(0..graph.len()).filter(|post| matches!(post.kind(), Kind::RevokeKey { .. }));
+    let list_keys = |identity| (identity, graph.list_keys(&identity).iter().map(|info| info.key).collect());
+    revocations.map(|post| list_keys(post.identity())).collect()
+}
+
+fn list_clock_times_ms(world: &World) -> impl Iterator<Item = u64> {
+    world.machines.iter().map(|machine| world.network.get_time(machine.host).unix_ms)
+}
+
+fn record_clocks(world: &mut World) -> Result<()> {
+    let latest_ms = list_clock_times_ms(world).max().unwrap_or(0);
+    for Purge { clock_times_ms: (_, end_ms), .. } in &mut world.state.moderation.purges {
+        *end_ms = latest_ms.max(*end_ms);
+    }
     Ok(())
 }
 
@@ -81,13 +138,24 @@ fn list_grants(world: &World, feed: TangleId, identity: IdentityId) -> BTreeSet<
 fn purge_member(world: &mut World) -> Result<()> {
     let Some((host, feed)) = world.choose_device_and_feed() else { return Ok(()) };
     let Some(identity) = world.people.choose(&mut world.rng).map(|person| person.identity) else { return Ok(()) };
-    let grants = &list_grants(world, feed, identity) & world.ledger.get_ids(host, &feed);
+    let known_posts = world.ledger.get_ids(host, &feed).clone();
+    let grants = &list_grants(world, feed, identity) & &known_posts;
     let revoke = |node: &mut DeviceNode, now| node.revoke_members(now, feed, vec![identity]).map(|report| report.id);
     if world.call_device("revoke_member", host, revoke).is_some()
         && world.call_device("purge_member", host, |node, now| node.start_purge(now, feed, &[identity])).is_some()
         && world.wait_for_commit(host)?
     {
-        world.state.moderation.purges.push((host, world.machines[host.0].disk_generation, feed, identity, grants));
+        let is_complete = world.network.get_node::<DeviceNode>(host).get_purge_progress(feed, &[identity]).is_complete;
+        let purge = Purge {
+            host,
+            disk_generation: world.machines[host.0].disk_generation,
+            feed,
+            subject: identity,
+            grants,
+            known_posts: if is_complete && world.wait_for_commit(host)? { known_posts } else { BTreeSet::new() },
+            clock_times_ms: (list_clock_times_ms(world).min().unwrap_or(0), 0),
+        };
+        world.state.moderation.purges.push(purge);
     }
     Ok(())
 }
@@ -134,31 +202,34 @@ fn check_reports(world: &mut World) -> Result<()> {
             let (Ok(reports), address) = (node.list_reports(feed), &world.machines[host.0].address) else { continue };
             for report in &reports {
                 let expected = world.state.moderation.reports.get(&report.id);
-                ensure!(expected == Some(&(report.post.id, report.reason.clone())), "{address} lists {report:?}");
+                let expected = expected.map(|expected| (expected.target, &expected.reason));
+                ensure!(expected == Some((report.post.id, &report.reason)), "{address} lists {report:?}");
                 *world.outcome.counts.entry("checked_moderation").or_default() += 1;
             }
-            // A report is sealed to single keys while the feed lacks a usable epoch of the admin.
-            let log = &world.ledger.model;
-            let has_revocation = log.list_revocations().iter().any(|post| post.tangle() == node.get_identity());
-            let ids = BTreeSet::from_iter(reports.iter().map(|report| report.id));
-            let expected = lists.entry(node.get_identity()).or_insert_with(|| ids.clone());
-            ensure!(
-                has_revocation || *expected == ids,
-                "{address} lists the reports {ids:?}, another device {expected:?}"
-            );
+            let (identity, ids) = (node.get_identity(), BTreeSet::from_iter(reports.iter().map(|report| report.id)));
+            let devices: &mut Vec<(PublicKey, BTreeSet<PostId>)> = lists.entry(identity).or_default();
+            for (other_key, other_ids) in devices.iter() {
+                let is_recipient = |id: &&PostId| {
+                    let key = if ids.contains(*id) { *other_key } else { node.get_key() };
+                    world.state.moderation.reports[*id].known_keys.get(&identity).is_none_or(|keys| keys.contains(&key))
+                };
+                let id = ids.symmetric_difference(other_ids).find(is_recipient);
+                ensure!(id.is_none(), "only one of {address} and {other_key} lists the report {id:?}");
+            }
+            devices.push((node.get_key(), ids));
         }
     }
     Ok(())
 }
 
-/// While the purging device is an admin's and its subject has got no further grant, it shows no post of the subject.
+/// While the purging device is an admin's and its subject has got no further grant, it shows no post of the subject
+/// that no admin has shown again.
 fn check_purges(world: &mut World) -> Result<()> {
-    // Other workloads restore posts and move clocks.
-    let is_isolated =
-        world.workloads.iter().all(|workload| ["encryption", "two-homes", "moderation"].contains(&workload.name));
-    for (host, disk_generation, feed, identity, grants) in world.state.moderation.purges.clone() {
-        let is_in_force = is_isolated
-            && world.machines[host.0].disk_generation == disk_generation
+    for purge in world.state.moderation.purges.clone() {
+        let Purge { host, disk_generation, feed, subject: identity, grants, known_posts, clock_times_ms } = purge;
+        let may_have_ended =
+            u128::from(clock_times_ms.1.saturating_sub(clock_times_ms.0)) >= PURGE_LIFETIME.as_millis();
+        let is_in_force = world.machines[host.0].disk_generation == disk_generation
             && list_grants(world, feed, identity) == grants
             && world.list_live_followers(feed).contains(&host);
         if !is_in_force {
@@ -175,8 +246,12 @@ fn check_purges(world: &mut World) -> Result<()> {
         });
         let posts = node.list_posts(feed, PageCursor::After(None), 1000)?.posts;
         for post in posts.iter().filter(|post| is_own_role_stable && post.identity == identity) {
+            if may_have_ended && !known_posts.contains(&post.id) {
+                continue;
+            }
+            let is_also_deleted = post.state == TextState::Deleted && world.has_change(&post.id, &[ChangeKind::Remove]);
             ensure!(
-                post.state == TextState::Removed,
+                post.state == TextState::Removed || is_also_deleted || world.has_change(&post.id, &[ChangeKind::Show]),
                 "{} shows {post:?} after a purge",
                 world.machines[host.0].address
             );

@@ -4,7 +4,7 @@
 use anyhow::{Context, Result, ensure};
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use tangle_core::{PostId, TangleId};
+use tangle_core::{ChangeKind, PostId, TangleId};
 use tangle_device::error::ViewError;
 use tangle_device::view::{PostChange, encode_message};
 use tangle_device::{DeviceNode, PublishRequest};
@@ -111,7 +111,10 @@ fn restore_targets(world: &mut World) -> Result<()> {
     }
     world.check_convergence().context("after the restores")?;
     let mut reads = Vec::new();
-    for target in &restored {
+    // An author's restore does not undo a purge.
+    for target in
+        restored.iter().filter(|target| !world.has_change(&target.id, &[ChangeKind::Remove])).collect::<Vec<_>>()
+    {
         reads.extend(world.list_readers(target.feed, target.id).into_iter().map(|host| (host, target)));
     }
     world.run_until(CONVERGENCE_TIMEOUT, |world| {

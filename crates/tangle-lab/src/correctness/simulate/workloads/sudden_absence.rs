@@ -1,11 +1,11 @@
 //! An absence as an ordinary fault: other faults follow before any relay has noticed it, and so do disk losses and roster
 //! changes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
-use tangle_core::{RelayInfo, Roster, TangleId};
-use tangle_relay::{RelayNode, list_homes};
+use tangle_core::{PublicKey, RelayInfo, Roster, TangleId};
+use tangle_relay::{RelayNode, StoreId, list_homes};
 use tangle_virtual::HostId;
 
 use super::Workload;
@@ -21,6 +21,10 @@ pub const WORKLOAD: Workload = Workload {
         world.state.sudden_absence.is_enabled = true;
         Ok(())
     },
+    after_commit: |world, host, _| {
+        observe_fleet_log(world, host);
+        Ok(())
+    },
     ..Workload::DEFAULT
 };
 
@@ -33,6 +37,10 @@ pub struct State {
     pub intact_hosts: BTreeSet<HostId>,
     /// The stores that were lost since a checkpoint without the absent relay and without a gap, if there was one.
     later_loss_count: Option<usize>,
+    /// The excluded relays of each view since the last convergence of all relays. Substitutes have acted for them.
+    pub exclusions: BTreeSet<BTreeSet<PublicKey>>,
+    /// The store that each relay had at its last commit.
+    stores: BTreeMap<HostId, StoreId>,
 }
 
 fn stop_relay(world: &mut World) -> Result<()> {
@@ -46,6 +54,20 @@ fn stop_relay(world: &mut World) -> Result<()> {
     world.state.sudden_absence.later_loss_count = None;
     host.into_iter().for_each(|host| stop_relay_permanently(world, host));
     Ok(())
+}
+
+fn observe_fleet_log(world: &mut World, host: HostId) {
+    if !world.machines[host.0].is_relay() {
+        return;
+    }
+    let (log, state) = (world.network.get_node::<RelayNode>(host).get_fleet_log(), &mut world.state.sudden_absence);
+    let excluded = log.get_history().get_membership().iterate_members().filter(|(_, member)| !member.is_included);
+    state.exclusions.insert(excluded.map(|(relay, _)| relay.key).collect());
+    let is_replaced = state.stores.insert(host, log.get_store()).is_some_and(|store| store != log.get_store());
+    // A false report of a rollback can come at any time in its round.
+    if is_replaced && !world.list_dishonest_relays().is_empty() {
+        world.record_store_loss(host);
+    }
 }
 
 impl World {
@@ -99,7 +121,8 @@ impl World {
     /// Tells whether an absent home of `tangle` may have saved a post together with a home that is not intact.
     /// Otherwise each pair of savers has an intact, reachable member, and the tangle must become current.
     ///
-    /// No relay knows every earlier roster, so a pair counts if it is selected among itself and the intact relays in service.
+    /// No relay knows every earlier roster, so a pair counts if it is selected among itself and the intact relays in service that
+    /// one view has included.
     fn may_hide_saved_post(&self, tangle: &TangleId) -> bool {
         let state = &self.state.sudden_absence;
         let find_machine = |relay: &RelayInfo| self.machines.iter().find(|machine| machine.address == relay.address);
@@ -112,8 +135,11 @@ impl World {
         let are_homes = |pair: [&RelayInfo; 2]| {
             let mut relays = Vec::from(pair.map(|relay| RelayInfo { is_draining: false, ..relay.clone() }));
             relays.extend(intact.iter().map(|(_, relay)| relay.clone()));
-            let homes = list_homes(&Roster::new(1, relays), tangle.as_bytes());
-            pair.iter().all(|relay| homes.contains(&relay.key))
+            state.exclusions.iter().chain([&BTreeSet::new()]).any(|excluded| {
+                let included = relays.iter().filter(|relay| !excluded.contains(&relay.key)).cloned().collect();
+                let homes = list_homes(&Roster::new(1, included), tangle.as_bytes());
+                pair.iter().all(|relay| homes.contains(&relay.key))
+            })
         };
         absent.iter().any(|(_, first)| incomplete.iter().any(|(_, second)| are_homes([first, second])))
     }
