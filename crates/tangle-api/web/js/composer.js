@@ -2,7 +2,7 @@
 
 /** @import { Draft, Mode, PendingPost } from "./drafts.js" */
 /** @import { StoredFile } from "./file-store.js" */
-/** @import { Post } from "./types.js" */
+/** @import { Feed, Post } from "./types.js" */
 import { html, renderButton, renderIfChanged } from "./dom.js";
 import { isStorageFailing } from "./draft-storage.js";
 import {
@@ -10,6 +10,7 @@ import {
   discardEdit,
   draftEvents,
   getDraft,
+  getDraftFeedId,
   listPendingPosts,
   removePendingPost,
   updateDraft,
@@ -37,6 +38,8 @@ export function renderUnsentPostBanner(post) {
 
 export class Composer {
   #feedId;
+  /** The feed IDs of the queued posts that it shows. */
+  #queueFeedIds;
   #identity;
   /** The stored text that `#input` last showed. */
   #storedText = "";
@@ -72,16 +75,18 @@ export class Composer {
   );
 
   /**
-   * @param {string} feedId
+   * @param {Feed} feed
    * @param {string} identity
    * @param {() => void} onPublished
    * @param {AbortSignal} signal Ends the updates.
    */
-  constructor(feedId, identity, onPublished, signal) {
-    this.#feedId = feedId;
+  constructor(feed, identity, onPublished, signal) {
+    this.#feedId = getDraftFeedId(feed);
+    this.#queueFeedIds = [feed.id, this.#feedId];
     this.#identity = identity;
     /** @param {any} event */
-    const handlePublished = ({ detail: post }) => post.feedId === feedId && !post.editedId && onPublished();
+    const handlePublished = ({ detail: post }) =>
+      this.#queueFeedIds.includes(post.feedId) && !post.editedId && onPublished();
     draftEvents.addEventListener("published", handlePublished, { signal });
     draftEvents.addEventListener("change", () => this.#showDraft(), { signal });
     this.#showDraft();
@@ -142,7 +147,9 @@ export class Composer {
     this.#fileList.hidden = !files.length || Boolean(mode.editedId);
     renderIfChanged(this.#fileList, files, () => this.#renderFiles(files));
     this.#fileList.querySelectorAll("input").forEach((checkbox) => (checkbox.checked = keepsOriginals));
-    const posts = listPendingPosts().filter((post) => post.feedId === this.#feedId && post.identity === this.#identity);
+    const posts = listPendingPosts().filter(
+      (post) => this.#queueFeedIds.includes(post.feedId) && post.identity === this.#identity,
+    );
     const otherEdits = Object.entries(changedEdits).filter(([postId]) => postId !== mode.editedId);
     renderIfChanged(this.#pendingList, [posts, otherEdits, [...transientErrors]], () => [
       ...posts.flatMap((post) => this.#renderPendingPost(post)),

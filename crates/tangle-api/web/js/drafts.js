@@ -169,6 +169,27 @@ export function migrateDraft(feedId, identity) {
   });
 }
 
+/**
+ * Returns the ID under which the draft and the queued posts of `feed` are kept. A conversion does not change it.
+ * @param {{id: string, predecessor: string | null}} feed
+ */
+export const getDraftFeedId = ({ id, predecessor }) => predecessor ?? id;
+
+/** @type {(sourceId: string, targetId: string) => void} Joins two drafts of one feed. Several tabs may do so at once. */
+export function moveDraft(sourceId, targetId) {
+  const [source, target] = [sourceId, targetId].map(getDraft);
+  const { draftId = generateId(), text, files, keepsOriginals } = source;
+  if (text || files.length)
+    writeRecord(`${DRAFT_PREFIX}${targetId}/${draftId}`, { draftId, text, files, keepsOriginals });
+  updateDraft(targetId, (draft) => {
+    Object.assign(draft.changedEdits, source.changedEdits);
+    Object.assign(draft.retainedEdits, source.retainedEdits);
+    if (!target.mode.replyTo && !target.mode.editedId)
+      Object.assign(draft, { mode: source.mode, editedText: source.editedText });
+  });
+  updateDraft(sourceId, (draft) => Object.assign(draft, createDraft()));
+}
+
 /** Deletes all drafts and queued posts, with their files. */
 export async function deleteAllDrafts() {
   await Promise.all([deleteAllRecords(), deleteAllFiles()]);

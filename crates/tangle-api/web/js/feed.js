@@ -25,12 +25,14 @@ export class FeedPane {
   #lifetime = new AbortController();
 
   /**
-   * @param {string} feedId
+   * @param {Feed} feed
    * @param {string} identity
    */
-  constructor(feedId, identity) {
+  constructor(feed, identity) {
+    const feedId = feed.id;
     this.feedId = feedId;
-    this.#composer = new Composer(feedId, identity, () => this.#timeline.showNewest(), this.#lifetime.signal);
+    this.predecessorId = feed.predecessor;
+    this.#composer = new Composer(feed, identity, () => this.#timeline.showNewest(), this.#lifetime.signal);
     this.#timeline = new Timeline(feedId, {
       startReply: (post) => this.#composer.startReply(post),
       startEdit: (post) => this.#composer.startEdit(post),

@@ -100,11 +100,12 @@ async function refreshPage() {
   const pairingLink = findLinkedTicket("link");
   if (backend.isBrowserDevice && pairingLink && pairingLink !== handledPairingLink) explainPairingLink(status);
   handledPairingLink = findLinkedTicket("link");
-  followedFeedIds = feeds.map(({ id }) => id);
-  await refreshOutbox(status.identity, followedFeedIds);
+  followedFeedIds = feeds.flatMap(({ id, predecessor }) => (predecessor ? [id, predecessor] : id));
+  await refreshOutbox(status.identity, feeds);
   showUnsentPosts();
   const feed = feeds.find(({ id, predecessor }) => selectedId && [id, predecessor].includes(selectedId));
-  if (pane?.feedId !== feed?.id) replacePane(feed && new FeedPane(feed.id, status.identity));
+  if (pane?.feedId !== feed?.id || pane?.predecessorId !== feed?.predecessor)
+    replacePane(feed && new FeedPane(feed, status.identity));
   const warnings = listWarnings(status, feed);
   // A refusal can arrive much later, so it is shown whichever feed is selected.
   const shownJoins = joins.filter(

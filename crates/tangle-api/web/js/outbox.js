@@ -2,6 +2,7 @@
 
 /** @import { PendingPost } from "./drafts.js" */
 /** @import { StoredFile } from "./file-store.js" */
+/** @import { Feed } from "./types.js" */
 import { ApiError, callApi } from "./api.js";
 import { describeError } from "./dialog.js";
 import { recordsLoaded, waitForOtherTabs } from "./draft-storage.js";
@@ -11,9 +12,11 @@ import {
   deduplicatePendingPosts,
   draftEvents,
   getDraft,
+  getDraftFeedId,
   listDraftFeedIds,
   listPendingPosts,
   migrateDraft,
+  moveDraft,
   reloadPendingPost,
   removePendingPost,
   updatePendingPost,
@@ -148,10 +151,14 @@ async function prepareFile(storedFile, keepsOriginal) {
   throw new UnusableFileError(isTooLarge ? messages.filesTooLarge : messages.missingFile(storedFile.name));
 }
 
-/** @type {(identity: string, feedIds: string[]) => Promise<void>} Sends what is queued, and withholds the edits of deleted posts. */
-export async function refreshOutbox(identity, feedIds) {
+/** @type {(identity: string, feeds: Feed[]) => Promise<void>} Sends what is queued, and withholds the edits of deleted posts. */
+export async function refreshOutbox(identity, feeds) {
   await storageWait;
   if (!isStorageLoaded) return;
+  // A newcomer can write in a converted feed before its predecessor has arrived.
+  for (const { id, predecessor } of feeds)
+    if (predecessor && listDraftFeedIds().includes(id)) moveDraft(id, predecessor);
+  const feedIds = feeds.map(getDraftFeedId);
   const draftFeedIds = listDraftFeedIds().filter((feedId) => feedIds.includes(feedId));
   for (const feedId of draftFeedIds) migrateDraft(feedId, identity);
   sendPendingPosts(identity);
