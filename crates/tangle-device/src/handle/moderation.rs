@@ -5,8 +5,9 @@ use std::time::Duration;
 use tangle_core::{IdentityId, TangleId};
 
 use super::{Device, check_writes};
+use crate::error::{ModerationError, ViewError};
 use crate::view::UndoReport;
-use crate::{AccessChange, Contact, DeviceNode, JoinApplication, Result};
+use crate::{AccessChange, Contact, DeviceNode, Error, JoinApplication, Result};
 
 /// How long a call waits for the requests to join that the device has received. It covers the lookup of an identity log.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(6);
@@ -26,25 +27,41 @@ impl Device {
     }
 
     /// Undoes the removal of `identity`: restores the posts that were removed with it or later, and grants its role again.
+    /// A repetition restores the posts whose copies were unreachable before.
+    ///
+    /// If posts are missing while the relays are unreachable, it grants nothing and fails, so that the person stays listed.
     pub async fn reinstate_member(&self, feed: TangleId, identity: IdentityId) -> Result<UndoReport> {
         let prepare = move |node: &mut DeviceNode, _| {
             let result = node.prepare_reinstatement(feed, identity);
             let [predecessor, _] = node.list_feed_tangles(feed)[..] else { return result };
-            node.check_admin(feed)?;
-            let has_role = node.list_members(feed)?.iter().any(|member| member.identity == identity);
+            let is_not_removed = |error: &Error| matches!(error, Error::Moderation(ModerationError::NotRemoved { .. }));
+            if result.as_ref().is_err_and(|error| !is_not_removed(error)) {
+                return result;
+            }
             // The person may have had a role in only one of the tangles.
-            match (result, (!has_role).then(|| node.prepare_reinstatement(predecessor, identity))) {
-                (Ok((role, removals)), Some(Ok((_, earlier_removals)))) => {
-                    Ok((role, [earlier_removals, removals].concat()))
-                }
-                (Err(_), Some(Ok(earlier))) => Ok(earlier),
-                (result, _) => result,
+            match (result, node.prepare_reinstatement(predecessor, identity)) {
+                (Ok((role, removals)), Ok((_, earlier_removals))) => Ok((role, [earlier_removals, removals].concat())),
+                (result, Err(error)) if is_not_removed(&error) => result,
+                (_, earlier) => earlier,
             }
         };
         let (role, removals) = self.call_and_commit(prepare).await?;
         let report = if removals.is_empty() { UndoReport::default() } else { self.undo_changes(removals).await? };
-        let contacts = vec![Contact { identity, posts: Vec::new() }];
-        self.change_access(AccessChange::Grant { feed, contacts, role }).await.map(|_| report)
+        let absent_post = report.absent_posts.first().copied();
+        let check_role = move |node: &mut DeviceNode, _| {
+            let has_role = node.list_members(feed)?.iter().any(|member| member.identity == identity);
+            match absent_post {
+                Some((tangle, id)) if !has_role && node.has_network() && !node.is_tangle_current(&tangle) => {
+                    Err(ViewError::NoRetainedCopy { id }.into())
+                }
+                _ => Ok(has_role),
+            }
+        };
+        if !self.call(check_role).await? {
+            let contacts = vec![Contact { identity, posts: Vec::new() }];
+            self.change_access(AccessChange::Grant { feed, contacts, role }).await?;
+        }
+        Ok(report)
     }
 
     /// Lists the requests to join `feed` that wait for an admin's decision, the oldest first.

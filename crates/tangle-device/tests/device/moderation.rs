@@ -20,6 +20,57 @@ fn list_reasons(world: &mut World, admin: HostId, feed: TangleId) -> Vec<(PostId
 }
 
 #[test]
+fn a_reinstatement_after_a_new_grant_restores_only_the_purged_posts() {
+    for format in FORMATS {
+        let (mut world, feed, [owner, member]) = World::start_with_feed(format);
+        let identity = world.get_node(member).get_identity();
+        let purged = world.send_text(member, feed, "purged");
+        world.call(owner, |node, now| node.revoke_members(now, feed, vec![identity])).unwrap();
+        world.call(owner, |node, now| node.start_purge(now, feed, &[identity])).unwrap();
+        world.network.run_for(TIMEOUT);
+        world.add_member(owner, feed, member, Role::Writer);
+        world.network.run_for(TIMEOUT);
+        let later = world.send_text(member, feed, "removed later");
+        world.call(owner, |node, now| node.change_post(now, feed, later, PostChange::Remove, None)).unwrap();
+        world.network.run_for(TIMEOUT);
+
+        let (_, removals) = world.get_node(owner).prepare_reinstatement(feed, identity).unwrap();
+        world.call(owner, |node, now| node.prepare_undo(now, &removals)).unwrap();
+        world.network.run_for(TIMEOUT);
+        let report = world.call(owner, |node, now| node.undo_changes(now, &removals)).unwrap();
+        assert_eq!(report.restored_posts, [(feed, purged)], "{format:?}");
+        world.network.run_for(TIMEOUT);
+        let error = world.get_node(owner).prepare_reinstatement(feed, identity).unwrap_err();
+        assert_eq!(error.get_cause(), "member_not_removed");
+    }
+}
+
+/// ```text
+/// post ─┬─ revoke ── removal of the post      (the owner)
+///       └─ grant                              (an offline admin; it arrives last)
+/// ```
+#[test]
+fn a_purge_can_be_undone_after_a_concurrent_grant_has_arrived() {
+    for format in FORMATS {
+        let (mut world, feed, [owner, admin, member]) = World::start_with_feed(format);
+        world.add_member(owner, feed, admin, Role::Admin);
+        let identity = world.get_node(member).get_identity();
+        world.send_text(member, feed, "purged");
+        world.set_online(admin, false);
+        world.add_member(admin, feed, member, Role::Admin);
+        world.call(owner, |node, now| node.revoke_members(now, feed, vec![identity])).unwrap();
+        world.call(owner, |node, now| node.start_purge(now, feed, &[identity])).unwrap();
+        world.network.run_for(TIMEOUT);
+        world.set_online(admin, true);
+        world.network.run_for(TIMEOUT);
+        let members = [owner, admin].map(|host| world.get_node(host).list_removed_members(feed).unwrap());
+        assert_eq!((members[0].len(), &members[0]), (1, &members[1]), "{format:?}");
+        let (role, removals) = world.get_node(owner).prepare_reinstatement(feed, identity).unwrap();
+        assert_eq!((role, removals.len()), (Role::Writer, 1));
+    }
+}
+
+#[test]
 fn an_offline_purge_survives_a_restart_takes_late_posts_and_can_be_undone() {
     for format in FORMATS {
         let (mut world, feed, [owner, spammer, member]) = World::start_with_feed(format);

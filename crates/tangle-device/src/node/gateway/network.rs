@@ -153,6 +153,10 @@ impl DeviceNode {
         self.gateway.is_catch_up_expected()
     }
 
+    pub(crate) fn has_network(&self) -> bool {
+        self.gateway.network.is_some()
+    }
+
     /// Tells whether the device is online and has a network.
     pub fn uses_relays(&self) -> bool {
         self.gateway.uses_relays()

@@ -124,15 +124,27 @@ impl Purge {
 /// About the entries that a restart checks again.
 const CHECKPOINT_INTERVAL: u32 = 1024;
 
-/// Lists the revocations since the last grant of `identity`. It is empty while `identity` has a role.
-fn list_removals(graph: &Graph, identity: &IdentityId) -> Vec<u32> {
+/// Returns the revocations that name `identity`, and the grants to it.
+pub(super) fn partition_role_changes(graph: &Graph, identity: &IdentityId) -> (Vec<u32>, Vec<u32>) {
+    let is_revocation =
+        |index: &u32| graph.get_control_post(*index).is_some_and(|post| matches!(post.kind(), Kind::Revoke { .. }));
+    graph.list_role_changes(identity).into_iter().partition(is_revocation)
+}
+
+/// Keeps those of `revocations` that none of `grants` has in its past.
+pub(super) fn select_latest_revocations(graph: &Graph, mut revocations: Vec<u32>, grants: &[u32]) -> Vec<u32> {
+    revocations.retain(|&revocation| !grants.iter().rev().any(|&grant| graph.is_in_past(revocation, grant)));
+    revocations
+}
+
+/// Lists the revocations of the role of `identity` that no grant has followed. It is empty while `identity` has a role.
+pub(super) fn list_removals(graph: &Graph, identity: &IdentityId) -> Vec<u32> {
     if graph.get_role(identity).is_some() {
         return Vec::new();
     }
-    let is_revocation =
-        |index: &u32| graph.get_control_post(*index).is_some_and(|post| matches!(post.kind(), Kind::Revoke { .. }));
-    let revocations = graph.list_role_changes(identity).into_iter().rev().take_while(is_revocation);
-    revocations.chain(graph.find_role_revocation(identity)).collect()
+    let (mut revocations, grants) = partition_role_changes(graph, identity);
+    revocations.extend(graph.find_role_revocation(identity));
+    select_latest_revocations(graph, revocations, &grants)
 }
 
 /// Returns the first of an admin's revocations that leave `identity` without a role, or else its departure. It goes by display

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use tangle_core::{ChangeKind, ChangedValue, Graph, IdentityId, Kind, PostId, Role, TangleId};
+use tangle_core::{Change, ChangeKind, ChangedValue, Graph, IdentityId, Kind, PostId, Role, TangleId};
 
-use super::purges::find_removal;
+use super::purges::{find_removal, list_removals, partition_role_changes, select_latest_revocations};
 use crate::error::ModerationError;
 use crate::view::reader::FeedReader;
 use crate::{DeviceNode, Result};
@@ -22,16 +22,49 @@ pub struct RemovedMember {
 
 /// Returns the role of a reinstatement and the time of the removal, if an admin has removed `identity` since its last grant.
 fn describe_removal(graph: &Graph, identity: &IdentityId) -> Option<(Role, u64)> {
-    find_removal(graph, identity)?;
-    let mut removed_ms = None;
-    for post in graph.list_role_changes(identity).into_iter().rev().filter_map(|index| graph.get_control_post(index)) {
-        match post.kind() {
-            Kind::Grant { role, .. } => return Some((Role::Writer.min(*role), removed_ms?)),
-            _ if post.identity() != *identity => removed_ms = Some(post.header().timestamp),
-            _ => {}
-        }
-    }
-    None
+    let describe_revocation = |index| {
+        let post = graph.get_control_post(index).filter(|post| post.identity() != *identity)?;
+        let names_member = matches!(post.kind(), Kind::Revoke { identities, .. } if identities.contains(identity));
+        names_member.then_some((index, post.header().timestamp))
+    };
+    let describe_grant = |index| match graph.get_control_post(index)?.kind() {
+        Kind::Grant { role, .. } => Some((index, Role::Writer.min(*role))),
+        _ => None,
+    };
+    let revocations = list_removals(graph, identity).into_iter().filter_map(describe_revocation);
+    let (_, removed_ms) = revocations.min_by(|left, right| graph.compare_display_order(left.0, right.0))?;
+    let grants = graph.list_role_changes(identity).into_iter().filter_map(describe_grant);
+    let (_, role) = grants.max_by(|left, right| graph.compare_display_order(left.0, right.0))?;
+    Some((role, removed_ms))
+}
+
+/// The time for which an admin has removed someone.
+struct Absence {
+    /// The role of a reinstatement.
+    role: Role,
+    revocation_index: u32,
+    /// The grant that has ended it.
+    grant_index: Option<u32>,
+}
+
+/// Returns the present absence of `identity`, or the last one if it has a role again.
+fn find_absence(graph: &Graph, identity: &IdentityId) -> Option<Absence> {
+    let Some(role) = graph.get_role(identity) else {
+        let (role, _) = describe_removal(graph, identity)?;
+        return Some(Absence { role, revocation_index: find_removal(graph, identity)?, grant_index: None });
+    };
+    let compare = |left: &u32, right: &u32| graph.compare_display_order(*left, *right);
+    let (mut revocations, grants) = partition_role_changes(graph, identity);
+    revocations.retain(|&index| {
+        graph.get_control_post(index).is_some_and(|post| {
+            matches!(post.kind(), Kind::Revoke { kept_role: None, .. }) && post.identity() != *identity
+        })
+    });
+    let last = revocations.iter().copied().max_by(compare)?;
+    let (later_grants, other_grants): (Vec<_>, Vec<_>) =
+        grants.into_iter().partition(|&grant| graph.is_in_past(last, grant));
+    let revocation_index = select_latest_revocations(graph, revocations, &other_grants).into_iter().min_by(compare)?;
+    Some(Absence { role, revocation_index, grant_index: Some(later_grants.into_iter().min_by(compare)?) })
 }
 
 impl FeedReader<'_> {
@@ -69,25 +102,31 @@ impl DeviceNode {
     }
 
     /// Ends this device's purge of the removed `identity`. Returns the role to grant again, and the removals of its posts
-    /// that follow its own, for [`undo_changes`](Self::undo_changes).
+    /// that follow its own, for [`undo_changes`](Self::undo_changes). If it has a role again, those are the removals from before
+    /// that grant that are still in effect.
     pub fn prepare_reinstatement(&mut self, feed: TangleId, identity: IdentityId) -> Result<(Role, Vec<PostId>)> {
         self.check_admin(feed)?;
         let result = self.read_feed(feed, |reader| {
-            let removal =
-                reader.read_graph(|graph| find_removal(graph, &identity).zip(describe_removal(graph, &identity)))?;
-            let (revocation_index, (role, _)) = removal.ok_or(ModerationError::NotRemoved { identity })?;
+            let absence = reader.read_graph(|graph| find_absence(graph, &identity))?;
+            let Absence { role, revocation_index, grant_index } =
+                absence.ok_or(ModerationError::NotRemoved { identity })?;
+            let is_selected = |graph: &Graph, change: &Change| {
+                change.kind == ChangeKind::Remove
+                    && graph.compare_display_order(change.index, revocation_index).is_gt()
+                    && grant_index.is_none_or(|grant| graph.compare_display_order(change.index, grant).is_lt())
+            };
             let mut ids = Vec::new();
             for index in reader.read_graph(|graph| graph.list_content_by(&identity, 0))? {
+                let winner = reader.get_outcome(index)?.get_winner(ChangedValue::Visibility);
                 let changes = reader.list_changes(index)?;
-                reader
-                    .read_graph(|graph| {
-                        let removals = changes.iter().filter(|change| {
-                            change.kind == ChangeKind::Remove
-                                && graph.compare_display_order(change.index, revocation_index).is_gt()
-                        });
-                        Vec::from_iter(removals.map(|change| graph.get_id(change.index)))
-                    })
-                    .map(|found| ids.extend(found))?;
+                ids.extend(reader.read_graph(|graph| {
+                    let is_in_effect = winner.is_some_and(|winner| is_selected(graph, &winner));
+                    let removals = changes.iter().filter(|change| is_in_effect && is_selected(graph, change));
+                    Vec::from_iter(removals.map(|change| graph.get_id(change.index)))
+                })?);
+            }
+            if grant_index.is_some() && ids.is_empty() {
+                return Err(ModerationError::NotRemoved { identity }.into());
             }
             Ok((role, ids))
         })?;

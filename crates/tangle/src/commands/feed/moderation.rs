@@ -114,7 +114,7 @@ pub async fn reinstate_member(session: &Session, args: ReinstateArgs) -> anyhow:
     })?;
     if result.missing_post_count > 0 {
         let posts = format_count(result.missing_post_count, "post");
-        session.output.print_note(&format!("No reachable relay or device has a copy of {posts}, which stay removed."));
+        session.output.print_note(&format!("No reachable relay or device has a copy of {posts}, which stay removed. Repeat the command when more of those are online."));
     }
     Ok(())
 }
