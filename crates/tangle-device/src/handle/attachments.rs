@@ -20,6 +20,15 @@ impl Device {
     /// Fetches the evicted texts among `posts` of one feed. Returns whether there were any, so that rendering the posts
     /// again may give more.
     pub async fn fetch_evicted_texts(&self, posts: &[RenderedPost]) -> Result<bool> {
+        let mut has_changed = false;
+        // A page of a converted feed can span both tangles.
+        for posts in posts.chunk_by(|first, second| first.feed == second.feed) {
+            has_changed |= self.fetch_texts_of_tangle(posts).await?;
+        }
+        Ok(has_changed)
+    }
+
+    async fn fetch_texts_of_tangle(&self, posts: &[RenderedPost]) -> Result<bool> {
         // The original text has the `reply_to` of an edited or hidden post.
         let may_be_evicted = |post: &&RenderedPost| {
             matches!(post.state, TextState::Missing | TextState::AwaitingKey | TextState::Edited | TextState::Hidden)

@@ -78,12 +78,10 @@ impl DeviceNode {
         self.run_or_park(now, ParkedStep { tangle, action, step: Box::new(step) });
     }
 
-    /// Tells whether a step of `tangle` named `action` is parked, or has failed and will be repeated.
-    pub(in crate::node) fn has_deferred_step(&self, tangle: TangleId, action: &str) -> bool {
-        self.parked_steps
-            .iter()
-            .chain(&self.failed_steps.steps)
-            .any(|step| step.tangle == tangle && step.action == action)
+    /// Iterates over the tangles of the steps named `action` that are parked, or have failed and will be repeated.
+    pub(in crate::node) fn iterate_deferred_tangles(&self, action: &'static str) -> impl Iterator<Item = TangleId> {
+        let steps = self.parked_steps.iter().chain(&self.failed_steps.steps);
+        steps.filter(move |step| step.action == action).map(|step| step.tangle)
     }
 
     pub(super) fn has_room_for_steps(&self) -> bool {

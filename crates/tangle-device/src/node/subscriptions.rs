@@ -606,6 +606,7 @@ impl DeviceNode {
     pub fn is_current(&self) -> bool {
         self.subscriptions.are_all_current()
             && self.iterate_refilling_feeds().next().is_none()
+            && !self.is_conversion_unresolved()
             && self.get_store().get_write_error().is_none()
     }
 

@@ -90,8 +90,11 @@ impl DeviceNode {
             let index = reader.find_message(&target)?;
             if is_set { reader.check_not_erased(index, target) } else { Ok(()) }
         })?;
-        let pinned_posts = self.read_feed_profile(feed)?.pinned_posts;
-        if is_set && pinned_posts.len() == MAX_PINNED_POSTS && !pinned_posts.contains(&target) {
+        let mut pinned_posts = Vec::new();
+        for tangle in self.get_successors().list_tangles(feed) {
+            pinned_posts.extend(self.read_feed_profile(tangle)?.pinned_posts);
+        }
+        if is_set && pinned_posts.len() >= MAX_PINNED_POSTS && !pinned_posts.contains(&target) {
             return Err(ViewError::TooManyPins { limit: MAX_PINNED_POSTS }.into());
         }
         self.set_profile_values(now, feed, vec![Annotation::Pin { target, is_set }])

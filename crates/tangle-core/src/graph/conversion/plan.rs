@@ -139,8 +139,9 @@ impl Planner<'_> {
             for partner in old.iterate_partners(grant) {
                 // Whoever signs a copy has seniority over it, and it lapses with that key.
                 let is_original = grant.source == Some(partner.id);
-                let is_decision =
-                    |other: &&CancellerSummary| !other.is_copy_or_late && (other.is_direct || is_original);
+                let is_decision = |other: &&CancellerSummary| {
+                    other.source.is_none() && !other.is_late && (other.is_direct || is_original)
+                };
                 for canceller in partner.cancellers.iter().filter(is_decision) {
                     let (author, cause_key) = canceller.author;
                     let is_admin = self.new.get_role(&author) >= Some(Role::Admin);
@@ -185,6 +186,14 @@ impl Planner<'_> {
         };
         let highest_grants = new.iterate_live_grants().filter(|grant| Some(grant.role) == new.role);
         let Some(grant) = highest_grants.filter(needs_copy).last() else { return };
+        // The copy of a removal can arrive before its original. If that never does, an admin decides.
+        let lacks_original = |canceller: &CancellerSummary| {
+            !canceller.is_late && canceller.source.is_some_and(|source| !self.new.canceller_ids.contains(&source))
+        };
+        if old.iterate_partners(grant).flat_map(|partner| &partner.cancellers).any(lacks_original) {
+            self.plan.unconfirmed_members.insert(identity);
+            return;
+        }
         // The copy of an admin's grant must not give its signer seniority.
         let may_sign = grant.role < Role::Admin || grant.seniors.contains(&self.signer.0);
         if may_sign && identity != self.signer.0 && self.is_admin_in(self.old) && self.is_admin_in(self.new) {

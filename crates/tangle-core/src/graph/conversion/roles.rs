@@ -10,6 +10,8 @@ use crate::{ControlField, Graph, IdentityId, Kind, Member, PostId, PublicKey, Ro
 pub struct RoleSummary {
     pub(super) owner: Option<IdentityId>,
     pub(super) members: BTreeMap<IdentityId, MemberSummary>,
+    /// The revocations that cancel the dense grants, also those whose sparse grants are live.
+    pub(super) canceller_ids: BTreeSet<PostId>,
 }
 
 #[derive(Default)]
@@ -36,8 +38,10 @@ pub(super) struct CancellerSummary {
     pub author: (IdentityId, PublicKey),
     /// Whether it names the member, and does not only make the grant lapse.
     pub is_direct: bool,
-    /// Whether it copies a revocation of the other tangle, or its author's own revocation had not seen it.
-    pub is_copy_or_late: bool,
+    /// The revocation of the other tangle that it copies.
+    pub source: Option<PostId>,
+    /// Whether its author's own revocation had not seen it.
+    pub is_late: bool,
     /// Whether its key is revoked, and no notice has decided yet whether it is late.
     pub awaits_notice: bool,
 }
@@ -78,6 +82,7 @@ impl Graph {
     /// It visits every grant.
     pub fn summarize_roles(&self) -> RoleSummary {
         let (owner, lateness, mut members) = (self.get_owner(), &Lateness::new(self), BTreeMap::new());
+        let mut canceller_ids = BTreeSet::new();
         visit_past_faults(self.authority.iterate_members(), |subject| {
             let (identity, mut grants) = (subject.get_identity(), Vec::new());
             let get_index = |grant: u32| self.authority.get_grant_control(grant).log_index;
@@ -87,16 +92,21 @@ impl Graph {
             let live_originals =
                 BTreeSet::from_iter(live_grants.map(|grant| self.get_original_grant(get_index(grant))));
             for grant in dense_grants {
-                grants.push(self.summarize_grant(lateness, grant, live_originals.contains(&get_index(grant))));
+                let mut summary = self.summarize_grant(lateness, grant);
+                canceller_ids.extend(summary.cancellers.iter().map(|canceller| canceller.id));
+                if live_originals.contains(&get_index(grant)) {
+                    summary.cancellers.clear();
+                }
+                grants.push(summary);
             }
             if Some(identity) != owner && !grants.is_empty() {
                 members.insert(identity, MemberSummary { role: self.get_role(&identity), grants });
             }
         });
-        RoleSummary { owner, members }
+        RoleSummary { owner, members, canceller_ids }
     }
 
-    fn summarize_grant(&self, lateness: &Lateness, grant: u32, has_live_copy: bool) -> GrantSummary {
+    fn summarize_grant(&self, lateness: &Lateness, grant: u32) -> GrantSummary {
         let (authority, role) = (&self.authority, self.authority.get_grant(grant).get_role());
         let get_post = |grant: u32| authority.get_post(authority.get_grant(grant).control);
         let (post, subject) = (get_post(grant), authority.get_grant_subject(grant).get_identity());
@@ -112,13 +122,14 @@ impl Graph {
                 id: post.id(),
                 author: (post.identity(), post.header().key),
                 is_direct: matches!(post.kind(), Kind::Revoke { identities, .. } if identities.contains(&subject)),
-                is_copy_or_late: ControlField::Source.find_id(post).is_some() || lateness.is_late(canceller),
+                source: ControlField::Source.find_id(post),
+                is_late: lateness.is_late(canceller),
                 awaits_notice: !is_resignation
                     && !self.is_live(key_grant)
                     && !lateness.iterate_endings(canceller).any(is_notice),
             }
         };
-        let cancellers = if has_live_copy { Vec::new() } else { self.list_logged_cancellers(grant) };
+        let cancellers = self.list_logged_cancellers(grant);
         GrantSummary {
             id: post.id(),
             role,

@@ -228,8 +228,10 @@ impl DeviceNode {
     /// Accepts the present roles of `identities` in `feed`, or of everyone if it is empty, and ends this device's
     /// warnings about them.
     pub fn dismiss_member_warnings(&mut self, feed: TangleId, identities: &[IdentityId]) {
-        self.access.reviews.dismiss_members(&mut self.context, feed, identities);
-        self.dismiss_unverified_epochs(feed, identities);
+        for tangle in self.list_feed_tangles(feed) {
+            self.access.reviews.dismiss_members(&mut self.context, tangle, identities);
+            self.dismiss_unverified_epochs(tangle, identities);
+        }
     }
 
     /// Returns the feeds that were followed once, in ID order. The person may still have a role there.

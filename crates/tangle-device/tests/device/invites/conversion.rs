@@ -142,6 +142,48 @@ fn following_a_stored_tangle_of_a_converted_feed_gets_the_other() {
 }
 
 #[test]
+fn the_copy_of_a_removal_that_precedes_its_original_causes_no_grant() {
+    let (mut world, feed, [phone, member]) = World::start_with_feed(PostFormat::V1);
+    let (laptop, identity) = (world.link_device(phone), world.get_node(member).get_identity());
+    let successor = convert_feed(&mut world, phone, feed);
+    world.set_online(phone, false);
+    remove_member(&mut world, laptop, successor, member);
+    let posts = world.read_feed(laptop, feed);
+    world.call(phone, |node, _| node.start_import(feed, posts)).unwrap();
+    world.network.run_for(TIMEOUT);
+    assert_eq!(list_roles(&mut world, phone, [feed, successor], member), [None, Some(Role::Writer)]);
+    reconnect_device(&mut world, phone);
+    assert_eq!(list_roles(&mut world, phone, [feed, successor], member), [None; 2]);
+    assert_eq!(world.read_at_relays(feed, |graph| graph.list_role_changes(&identity).len()), [2; 3]);
+    assert_eq!(world.get_status(phone).access_warnings, []);
+}
+
+/// Release 90e0eba8 stores a conversion without reviewing it.
+#[test]
+fn an_upgraded_device_is_not_current_before_it_has_searched_for_conversions() {
+    let (mut world, feed, [owner]) = World::start_with_feed(PostFormat::V1);
+    let (successor, member) = (convert_feed(&mut world, owner, feed), world.add_person());
+    grant_role(&mut world, owner, successor, member, Role::Reader);
+    let posts = world.read_feed(owner, feed);
+    world.call(member, |node, _| node.start_import(feed, posts)).unwrap();
+    world.network.run_for(TIMEOUT);
+    let delete_value = |world: &mut World, key: &[u8]| {
+        world.call(member, |node, _| node.get_store_mut().delete_value(key));
+        world.network.run_for(TIMEOUT);
+    };
+    delete_value(&mut world, &[b"unreviewed-conversion/1/", &feed.0[..]].concat());
+    world.restart_device(member, true);
+    world.call(member, |node, now| node.follow_feed(now, feed)).unwrap();
+    world.network.run_for(TIMEOUT);
+    assert!(!world.get_node(member).is_feed_followed(&successor));
+    delete_value(&mut world, b"conversion-search/1");
+    world.restart_device(member, true);
+    world.network.set_disk_delay(member, std::time::Duration::from_millis(300));
+    world.wait_until(member, |node| node.is_current() || node.is_feed_current(feed));
+    assert_eq!(world.get_node(member).get_successors().resolve_feed(feed), successor);
+}
+
+#[test]
 fn only_the_owner_converts() {
     let (mut world, feed, [owner]) = World::start_with_feed(PostFormat::V1);
     let admin = add_synced_member(&mut world, owner, feed, Role::Admin);

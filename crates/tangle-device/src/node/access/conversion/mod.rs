@@ -222,11 +222,23 @@ impl DeviceNode {
             return self.is_tangle_current(&predecessor) && self.is_tangle_current(&feed);
         }
         let partner = conversions.find_partner(&feed).filter(|partner| self.is_feed_followed(partner));
-        partner.into_iter().chain([feed]).all(|tangle| {
-            self.is_tangle_current(&tangle)
-                && !conversions.due_tangles.contains(&tangle)
-                && !self.has_deferred_step(tangle, links::REVIEW_ACTION)
-        })
+        partner.into_iter().chain([feed]).all(|tangle| self.is_tangle_current(&tangle) && !self.awaits_review(tangle))
+    }
+
+    /// Tells whether a followed feed may be about to turn out as one tangle of a converted feed.
+    pub(in crate::node) fn is_conversion_unresolved(&self) -> bool {
+        let Conversions { due_tangles, unsearched_feeds, .. } = &self.access.conversions;
+        let mut tangles = due_tangles.iter().copied().chain(self.iterate_deferred_tangles(links::REVIEW_ACTION));
+        unsearched_feeds.as_ref().is_some_and(|feeds| !feeds.is_empty())
+            || tangles
+                .any(|tangle| self.is_feed_followed(&tangle) && self.get_successors().list_tangles(tangle).len() == 1)
+    }
+
+    fn awaits_review(&self, tangle: TangleId) -> bool {
+        let Conversions { due_tangles, unsearched_feeds, .. } = &self.access.conversions;
+        due_tangles.contains(&tangle)
+            || unsearched_feeds.as_ref().is_some_and(|feeds| feeds.contains(&tangle))
+            || self.iterate_deferred_tangles(links::REVIEW_ACTION).any(|other| other == tangle)
     }
 
     /// Lists the verified tangles to which this device may have sent an earlier request that named `feed`.
