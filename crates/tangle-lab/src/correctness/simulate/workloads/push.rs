@@ -109,10 +109,13 @@ fn check_notifications(world: &mut World) -> Result<()> {
     }
     let Some(ids) = world.publish_texts(recipient, feed, &[20]) else { return Ok(()) };
     world.run_for(SETTLING_TIME / 2)?;
-    let is_sent = publish_reply(world, author, feed, ids[0])?;
+    let author_identity = get_identity(world, author);
+    let node = world.network.get_node::<DeviceNode>(recipient);
+    let is_silenced = node.is_feed_muted(feed) || node.list_blocked_people()?.contains_key(&author_identity);
+    let is_expected = publish_reply(world, author, feed, ids[0])? && !is_silenced;
     world.run_for(SETTLING_TIME)?;
     let (endpoints, mut expected, mut running_keys) = (take_endpoints(world)?, BTreeSet::new(), BTreeSet::new());
-    for host in hosts.into_iter().filter(|_| is_sent && !is_muted) {
+    for host in hosts.into_iter().filter(|_| is_expected) {
         let node = world.network.get_node::<DeviceNode>(host);
         if node.get_identity() == identity {
             running_keys.insert(node.get_key());
@@ -124,9 +127,8 @@ fn check_notifications(world: &mut World) -> Result<()> {
         }
     }
     let keys = world.network.get_node::<DeviceNode>(recipient).list_keys();
-    let absent_keys = Vec::from_iter(
-        keys.iter().filter(|info| is_sent && !is_muted && !info.is_revoked && !running_keys.contains(&info.key)),
-    );
+    let absent_keys =
+        Vec::from_iter(keys.iter().filter(|info| is_expected && !info.is_revoked && !running_keys.contains(&info.key)));
     let mut endpoints = endpoints;
     endpoints.retain(|endpoint| !absent_keys.iter().any(|info| endpoint.contains(&info.key.to_string())));
     // `quotas` resets the relays' options.
