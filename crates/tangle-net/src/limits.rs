@@ -177,7 +177,7 @@ pub const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 pub const MAX_RESOLVER_THREADS: usize = 64;
 
 /// A pool thread exits after this long without a task.
-pub const THREAD_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+pub const THREAD_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The interval at which a device repeats its announcement.
 pub const DISCOVERY_REPEAT_INTERVAL: Duration = Duration::from_secs(5);

@@ -1,7 +1,12 @@
 //! A thread pool that starts threads on demand and ends idle ones.
+//!
+//! A task goes to the thread that became idle last. That one has warm caches, and the others time out: the allocator
+//! keeps up to 8 MB of partly used pages for each thread.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::thread::Thread;
+use std::time::{Duration, Instant};
 
 use crate::limits::THREAD_IDLE_TIMEOUT;
 
@@ -21,7 +26,7 @@ pub(crate) struct ThreadPool {
 
 struct Shared {
     state: Mutex<State>,
-    task_available: Condvar,
+    idle_timeout: Duration,
 }
 
 #[derive(Default)]
@@ -31,7 +36,8 @@ struct State {
     /// The number of further background tasks that may run at the same time.
     background_slot_count: usize,
     thread_count: usize,
-    idle_count: usize,
+    /// The parked threads that no task has been assigned to, the most recent last.
+    idle_threads: Vec<Thread>,
     is_dropped: bool,
 }
 
@@ -53,7 +59,7 @@ impl State {
 impl ThreadPool {
     pub fn new(thread_name: &'static str, max_threads: usize, max_background_threads: usize) -> Self {
         let state = Mutex::new(State { background_slot_count: max_background_threads, ..State::default() });
-        Self { thread_name, max_threads, shared: Arc::new(Shared { state, task_available: Condvar::new() }) }
+        Self { thread_name, max_threads, shared: Arc::new(Shared { state, idle_timeout: THREAD_IDLE_TIMEOUT }) }
     }
 
     /// Queues `task`, which must not panic. Tasks start in submission order, background tasks after all others.
@@ -67,7 +73,11 @@ impl ThreadPool {
         if state.count_startable_tasks() == startable_count {
             return;
         }
-        if startable_count >= state.idle_count && state.thread_count < self.max_threads {
+        if let Some(thread) = state.idle_threads.pop() {
+            drop(state);
+            return thread.unpark();
+        }
+        if state.thread_count < self.max_threads {
             let shared = self.shared.clone();
             match std::thread::Builder::new().name(self.thread_name.into()).spawn(move || shared.run_worker()) {
                 Ok(_) => state.thread_count += 1,
@@ -77,17 +87,17 @@ impl ThreadPool {
         let has_no_thread = state.thread_count == 0;
         let inline_task = has_no_thread.then(|| state.normal_tasks.pop_front().or(state.background_tasks.pop_front()));
         drop(state);
-        match inline_task.flatten() {
-            Some(task) => task(),
-            None => self.shared.task_available.notify_one(),
+        if let Some(task) = inline_task.flatten() {
+            task();
         }
     }
 }
 
 impl Drop for ThreadPool {
     fn drop(&mut self) {
-        self.shared.lock_state().is_dropped = true;
-        self.shared.task_available.notify_all();
+        let mut state = self.shared.lock_state();
+        state.is_dropped = true;
+        state.idle_threads.drain(..).for_each(|thread| thread.unpark());
     }
 }
 
@@ -97,32 +107,62 @@ impl Shared {
     }
 
     fn run_worker(&self) {
-        let mut has_background_slot = false;
+        let (mut state, mut has_timed_out) = (self.lock_state(), false);
         loop {
-            let mut state = self.lock_state();
-            state.background_slot_count += usize::from(has_background_slot);
-            state.idle_count += 1;
-            let is_waiting = |state: &mut State| state.count_startable_tasks() == 0 && !state.is_dropped;
-            let result = self.task_available.wait_timeout_while(state, THREAD_IDLE_TIMEOUT, is_waiting);
-            let (mut state, _) = result.unwrap_or_else(PoisonError::into_inner);
-            state.idle_count -= 1;
-            let Some((task, is_background)) = state.take_task() else {
-                state.thread_count -= 1;
-                return;
-            };
-            has_background_slot = is_background;
-            drop(state);
-            task();
+            if let Some((task, is_background)) = state.take_task() {
+                drop(state);
+                task();
+                (state, has_timed_out) = (self.lock_state(), false);
+                state.background_slot_count += usize::from(is_background);
+            } else if state.is_dropped || has_timed_out {
+                return state.thread_count -= 1;
+            } else {
+                (state, has_timed_out) = self.wait_for_task(state);
+            }
         }
+    }
+
+    /// Parks the calling thread until it is taken from `idle_threads`. Also returns whether it has timed out instead.
+    fn wait_for_task<'a>(&'a self, mut state: MutexGuard<'a, State>) -> (MutexGuard<'a, State>, bool) {
+        let (id, start_time) = (std::thread::current().id(), Instant::now());
+        state.idle_threads.push(std::thread::current());
+        while let Some(index) = state.idle_threads.iter().rposition(|thread| thread.id() == id) {
+            let Some(timeout) = self.idle_timeout.checked_sub(start_time.elapsed()) else {
+                state.idle_threads.remove(index);
+                return (state, true);
+            };
+            drop(state);
+            std::thread::park_timeout(timeout);
+            state = self.lock_state();
+        }
+        (state, false)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use std::sync::{Barrier, mpsc};
-    use std::time::Duration;
 
     use super::*;
+
+    #[test]
+    fn threads_that_a_light_load_does_not_need_exit() {
+        let mut pool = ThreadPool::new("test", 4, 0);
+        Arc::get_mut(&mut pool.shared).unwrap().idle_timeout = Duration::from_millis(200);
+        let barrier = Arc::new(Barrier::new(5));
+        for barrier in std::iter::repeat_n(barrier.clone(), 4) {
+            pool.spawn_task(Priority::Normal, move || _ = barrier.wait());
+        }
+        barrier.wait();
+        let start_time = Instant::now();
+        while pool.shared.lock_state().thread_count > 2 {
+            assert!(start_time.elapsed() < Duration::from_secs(10));
+            let (sender, receiver) = mpsc::channel();
+            pool.spawn_task(Priority::Normal, move || sender.send(()).unwrap());
+            receiver.recv().unwrap();
+            std::thread::sleep(Duration::from_millis(2));
+        }
+    }
 
     #[test]
     fn pool_runs_tasks_concurrently_up_to_its_limit() {
