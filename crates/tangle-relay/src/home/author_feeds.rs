@@ -69,7 +69,11 @@ fn add_authors(store: &mut Store, feed: &TangleId, authors: &[IdentityId]) {
     prefixes.iter().for_each(|prefix| _ = new_prefixes.remove(prefix));
     prefixes.extend(new_prefixes);
     for (number, chunk) in prefixes.chunks(CHUNK_AUTHOR_COUNT).enumerate().skip(stored_count / CHUNK_AUTHOR_COUNT) {
-        store.put_value(&[&key_prefix[..], &(number as u32).to_be_bytes()].concat(), chunk.as_flattened().to_vec());
+        // The record that these entries are unprocessed ends with the same commit.
+        store.put_value_deferred(
+            &[&key_prefix[..], &(number as u32).to_be_bytes()].concat(),
+            chunk.as_flattened().to_vec(),
+        );
     }
 }
 

@@ -78,6 +78,14 @@ impl Store {
         self.unsynced.get_value(key)
     }
 
+    /// Sets a value in the next commit that has another cause. A crash before that commit loses it.
+    pub fn put_value_deferred(&mut self, key: &[u8], value: Vec<u8>) {
+        if self.get_value(key) != Some(&value) {
+            let commit_number = self.commits.get_open_number();
+            self.commits.values.insert(key.to_vec(), (Some(value), commit_number));
+        }
+    }
+
     /// Deletes a value in the next commit that has another cause.
     pub(super) fn delete_value_deferred(&mut self, key: &[u8]) {
         let commit_number = self.commits.get_open_number();

@@ -23,6 +23,21 @@ fn listing_merges_durable_and_pending_values() {
 }
 
 #[test]
+fn a_deferred_value_is_visible_at_once_and_durable_with_the_next_commit() {
+    let disk = create_disk();
+    let mut store = open_store(&disk);
+    store.run_until_idle().unwrap();
+    store.put_value_deferred(b"deferred", vec![1]);
+    store.run_until_idle().unwrap();
+    assert_eq!(store.get_value(b"deferred"), Some(&[1][..]));
+    assert!(store.is_value_uncommitted(b"deferred"));
+    store.put_value(b"other", vec![2]);
+    store.run_until_idle().unwrap();
+    drop(store);
+    assert_eq!(open_store(&disk).get_value(b"deferred"), Some(&[1][..]));
+}
+
+#[test]
 fn barrier_waits_for_exactly_the_earlier_writes() {
     let mut store = open_store(&create_disk());
     let barrier = store.request_barrier();
