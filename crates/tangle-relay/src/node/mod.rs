@@ -460,6 +460,7 @@ impl Roles {
         let spare_bytes = SPARE_MEMORY_BYTES.saturating_sub(tangle_count * MEMORY_BYTES_PER_TANGLE);
         context.engine.get_store_mut().set_cold_graph_budget(spare_bytes.max(MIN_COLD_GRAPH_BYTES));
         context.engine.get_store_mut().set_graph_budget(MIN_GRAPH_BYTES..=MIN_GRAPH_BYTES + spare_bytes);
+        context.engine.get_store_mut().age_graphs(now);
         self.gateway.handle_tick(context);
         self.revoked_keys.handle_tick(context, |context| context.mesh.is_store_complete());
         self.home.handle_tick(context, &mut self.replication);

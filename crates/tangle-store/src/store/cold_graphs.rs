@@ -1,15 +1,21 @@
 //! Keeps the graphs that are unlikely to be used again within the owner's spare memory.
 //!
 //! A graph is **cold** if it has got no content since it was opened, and was either replayed whole or got control
-//! posts. That describes a relay's many small and quiet tangles, which would otherwise fill any budget.
+//! posts. That describes a relay's many small and quiet tangles, which would otherwise fill any budget. A graph without
+//! pages also becomes cold once it is no longer used.
 
-use tangle_core::Graph;
+use std::time::Duration;
+
+use tangle_core::{Graph, TangleId};
 
 use super::Store;
 use super::graph_queue::{GraphQueue, QueuePosition};
 
 /// Bounds the time of one call.
 const MAX_VISITED_GRAPHS: usize = 8;
+const MAX_AGED_GRAPHS: usize = 256;
+/// A graph counts as unused after one to two such periods.
+const AGING_PERIOD: Duration = Duration::from_secs(30);
 
 pub(super) struct Coldness {
     pub has_new_content: bool,
@@ -32,6 +38,11 @@ impl Coldness {
 pub(super) struct ColdGraphs {
     graphs: GraphQueue,
     max_bytes: Option<usize>,
+    /// The cache's use count at the start of the previous and of the present [`AGING_PERIOD`], and the end of the latter.
+    period_use_counts: [u64; 2],
+    period_end_time: Duration,
+    /// The next tangle to check in this period.
+    aging_cursor: Option<TangleId>,
 }
 
 impl ColdGraphs {
@@ -56,6 +67,29 @@ impl Store {
     /// Limits the part of `max_graph_memory_bytes` that small graphs without new content take.
     pub fn set_cold_graph_budget(&mut self, max_bytes: usize) {
         self.graph_cache.cold.max_bytes = Some(max_bytes);
+    }
+
+    /// Makes some of the unused graphs without pages cold. The owner calls it a few times a second.
+    pub fn age_graphs(&mut self, now: Duration) {
+        let cache = &mut self.graph_cache;
+        if now >= cache.cold.period_end_time {
+            cache.cold.period_use_counts = [cache.cold.period_use_counts[1], cache.use_count];
+            cache.cold.period_end_time = now + AGING_PERIOD;
+            cache.cold.aging_cursor = cache.cold.aging_cursor.or(cache.tangles.first().copied());
+        }
+        let Some(cursor) = cache.cold.aging_cursor else { return };
+        let mut tangles = cache.tangles.range(cursor..).copied();
+        let batch = Vec::from_iter(tangles.by_ref().take(MAX_AGED_GRAPHS));
+        cache.cold.aging_cursor = tangles.next();
+        for tangle in batch {
+            if let Some(loaded) = self.tangles.get_mut(&tangle).and_then(|state| state.loaded.as_mut())
+                && loaded.last_use <= cache.cold.period_use_counts[0]
+                && loaded.graph.get_stored_count() == 0
+                && std::mem::take(&mut loaded.coldness.has_new_content)
+            {
+                cache.measure_graph(loaded);
+            }
+        }
     }
 
     /// The newest graph stays open, since its caller is about to use it.

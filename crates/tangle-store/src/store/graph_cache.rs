@@ -33,7 +33,7 @@ pub(super) struct LoadedGraph {
     pub changes: UnwrittenChanges,
     /// The first indexes of the latest calls of `read_payloads`.
     pub recent_read_starts: [Option<u32>; 16],
-    last_use: u64,
+    pub last_use: u64,
     /// The reads since `resident_bytes` was measured.
     read_count: u32,
     /// The memory that only closing the graph or writing its changes frees.
@@ -85,7 +85,7 @@ pub(super) struct GraphCache {
     pub backlogs: GraphQueue,
     /// The graphs that got posts in this turn.
     changed_tangles: BTreeSet<TangleId>,
-    use_count: u64,
+    pub use_count: u64,
     pub turn: u64,
 }
 

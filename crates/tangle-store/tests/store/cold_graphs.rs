@@ -1,5 +1,7 @@
 //! The budgets of all graphs, of those without new content, and of unwritten changes.
 
+use std::time::Duration;
+
 use tangle_core::Graph;
 use tangle_store::{Store, StoreOptions};
 
@@ -16,6 +18,23 @@ fn only_graphs_without_new_content_are_closed_for_lack_of_spare_memory() {
     let open_flags: Vec<_> = feeds.iter().map(|feed| store.is_graph_open(&feed.id)).collect();
     assert_eq!(open_flags, [true, true, false, false, false, true]);
     assert_eq!(ingest_posts(&mut store, feeds[2].id, feeds[2].get_posts(..)).accepted_count, 1);
+}
+
+#[test]
+fn a_small_graph_with_new_content_becomes_cold_once_it_is_unused() {
+    let mut store = Store::open(create_disk(), StoreOptions::for_relay()).unwrap();
+    store.set_cold_graph_budget(0);
+    let feeds: Vec<_> = (0..4).map(|seed| Feed::new(seed, 1, 10)).collect();
+    feeds.iter().for_each(|feed| _ = ingest_posts(&mut store, feed.id, feed.get_posts(..)));
+    let mut count_open_graphs = |time_s| {
+        store.read_graph(&feeds[0].id, |_| ()).unwrap();
+        store.age_graphs(Duration::from_secs(time_s));
+        store.run_until_idle().unwrap();
+        assert!(store.is_graph_open(&feeds[0].id));
+        feeds.iter().filter(|feed| store.is_graph_open(&feed.id)).count()
+    };
+    // The newest cold graph stays open too.
+    assert_eq!([0, 29, 30, 60].map(&mut count_open_graphs), [4, 4, 2, 2]);
 }
 
 #[test]
