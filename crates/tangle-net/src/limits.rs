@@ -138,9 +138,6 @@ pub const LONG_ITERATION_TIME: Duration = Duration::from_millis(100);
 /// The loop counts as busy if it worked for over half of the last window of this length.
 pub const LOAD_WINDOW: Duration = Duration::from_millis(50);
 
-/// After a disk job that took longer, commits leave the event-loop thread until one is faster again.
-pub const MAX_INLINE_COMMIT_TIME: Duration = Duration::from_millis(50);
-
 /// The most handshakes that await other threads. No further one starts, and the event loop continues the others itself.
 pub const MAX_POOLED_HANDSHAKES: usize = 32;
 

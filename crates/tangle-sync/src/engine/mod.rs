@@ -479,11 +479,6 @@ impl Engine {
         self.find_active_channel(channel).is_some_and(Channel::is_delivered)
     }
 
-    /// Tells whether `channel` has yet to complete its first transfer in either direction, or is receiving later posts.
-    pub fn is_transferring_posts(&self, channel: ChannelId) -> bool {
-        self.find_active_channel(channel).is_some_and(|found| !found.is_finished() || found.is_receiving_posts())
-    }
-
     /// Tells whether the posts of a commit from `source` came on `channel`.
     pub fn is_channel_source(&self, channel: ChannelId, source: tangle_store::Source) -> bool {
         self.find_active_channel(channel).is_some_and(|channel| channel.key.to_source() == source)
