@@ -14,4 +14,4 @@ deferred message is recorded with the number of its release. A post whose ID and
 
 **A second cause.** If that child arrived in the same batch as the post, it was discarded before it was completed, and the post's number with it.
 
-**Test.** `each_client_gets_a_lost_post_once` in `crates/tangle-device/tests/device/damage.rs`.
+**Test.** `each_client_gets_a_lost_post_once` in `crates/tangle-device/tests/device/damage/events.rs`.

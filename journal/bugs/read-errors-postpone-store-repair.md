@@ -9,4 +9,4 @@
 **Fix.** The backoff counts calls of `retry_failed_read`, which the owner makes on a timer. It ends as soon as the failed read works again,
 so a lasting bad sector does not cost a scan of the whole feed twice a second.
 
-**Test.** `a_repair_resumes_when_the_read_errors_end` in `crates/tangle-device/tests/device/damage.rs`.
+**Test.** `a_repair_resumes_when_the_read_errors_end` in `crates/tangle-device/tests/device/damage/read_errors.rs`.

@@ -14,4 +14,4 @@ one that a later post completes is both. A discarded post is no longer submitted
 
 **Rejected.** Matching the key proof's two-byte hint against the identity log could sign another person's text.
 
-**Tests.** The case of this name, and the two tests `a_repair_*_with_a_lost_key_proof*` in `crates/tangle-device/tests/device/damage.rs`.
+**Tests.** The case of this name, and the two tests `a_repair_*_with_a_lost_key_proof*` in `crates/tangle-device/tests/device/damage/repairs.rs`.

@@ -9,4 +9,4 @@ the audit due again.
 
 **Fix.** After one upload, a failed read parks the tangle for `READ_RETRY_INTERVAL`.
 
-**Test.** `the_audit_of_an_unreadable_feed_backs_off` in `crates/tangle-device/tests/device/damage.rs`.
+**Test.** `the_audit_of_an_unreadable_feed_backs_off` in `crates/tangle-device/tests/device/damage/read_errors.rs`.

@@ -10,34 +10,24 @@ mod entries;
 mod loading;
 mod peers;
 mod posts;
+mod receipts;
 mod record;
+mod requests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use tangle_core::{Coverage, Graph, IdPrefix, PostId, Receipt, TangleId};
-use tangle_sync::limits::MAX_RECEIPT_REQUEST_IDS;
-use tangle_sync::{ChannelId, ConnectionId, ControlMessage, Io, Time, send_control_message, send_urgent_message};
+use tangle_core::{Graph, IdPrefix, PostId, TangleId};
 
 use self::copies::{SavedRange, list_ids};
-use self::posts::{OwnPosts, TangleOutbox, describe_post, list_own_posts};
+use self::posts::{OwnPosts, TangleOutbox, list_own_posts};
 pub(super) use self::record::list_kept_receipts;
 use self::record::{BOUNDS, Bounds, ReceiptWriter};
-use super::subscriptions::Subscriptions;
-use super::{Context, DeviceNode, take_due_timer};
-use crate::limits::{READ_RETRY_INTERVAL, RECEIPT_RETRY_INTERVAL};
-use crate::{Error, OwnPostState, Result};
-
-/// With more unsaved tangles, repeating all requests each second would fill a narrow link. They then go in batches of this size,
-/// while the send queue is below [`MAX_PACED_QUEUE_BYTES`]. Otherwise [`MIN_REQUEST_BATCH`] go at each retry.
-const MAX_REQUEST_BATCH: usize = 256;
-pub(super) const MIN_REQUEST_BATCH: usize = 32;
-pub(super) const MAX_PACED_QUEUE_BYTES: usize = 16 << 10;
-/// While the send queue is not empty, repeated requests take at most this many IDs for each retry interval: a quarter of a
-/// link of 32 kbit/s. They could otherwise keep the queue too full for any upload.
-const BUSY_REPEAT_ID_COUNT: usize = 16;
+pub(super) use self::requests::{MAX_PACED_QUEUE_BYTES, MIN_REQUEST_BATCH, send_receipt_requests};
+use super::{Context, DeviceNode};
+use crate::{Error, OwnPostState};
 
 /// The stored bounds include at most this many needless log entries, which a start after a crash visits.
 const MAX_BOUNDS_LAG: u32 = 1024;
@@ -235,152 +225,6 @@ impl Outbox {
         self.bounds.remove(&tangle);
     }
 
-    /// Tells whether `receipt` names a recent or requested unsaved post, so that it is worth verifying.
-    pub fn is_awaited(&self, receipt: &Receipt) -> bool {
-        self.find_receipted_tangle(receipt).is_some()
-    }
-
-    /// Returns the tangle of the first unsaved post that `receipt` names.
-    pub fn find_receipted_tangle(&self, receipt: &Receipt) -> Option<TangleId> {
-        receipt.post_ids.iter().find_map(|id| Some(self.locations.get(id)?.0))
-    }
-
-    /// Applies a verified receipt of a relay of the roster. Returns whether it confirmed anything new.
-    pub(super) fn handle_receipt(
-        &mut self,
-        context: &mut Context,
-        now: Time,
-        receipt: &Receipt,
-        coverage: Coverage,
-        subscriptions: &Subscriptions,
-    ) -> Result<bool> {
-        let mut has_progressed = false;
-        for id in &receipt.post_ids {
-            let Some(&(tangle, index)) = self.locations.get(id) else { continue };
-            if coverage == Coverage::Headers && may_upload_bytes(context, (&tangle, index), subscriptions)? {
-                continue;
-            }
-            // A start could not apply a receipt for headers again.
-            let is_kept = coverage != Coverage::Headers;
-            if self.apply_receipt(context, tangle, id, receipt, coverage)? {
-                has_progressed = true;
-                let count = context.get_store().get_committed_log(&tangle).len();
-                if !is_kept
-                    || !self.receipts.keep_receipt(context.get_store_mut(), now, tangle, receipt)
-                    || self.are_bounds_lagging(&tangle, count)
-                {
-                    self.tighten_bounds(context, tangle, count);
-                }
-            }
-        }
-        Ok(has_progressed)
-    }
-
-    /// Runs the due timers, and sends the due requests to `gateway`.
-    pub fn flush(&mut self, context: &mut Context, now: Time, io: &mut dyn Io, gateway: Option<ConnectionId>) {
-        self.receipts.sync_if_due(context.get_store_mut(), now);
-        if take_due_timer(&mut self.read_retry_time, now) {
-            for tangle in Vec::from_iter(self.unread_tangles.keys().copied()) {
-                self.read_tangle(context, tangle);
-            }
-            self.read_retry_time = (!self.unread_tangles.is_empty()).then_some(now.monotonic + READ_RETRY_INTERVAL);
-        }
-        self.release_saved_ranges(context);
-        for tangle in std::mem::take(&mut self.grown_tangles) {
-            let committed_count = context.get_store().get_committed_log(&tangle).len();
-            let ids = self.tangles.get_mut(&tangle).map(|outbox| outbox.trim_details(committed_count));
-            ids.into_iter().flatten().for_each(|id| _ = self.locations.remove(&id));
-        }
-        let Some(gateway) = gateway.filter(|_| !self.tangles.is_empty()) else {
-            (self.repeat_time, self.excess_repeat_count) = (None, 0);
-            return;
-        };
-        let queued_bytes = io.get_queued_bytes(gateway);
-        let is_timer_due = take_due_timer(&mut self.repeat_time, now) && self.admit_repeat(queued_bytes);
-        let is_congested = queued_bytes >= MAX_PACED_QUEUE_BYTES;
-        // Even one batch each second can exceed a narrow link, and the repeats would then queue ahead of everything else.
-        let is_paced = self.tangles.len() > if is_congested { MIN_REQUEST_BATCH } else { MAX_REQUEST_BATCH };
-        if is_timer_due && (!is_paced || self.due_tangles.is_empty()) {
-            self.due_tangles.extend(self.tangles.keys());
-            self.is_repeating = true;
-        }
-        self.repeat_time.get_or_insert(now.monotonic + RECEIPT_RETRY_INTERVAL);
-        let batch_size = match is_paced {
-            false => usize::MAX,
-            true if !is_congested => MAX_REQUEST_BATCH,
-            true => MIN_REQUEST_BATCH * usize::from(is_timer_due),
-        };
-        let mut batch = BTreeSet::from_iter(std::iter::from_fn(|| self.due_tangles.pop_first()).take(batch_size));
-        // Each of these follows an upload, so the link paces them.
-        let urgent_tangles = Some(std::mem::take(&mut self.delivered_tangles)).filter(|_| is_paced).unwrap_or_default();
-        for tangle in &urgent_tangles {
-            self.due_tangles.remove(tangle);
-            batch.insert(*tangle);
-        }
-        let (is_repeat, mut requested_tangles) = (self.is_repeating, Vec::new());
-        self.is_repeating &= !self.due_tangles.is_empty();
-        for &tangle in batch.difference(&self.deferred_tangles) {
-            let Some(outbox) = self.tangles.get_mut(&tangle) else { continue };
-            let is_committed = |&channel: &ChannelId| {
-                let offsets = context.engine.get_stream_offsets(channel).filter(|_| channel.connection == gateway);
-                offsets.is_some_and(|offsets| offsets.has_sent_log && offsets.acknowledged_bytes == offsets.sent_bytes)
-            };
-            if is_repeat && context.engine.list_channels(&tangle).iter().any(is_committed) {
-                outbox.handle_committed_upload();
-                if outbox.names_every_post {
-                    outbox.update_incomplete_post(context.get_store_mut(), &tangle);
-                }
-            }
-            let indexes = outbox.select_requests(context.get_store().get_committed_log(&tangle).len(), is_repeat);
-            outbox.due_requests.extend(indexes);
-            requested_tangles.push(tangle);
-        }
-        let requests = requested_tangles.into_iter().flat_map(|tangle| self.take_due_requests(context, tangle));
-        let (urgent_requests, requests): (Vec<_>, Vec<_>) =
-            requests.partition(|(tangle, _)| urgent_tangles.contains(tangle));
-        for posts in urgent_requests.chunks(MAX_RECEIPT_REQUEST_IDS) {
-            send_urgent_message(io, gateway, &ControlMessage::ReceiptRequest(posts.to_vec()));
-        }
-        send_receipt_requests(io, gateway, &requests);
-        self.excess_repeat_count += if is_repeat { requests.len() } else { 0 };
-    }
-
-    /// Accounts for one retry interval, and tells whether the requests may be repeated now.
-    fn admit_repeat(&mut self, queued_bytes: usize) -> bool {
-        let excess_count = self.excess_repeat_count.saturating_sub(BUSY_REPEAT_ID_COUNT);
-        self.excess_repeat_count = if queued_bytes == 0 { 0 } else { excess_count };
-        self.excess_repeat_count == 0
-    }
-
-    /// Returns nothing if the IDs of the requested posts must be loaded first.
-    fn take_due_requests(&mut self, context: &mut Context, tangle: TangleId) -> Vec<(TangleId, PostId)> {
-        let Some(outbox) = self.tangles.get_mut(&tangle) else { return Vec::new() };
-        let is_unknown = |index: &u32| outbox.posts.contains(*index) && !outbox.details.contains_key(index);
-        let unknown_indexes = Vec::from_iter(outbox.due_requests.iter().copied().filter(is_unknown));
-        if !unknown_indexes.is_empty() {
-            let result = context.get_store_mut().read_graph(&tangle, |graph| {
-                let indexes = unknown_indexes.iter().filter(|index| **index < graph.len());
-                Vec::from_iter(indexes.map(|&index| describe_post(graph, index)))
-            });
-            if matches!(result, Err(tangle_store::StoreError::Loading { .. })) {
-                self.due_tangles.insert(tangle);
-                return Vec::new();
-            }
-            // After a read error, the next repeated request tries again.
-            for (index, post) in result.unwrap_or_default() {
-                self.locations.insert(post.id, (tangle, index));
-                outbox.details.insert(index, post);
-            }
-            self.grown_tangles.insert(tangle);
-        }
-        let mark_requested = |index| {
-            let post = outbox.details.get_mut(&index)?;
-            post.is_requested = true;
-            Some((tangle, post.id))
-        };
-        std::mem::take(&mut outbox.due_requests).into_iter().filter_map(mark_requested).collect()
-    }
-
     /// Makes every stored bound exact, so that the next start reads nothing of a tangle whose posts are saved.
     pub fn close(&mut self, context: &mut Context) {
         let unsaved = self.bounds.iter().filter(|(_, bounds)| bounds.is_some());
@@ -407,75 +251,6 @@ impl Outbox {
         }
         self.due_tangles.insert(tangle);
         self.grown_tangles.insert(tangle);
-    }
-
-    /// Applies what `receipt` says of the post `id` in `tangle`. Returns whether that is new.
-    fn apply_receipt(
-        &mut self,
-        context: &mut Context,
-        tangle: TangleId,
-        id: &PostId,
-        receipt: &Receipt,
-        coverage: Coverage,
-    ) -> Result<bool> {
-        let Some(outbox) = self.tangles.get(&tangle) else { return Ok(false) };
-        let index = match self.locations.get(id) {
-            Some(location) => (location.0 == tangle).then_some(location.1),
-            None if outbox.details.len() == outbox.posts.len() => None,
-            None => context.get_store_mut().read_uncommitted_graph(&tangle, |graph| graph.get_index(id))?,
-        };
-        match index.filter(|index| outbox.posts.contains(*index)) {
-            Some(index) => self.apply_receipt_at(context, (tangle, index), id, receipt, coverage),
-            None => Ok(false),
-        }
-    }
-
-    /// Like [`Self::apply_receipt`], for any post `id` at the log index `index` of a tangle with unsaved posts.
-    fn apply_receipt_at(
-        &mut self,
-        context: &mut Context,
-        (tangle, index): (TangleId, u32),
-        id: &PostId,
-        receipt: &Receipt,
-        coverage: Coverage,
-    ) -> Result<bool> {
-        let outbox = self.tangles.get_mut(&tangle).expect("every location has its outbox");
-        let relay = receipt.relay_key;
-        let (confirmed, first_timestamp) = context.get_store_mut().read_uncommitted_graph(&tangle, |graph| {
-            let is_at_index = index < graph.len() && graph.get_id(index) == *id;
-            let confirmed = match coverage {
-                _ if !is_at_index => Vec::new(),
-                Coverage::CausalPast => outbox.list_confirmed_ranges(graph, index, relay),
-                Coverage::NamedPosts | Coverage::Headers => {
-                    Vec::from_iter((outbox.posts.get(index) != Some(Some(relay))).then_some(index..index + 1))
-                }
-            };
-            let first_timestamp = outbox.find_next_timestamp(graph, &confirmed, relay);
-            (confirmed, first_timestamp)
-        })?;
-        outbox.names_every_post |= coverage != Coverage::CausalPast;
-        outbox.first_timestamp = first_timestamp;
-        for range in &confirmed {
-            outbox.attempt_count = 0;
-            let (saved_ids, unknown_ranges) = outbox.add_receipt(range.clone(), relay);
-            for saved in saved_ids {
-                self.locations.remove(&saved);
-                context.get_store_mut().release_saved_post(&tangle, saved);
-            }
-            self.saved_ranges.extend(unknown_ranges.into_iter().map(|range| SavedRange {
-                tangle,
-                range,
-                anchor: (index, *id),
-            }));
-        }
-        if outbox.get_count() == 0 {
-            self.tangles.remove(&tangle);
-            self.changed_tangles.insert(tangle);
-            self.locations.shrink_to(self.locations.len() * 4);
-        } else if outbox.posts.get_range().start < index && !outbox.posts.contains(index) {
-            self.due_tangles.insert(tangle);
-        }
-        Ok(!confirmed.is_empty())
     }
 
     /// Returns the smallest range of log entries that has all unsaved posts of `tangle`.
@@ -534,23 +309,6 @@ impl Outbox {
     fn store_bounds(&mut self, context: &mut Context, tangle: TangleId, bounds: Option<Bounds>) {
         BOUNDS.put(context.get_store_mut(), &tangle.0, &bounds);
         self.bounds.insert(tangle, bounds);
-    }
-}
-
-/// Tells whether the device has, or may yet get, the bytes that a receipt for entry `index` covers.
-fn may_upload_bytes(
-    context: &mut Context,
-    (tangle, index): (&TangleId, u32),
-    subscriptions: &Subscriptions,
-) -> Result<bool> {
-    Ok(!subscriptions.is_synced(tangle)
-        || context.engine.is_transferring_bodies(tangle)
-        || context.get_store_mut().has_erasable_coverage(tangle, index)?)
-}
-
-pub(super) fn send_receipt_requests(io: &mut dyn Io, gateway: ConnectionId, posts: &[(TangleId, PostId)]) {
-    for posts in posts.chunks(MAX_RECEIPT_REQUEST_IDS) {
-        send_control_message(io, gateway, &ControlMessage::ReceiptRequest(posts.to_vec()));
     }
 }
 

@@ -6,7 +6,8 @@ use tangle_core::TangleId;
 use tangle_sync::{CloseReason, ConnectionId};
 
 use super::authentication::is_reader;
-use super::{HANDSHAKE_TIMEOUT, Mode, Peer, PeerEvent, PeerMessage, Peers, Scope, send_peer_message};
+use super::messages::{PeerMessage, send_peer_message};
+use super::{HANDSHAKE_TIMEOUT, Mode, Peer, PeerEvent, Peers, Scope};
 use crate::error::log_failure;
 use crate::limits::MAX_FOLLOWED_FEEDS;
 

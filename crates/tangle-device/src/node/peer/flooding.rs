@@ -2,9 +2,10 @@
 
 use tangle_sync::{ChannelId, ConnectionId};
 
+use super::messages::{PeerMessage, send_peer_message};
 use super::topology::Advertisement;
 use super::turns::Uplink;
-use super::{Mode, PeerMessage, Peers, Scope, send_peer_message};
+use super::{Mode, Peers, Scope};
 use crate::limits::MAX_ADVERTISED_MEMBERS;
 
 /// Changes of other members' edges are collected for this long before the device selects its peers again.

@@ -15,9 +15,10 @@ use tangle_sync::{Access, ChannelId, CloseReason, ConnectionId, Engine, EngineEv
 use super::authentication::check_access;
 use super::exchange::ChannelTarget;
 use super::flooding::Flooding;
+use super::messages::{PeerMessage, send_peer_message};
 use super::selection::{ChannelState, Purpose};
 use super::standby::Standby;
-use super::{HANDSHAKE_TIMEOUT, Mode, Peer, PeerMessage, Peers, Scope, send_peer_message};
+use super::{HANDSHAKE_TIMEOUT, Mode, Peer, Peers, Scope};
 use crate::limits::{DORMANT_PEER_KEEPALIVE, LIVE_PEER_KEEPALIVE};
 use crate::node::take_due_timer;
 use crate::node::transfer::LinkProgress;

@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use tangle_core::KeyLevel;
 use tangle_sync::{ConnectionId, Io};
 
-use super::{Mode, Peer, PeerMessage, Peers, send_peer_message};
+use super::messages::{PeerMessage, send_peer_message};
+use super::{Mode, Peer, Peers};
 use crate::node::Context;
 use crate::node::read_state::FeedEntry;
 

@@ -13,8 +13,9 @@ use tangle_sync::{ChannelId, ConnectionId};
 
 use super::authentication::{check_access, check_read};
 use super::carried_receipts::{CarriedReceipts, MAX_NAMED_IDS};
+use super::messages::{PeerMessage, send_peer_message};
 use super::turns::Uplink;
-use super::{PeerEvent, PeerMessage, Peers, Scope, send_peer_message};
+use super::{PeerEvent, Peers, Scope};
 use crate::limits::{MAX_CARRIED_RECEIPTS, MAX_NAMED_CARRIED_POSTS, MAX_NAMED_CARRIED_RECEIPTS};
 
 /// The bounds of [`PendingReports`], which hold all that a peer sends on a new channel.

@@ -13,7 +13,8 @@ use tangle_sync::{ConnectionId, Time};
 
 use super::authentication::check_access;
 use super::live::{Tag, compute_tag};
-use super::{Mode, PeerMessage, Peers, Scope, send_peer_message};
+use super::messages::{PeerMessage, send_peer_message};
+use super::{Mode, Peers, Scope};
 use crate::limits::MAX_ANNOUNCED_HEADS;
 use crate::node::take_due_timer;
 

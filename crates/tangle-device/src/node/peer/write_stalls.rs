@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use tangle_sync::ConnectionId;
 
-use super::{Mode, PeerMessage, Peers, Scope, send_peer_message};
+use super::messages::{PeerMessage, send_peer_message};
+use super::{Mode, Peers, Scope};
 
 /// A device is stalled if it has had bytes to commit for this long without a commit.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
