@@ -3,7 +3,7 @@
 use tangle_core::{Post, PostId, Rejection, TangleId, VerifiedPost, catch_page_fault};
 
 use super::Store;
-use super::ingest::Submission;
+use super::submission::Submission;
 use crate::Result;
 use crate::limits::{MAX_STORED_REJECTIONS, RESERVED_HELD_BYTES};
 use crate::log::record::RecordKind;

@@ -1,17 +1,17 @@
-//! The ingest path: deduplicate, verify, hold or authorize, commit.
+//! The ingest path: deduplicates and verifies submitted posts, and passes them to `insertion` in order.
 
 use std::collections::VecDeque;
 
 use foldhash::HashSet;
-use tangle_core::{Graph, Post, PostId, TangleId, Verdict, VerifiedPost, catch_page_fault};
+use tangle_core::{Graph, Post, PostId, TangleId, catch_page_fault};
 
-use super::graph_cache::LoadedGraph;
-use super::{Store, TangleState};
+use super::Store;
+use super::submission::{Submission, get_id_prefix};
 use crate::job::Task;
-use crate::limits::{MAX_INSERTION_STEPS, MAX_REPORTED_MISSING};
+use crate::limits::MAX_INSERTION_STEPS;
 use crate::operation::estimate_post_bytes;
-use crate::verification::{CHUNK_POSTS, Chunk, ChunkKey, Priority, VerificationQueue, VerifiedChunk};
-use crate::{IngestReport, Result, Source, StoreError, StoreEvent, SubmissionId};
+use crate::verification::{Priority, VerifiedChunk};
+use crate::{Result, Source, StoreError, SubmissionId};
 
 /// A tangle's pending submissions, which enter its graph in order.
 #[derive(Default)]
@@ -21,65 +21,6 @@ pub(super) struct IngestQueue {
     verifying: HashSet<u64>,
     /// Whether insertion has exhausted its budget and waits for a `Task::Resume`.
     is_paused: bool,
-}
-
-pub(super) struct Submission {
-    id: SubmissionId,
-    pub source: Source,
-    priority: Priority,
-    pub report: IngestReport,
-    pub has_held_post: bool,
-    /// The posts that it has caused to be held. Some may have been released since.
-    pub held_ids: HashSet<PostId>,
-    post_count: usize,
-    bytes: usize,
-    /// The results of the chunks from position `applied_chunk_count` on.
-    chunks: VecDeque<Option<VerifiedChunk>>,
-    applied_chunk_count: usize,
-    /// Copies of posts that were being verified on arrival. One is verified only if the earlier copy was forged.
-    deferred: Vec<Post>,
-}
-
-fn get_id_prefix(id: &PostId) -> u64 {
-    u64::from_le_bytes(id.0.as_chunks().0[0])
-}
-
-impl Submission {
-    /// Counts a post that `graph` already knows, and returns whether it did.
-    fn count_if_known(&mut self, graph: &Graph, post: &Post) -> bool {
-        match graph.get_post_verdict(post) {
-            None => return false,
-            Some(Verdict::Rejected(rejection)) => self.report.rejected.push((post.id(), rejection)),
-            Some(verdict) => {
-                self.report.duplicate_count += 1;
-                self.has_held_post |= matches!(verdict, Verdict::Held);
-            }
-        }
-        true
-    }
-
-    /// The size limit ends a submission that a steady stream would otherwise keep open. Deferred posts enter the
-    /// graph last, so no later post may join them.
-    fn can_merge(&self, source: Source, priority: Priority, post_count: usize) -> bool {
-        (self.source, self.priority) == (source, priority)
-            && self.post_count + post_count <= CHUNK_POSTS
-            && self.deferred.is_empty()
-            && self.applied_chunk_count == 0
-    }
-
-    fn queue_verification(&mut self, tangle: TangleId, mut posts: Vec<Post>, queue: &mut VerificationQueue) {
-        let priority = self.priority;
-        let (submission, position) = (self.id, self.applied_chunk_count + self.chunks.len());
-        if let Some(position) = position.checked_sub(1) {
-            queue.extend_chunk(priority, ChunkKey { tangle, submission, position }, &mut posts);
-        }
-        let mut posts = posts.into_iter();
-        for position in position..position + posts.len().div_ceil(CHUNK_POSTS) {
-            let key = ChunkKey { tangle, submission, position };
-            queue.push_chunk(priority, Chunk { key, posts: posts.by_ref().take(CHUNK_POSTS).collect() });
-            self.chunks.push_back(None);
-        }
-    }
 }
 
 impl Store {
@@ -199,71 +140,6 @@ impl Store {
         self.steps.current = step;
     }
 
-    /// Inserts posts that need no verification, such as the device's own. They are in the graph when this returns,
-    /// ahead of pending submissions. Unless this fails, a [`StoreEvent::Ingested`] follows.
-    /// On a node's thread, a failed or parked call inserts none.
-    pub fn insert_verified(
-        &mut self,
-        tangle: TangleId,
-        posts: Vec<VerifiedPost>,
-        source: Source,
-    ) -> Result<SubmissionId> {
-        self.prepare_insertion(tangle, &posts)?;
-        self.insert_prefetched(tangle, posts, source)
-    }
-
-    /// Inserts posts after [`prefetch_insertion`](Self::prefetch_insertion), even if the store is full or busy.
-    pub(super) fn insert_prefetched(
-        &mut self,
-        tangle: TangleId,
-        mut posts: Vec<VerifiedPost>,
-        source: Source,
-    ) -> Result<SubmissionId> {
-        // These posts come from no socket, so they get their priority here.
-        let priority = if posts.len() <= CHUNK_POSTS { Priority::Live } else { Priority::Bulk };
-        let mut submission = self.start_submission(source, priority);
-        let id = submission.id;
-        let result = self.insert_posts(&tangle, &mut posts, &mut submission, &mut { u64::MAX }, true);
-        if let Some(step) = &mut self.steps.current {
-            step.has_inserted_posts |= submission.report.accepted_count > 0;
-            step.is_admitted |= step.has_inserted_posts;
-        }
-        if result.is_ok() {
-            self.finish_submission(&tangle, submission);
-        }
-        self.remove_if_unused(&tangle);
-        result.map(|()| id)
-    }
-
-    /// Checks and reads all that [`insert_verified`](Self::insert_verified) needs, so that a change of several tangles
-    /// cannot stop halfway.
-    pub fn prepare_insertion(&mut self, tangle: TangleId, posts: &[VerifiedPost]) -> Result<()> {
-        self.check_writable()?;
-        if self.steps.current.as_ref().is_none_or(|step| !step.is_admitted) {
-            self.check_capacity(true)?;
-        }
-        self.prefetch_insertion(tangle, posts)
-    }
-
-    pub(super) fn prefetch_insertion(&mut self, tangle: TangleId, posts: &[VerifiedPost]) -> Result<()> {
-        if let Some(tangle) = self.steps.current.as_ref().and_then(|step| step.awaited_tangle) {
-            return Err(StoreError::Loading { tangle });
-        } else if self.damaged_tangles.contains(&tangle) {
-            return Err(StoreError::Damaged { tangle });
-        } else if !self.contains_tangle(&tangle) || super::blocking::may_block() {
-            return Ok(());
-        }
-        self.open_graph(&tangle, self.may_wait())?;
-        self.prefetch_stored_slices(&tangle, posts)?;
-        if self.steps.current.is_some() {
-            self.retain_graph(&tangle);
-        }
-        let pages = self.get_loaded(&tangle).expect("the graph is open").pages.clone();
-        self.access_graph(&tangle, self.may_wait(), |graph| {
-            pages.retain_reads(|| catch_page_fault(|| graph.prefetch_insertion(posts)))
-        })
-    }
-
     /// Returns the priority with which the recent entry `index` arrived. It is bulk too if a later entry's is.
     pub fn get_priority(&self, tangle: &TangleId, index: u32) -> Priority {
         if self.loads.bulk_end_indexes.get(tangle).is_some_and(|end| index < *end) {
@@ -287,21 +163,9 @@ impl Store {
         Err(StoreError::Busy { pending_bytes, limit })
     }
 
-    fn start_submission(&mut self, source: Source, priority: Priority) -> Submission {
+    pub(super) fn start_submission(&mut self, source: Source, priority: Priority) -> Submission {
         self.submission_count += 1;
-        Submission {
-            id: SubmissionId(self.submission_count),
-            source,
-            priority,
-            report: IngestReport::default(),
-            has_held_post: false,
-            held_ids: HashSet::default(),
-            post_count: 0,
-            bytes: 0,
-            chunks: VecDeque::new(),
-            applied_chunk_count: 0,
-            deferred: Vec::new(),
-        }
+        Submission::new(SubmissionId(self.submission_count), source, priority)
     }
 
     pub(super) fn receive_verified_chunk(&mut self, chunk: VerifiedChunk) {
@@ -375,71 +239,10 @@ impl Store {
         }
     }
 
-    /// Holds or authorizes `posts` until `step_budget` is zero or a read fails, and queues the results for the next commit.
-    fn insert_posts(
-        &mut self,
-        tangle: &TangleId,
-        posts: &mut Vec<VerifiedPost>,
-        submission: &mut Submission,
-        step_budget: &mut u64,
-        may_wait: bool,
-    ) -> Result<()> {
-        self.prefetch_stored_slices(tangle, posts)?;
-        let durable_count = self.get_durable_count(tangle);
-        let (own_ids, (outcome, fault)) = self.access_graph(tangle, may_wait, |graph| {
-            graph.set_committed_count(durable_count);
-            // Only a graph with held posts can append posts of other submissions.
-            let own_ids: Option<HashSet<PostId>> =
-                (graph.get_held_count() > 0).then(|| posts.iter().map(|post| post.id()).collect());
-            submission.has_held_post |= own_ids.iter().flatten().any(|id| graph.get_held_post(id).is_some());
-            Ok((own_ids, graph.insert_within_budget(posts, step_budget)))
-        })?;
-        let (source, previous_commit) = (submission.source, self.tangles[tangle].last_commit);
-        submission.report.accepted_count += outcome.appended.len() as u32;
-        submission.report.duplicate_count += outcome.duplicate_count as u32;
-        let own_ids = own_ids.map(|ids| add_linked_posts(ids, tangle, &outcome.appended));
-        let has_content = outcome.appended.iter().any(|post| *post.kind() == tangle_core::Kind::Content);
-        self.queue_entries(tangle, outcome.appended, |post| {
-            let is_own = |ids: &HashSet<PostId>| ids.contains(&post.id()) || submission.held_ids.contains(&post.id());
-            if own_ids.as_ref().is_none_or(is_own) { source } else { Source::NONE }
-        });
-        if let Some(TangleState { loaded: Some(loaded), last_commit, .. }) = self.tangles.get_mut(tangle) {
-            if submission.priority == Priority::Bulk && submission.report.accepted_count > 0 {
-                self.loads.bulk_end_indexes.insert(*tangle, loaded.graph.len());
-            }
-            loaded.coldness.has_new_content |= has_content;
-            self.graph_cache.record_append(loaded, *last_commit != previous_commit);
-        }
-        submission.report.rejected.extend(outcome.rejected.iter().cloned());
-        self.queue_held(tangle, outcome.held, outcome.rejected, submission);
-        fault.map_or(Ok(()), |fault| Err(self.handle_fault(tangle, fault, may_wait)))
-    }
-
-    fn finish_submission(&mut self, tangle: &TangleId, submission: Submission) {
-        let Submission { id, source, mut report, has_held_post, held_ids, bytes, .. } = submission;
-        self.submitted_bytes -= bytes;
-        if has_held_post && let Some(LoadedGraph { graph, .. }) = self.get_loaded(tangle) {
-            report.held_count = held_ids.iter().filter(|id| graph.get_held_post(id).is_some()).count() as u32;
-            report.missing = graph.list_missing_ancestors().into_iter().take(MAX_REPORTED_MISSING).collect();
-        }
-        let event = StoreEvent::Ingested { submission: id, tangle: *tangle, source, report };
-        self.commits.emit_when_durable(self.tangles[tangle].last_commit, event, &mut self.events);
-    }
-
     /// Forgets a tangle of which nothing was kept, so that forged posts cost no memory.
-    fn remove_if_unused(&mut self, tangle: &TangleId) {
+    pub(super) fn remove_if_unused(&mut self, tangle: &TangleId) {
         if self.tangles.get(tangle).is_some_and(|state| state.number.is_none() && state.ingest.is_none()) {
             self.remove_tangle_state(tangle);
         }
     }
-}
-
-/// Adds to `ids` the identity posts that entered the log with one of them, since a post's sender has its ancestors.
-fn add_linked_posts(mut ids: HashSet<PostId>, tangle: &TangleId, appended: &[VerifiedPost]) -> HashSet<PostId> {
-    for group in appended.split_inclusive(|post| post.tangle() == *tangle).filter(|group| group.len() > 1) {
-        if group.last().is_some_and(|post| ids.contains(&post.id())) {
-            ids.extend(group.iter().map(|post| post.id()));
-        }
-    }
-    ids
 }

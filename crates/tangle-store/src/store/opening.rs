@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tangle_core::Checkpoint;
 
-use super::commit::CommitQueue;
+use super::commit_queue::CommitQueue;
 use super::reclamation::{Reclamation, create_reserve};
 use super::rows::RowStore;
 use super::{Store, TangleState};
