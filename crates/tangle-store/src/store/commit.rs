@@ -161,8 +161,8 @@ impl Store {
             self.index.set_end(writer.get_position());
         }
         self.writer = Some(writer);
-        if self.early_erasures.is_writing() {
-            return self.finish_early_commit(outcome);
+        if self.content.early_erasures.is_writing() {
+            return self.content.early_erasures.finish_commit(outcome, &mut self.index);
         }
         self.maintenance.record_commit();
         match outcome {
@@ -173,7 +173,7 @@ impl Store {
                 self.events.push_back(StoreEvent::WriteFailed { error: error.to_string() });
             }
         }
-        self.early_erasures.handle_commit(self.commits.get_durable_number());
+        self.content.early_erasures.handle_commit(self.commits.get_durable_number());
     }
 
     fn finish_commit(&mut self, changes: Vec<Change>) {
@@ -205,6 +205,6 @@ impl Store {
             self.events.push_back(StoreEvent::WriteRecovered);
         }
         self.events.extend(events);
-        self.forget_committed_blobs();
+        self.content.pending_blobs.forget_committed_blobs(&self.commits);
     }
 }

@@ -31,10 +31,10 @@ impl Store {
         let is_discarded = self.own_identity.is_some()
             && self.is_disk_full()
             && !self.copies.has_unsaved_posts(tangle)
-            && !self.early_erasures.is_in_progress()
+            && !self.content.early_erasures.is_in_progress()
             && self.commits.discard_tangle(tangle, number);
         if is_discarded {
-            self.pending_blobs.discard_tangle(number);
+            self.content.pending_blobs.discard_tangle(number);
             self.discard_uncommitted_erasures(number);
         }
         is_discarded

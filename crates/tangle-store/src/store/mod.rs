@@ -50,7 +50,7 @@ use indexmap::IndexMap;
 use tangle_core::{Checkpoint, IdentityId, TangleId};
 
 use self::commit_queue::CommitQueue;
-use self::content::{Bans, PendingBlobs, Retention};
+use self::content::Content;
 use self::graph_cache::{GraphCache, LoadedGraph};
 use self::ingest::IngestQueue;
 use self::loading::Loads;
@@ -97,10 +97,7 @@ pub struct Store {
     submitted_bytes: usize,
     submission_count: u64,
     commits: CommitQueue,
-    pending_blobs: PendingBlobs,
-    early_erasures: content::EarlyErasures,
-    bans: Bans,
-    retention: Retention,
+    content: Content,
     unsynced: UnsyncedValues,
     copies: Copies,
     rows: RowStore,
@@ -110,7 +107,6 @@ pub struct Store {
     lost_posts: BTreeMap<TangleNumber, LostPosts>,
     /// The sequence numbers that the recovery may have lost, until a commit has them.
     lost_sequences: Option<std::ops::RangeInclusive<u64>>,
-    watched_entries: content::WatchedEntries,
     blob_faults: SharedBlobFaults,
     /// `None` until `track_control_posts` is called.
     unprocessed: Option<unprocessed::UnprocessedRanges>,
@@ -122,8 +118,6 @@ pub struct Store {
     open_report: OpenReport,
     /// See [`Store::set_own_identity`].
     own_identity: Option<IdentityId>,
-    /// See [`Store::set_eviction_filter`].
-    eviction_filter: Option<fn(&Store, &TangleId) -> bool>,
     counters: StoreStatistics,
 }
 
@@ -177,7 +171,7 @@ impl Store {
     }
 
     pub fn complete_job(&mut self, result: JobResult) {
-        self.bans.is_paused = false;
+        self.content.handle_job_end();
         match result.0 {
             Outcome::Verified(priority, chunks) => {
                 self.verification.finish_batch(priority);
@@ -248,9 +242,8 @@ impl Store {
         if let Some(number) = number {
             self.commits.push_operation(Operation::Bare(RecordKind::DropTangle { tangle: number }), 0);
             self.forget_lost_posts(number);
-            self.forget_periods(number);
+            self.forget_content(tangle, number);
             self.mark_dropped_withheld_bytes(number);
-            self.forget_watched_range(tangle);
             self.copies.set_unsaved_posts(*tangle, &BTreeSet::new());
         }
         self.remove_tangle_state(tangle);
@@ -319,7 +312,7 @@ impl Store {
         )?;
         Some(TangleReader {
             erasures: self.list_pending_erasures(number),
-            pending_blobs: self.pending_blobs.get_snapshot(number),
+            pending_blobs: self.content.pending_blobs.get_snapshot(number),
             own_identity: self.own_identity,
             faults: self.blob_faults.clone(),
             ..reader

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tangle_core::Checkpoint;
 
 use super::commit_queue::CommitQueue;
+use super::content::Content;
 use super::reclamation::{Reclamation, create_reserve};
 use super::rows::RowStore;
 use super::{Store, TangleState};
@@ -99,22 +100,17 @@ impl Store {
             submitted_bytes: 0,
             submission_count: 0,
             commits: CommitQueue::new(header.last_sequence, sequence_gap),
-            pending_blobs: Default::default(),
-            early_erasures: Default::default(),
-            bans: Default::default(),
-            retention: Default::default(),
+            content: Content::new(&index, &options),
             maintenance: Default::default(),
             damaged_tangles: Default::default(),
             lost_posts: Default::default(),
             lost_sequences: None,
-            watched_entries: Default::default(),
             blob_faults: Default::default(),
             unprocessed: None,
             untracked_tangles: None,
             revocation_scan: None,
             events: Default::default(),
             own_identity: index.get_own_identity(),
-            eviction_filter: None,
             open_report: OpenReport { was_empty, ..report },
             counters: StoreStatistics { damage_count: problems.len() as u64, ..StoreStatistics::default() },
             disk,
@@ -149,7 +145,6 @@ impl Store {
         }
         store.load_row_spaces()?;
         store.load_lost_posts();
-        store.watch_stored_entries();
         let (partial_losses, whole_losses): (Vec<_>, Vec<_>) =
             store.list_unindexed_losses()?.into_iter().partition(|(tangle, _)| store.contains_tangle(tangle));
         partial_losses.into_iter().for_each(|(tangle, sequences)| store.await_unindexed_posts(&tangle, sequences));

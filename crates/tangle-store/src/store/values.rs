@@ -3,17 +3,57 @@
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
-use super::Store;
+use serde::de::DeserializeOwned;
 
+use super::Store;
+use super::commit_queue::CommitQueue;
+use crate::index::Index;
 use crate::index::schema::INTERNAL_VALUE_PREFIX;
 
+/// The values, for a component that needs nothing else of the store. The methods are those of [`Store`].
+pub(super) struct Values<'a> {
+    pub index: &'a Index,
+    pub commits: &'a mut CommitQueue,
+}
+
+impl Values<'_> {
+    pub fn get_value(&self, key: &[u8]) -> Option<&[u8]> {
+        get_latest_value(self.index, self.commits, key)
+    }
+
+    /// Returns `None` if `key` has no value, or one that is no encoded `T`.
+    pub fn decode_value<T: DeserializeOwned>(&self, key: &[u8]) -> Option<T> {
+        postcard::from_bytes(self.get_value(key)?).ok()
+    }
+
+    pub fn list_values(&self, prefix: &[u8]) -> Vec<(&[u8], &[u8])> {
+        list_latest_values(self.index, self.commits, prefix)
+    }
+
+    pub fn put_value(&mut self, key: &[u8], value: Vec<u8>) {
+        self.change_value(key, Some(value));
+    }
+
+    pub fn delete_value(&mut self, key: &[u8]) {
+        self.change_value(key, None);
+    }
+
+    fn change_value(&mut self, key: &[u8], value: Option<Vec<u8>>) {
+        if self.get_value(key) != value.as_deref() {
+            let commit_number = self.commits.request_commit();
+            self.commits.values.insert(key.to_vec(), (value, commit_number));
+        }
+    }
+}
+
 impl Store {
+    fn values(&mut self) -> Values<'_> {
+        Values { index: &self.index, commits: &mut self.commits }
+    }
+
     /// Returns the latest value, which may not be durable yet.
     pub fn get_value(&self, key: &[u8]) -> Option<&[u8]> {
-        match self.commits.values.get(key) {
-            Some((value, _)) => value.as_deref(),
-            None => self.index.values.get(key),
-        }
+        get_latest_value(&self.index, &self.commits, key)
     }
 
     /// Tells whether the last change of `key` is not durable yet.
@@ -24,11 +64,11 @@ impl Store {
     /// Sets a value in the next commit. `request_barrier` tells when it is durable. A key has at most 16 KiB, and
     /// those that start with the byte 255 are the store's own.
     pub fn put_value(&mut self, key: &[u8], value: Vec<u8>) {
-        self.change_value(key, Some(value));
+        self.values().put_value(key, value);
     }
 
     pub fn delete_value(&mut self, key: &[u8]) {
-        self.change_value(key, None);
+        self.values().delete_value(key);
     }
 
     /// Gives each value with `prefix` a second copy before its commit is reported, and restores those that damage has taken.
@@ -47,14 +87,7 @@ impl Store {
 
     /// Lists the keys that start with `prefix` and their latest values, in ascending order.
     pub fn list_values(&self, prefix: &[u8]) -> Vec<(&[u8], &[u8])> {
-        let durable = self.index.values.iterate_prefix(prefix).map(|(key, value)| (key, Some(value)));
-        let pending = list_with_prefix(&self.commits.values, prefix).map(|(key, (value, _))| (key, value.as_deref()));
-        let mut latest: BTreeMap<_, _> = durable.collect();
-        latest.extend(pending);
-        if prefix.is_empty() {
-            latest.split_off(INTERNAL_VALUE_PREFIX);
-        }
-        latest.into_iter().filter_map(|(key, value)| Some((key, value?))).collect()
+        list_latest_values(&self.index, &self.commits, prefix)
     }
 
     /// Sets a value outside the log, in a key space of its own. The next job writes it without a sync, after which it
@@ -97,13 +130,24 @@ impl Store {
             self.commits.request_commit();
         }
     }
+}
 
-    fn change_value(&mut self, key: &[u8], value: Option<Vec<u8>>) {
-        if self.get_value(key) != value.as_deref() {
-            let commit_number = self.commits.request_commit();
-            self.commits.values.insert(key.to_vec(), (value, commit_number));
-        }
+fn get_latest_value<'a>(index: &'a Index, commits: &'a CommitQueue, key: &[u8]) -> Option<&'a [u8]> {
+    match commits.values.get(key) {
+        Some((value, _)) => value.as_deref(),
+        None => index.values.get(key),
     }
+}
+
+fn list_latest_values<'a>(index: &'a Index, commits: &'a CommitQueue, prefix: &[u8]) -> Vec<(&'a [u8], &'a [u8])> {
+    let durable = index.values.iterate_prefix(prefix).map(|(key, value)| (key, Some(value)));
+    let pending = list_with_prefix(&commits.values, prefix).map(|(key, (value, _))| (key, value.as_deref()));
+    let mut latest: BTreeMap<_, _> = durable.collect();
+    latest.extend(pending);
+    if prefix.is_empty() {
+        latest.split_off(INTERNAL_VALUE_PREFIX);
+    }
+    latest.into_iter().filter_map(|(key, value)| Some((key, value?))).collect()
 }
 
 pub(super) fn list_with_prefix<'a, V>(

@@ -13,7 +13,7 @@ use tangle_core::{
     TangleId,
 };
 
-use super::lifts::{Lift, ResuppliedSlices};
+use super::lifts::Lift;
 use super::markers::Cause;
 use super::orphaned_bans::BanCheck;
 use super::state::EntryState;
@@ -29,12 +29,11 @@ const MAX_BACKGROUND_STEPS: usize = 4;
 const MAX_STEP_MESSAGES: usize = 64;
 
 #[derive(Default)]
-pub(in crate::store) struct Bans {
+pub(super) struct Bans {
     /// The progress of the tangles in which it is ahead of the index.
     progress: HashMap<TangleNumber, ChangeProgress>,
     /// Where the changes ended when the tangle's work last started again.
     reapplied_end_indexes: HashMap<TangleNumber, u32>,
-    pub(super) resupplied_slices: ResuppliedSlices,
     pub(super) checks: HashMap<TangleNumber, BanCheck>,
     /// The tangles with changes to apply, periods to end or bans to check. Those with new commits come first.
     pub(super) due_tangles: VecDeque<TangleId>,
@@ -183,8 +182,8 @@ impl Store {
 
     /// Has the tangle's committed changes applied in the background, if no read does that first.
     pub(in crate::store) fn schedule_changes(&mut self, tangle: &TangleId) {
-        if self.find_unapplied_range(tangle).is_some() && self.bans.due_tangles.front() != Some(tangle) {
-            self.bans.due_tangles.push_front(*tangle);
+        if self.find_unapplied_range(tangle).is_some() && self.content.bans.due_tangles.front() != Some(tangle) {
+            self.content.bans.due_tangles.push_front(*tangle);
         }
     }
 
@@ -210,7 +209,9 @@ impl Store {
     /// Applies changes and ends retention periods, as far as that needs no waiting.
     pub(in crate::store) fn advance_bans(&mut self) {
         for _ in 0..MAX_BACKGROUND_STEPS {
-            let Some(&tangle) = self.bans.due_tangles.front().filter(|_| !self.bans.is_paused) else { return };
+            let Some(&tangle) = self.content.bans.due_tangles.front().filter(|_| !self.content.bans.is_paused) else {
+                return;
+            };
             let step = |store: &mut Self| {
                 Ok(store.apply_next_changes(&tangle)?
                     && store.clean_next_requests(&tangle)?
@@ -218,16 +219,16 @@ impl Store {
                     && store.check_next_bans(&tangle)?)
             };
             match self.try_read(step) {
-                Poll::Pending => return self.bans.is_paused = true,
+                Poll::Pending => return self.content.bans.is_paused = true,
                 Poll::Ready(Ok(false)) => {}
                 Poll::Ready(result) => {
-                    self.bans.failed_tangles.extend(result.is_err().then_some(tangle));
-                    self.bans.due_tangles.pop_front();
+                    self.content.bans.failed_tangles.extend(result.is_err().then_some(tangle));
+                    self.content.bans.due_tangles.pop_front();
                 }
             }
         }
-        self.bans.is_paused = !self.bans.due_tangles.is_empty();
-        self.ready_tasks.extend(self.bans.due_tangles.front().copied().map(Task::Resume));
+        self.content.bans.is_paused = !self.content.bans.due_tangles.is_empty();
+        self.ready_tasks.extend(self.content.bans.due_tangles.front().copied().map(Task::Resume));
     }
 
     /// Tells whether a committed change has yet to take effect on the stored bytes, and so on what is missing.
@@ -289,8 +290,12 @@ impl Store {
     fn find_unapplied_range(&self, tangle: &TangleId) -> Option<(TangleNumber, ChangeProgress, Range<u32>)> {
         let number = self.tangles.get(tangle)?.number?;
         let indexed = self.index.tangles.get(&number).filter(|indexed| indexed.merge_end_index > 0)?;
-        let progress =
-            self.bans.progress.get(&number).filter(|progress| progress.generation == indexed.changes.generation);
+        let progress = self
+            .content
+            .bans
+            .progress
+            .get(&number)
+            .filter(|progress| progress.generation == indexed.changes.generation);
         let progress = *progress.unwrap_or(&indexed.changes);
         let range = progress.count..if progress.has_legacy_deletions { indexed.count } else { indexed.merge_end_index };
         (!range.is_empty()).then_some((number, progress, range))
@@ -305,7 +310,7 @@ impl Store {
         // Only the whole log decides, so that a deletion whose restore is stored too erases nothing.
         let Some(index_progress) = self.index_next_changes(tangle)? else { return Ok(false) };
         if progress.generation > 0 && progress.count == 0 {
-            self.bans.reapplied_end_indexes.insert(number, range.end);
+            self.content.bans.reapplied_end_indexes.insert(number, range.end);
         }
         let (changes, end_index) = self.read_changes(tangle, range.clone())?;
         let (range, targets) = (range.start..end_index, Vec::from_iter(changes.iter().map(|(_, target)| *target)));
@@ -320,14 +325,16 @@ impl Store {
                 messages.extend(self.list_changed_messages(tangle)?);
             }
         }
-        let cause =
-            Cause { range, reapplied_end_index: self.bans.reapplied_end_indexes.get(&number).map_or(0, |end| *end) };
+        let cause = Cause {
+            range,
+            reapplied_end_index: self.content.bans.reapplied_end_indexes.get(&number).map_or(0, |end| *end),
+        };
         for messages in Vec::from_iter(messages).chunks(MAX_STEP_MESSAGES) {
             self.update_markers(tangle, messages, &cause)?;
         }
         progress.count = end_index;
         progress.has_legacy_deletions |= changes.iter().any(|(change, _)| change.is_legacy && change.kind.is_erasing());
-        self.bans.progress.insert(number, progress);
+        self.content.bans.progress.insert(number, progress);
         self.commits.push_deferred_operation(Operation::Bare(RecordKind::AppliedChanges { tangle: number, progress }));
         Ok(false)
     }

@@ -13,6 +13,7 @@ use crate::limits::TARGET_RECORD_BYTES;
 use crate::log::record::TangleNumber;
 use crate::operation::Operation;
 use crate::reader::TangleReader;
+use crate::store::commit_queue::CommitQueue;
 use crate::{Result, Store, StoreEvent};
 
 /// A tangle's blobs, or `None` for their deletions, each with the number of the commit that it awaits.
@@ -27,6 +28,17 @@ pub(in crate::store) struct PendingBlobs {
 impl PendingBlobs {
     pub fn discard_tangle(&mut self, tangle: TangleNumber) {
         self.tangles.remove(&tangle);
+    }
+
+    pub fn forget_committed_blobs(&mut self, commits: &CommitQueue) {
+        let Self { tangles, oldest_commit } = self;
+        if oldest_commit.is_some_and(|commit| commits.is_durable(commit)) {
+            tangles.retain(|_, blobs| {
+                Arc::make_mut(blobs).retain(|_, (_, commit)| !commits.is_durable(*commit));
+                !blobs.is_empty()
+            });
+            *oldest_commit = tangles.values().flat_map(|blobs| blobs.values()).map(|(_, commit)| *commit).min();
+        }
     }
 
     pub fn get_snapshot(&self, tangle: TangleNumber) -> Option<Arc<TangleBlobs>> {
@@ -124,33 +136,22 @@ impl Store {
 
     fn queue_blob_record(&mut self, tangle: &TangleId, table: Table, indexes: Vec<u32>, blobs: Vec<Bytes>) {
         if table == Table::Withheld && !blobs.is_empty() {
-            self.retention.changed_entries.add_entries(tangle, &indexes);
+            self.content.changed_entries.add_entries(tangle, &indexes);
         }
         let (tangle, commit) = (self.begin_write(tangle), self.commits.request_commit());
-        self.pending_blobs.oldest_commit.get_or_insert(commit);
+        self.content.pending_blobs.oldest_commit.get_or_insert(commit);
         if let Some((indexed, &index)) =
             self.index.tangles.get_mut(&tangle).zip(indexes.last()).filter(|_| table == Table::Demands)
         {
             indexed.record_missing_entry(index);
         }
-        let pending = Arc::make_mut(self.pending_blobs.tangles.entry(tangle).or_default());
+        let pending = Arc::make_mut(self.content.pending_blobs.tangles.entry(tangle).or_default());
         for (position, &index) in indexes.iter().enumerate() {
             pending.insert((table, index), (blobs.get(position).cloned(), commit));
         }
         let operation = Operation::Blobs { tangle, epoch: self.index.get_epoch(tangle), table, indexes, blobs };
         let bytes = operation.estimate_bytes();
         self.commits.push_operation(operation, bytes);
-    }
-
-    pub(in crate::store) fn forget_committed_blobs(&mut self) {
-        let PendingBlobs { tangles, oldest_commit } = &mut self.pending_blobs;
-        if oldest_commit.is_some_and(|commit| self.commits.is_durable(commit)) {
-            tangles.retain(|_, blobs| {
-                Arc::make_mut(blobs).retain(|_, (_, commit)| !self.commits.is_durable(*commit));
-                !blobs.is_empty()
-            });
-            *oldest_commit = tangles.values().flat_map(|blobs| blobs.values()).map(|(_, commit)| *commit).min();
-        }
     }
 
     /// Emits `event` once everything that is queued now is durable.

@@ -299,7 +299,7 @@ impl Store {
         let absent = bodies.iter().filter(|(state, _)| state.body.is_detached());
         self.put_blobs(tangle, Table::Bodies, absent.map(|(state, body)| (state.index, body.clone())).collect());
         for (state, _) in &bodies {
-            self.retention.requests.record_supply(tangle, state.index, true);
+            self.content.retained_requests.record_supply(tangle, state.index, true);
             if state.is_withheld && !state.is_banned() {
                 self.lift_supplied_entry(tangle, &mut state.clone(), &[]);
             }

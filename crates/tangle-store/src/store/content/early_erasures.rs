@@ -11,6 +11,7 @@ use tangle_core::TangleId;
 
 use super::erasure::{build_erasure_key, encode_erased_blob, get_erasure};
 use super::state::EntryState;
+use crate::index::Index;
 use crate::index::schema::Table;
 use crate::job::{CommitOutcome, CommitTask};
 use crate::log::record::{LogFile, Slot, TangleNumber};
@@ -71,6 +72,34 @@ impl EarlyErasures {
         matches!(self.stage, Stage::Writing(_))
     }
 
+    /// Returns the frame of the first erasures, which are those of `tangle`.
+    fn start_commit(&mut self, tangle: TangleNumber, index: &Index) -> Option<CommitTask> {
+        let Self { queue, stage } = Some(self).filter(|this| this.stage == Stage::Queued)?;
+        let count = (1..=MAX_FRAME_ERASURES).rfind(|&count| queue.get(count).is_none_or(|next| next.is_group_start))?;
+        let erasures = Vec::from_iter(queue.iter().take(count).take_while(|next| next.tangle == tangle));
+        *stage = Stage::Writing(erasures.len());
+        let (indexes, blobs): (Vec<_>, Vec<_>) = erasures.iter().filter_map(|erasure| erasure.blob.clone()).unzip();
+        let (epoch, table) = (index.get_epoch(tangle), Table::Erased);
+        let operation = (!blobs.is_empty()).then_some(Operation::Blobs { tangle, epoch, table, indexes, blobs });
+        let value_changes = erasures.iter().map(|next| (build_erasure_key(tangle, next.erasure), Some(Vec::new())));
+        let marker = erasures.last().map(|last| (last.marker.0.clone(), Some(last.marker.1.clone())));
+        Some(CommitTask {
+            operations: Vec::from_iter(operation),
+            value_changes: value_changes.chain(marker).collect(),
+            frees_space: true,
+        })
+    }
+
+    pub fn finish_commit(&mut self, outcome: CommitOutcome, index: &mut Index) {
+        self.stage = match (outcome, self.stage) {
+            (Ok(changes), Stage::Writing(count)) => {
+                changes.into_iter().for_each(|change| index.apply_change(change));
+                Stage::Durable(count)
+            }
+            _ => Stage::Failed,
+        };
+    }
+
     /// Takes the end of an attempt to commit, after which the commits up to `durable_number` are durable.
     pub fn handle_commit(&mut self, durable_number: u64) {
         let durable_count = self.queue.partition_point(|erasure| erasure.commit_number <= durable_number);
@@ -85,8 +114,8 @@ impl Store {
     /// Tells whether a commit has failed, and [`evict_all_content`](Self::evict_all_content) can free more space for it now.
     pub fn can_evict_early(&self) -> bool {
         self.get_write_error().is_some()
-            && self.early_erasures.queue.is_empty()
-            && self.early_erasures.stage == Stage::Queued
+            && self.content.early_erasures.queue.is_empty()
+            && self.content.early_erasures.stage == Stage::Queued
     }
 
     /// Splits `states` into groups whose bytes are adjacent on the disk, and returns those that free more space than their
@@ -122,7 +151,7 @@ impl Store {
             let (tangle, commit_number) = (self.begin_write(tangle), self.commits.get_open_number());
             let (erasure, blob) = (get_erasure(state), encode_erased_blob(state));
             let (marker, is_group_start) = ((key.to_vec(), value.to_vec()), position == 0);
-            self.early_erasures.queue.push_back(EarlyErasure {
+            self.content.early_erasures.queue.push_back(EarlyErasure {
                 tangle,
                 erasure,
                 blob,
@@ -136,49 +165,26 @@ impl Store {
     /// Returns the tangle of the first erasure, unless a truncation awaits its commit: that changes the log indexes.
     fn find_early_tangle(&self) -> Option<TangleNumber> {
         let is_due = self.get_write_error().is_some() && self.commits.is_durable(self.maintenance.awaited_commit);
-        Some(self.early_erasures.queue.front().filter(|_| is_due)?.tangle)
+        Some(self.content.early_erasures.queue.front().filter(|_| is_due)?.tangle)
     }
 
     pub(in crate::store) fn start_early_commit(&mut self) -> Option<CommitTask> {
-        let tangle = self.find_early_tangle().filter(|_| self.early_erasures.stage == Stage::Queued)?;
-        let EarlyErasures { queue, stage } = &mut self.early_erasures;
-        let count = (1..=MAX_FRAME_ERASURES).rfind(|&count| queue.get(count).is_none_or(|next| next.is_group_start))?;
-        let erasures = Vec::from_iter(queue.iter().take(count).take_while(|next| next.tangle == tangle));
-        *stage = Stage::Writing(erasures.len());
-        let (indexes, blobs): (Vec<_>, Vec<_>) = erasures.iter().filter_map(|erasure| erasure.blob.clone()).unzip();
-        let (epoch, table) = (self.index.get_epoch(tangle), Table::Erased);
-        let operation = (!blobs.is_empty()).then_some(Operation::Blobs { tangle, epoch, table, indexes, blobs });
-        let value_changes = erasures.iter().map(|next| (build_erasure_key(tangle, next.erasure), Some(Vec::new())));
-        let marker = erasures.last().map(|last| (last.marker.0.clone(), Some(last.marker.1.clone())));
-        Some(CommitTask {
-            operations: Vec::from_iter(operation),
-            value_changes: value_changes.chain(marker).collect(),
-            frees_space: true,
-        })
-    }
-
-    pub(in crate::store) fn finish_early_commit(&mut self, outcome: CommitOutcome) {
-        self.early_erasures.stage = match (outcome, self.early_erasures.stage) {
-            (Ok(changes), Stage::Writing(count)) => {
-                changes.into_iter().for_each(|change| self.index.apply_change(change));
-                Stage::Durable(count)
-            }
-            _ => Stage::Failed,
-        };
+        let tangle = self.find_early_tangle()?;
+        self.content.early_erasures.start_commit(tangle, &self.index)
     }
 
     pub(in crate::store) fn start_early_erasure(&mut self) -> Option<MaintenanceTask> {
-        let Stage::Durable(count) = self.early_erasures.stage else { return None };
+        let Stage::Durable(count) = self.content.early_erasures.stage else { return None };
         let (reader, options) = (self.create_reader(self.find_early_tangle()?)?, self.options.clone());
         // Its index lacks these erasures, so it would take the zeros for damage.
         self.cancel_compaction();
-        let erasures = Vec::from_iter(self.early_erasures.queue.drain(..count).map(|next| next.erasure));
-        self.early_erasures.stage = Stage::Zeroing;
+        let erasures = Vec::from_iter(self.content.early_erasures.queue.drain(..count).map(|next| next.erasure));
+        self.content.early_erasures.stage = Stage::Zeroing;
         let work =
             move || erase_in_place(&reader, &erasures).map(|_| create_reserve(&*reader.tree.get_disk().disk, &options));
         Some(create_task(work, |store, result| {
             store.index.tree.get_reader().get_disk().discard_prefetched_reads();
-            store.early_erasures.stage = Stage::Queued;
+            store.content.early_erasures.stage = Stage::Queued;
             result
         }))
     }

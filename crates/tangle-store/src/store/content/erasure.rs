@@ -132,7 +132,7 @@ impl Store {
     pub(in crate::store) fn discard_uncommitted_erasures(&mut self, tangle: TangleNumber) {
         let prefix = build_erasure_prefix(tangle);
         self.commits.values.retain(|key, _| !key.starts_with(&prefix) || self.index.values.contains_key(key));
-        self.early_erasures.discard_tangle(tangle);
+        self.content.early_erasures.discard_tangle(tangle);
     }
 
     /// Zeroes the bytes of some durable erasures. It comes last, so that no rebuilt index can find another copy.

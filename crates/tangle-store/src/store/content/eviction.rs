@@ -93,11 +93,11 @@ impl Store {
     /// `filter` tells whether [`evict_all_content`](Self::evict_all_content) may have taken texts of a tangle that have
     /// not been requested since. In any other tangle, an absent common part is lost, and is fetched again.
     pub fn set_eviction_filter(&mut self, filter: fn(&Store, &TangleId) -> bool) {
-        self.eviction_filter = Some(filter);
+        self.content.eviction_filter = Some(filter);
     }
 
     pub(super) fn may_have_evicted_texts(&self, tangle: &TangleId) -> bool {
-        self.eviction_filter.is_some_and(|filter| filter(self, tangle))
+        self.content.eviction_filter.is_some_and(|filter| filter(self, tangle))
     }
 
     /// Reads the messages and the edits with parts among the entries `indexes`.

@@ -5,10 +5,9 @@ use std::collections::BTreeSet;
 use tangle_core::{Change, Graph, IdentityId, PrincipalError, PublicKey, TangleId};
 
 use super::bans::MessageState;
-use super::retention::PeriodState;
+use super::periods::PeriodState;
 use super::state::EntryState;
 use crate::index::schema::Table;
-use crate::log::record::TangleNumber;
 use crate::{Result, Store, StoreError};
 
 /// Returns false only if the key of the identity is certainly not revoked.
@@ -59,26 +58,26 @@ impl Store {
     /// Makes an expiry wait for the signer's identity log whenever `filter` matches the signer or one of its issuers.
     /// The owner fetches those of [`take_identity_log_requests`](Self::take_identity_log_requests).
     pub fn set_revocation_filter(&mut self, filter: RevocationFilter) {
-        self.retention.key_checks.filter = Some(filter);
+        self.content.key_checks.filter = Some(filter);
     }
 
     /// Returns the identities whose logs an expiry has waited for since the last call.
     pub fn take_identity_log_requests(&mut self) -> BTreeSet<IdentityId> {
-        std::mem::take(&mut self.retention.key_checks.requested_logs)
+        std::mem::take(&mut self.content.key_checks.requested_logs)
     }
 
     /// Names the requested identities whose stored logs are current, until the next call.
     pub fn set_current_identity_logs(&mut self, identities: BTreeSet<IdentityId>) {
-        if !identities.is_subset(&self.retention.key_checks.current_logs) {
-            self.retention.request_check(std::time::Duration::ZERO);
+        if !identities.is_subset(&self.content.key_checks.current_logs) {
+            self.content.retention_clock.request_check(std::time::Duration::ZERO);
         }
-        self.retention.key_checks.current_logs = identities;
+        self.content.key_checks.current_logs = identities;
     }
 
     /// Takes one step in the tangle's ended periods. Returns true if none was left.
     pub(super) fn erase_next_expired(&mut self, tangle: &TangleId) -> Result<bool> {
         let Some(number) = self.tangles.get(tangle).and_then(|state| state.number) else { return Ok(true) };
-        let mut record = self.read_periods(number);
+        let mut record = self.periods().read_periods(number);
         let Some(position) = record.periods.iter().position(|(_, state)| *state == PeriodState::Ended) else {
             return Ok(true);
         };
@@ -92,11 +91,11 @@ impl Store {
         let (mut expired, mut suspended, mut is_undecided) = (Vec::new(), Vec::new(), false);
         for index in self.find_messages(tangle, &Vec::from_iter(changes.into_iter().map(|(_, target)| target)))? {
             let message = self.read_message_state(tangle, index)?;
-            if message.iterate_deciding_changes().any(|change| self.is_period_running(number, &record, change.index)) {
+            if self.periods().has_running_period(number, &record, &message) {
                 continue;
             }
             match self.check_suspension(tangle, &message)? {
-                Suspension::None if self.retention.requests.contains(tangle, &message) => is_undecided = true,
+                Suspension::None if self.content.retained_requests.contains(tangle, &message) => is_undecided = true,
                 Suspension::None if self.is_erasure_unseen(tangle, &message)? => is_undecided = true,
                 Suspension::None => expired.push(message),
                 Suspension::Undecided => is_undecided = true,
@@ -104,16 +103,16 @@ impl Store {
             }
         }
         let states = self.read_states(tangle, expired.iter().flat_map(|it| it.indexes.clone()), usize::MAX)?;
-        expired.iter().for_each(|message| self.forget_seen_erasure(number, message));
+        expired.iter().for_each(|message| self.periods().forget_seen_erasure(number, message));
         self.erase_withheld_bytes(tangle, states);
         // A relay that has erased its copy before the revocation accepts one again.
-        self.retention.changed_entries.add_entries(tangle, &suspended);
+        self.content.changed_entries.add_entries(tangle, &suspended);
         record.periods[position].0.start = next_index;
         if is_undecided {
             record.periods.insert(position, (first_index..next_index, PeriodState::AwaitingKeyCheck));
         }
         record.periods.retain(|(range, _)| !range.is_empty());
-        self.write_periods(number, &record);
+        self.periods().write_periods(number, &record);
         Ok(false)
     }
 
@@ -122,9 +121,9 @@ impl Store {
         let index = self.find_withheld_message(tangle, state.index, state.is_merge)?.filter(|_| state.is_banned());
         let Some((index, number)) = index.zip(self.tangles[tangle].number) else { return Ok(false) };
         self.index_changes(tangle)?;
-        let (message, record) = (self.read_message_state(tangle, index)?, self.read_periods(number));
+        let (message, record) = (self.read_message_state(tangle, index)?, self.periods().read_periods(number));
         Ok(message.is_banned()
-            && !message.iterate_deciding_changes().any(|change| self.is_period_running(number, &record, change.index))
+            && !self.periods().has_running_period(number, &record, &message)
             && self.check_suspension(tangle, &message)? == Suspension::None
             && !self.is_erasure_unseen(tangle, &message)?)
     }
@@ -133,7 +132,7 @@ impl Store {
         let requested = states.iter().filter(|state| state.has_retained_demand).map(|state| state.index);
         self.delete_blobs(tangle, Table::Demands, requested.collect());
         states.retain(EntryState::has_withheld_bytes);
-        states.iter().for_each(|state| _ = self.bans.resupplied_slices.remove(&state.id));
+        states.iter().for_each(|state| _ = self.content.resupplied_slices.remove(&state.id));
         self.erase_entries(tangle, &states);
         // Erasing an entry ends its listing as missing, which one without a ban keeps.
         self.put_demands(tangle, states.into_iter().filter_map(|state| Some((state.index, state.demand?))));
@@ -143,12 +142,8 @@ impl Store {
     /// nothing more of it.
     pub(super) fn has_retention_ended(&mut self, tangle: &TangleId, message: &MessageState) -> Result<bool> {
         let Some(number) = self.tangles[tangle].number else { return Ok(false) };
-        Ok(self.have_periods_ended(number, message) && self.check_suspension(tangle, message)? == Suspension::None)
-    }
-
-    pub(super) fn have_periods_ended(&self, tangle: TangleNumber, message: &MessageState) -> bool {
-        let record = self.read_periods(tangle);
-        message.iterate_deciding_changes().all(|change| self.has_period_ended(tangle, &record, change.index))
+        Ok(self.periods().have_periods_ended(number, message)
+            && self.check_suspension(tangle, message)? == Suspension::None)
     }
 
     /// Tells whether this store knows that the key of `change`, or for visibility its admin role, is revoked.
@@ -166,11 +161,11 @@ impl Store {
                 return Ok(Suspension::Suspended);
             }
             let (identity, chain) = self.read_graph(tangle, |graph| list_key_chain(graph, change.index))?;
-            let KeyChecks { filter, current_logs, .. } = &self.retention.key_checks;
+            let KeyChecks { filter, current_logs, .. } = &self.content.key_checks;
             if filter.is_some_and(|filter| chain.iter().any(|key| filter(self, &identity, key)))
                 && !current_logs.contains(&identity)
             {
-                self.retention.key_checks.requested_logs.insert(identity);
+                self.content.key_checks.requested_logs.insert(identity);
                 suspension = Suspension::Undecided;
             }
         }

@@ -6,9 +6,11 @@ use std::ops::{Bound, Range};
 use serde::{Deserialize, Serialize};
 use tangle_core::TangleId;
 
-use crate::index::schema::{DISCARDED_ARRIVALS_KEY, LATE_ARRIVAL_PREFIX, WATCHED_RANGE_PREFIX};
+use crate::index::Index;
+use crate::index::schema::{DISCARDED_ARRIVALS_KEY, LATE_ARRIVAL_PREFIX};
 use crate::log::record::TangleNumber;
 use crate::serialization::encode_value;
+use crate::store::values::Values;
 use crate::{Arrival, Store, StoreEvent};
 
 /// The runs of late arrivals that are kept. Older ones are summarized in [`DiscardedRuns`].
@@ -39,33 +41,90 @@ fn build_run_key(last_sequence: u64) -> Vec<u8> {
 
 /// The entries that a reader may have seen without their bytes. It is not stored, so a crash cannot lose a part of it.
 #[derive(Default)]
-pub(in crate::store) struct WatchedEntries {
+pub(super) struct WatchedEntries {
     /// Each log's length when the store was opened. A reader of an earlier process may have seen any of those entries.
     initial_counts: BTreeMap<TangleNumber, u32>,
     ranges: BTreeMap<TangleNumber, Range<u32>>,
 }
 
 impl WatchedEntries {
+    /// Watches all entries of `index`.
+    pub fn from_index(index: &Index) -> Self {
+        let initial_counts = index.tangles.iter().map(|(number, indexed)| (*number, indexed.count)).collect();
+        Self { initial_counts, ranges: BTreeMap::new() }
+    }
+
+    fn add_entry(&mut self, tangle: TangleNumber, index: u32) {
+        let range = self.ranges.entry(tangle).or_insert(index..index);
+        *range = range.start.min(index)..range.end.max(index + 1);
+    }
+
     fn contains(&self, tangle: TangleNumber, index: u32) -> bool {
         self.initial_counts.get(&tangle).is_some_and(|count| index < *count)
             || self.ranges.get(&tangle).is_some_and(|range| range.contains(&index))
     }
 }
 
-impl Store {
-    pub(in crate::store) fn watch_stored_entries(&mut self) {
-        if self.options.tracks_arrivals {
-            let counts = self.index.tangles.iter().map(|(number, indexed)| (*number, indexed.count));
-            self.watched_entries.initial_counts = counts.collect();
+/// The stored runs of late arrivals.
+struct LateRuns<'a> {
+    values: Values<'a>,
+}
+
+impl LateRuns<'_> {
+    /// Gives new sequence numbers to the ascending `indexes`, and returns them.
+    fn add_runs(&mut self, tangle: TangleNumber, indexes: &[u32]) -> Vec<u64> {
+        let mut all_sequences = Vec::with_capacity(indexes.len());
+        for run in indexes.chunk_by(|previous, next| previous + 1 == *next) {
+            let (sequences, range) =
+                (self.values.commits.allocate_sequences(run.len() as u64), run[0]..run[0] + run.len() as u32);
+            let run =
+                LateRun { first_sequence: sequences.start, tangle, epoch: self.values.index.get_epoch(tangle), range };
+            self.values.put_value(&build_run_key(sequences.end - 1), encode_value(&run));
+            all_sequences.extend(sequences);
         }
+        self.discard_oldest_runs();
+        all_sequences
+    }
+
+    fn discard_oldest_runs(&mut self) {
+        let values = self.values.list_values(LATE_ARRIVAL_PREFIX);
+        if values.len() <= MAX_LATE_RUNS {
+            return;
+        }
+        let oldest = &values[..values.len() - MAX_LATE_RUNS + DISCARDED_BATCH_SIZE];
+        let mut discarded = self.read_discarded_runs();
+        for run in oldest.iter().filter_map(|(_, value)| postcard::from_bytes::<LateRun>(value).ok()) {
+            discarded.last_sequence = run.first_sequence + run.range.len() as u64 - 1;
+            let range = discarded.ranges.entry(run.tangle).or_insert(run.range.clone());
+            *range = range.start.min(run.range.start)..range.end.max(run.range.end);
+        }
+        Vec::from_iter(oldest.iter().map(|(key, _)| key.to_vec())).iter().for_each(|key| self.values.delete_value(key));
+        self.values.put_value(DISCARDED_ARRIVALS_KEY, encode_value(&discarded));
+    }
+
+    fn read_discarded_runs(&self) -> DiscardedRuns {
+        self.values.decode_value(DISCARDED_ARRIVALS_KEY).unwrap_or_default()
+    }
+}
+
+/// Yields the durable runs that end above `after_sequence`.
+fn iterate_late_runs(index: &Index, after_sequence: u64) -> impl Iterator<Item = LateRun> {
+    let values = index.values.iterate_from(Bound::Excluded(&build_run_key(after_sequence)));
+    values
+        .take_while(|(key, _)| key.starts_with(LATE_ARRIVAL_PREFIX))
+        .filter_map(|(_, value)| postcard::from_bytes(value).ok())
+}
+
+impl Store {
+    fn late_runs(&mut self) -> LateRuns<'_> {
+        LateRuns { values: Values { index: &self.index, commits: &mut self.commits } }
     }
 
     /// Records that a reader has seen entry `index` without its bytes, so that their commit counts as a late arrival.
     /// Returns whether it has queued that late arrival, whose commit may then follow that of the bytes.
     pub fn watch_missing_entry(&mut self, tangle: &TangleId, index: u32) -> bool {
         let Some(number) = self.tangles.get(tangle).and_then(|state| state.number) else { return false };
-        let range = self.watched_entries.ranges.entry(number).or_insert(index..index);
-        *range = range.start.min(index)..range.end.max(index + 1);
+        self.content.watched_entries.add_entry(number, index);
         // Bytes that already await their commit were queued before this call, possibly without a late arrival.
         let is_supplied =
             |event| get_supplied_entries(event).is_some_and(|(id, indexes)| id == tangle && indexes.contains(&index));
@@ -80,43 +139,13 @@ impl Store {
         else {
             return Vec::new();
         };
-        let mut all_sequences = Vec::with_capacity(indexes.len());
-        for run in indexes.chunk_by(|previous, next| previous + 1 == *next) {
-            let (sequences, range) =
-                (self.commits.allocate_sequences(run.len() as u64), run[0]..run[0] + run.len() as u32);
-            let run =
-                LateRun { first_sequence: sequences.start, tangle: number, epoch: self.index.get_epoch(number), range };
-            self.put_value(&build_run_key(sequences.end - 1), encode_value(&run));
-            all_sequences.extend(sequences);
-        }
-        self.discard_oldest_runs();
-        all_sequences
-    }
-
-    fn discard_oldest_runs(&mut self) {
-        let values = self.list_values(LATE_ARRIVAL_PREFIX);
-        if values.len() <= MAX_LATE_RUNS {
-            return;
-        }
-        let oldest = &values[..values.len() - MAX_LATE_RUNS + DISCARDED_BATCH_SIZE];
-        let mut discarded = self.read_discarded_runs();
-        for run in oldest.iter().filter_map(|(_, value)| postcard::from_bytes::<LateRun>(value).ok()) {
-            discarded.last_sequence = run.first_sequence + run.range.len() as u64 - 1;
-            let range = discarded.ranges.entry(run.tangle).or_insert(run.range.clone());
-            *range = range.start.min(run.range.start)..range.end.max(run.range.end);
-        }
-        Vec::from_iter(oldest.iter().map(|(key, _)| key.to_vec())).iter().for_each(|key| self.delete_value(key));
-        self.put_value(DISCARDED_ARRIVALS_KEY, encode_value(&discarded));
-    }
-
-    fn read_discarded_runs(&self) -> DiscardedRuns {
-        self.get_value(DISCARDED_ARRIVALS_KEY).and_then(|value| postcard::from_bytes(value).ok()).unwrap_or_default()
+        self.late_runs().add_runs(number, indexes)
     }
 
     /// Makes the entries of the discarded runs late arrivals again, with those between them, if a reader at
     /// `after_sequence` has missed any. Returns whether that reader must wait for the next commit.
     pub fn repeat_discarded_arrivals(&mut self, after_sequence: u64) -> bool {
-        let mut discarded = self.read_discarded_runs();
+        let mut discarded = self.late_runs().read_discarded_runs();
         if after_sequence >= discarded.last_sequence || discarded.ranges.is_empty() {
             return after_sequence < discarded.last_sequence && self.is_value_uncommitted(DISCARDED_ARRIVALS_KEY);
         }
@@ -132,7 +161,7 @@ impl Store {
 
     /// Returns the first durable run of late arrivals above `after_sequence`.
     pub fn find_next_late_arrival(&self, after_sequence: u64) -> Option<Arrival> {
-        self.iterate_late_runs(after_sequence).find_map(|run| {
+        iterate_late_runs(&self.index, after_sequence).find_map(|run| {
             let first_sequence = run.first_sequence.max(after_sequence + 1);
             let end = run.range.end.min(self.index.tangles.get(&run.tangle)?.truncations.get_limit(run.epoch));
             let range = run.range.start + (first_sequence - run.first_sequence) as u32..end;
@@ -144,10 +173,9 @@ impl Store {
         })
     }
 
-    pub(in crate::store) fn is_late_sequence(&self, sequence: u64) -> bool {
-        sequence <= self.read_discarded_runs().last_sequence
-            || self
-                .iterate_late_runs(sequence.saturating_sub(1))
+    pub(in crate::store) fn is_late_sequence(&mut self, sequence: u64) -> bool {
+        sequence <= self.late_runs().read_discarded_runs().last_sequence
+            || iterate_late_runs(&self.index, sequence.saturating_sub(1))
                 .next()
                 .is_some_and(|run| run.first_sequence <= sequence)
     }
@@ -157,21 +185,9 @@ impl Store {
         if let Some((tangle, indexes)) = get_supplied_entries(event)
             && let Some(number) = self.tangles.get(tangle).and_then(|state| state.number)
         {
-            let watched = indexes.iter().copied().filter(|index| self.watched_entries.contains(number, *index));
+            let watched = indexes.iter().copied().filter(|index| self.content.watched_entries.contains(number, *index));
             self.record_late_arrivals(tangle, &Vec::from_iter(watched));
         }
-    }
-
-    /// Deletes the watched range that an earlier release stored.
-    pub(in crate::store) fn forget_watched_range(&mut self, tangle: &TangleId) {
-        self.delete_value(&[WATCHED_RANGE_PREFIX, &tangle.0].concat());
-    }
-
-    fn iterate_late_runs(&self, after_sequence: u64) -> impl Iterator<Item = LateRun> {
-        let values = self.index.values.iterate_from(Bound::Excluded(&build_run_key(after_sequence)));
-        values
-            .take_while(|(key, _)| key.starts_with(LATE_ARRIVAL_PREFIX))
-            .filter_map(|(_, value)| postcard::from_bytes(value).ok())
     }
 }
 

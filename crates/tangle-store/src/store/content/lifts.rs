@@ -142,7 +142,7 @@ impl Store {
         state.resupplied_ids.extend(supplied_ids.iter().map(|id| id.0));
         match state.lift.files {
             StoredFiles::AwaitSupply if !state.resupplied_ids.is_superset(&state.slice_ids) => {
-                self.bans.resupplied_slices.insert(state.id, state.resupplied_ids.clone());
+                self.content.resupplied_slices.insert(state.id, state.resupplied_ids.clone());
                 return;
             }
             StoredFiles::Erase if !state.resupplied_ids.is_superset(&state.slice_ids) => {
@@ -151,7 +151,7 @@ impl Store {
             }
             _ => {}
         }
-        self.bans.resupplied_slices.remove(&state.id);
+        self.content.resupplied_slices.remove(&state.id);
         self.delete_blobs(tangle, Table::Withheld, vec![state.index]);
         self.put_lift_record(tangle, state, state.lift.erasure_count);
     }

@@ -101,7 +101,7 @@ impl Store {
                 is_withheld: state.is_withheld,
                 is_lifted: state.is_lifted_since(decision.erasure_count),
             };
-            let has_resupplied_slices = self.bans.resupplied_slices.remove(&state.id).is_some();
+            let has_resupplied_slices = self.content.resupplied_slices.remove(&state.id).is_some();
             match decide_action(decision.verdict, copy) {
                 Action::None => continue,
                 action @ (Action::Erase | Action::Retain) => {
@@ -172,7 +172,7 @@ impl Store {
         let erasures = Vec::from_iter(message.winners.iter().filter(|winner| winner.kind.is_erasing()));
         let is_applied_ban = !erasures.is_empty() && !erasures.iter().any(|erasure| is_pending(erasure));
         let has_expired = owner.is_none() && is_applied_ban && self.has_retention_ended(tangle, message)?;
-        let is_requested = self.retention.requests.contains(tangle, message);
+        let is_requested = self.content.retained_requests.contains(tangle, message);
         self.read_graph(tangle, |graph| {
             let is_retained = message.is_retained_by(graph, owner);
             let is_restored_here = owner.is_some_and(|owner| message.is_restored_by(graph, owner, is_restore_revoked));

@@ -27,6 +27,7 @@ mod markers;
 mod orphaned_bans;
 mod part_check;
 mod parts;
+mod periods;
 mod retained_copies;
 mod retained_requests;
 mod retention;
@@ -37,15 +38,58 @@ mod stranded_posts;
 mod unsaved_posts;
 mod unsaved_restores;
 
-pub(super) use self::bans::Bans;
+use std::time::Duration;
+
+use tangle_core::TangleId;
+
 pub use self::bans::RetainedReader;
-pub(super) use self::blobs::PendingBlobs;
 pub(crate) use self::blobs::TangleBlobs;
 pub use self::bodies::{MissingBody, Supply};
-pub(super) use self::early_erasures::EarlyErasures;
-pub(super) use self::late_arrivals::WatchedEntries;
 pub use self::parts::{Audience, PostWithParts, SliceAnswer};
+pub use self::periods::ClockReading;
 pub use self::retained_copies::{RetainedAnswer, RetainedEntry};
 pub use self::retained_requests::RetainedProgress;
-pub use self::retention::ClockReading;
-pub(super) use self::retention::Retention;
+use super::Store;
+use crate::StoreOptions;
+use crate::index::Index;
+use crate::index::schema::WATCHED_RANGE_PREFIX;
+use crate::log::record::TangleNumber;
+
+/// The content's state in memory. The rest of the store sees only what takes part in a commit.
+#[derive(Default)]
+pub(super) struct Content {
+    pub pending_blobs: blobs::PendingBlobs,
+    pub early_erasures: early_erasures::EarlyErasures,
+    bans: bans::Bans,
+    resupplied_slices: lifts::ResuppliedSlices,
+    retention_clock: periods::RetentionClock,
+    /// When the tangles that could not be read are tried again.
+    retry_time: Option<Duration>,
+    key_checks: expiry::KeyChecks,
+    changed_entries: retained_copies::ChangedEntries,
+    retained_requests: retained_requests::RetainedRequests,
+    watched_entries: late_arrivals::WatchedEntries,
+    /// See [`Store::set_eviction_filter`].
+    eviction_filter: Option<fn(&Store, &TangleId) -> bool>,
+}
+
+impl Content {
+    pub fn new(index: &Index, options: &StoreOptions) -> Self {
+        let watched_entries = options.tracks_arrivals.then(|| late_arrivals::WatchedEntries::from_index(index));
+        Self { watched_entries: watched_entries.unwrap_or_default(), ..Self::default() }
+    }
+
+    /// Takes the end of any job, after which the background steps continue.
+    pub fn handle_job_end(&mut self) {
+        self.bans.is_paused = false;
+    }
+}
+
+impl Store {
+    /// Deletes the content's values of `tangle`, which is being dropped.
+    pub(super) fn forget_content(&mut self, tangle: &TangleId, number: TangleNumber) {
+        self.periods().forget_periods(number);
+        // An earlier release stored the watched range.
+        self.delete_value(&[WATCHED_RANGE_PREFIX, &tangle.0].concat());
+    }
+}

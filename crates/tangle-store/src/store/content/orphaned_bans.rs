@@ -28,9 +28,9 @@ impl Store {
             return;
         };
         let generation = indexed.changes.generation;
-        if self.bans.checks.get(&number).is_none_or(|check| check.generation != generation) {
-            self.bans.checks.insert(number, BanCheck { generation, remaining_indexes: None });
-            self.bans.due_tangles.push_back(*tangle);
+        if self.content.bans.checks.get(&number).is_none_or(|check| check.generation != generation) {
+            self.content.bans.checks.insert(number, BanCheck { generation, remaining_indexes: None });
+            self.content.bans.due_tangles.push_back(*tangle);
         }
     }
 
@@ -38,13 +38,18 @@ impl Store {
     pub(super) fn check_next_bans(&mut self, tangle: &TangleId) -> Result<bool> {
         let Some(number) = self.tangles.get(tangle).and_then(|state| state.number) else { return Ok(true) };
         let generation = self.get_indexed(tangle).map(|indexed| indexed.changes.generation);
-        let Some(check) = self.bans.checks.get(&number).filter(|check| Some(check.generation) == generation) else {
+        let Some(check) = self.content.bans.checks.get(&number).filter(|check| Some(check.generation) == generation)
+        else {
             return Ok(true);
         };
         let Some(remaining_indexes) = &check.remaining_indexes else {
             let indexes =
                 self.read_content(tangle, |reader| reader.list_latest_blobs(Table::Withheld, 0..=u32::MAX))?;
-            self.bans.checks.entry(number).and_modify(|check| check.remaining_indexes = Some(Vec::from_iter(indexes)));
+            self.content
+                .bans
+                .checks
+                .entry(number)
+                .and_modify(|check| check.remaining_indexes = Some(Vec::from_iter(indexes)));
             return Ok(false);
         };
         let remaining_count = remaining_indexes.len().saturating_sub(MAX_STEP_ENTRIES);
@@ -55,7 +60,7 @@ impl Store {
             return Err(StoreError::Damaged { tangle: *tangle });
         } else if self.get_held_count(tangle)? > 0 || !self.list_incomplete_posts(tangle).is_empty() {
             // One of those may be the deletion. The next call of `lift_orphaned_bans` starts again.
-            self.bans.checks.remove(&number);
+            self.content.bans.checks.remove(&number);
             return Ok(true);
         }
         let indexes = self.filter_orphaned_bans(tangle, indexes)?;
@@ -63,7 +68,7 @@ impl Store {
             self.put_demands(tangle, indexes.iter().map(|&index| (index, Demand::default())));
             self.events.push_back(StoreEvent::BodiesNeeded { tangle: *tangle, indexes });
         }
-        if let Some(BanCheck { remaining_indexes: Some(indexes), .. }) = self.bans.checks.get_mut(&number) {
+        if let Some(BanCheck { remaining_indexes: Some(indexes), .. }) = self.content.bans.checks.get_mut(&number) {
             indexes.truncate(remaining_count);
         }
         Ok(false)

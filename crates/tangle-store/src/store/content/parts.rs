@@ -353,10 +353,10 @@ impl Store {
         }
         let concerns_readers = match state.is_banned() {
             // A restoring device awaits each step.
-            true => self.own_identity.is_none() && self.retention.requests.is_pending(tangle, index),
+            true => self.own_identity.is_none() && self.content.retained_requests.is_pending(tangle, index),
             false => !state.is_withheld && (is_complete || has_common_part),
         };
-        self.retention.requests.record_supply(tangle, index, state.has_all_bytes());
+        self.content.retained_requests.record_supply(tangle, index, state.has_all_bytes());
         self.emit_after_commit(StoreEvent::PartsCommitted { tangle: *tangle, index, source, concerns_readers });
     }
 

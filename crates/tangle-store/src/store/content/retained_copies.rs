@@ -6,13 +6,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tangle_core::{BodyDigest, Change, ChangeKind, Graph, PostId, SliceId, TangleId};
 
-use super::bans::MessageState;
 use super::expiry::Suspension;
 use super::inherited_periods::CarriedPeriod;
 use super::parts::PostWithParts;
 use super::state::{EntryState, contains_slice};
 use crate::index::schema::Table;
-use crate::log::record::TangleNumber;
 use crate::serialization::encode_value;
 use crate::{Result, Source, Store, StoreEvent};
 
@@ -98,25 +96,25 @@ impl EntryState {
 impl Store {
     /// Makes the store record what [`take_changed_retained_entries`](Self::take_changed_retained_entries) returns.
     pub fn track_retained_entries(&mut self) {
-        self.retention.changed_entries.0.get_or_insert_default();
+        self.content.changed_entries.0.get_or_insert_default();
     }
 
     /// Returns the entries that have become withheld, or whose expiry was found suspended, since the last call.
     pub fn take_changed_retained_entries(&mut self) -> BTreeMap<TangleId, BTreeSet<u32>> {
-        self.retention.changed_entries.0.as_mut().map(std::mem::take).unwrap_or_default()
+        self.content.changed_entries.0.as_mut().map(std::mem::take).unwrap_or_default()
     }
 
     /// Counts those of the entries `indexes` as changed that may be withheld.
     pub fn report_withheld_entries(&mut self, tangle: &TangleId, indexes: &[u32]) {
         let end_index = self.get_indexed(tangle).map_or(0, |indexed| indexed.withheld_end_index);
         let indexes = Vec::from_iter(indexes.iter().copied().filter(|index| *index < end_index));
-        self.retention.changed_entries.add_entries(tangle, &indexes);
+        self.content.changed_entries.add_entries(tangle, &indexes);
     }
 
     /// Tells whether `take_changed_retained_entries` may yet return entries of `tangle` for its committed changes.
     pub fn has_unreported_retained_entries(&self, tangle: &TangleId) -> bool {
         self.has_unapplied_changes(tangle)
-            || self.retention.changed_entries.0.as_ref().is_some_and(|entries| entries.contains_key(tangle))
+            || self.content.changed_entries.0.as_ref().is_some_and(|entries| entries.contains_key(tangle))
     }
 
     /// Returns false, without any read, if `tangle` has no committed edit, deletion or other change.
@@ -204,10 +202,7 @@ impl Store {
             let changes = message.winners.iter().chain(&message.last_erasing_change);
             (graph.get_id(message_index), Vec::from_iter(changes.map(|change| graph.get_id(change.index))))
         })?;
-        let record = self.read_periods(number);
-        let periods =
-            message.iterate_deciding_changes().filter_map(|change| self.measure_period(number, &record, change.index));
-        let period = periods.max_by_key(CarriedPeriod::get_remaining_time);
+        let period = self.periods().measure_message_period(number, &message);
         Ok(Some(RetainedEntry { post, message: target, changes, period, slice_ids, contents: Vec::new() }))
     }
 
@@ -246,11 +241,11 @@ impl Store {
         {
             return Ok(RetainedAnswer::Complete);
         }
-        let period = self.localize_period(entry.period);
+        let period = self.periods().localize_period(entry.period);
         // A restore needs the copy even if this relay's setting would end its period.
         let is_exempt =
-            period.is_none() && entry.period.is_some() && self.retention.requests.contains(tangle, &message);
-        if !is_exempt && (period.is_none() || self.have_periods_ended(number, &message)) {
+            period.is_none() && entry.period.is_some() && self.content.retained_requests.contains(tangle, &message);
+        if !is_exempt && (period.is_none() || self.periods().have_periods_ended(number, &message)) {
             match self.check_suspension(tangle, &message)? {
                 Suspension::None => return Ok(RetainedAnswer::Complete),
                 Suspension::Undecided => return Ok(RetainedAnswer::Deferred),
@@ -262,7 +257,7 @@ impl Store {
         lacking_ids.retain(|id| !blobs.contains_key(&id.0));
         if !blobs.is_empty() {
             if !is_exempt {
-                self.limit_periods((tangle, number), &message, sender_changes, period);
+                self.periods().limit_periods(number, &message, sender_changes, period);
             }
             state.demand = (!message.is_banned()).then(|| state.demand.unwrap_or_default());
             self.put_retained_blobs(tangle, state, message_index, blobs);
@@ -271,22 +266,6 @@ impl Store {
             }
         }
         Ok(if lacking_ids.is_empty() { RetainedAnswer::Complete } else { RetainedAnswer::Request(lacking_ids) })
-    }
-
-    /// Makes the deciding changes of `message` expire no later than `period`. One that is not among `sender_changes`
-    /// keeps a period that it has here.
-    fn limit_periods(
-        &mut self,
-        (tangle, number): (&TangleId, TangleNumber),
-        message: &MessageState,
-        sender_changes: &[u32],
-        period: Option<CarriedPeriod>,
-    ) {
-        let record = self.read_periods(number);
-        let mut indexes = BTreeSet::from_iter(message.iterate_deciding_changes().map(|change| change.index));
-        indexes.retain(|index| sender_changes.contains(index) || !record.is_running(*index));
-        self.start_retention(tangle, &indexes);
-        indexes.into_iter().for_each(|index| self.inherit_period(number, index, period));
     }
 
     fn put_retained_blobs(
@@ -302,8 +281,8 @@ impl Store {
         }
         state.slice_ids.extend(blobs.keys());
         let is_complete = state.root.is_none() || state.has_all_bytes();
-        let is_requested = self.retention.requests.is_pending(tangle, index);
-        self.retention.requests.record_supply(tangle, index, is_complete);
+        let is_requested = self.content.retained_requests.is_pending(tangle, index);
+        self.content.retained_requests.record_supply(tangle, index, is_complete);
         match state.root {
             Some(_) => self.put_blobs(tangle, Table::Parts(state.id), blobs.into_iter().collect()),
             None => self.put_blobs(tangle, Table::Bodies, blobs.into_values().map(|body| (index, body)).collect()),
@@ -313,7 +292,7 @@ impl Store {
             Table::Demands,
             Vec::from_iter((state.has_retained_demand && is_complete).then_some(index)),
         );
-        self.retention.changed_entries.add_entries(tangle, &[index]);
+        self.content.changed_entries.add_entries(tangle, &[index]);
         // A restored entry stays missing. Its restorer can fetch the bytes now, and a late edit can get its receipt.
         let concerns_readers = state.demand.is_some() || is_requested;
         self.put_demands(tangle, state.demand.map(|demand| (index, demand)));

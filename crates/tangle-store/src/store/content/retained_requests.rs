@@ -83,6 +83,29 @@ impl RetainedRequests {
         self.tangles.values().map(|requests| requests.deadline.unwrap_or_default()).min()
     }
 
+    /// Cancels the requests that time out at the monotonic time `now`, and returns their tangles.
+    pub fn expire_requests(&mut self, now: Duration) -> Vec<TangleId> {
+        let mut expired = Vec::new();
+        for (tangle, requests) in &mut self.tangles {
+            if *requests.deadline.get_or_insert(now + REQUEST_TIMEOUT) <= now {
+                expired.push((*tangle, BTreeSet::from_iter(requests.messages.keys().copied())));
+            }
+        }
+        expired.iter().filter_map(|(tangle, ids)| self.cancel_requests(tangle, ids).then_some(*tangle)).collect()
+    }
+
+    fn contains_id(&self, tangle: &TangleId, id: &PostId) -> bool {
+        self.tangles.get(tangle).is_some_and(|requests| requests.messages.contains_key(id))
+    }
+
+    /// Returns whether any of the messages `ids` was requested.
+    fn cancel_requests(&mut self, tangle: &TangleId, ids: &BTreeSet<PostId>) -> bool {
+        let open = Vec::from_iter(ids.iter().filter(|id| self.contains_id(tangle, id)));
+        self.cancelled_messages.extend(open.iter().map(|id| (*tangle, **id)));
+        self.remove_messages(tangle, ids);
+        !open.is_empty()
+    }
+
     fn remove_messages(&mut self, tangle: &TangleId, ids: &BTreeSet<PostId>) {
         let Some(requests) = self.tangles.get_mut(tangle) else { return };
         requests.messages.retain(|id, _| !ids.contains(id));
@@ -104,14 +127,14 @@ impl Store {
         self.apply_changes(tangle)?;
         self.index_changes(tangle)?;
         let message = self.read_message_state(tangle, index)?;
-        let is_new = !self.retention.requests.contains(tangle, &message);
+        let is_new = !self.content.retained_requests.contains(tangle, &message);
         if is_new && self.own_identity.is_some() {
             self.remove_damaged_slices(tangle, index)?;
         }
         let mut states = self.read_states(tangle, message.indexes.iter().copied(), usize::MAX)?;
         states.retain(|state| !state.has_all_bytes());
 
-        let requests = self.retention.requests.tangles.entry(*tangle).or_default();
+        let requests = self.content.retained_requests.tangles.entry(*tangle).or_default();
         requests.messages.insert(message.id, message.erasure_count);
         requests.authors.insert(message.author);
         requests.deadline = None;
@@ -148,31 +171,31 @@ impl Store {
         let Some(EntryState { id, root: Some(root), slice_ids, .. }) = self.read_state(tangle, index)? else {
             return Ok(());
         };
-        let checked = self.retention.requests.check_cursor.filter(|(post, _)| *post == id);
+        let checked = self.content.retained_requests.check_cursor.filter(|(post, _)| *post == id);
         let ids = Vec::from_iter(slice_ids.range(checked.map_or(0, |(_, end_id)| end_id)..).copied().map(SliceId));
         for ids in ids.chunks(MAX_STEP_SLICES).map(<[_]>::to_vec) {
             let (post, end_id) = (PostWithParts { index, id, root }, ids[ids.len() - 1].0 + 1);
             let found = self.read_content(tangle, move |reader| reader.read_slices(&post, &ids, usize::MAX))?;
             self.replace_lost_slices(tangle, &post, found.damaged_ids, None);
-            self.retention.requests.check_cursor = Some((id, end_id));
+            self.content.retained_requests.check_cursor = Some((id, end_id));
         }
-        self.retention.requests.check_cursor = None;
+        self.content.retained_requests.check_cursor = None;
         Ok(())
     }
 
     /// Requests `message` for a device that has asked this relay for bytes that it lacks.
     pub(super) fn request_for_device(&mut self, tangle: &TangleId, message: &MessageState) -> Result<()> {
-        let is_new = !self.retention.requests.contains(tangle, message);
+        let is_new = !self.content.retained_requests.contains(tangle, message);
         self.request_retained_copy(tangle, message.indexes[0])?;
         if is_new {
-            self.retention.requests.device_requests.entry(*tangle).or_default().push(message.id);
+            self.content.retained_requests.device_requests.entry(*tangle).or_default().push(message.id);
         }
         Ok(())
     }
 
     /// Returns the messages that this relay has requested for its devices since the last call.
     pub fn take_device_requests(&mut self) -> BTreeMap<TangleId, Vec<PostId>> {
-        std::mem::take(&mut self.retention.requests.device_requests)
+        std::mem::take(&mut self.content.retained_requests.device_requests)
     }
 
     /// Requests the message `id` if this store has its header, and bans it.
@@ -200,16 +223,16 @@ impl Store {
 
     /// Tells whether `request_retained_copy` has been called for `message`, and that request has not ended.
     pub fn has_retained_request(&self, tangle: &TangleId, message: &PostId) -> bool {
-        self.retention.requests.tangles.get(tangle).is_some_and(|requests| requests.messages.contains_key(message))
+        self.content.retained_requests.contains_id(tangle, message)
     }
 
     /// Tells whether a message by `identity` is requested, so that even the idle channels of its devices are to be asked.
     pub fn is_requested_author(&self, tangle: &TangleId, identity: &IdentityId) -> bool {
-        self.retention.requests.tangles.get(tangle).is_some_and(|requests| requests.authors.contains(identity))
+        self.content.retained_requests.tangles.get(tangle).is_some_and(|requests| requests.authors.contains(identity))
     }
 
     pub fn get_retained_progress(&self, tangle: &TangleId, is_selected: impl Fn(&PostId) -> bool) -> RetainedProgress {
-        self.retention.requests.tangles.get(tangle).map_or_else(Default::default, |requests| RetainedProgress {
+        self.content.retained_requests.tangles.get(tangle).map_or_else(Default::default, |requests| RetainedProgress {
             is_pending: requests.pending_entries.values().any(is_selected),
             supply_count: requests.supply_count,
         })
@@ -217,7 +240,7 @@ impl Store {
 
     /// Ends the requests for `messages` and keeps their bytes. The caller has just signed their restores.
     pub fn finish_retained_requests(&mut self, tangle: &TangleId, messages: &BTreeSet<PostId>) {
-        self.retention.requests.remove_messages(tangle, messages);
+        self.content.retained_requests.remove_messages(tangle, messages);
         messages.iter().for_each(|id| self.delete_value(&build_request_key(tangle, id)));
     }
 
@@ -229,33 +252,20 @@ impl Store {
         };
         let messages =
             BTreeSet::from_iter(self.list_values(RETAINED_REQUEST_PREFIX).into_iter().filter_map(decode_key));
-        self.bans.due_tangles.extend(BTreeSet::from_iter(messages.iter().map(|(tangle, _)| *tangle)));
-        self.retention.requests.cancelled_messages = messages;
+        self.content.bans.due_tangles.extend(BTreeSet::from_iter(messages.iter().map(|(tangle, _)| *tangle)));
+        self.content.retained_requests.cancelled_messages = messages;
     }
 
     /// Ends the open requests among `messages`, and erases the fetched bytes that this store would not have retained.
     pub fn cancel_retained_requests(&mut self, tangle: &TangleId, messages: &BTreeSet<PostId>) {
-        let open = Vec::from_iter(messages.iter().filter(|id| self.has_retained_request(tangle, id)));
-        self.bans.due_tangles.extend((!open.is_empty()).then_some(*tangle));
-        self.retention.requests.cancelled_messages.extend(open.into_iter().map(|id| (*tangle, *id)));
-        self.retention.requests.remove_messages(tangle, messages);
-    }
-
-    /// `now` is a monotonic time.
-    pub(super) fn expire_requests(&mut self, now: Duration) {
-        let mut expired = Vec::new();
-        for (tangle, requests) in &mut self.retention.requests.tangles {
-            if *requests.deadline.get_or_insert(now + REQUEST_TIMEOUT) <= now {
-                expired.push((*tangle, BTreeSet::from_iter(requests.messages.keys().copied())));
-            }
-        }
-        expired.iter().for_each(|(tangle, messages)| self.cancel_retained_requests(tangle, messages));
+        let has_cancelled = self.content.retained_requests.cancel_requests(tangle, messages);
+        self.content.bans.due_tangles.extend(has_cancelled.then_some(*tangle));
     }
 
     /// Takes one step in the tangle's cancelled requests, after all changes are applied. Returns true if none was left.
     pub(super) fn clean_next_requests(&mut self, tangle: &TangleId) -> Result<bool> {
         let range = (*tangle, PostId([0; 32]))..=(*tangle, PostId([u8::MAX; 32]));
-        let cancelled = self.retention.requests.cancelled_messages.range(range);
+        let cancelled = self.content.retained_requests.cancelled_messages.range(range);
         let ids = Vec::from_iter(cancelled.take(MAX_STEP_MESSAGES).map(|(_, id)| *id));
         if !ids.is_empty() && self.contains_tangle(tangle) {
             // A crash may have taken the rows of changes that are applied.
@@ -266,7 +276,7 @@ impl Store {
             self.update_markers(tangle, &indexes, &Cause::NONE)?;
         }
         for id in &ids {
-            self.retention.requests.cancelled_messages.remove(&(*tangle, *id));
+            self.content.retained_requests.cancelled_messages.remove(&(*tangle, *id));
             if !self.has_retained_request(tangle, id) {
                 self.delete_value(&build_request_key(tangle, id));
             }

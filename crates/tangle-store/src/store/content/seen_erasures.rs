@@ -5,6 +5,7 @@
 use tangle_core::TangleId;
 
 use super::bans::MessageState;
+use super::periods::Periods;
 use crate::index::schema::SEEN_ERASURE_PREFIX;
 use crate::log::record::TangleNumber;
 use crate::serialization::encode_value;
@@ -19,6 +20,32 @@ fn build_seen_key(tangle: TangleNumber, message: &MessageState) -> Vec<u8> {
     [&build_tangle_prefix(tangle)[..], &message.id.0].concat()
 }
 
+impl Periods<'_> {
+    fn record_seen_erasure(&mut self, tangle: TangleNumber, message: &MessageState) {
+        self.values.put_value(&build_seen_key(tangle, message), encode_value(&message.erasure_count));
+        self.restart_retention(tangle, &message.iterate_deciding_changes().map(|change| change.index).collect());
+    }
+
+    fn is_erasure_seen(&self, tangle: TangleNumber, message: &MessageState) -> bool {
+        self.values.get_value(&build_seen_key(tangle, message)) == Some(&encode_value(&message.erasure_count)[..])
+    }
+
+    /// Deletes the record of `message`, whose bytes have expired.
+    pub fn forget_seen_erasure(&mut self, tangle: TangleNumber, message: &MessageState) {
+        let key = build_seen_key(tangle, message);
+        if self.values.get_value(&key).is_some() {
+            self.values.delete_value(&key);
+        }
+    }
+
+    /// Deletes the records of a dropped tangle.
+    pub fn forget_seen_erasures(&mut self, tangle: TangleNumber) {
+        let keys =
+            Vec::from_iter(self.values.list_values(&build_tangle_prefix(tangle)).iter().map(|(key, _)| key.to_vec()));
+        keys.iter().for_each(|key| self.values.delete_value(key));
+    }
+}
+
 impl Store {
     /// Records that the user has seen the message at `index` as deleted or removed. That starts its retention period on
     /// this device, if the device retains it.
@@ -30,8 +57,7 @@ impl Store {
         if self.is_erasure_unseen(tangle, &message)?
             && self.read_states(tangle, message.indexes.clone(), usize::MAX)?.iter().any(|it| it.has_withheld_bytes())
         {
-            self.put_value(&build_seen_key(number, &message), encode_value(&message.erasure_count));
-            self.restart_retention(tangle, &message.iterate_deciding_changes().map(|change| change.index).collect());
+            self.periods().record_seen_erasure(number, &message);
         }
         Ok(())
     }
@@ -40,7 +66,7 @@ impl Store {
     /// A former member's device no longer waits for that, since it may never show the feed again.
     pub(super) fn is_erasure_unseen(&mut self, tangle: &TangleId, message: &MessageState) -> Result<bool> {
         let Some((owner, number)) = self.get_owner().zip(self.tangles[tangle].number) else { return Ok(false) };
-        if self.get_value(&build_seen_key(number, message)) == Some(&encode_value(&message.erasure_count)[..]) {
+        if self.periods().is_erasure_seen(number, message) {
             return Ok(false);
         }
         self.read_graph(tangle, |graph| {
@@ -48,19 +74,5 @@ impl Store {
                 && graph.get_role(&owner.identity).is_some()
                 && !message.iterate_deciding_changes().any(|change| owner.has_signed(graph, change.index))
         })
-    }
-
-    /// Deletes the record of `message`, whose bytes have expired.
-    pub(super) fn forget_seen_erasure(&mut self, tangle: TangleNumber, message: &MessageState) {
-        let key = build_seen_key(tangle, message);
-        if self.get_value(&key).is_some() {
-            self.delete_value(&key);
-        }
-    }
-
-    /// Deletes the records of a dropped tangle.
-    pub(super) fn forget_seen_erasures(&mut self, tangle: TangleNumber) {
-        let keys = Vec::from_iter(self.list_values(&build_tangle_prefix(tangle)).iter().map(|(key, _)| key.to_vec()));
-        keys.iter().for_each(|key| self.delete_value(key));
     }
 }

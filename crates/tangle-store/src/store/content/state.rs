@@ -265,7 +265,7 @@ impl Store {
         let states = self.read_content(tangle, move |reader| reader.read_states(&indexes, max_bytes))?;
         let mut states = states.ok_or_else(|| self.report_damage(tangle))?;
         for state in states.iter_mut().filter(|state| state.is_withheld) {
-            state.resupplied_ids = self.bans.resupplied_slices.get(&state.id).cloned().unwrap_or_default();
+            state.resupplied_ids = self.content.resupplied_slices.get(&state.id).cloned().unwrap_or_default();
         }
         Ok(states)
     }
