@@ -6,26 +6,13 @@ With the bug: "File name too long (os error 36)", and neither file is written.
 --control uses 81 characters (247 bytes).
 """
 
-import json
 import os
-import subprocess
 import sys
 
-from harness import Network, find_binary, require
+from command_line import publish_files, run_tangle
+from harness import Network, require
 
 IS_CONTROL = "--control" in sys.argv
-
-
-def run_tangle(node, *arguments):
-    command = [find_binary("tangle"), "--data-dir", str(node.data_directory), *map(str, arguments)]
-    return subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=120)
-
-
-def publish_files(device, feed, paths, *options):
-    attach_options = [argument for path in paths for argument in ("--attach", path)]
-    result = run_tangle(device, "post", feed, "files", *attach_options, *options, "--json")
-    require(result.returncode == 0, f"setup: post exited {result.returncode}: {result.stderr}")
-    return json.loads(result.stdout)["id"]
 
 
 with Network(3) as network:

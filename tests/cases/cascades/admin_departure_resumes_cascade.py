@@ -11,26 +11,11 @@ import os
 import sys
 import time
 
-from harness import Device, Network, require, run_command, wait_for_convergence, wait_until
+from devices import list_member_names, revoke_with_cascade, wait_until_saved
+from harness import Network, require, run_command, wait_for_convergence, wait_until
 
 IS_CONTROL = "--control" in sys.argv
 os.environ.update(TANGLE_NO_DISCOVERY="1", TANGLE_LISTEN="127.0.0.1:0")
-
-
-def wait_until_saved(*devices: Device) -> None:
-    def is_saved(device: Device) -> bool:
-        status = device.get_status()
-        return status["is_current"] and status["unsaved_count"] == 0
-
-    wait_until(lambda: all(map(is_saved, devices)), "the devices are current and have no unsaved post", 40)
-
-
-def list_member_names(device: Device, feed: str) -> set[str]:
-    return {member["name"] for member in device.call("GET", f"/feeds/{feed}/members")["members"]}
-
-
-def revoke_with_cascade(device: Device, key: str) -> None:
-    device.call("DELETE", f"/devices/{key}?cascade=true")
 
 
 with Network(3) as network:
@@ -39,7 +24,7 @@ with Network(3) as network:
     owner.add_members(feed, [phone], "admin")
     wait_for_convergence(feed, [owner, phone, laptop])
     ticket = laptop.call("POST", f"/feeds/{feed}/invites", {"role": "admin"})["ticket"]
-    wait_until_saved(laptop)
+    wait_until_saved(laptop, timeout=40)
     laptop.kill()
     phone.set_online(False)
     join = admin.call("POST", "/joins", {"ticket": ticket, "timeout_s": 20})
@@ -47,7 +32,7 @@ with Network(3) as network:
     phone.set_online(True)
     wait_until(lambda: "Bob" in list_member_names(phone, feed), "the phone has Bob's grant")
     revoke_with_cascade(phone, laptop.key)
-    wait_until_saved(phone)
+    wait_until_saved(phone, timeout=40)
     time.sleep(1)
     admin.add_members(feed, [member])
     wait_until(lambda: "Carol" in list_member_names(phone, feed), "the phone has Carol's grant")

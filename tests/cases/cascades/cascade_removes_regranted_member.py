@@ -11,26 +11,11 @@ import os
 import sys
 import time
 
-from harness import Device, Network, require, wait_for_convergence, wait_until
+from devices import list_member_names, revoke_with_cascade, wait_until_saved
+from harness import Network, require, wait_for_convergence, wait_until
 
 IS_CONTROL = "--control" in sys.argv
 os.environ.update(TANGLE_NO_DISCOVERY="1", TANGLE_LISTEN="127.0.0.1:0")
-
-
-def wait_until_saved(*devices: Device) -> None:
-    def is_saved(device: Device) -> bool:
-        status = device.get_status()
-        return status["is_current"] and status["unsaved_count"] == 0
-
-    wait_until(lambda: all(map(is_saved, devices)), "the devices are current and have no unsaved post", 40)
-
-
-def list_member_names(device: Device, feed: str) -> set[str]:
-    return {member["name"] for member in device.call("GET", f"/feeds/{feed}/members")["members"]}
-
-
-def revoke_with_cascade(device: Device, key: str) -> None:
-    device.call("DELETE", f"/devices/{key}?cascade=true")
 
 
 with Network(3) as network:
@@ -45,8 +30,8 @@ with Network(3) as network:
     owner.publish_backlog(feed, 0 if IS_CONTROL else 20_000)
     owner.call("POST", f"/feeds/{feed}/revocations", {"identities": [member.identity]})
     owner.grant_role(feed, [member])
-    wait_until_saved(owner)
+    wait_until_saved(owner, timeout=40)
     phone.set_online(True)
-    wait_until_saved(phone)
+    wait_until_saved(phone, timeout=40)
     time.sleep(3)
     require("Carol" in list_member_names(owner, feed), "Wu's phone removed Carol, whom the owner had granted a role")

@@ -12,6 +12,7 @@ With the bug: the phone signs a removal during the outage, which beats the owner
 import sys
 import time
 
+from devices import list_member_names
 from harness import Device, Network, require, wait_for_convergence, wait_until
 from link import RELAY_HOST, Link
 
@@ -24,10 +25,6 @@ def wait_until_saved(device: Device) -> None:
         return status["is_current"] and status["unsaved_count"] == 0
 
     wait_until(is_saved, "the device is current and has no unsaved post", 90)
-
-
-def list_member_names(device: Device, feed: str) -> set[str]:
-    return {member["name"] for member in device.call("GET", f"/feeds/{feed}/members")["members"]}
 
 
 def main() -> None:

@@ -7,24 +7,14 @@ omitted ones. With the bug: 512 posts, an empty stderr and exit code 0. All 900 
 """
 
 import os
-import subprocess
 import sys
-from pathlib import Path
 
-from harness import Network, find_binary, require, wait_until
+from command_line import run_cli
+from harness import Network, require, wait_until
 
 IS_CONTROL = "--control" in sys.argv
 POST_COUNT = 900
 os.environ.update(TANGLE_NO_DISCOVERY="1", TANGLE_LISTEN="127.0.0.1:0")
-
-
-def create_command(data_directory: Path, *arguments: object) -> list[str]:
-    return [find_binary("tangle"), "--data-dir", str(data_directory), *map(str, arguments)]
-
-
-def run_cli(data_directory: Path, *arguments: object, stdin: str = "") -> subprocess.CompletedProcess[str]:
-    command = create_command(data_directory, *arguments)
-    return subprocess.run(command, input=stdin, capture_output=True, text=True, timeout=120)
 
 
 def main() -> None:

@@ -7,29 +7,16 @@ With the bug: one download stops at the damaged part and fails after 30 s.
 --control flips no bit.
 """
 
-import json
 import os
-import subprocess
 import sys
 import time
 
-from harness import Network, find_binary, require, wait_for_convergence
+from command_line import publish_files, run_tangle
+from harness import Network, require, wait_for_convergence
 
 FILE_BYTES = 1 << 20
 REPLICA_IDLE_SECONDS = 45
 IS_CONTROL = "--control" in sys.argv
-
-
-def run_tangle(node, *arguments):
-    command = [find_binary("tangle"), "--data-dir", str(node.data_directory), *map(str, arguments)]
-    return subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=120)
-
-
-def publish_files(device, feed, paths, *options):
-    attach_options = [argument for path in paths for argument in ("--attach", path)]
-    result = run_tangle(device, "post", feed, "files", *attach_options, *options, "--json")
-    require(result.returncode == 0, f"setup: post exited {result.returncode}: {result.stderr}")
-    return json.loads(result.stdout)["id"]
 
 
 def flip_bit(directory, offset):

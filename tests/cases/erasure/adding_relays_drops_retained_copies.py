@@ -10,22 +10,12 @@ a former home drops its retained copy in the handoff.
 --control: no relay is added.
 """
 
-import json
 import os
 import sys
 import time
 
-from harness import Device, Network, Node, allocate_address, run_command, wait_until
-
-
-def create_device(network: Network, *arguments: str, stdin: str = "") -> tuple[Device, dict]:
-    directory = network.directory / f"device-{len(network.devices)}"
-    arguments = (*arguments, "--network", network.ticket, "--data-dir", directory, "--json")
-    created = json.loads(run_command("tangle", "init", *arguments, stdin=stdin))
-    network.devices.append(Device(directory, created))
-    network.devices[-1].start()
-    return network.devices[-1], created
-
+from devices import create_device
+from harness import Network, Node, allocate_address, run_command, wait_until
 
 with Network(3) as network:
     config_directory = network.directory / "config"

@@ -12,6 +12,7 @@ import os
 import sys
 import time
 
+from devices import wait_until_saved
 from harness import Device, Network, require, wait_for_convergence, wait_until
 from restores import use_previous_release
 
@@ -20,14 +21,6 @@ os.environ.update(TANGLE_NO_DISCOVERY="1", TANGLE_LISTEN="127.0.0.1:0")
 
 def get_state(device: Device, feed: str) -> str:
     return device.call("GET", f"/feeds/{feed}/posts")["posts"][0]["state"]
-
-
-def wait_until_saved(*devices: Device) -> None:
-    def is_saved(device: Device) -> bool:
-        status = device.get_status()
-        return status["is_current"] and status["unsaved_count"] == 0
-
-    wait_until(lambda: all(map(is_saved, devices)), "the devices are current and have no unsaved post", 20)
 
 
 with Network(3) as network:
@@ -43,12 +36,12 @@ with Network(3) as network:
     author.call("POST", f"/posts/{post_id}/restorations")
     if "--control" not in sys.argv:
         owner.call("POST", f"/posts/{post_id}/removals")
-        wait_until_saved(owner)
+        wait_until_saved(owner, timeout=20)
         owner.call("PUT", f"/posts/{post_id}/visibility", {"is_hidden": False})
         wait_until(lambda: get_state(owner, feed) == "original", "the owner's restore brings the text back")
-        wait_until_saved(owner)
+        wait_until_saved(owner, timeout=20)
     author.set_online(True)
-    wait_until_saved(owner, author)
+    wait_until_saved(owner, author, timeout=20)
     wait_for_convergence(feed, [owner, author])
     time.sleep(12)
     states = [get_state(device, feed) for device in (owner, author)]

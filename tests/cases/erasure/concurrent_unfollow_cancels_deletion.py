@@ -12,20 +12,11 @@ import os
 import sys
 import time
 
-from harness import ApiError, Device, Network, wait_for_convergence, wait_until
+from devices import is_post_stored
+from harness import Network, wait_for_convergence, wait_until
 
 IS_CONTROL = "--control" in sys.argv
 os.environ.update(TANGLE_NO_DISCOVERY="1", TANGLE_LISTEN="127.0.0.1:0")
-
-
-def is_post_stored(device: Device, post_id: str) -> bool:
-    try:
-        device.call("GET", f"/posts/{post_id}")
-    except ApiError as error:
-        if error.status != 404:
-            raise
-        return False
-    return True
 
 
 def main() -> None:

@@ -8,20 +8,14 @@ With the bug: `delete --undo` exits 0 with state "missing" and is_saved true. No
 --control leaves the roster unchanged.
 """
 
-import json
 import os
 import sys
 import time
 
 from harness import Network, Node, allocate_address, require, run_command, wait_until
+from relays import run_network_command
 
 os.environ.update(TANGLE_LISTEN="127.0.0.1:0", TANGLE_NO_DISCOVERY="true")
-
-
-def run_network_command(network, *arguments):
-    return json.loads(
-        run_command("tangle", "network", *arguments, "--network-dir", network.directory / "config", "--json")
-    )
 
 
 def replace_relay(network, relay, address):

@@ -10,29 +10,15 @@ With the bug: the post is `original` and `is_saved`, and lists the file. Each do
 import http.client
 import json
 import os
-import subprocess
 import sys
 import time
 import urllib.parse
 
-from harness import ApiError, Network, find_binary, require, wait_until
+from command_line import run_tangle
+from devices import get_post
+from harness import Network, require, wait_until
 
 IS_CONTROL = "--control" in sys.argv
-
-
-def run_tangle(node, *arguments):
-    command = [find_binary("tangle"), "--data-dir", str(node.data_directory), *map(str, arguments)]
-    return subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=120)
-
-
-def get_post(device, post_id):
-    """Returns an empty dictionary while device lacks post_id."""
-    try:
-        return device.call("GET", f"/posts/{post_id}")
-    except ApiError as error:
-        if error.status != 404:
-            raise
-        return {}
 
 
 def upload_file(device, feed, path, wait_saved):

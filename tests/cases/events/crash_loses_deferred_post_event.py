@@ -8,41 +8,13 @@ Expected: one `post` event for the post in the gap.
 With the bug: none, although the timeline has the post. --control kills the daemon 3 s after the event.
 """
 
-import contextlib
-import http.client
-import json
 import os
 import subprocess
 import sys
-import threading
 import time
-import urllib.request
 
+from event_streams import start_event_reader
 from harness import Network, require, run_command, wait_until
-
-
-def start_event_reader(device, cursor="0"):
-    """Returns a list to which a thread appends (event name, post, event ID) for each event of a stream."""
-    events = []
-    headers = {"Authorization": f"Bearer {device.api['token']}"}
-    request = urllib.request.Request(f"{device.api['url']}/v1/events?after={cursor}", headers=headers)
-    response = urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request)
-
-    def read_events():
-        name = event_id = None
-        with contextlib.suppress(OSError, http.client.HTTPException):
-            for line in response:
-                field, _, value = line.decode().strip().partition(": ")
-                if field == "event":
-                    name = value
-                elif field == "id":
-                    event_id = value
-                elif field == "data":
-                    events.append((name, json.loads(value), event_id))
-
-    threading.Thread(target=read_events, daemon=True).start()
-    return events
-
 
 with Network(3) as network:
     owner, writer, removed, newcomer = (network.create_person(name) for name in ("owner", "writer", "old", "new"))

@@ -8,39 +8,11 @@ Expected: a `key` event, or a `post_update` with the text (docs/guide/api.md, Ev
 Gaps). With the bug: the timeline has the text, and the stream sends nothing. `--control` leaves out the crash.
 """
 
-import contextlib
-import http.client
-import json
 import sys
-import threading
 import time
-import urllib.request
 
+from event_streams import start_event_reader
 from harness import Network, require, run_command, wait_until
-
-
-def start_event_reader(device, cursor="0"):
-    """Returns a list to which a thread appends (event name, post, event ID) for each event of a stream."""
-    events = []
-    headers = {"Authorization": f"Bearer {device.api['token']}"}
-    request = urllib.request.Request(f"{device.api['url']}/v1/events?after={cursor}", headers=headers)
-    response = urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request)
-
-    def read_events():
-        name = event_id = None
-        with contextlib.suppress(OSError, http.client.HTTPException):
-            for line in response:
-                field, _, value = line.decode().strip().partition(": ")
-                if field == "event":
-                    name = value
-                elif field == "id":
-                    event_id = value
-                elif field == "data":
-                    events.append((name, json.loads(value), event_id))
-
-    threading.Thread(target=read_events, daemon=True).start()
-    return events
-
 
 with Network(3) as network:
     owner, writer, removed, newcomer = (network.create_person(name) for name in ("owner", "writer", "old", "new"))

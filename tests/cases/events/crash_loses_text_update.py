@@ -9,39 +9,17 @@ With the bug: no event, although the post has its text.
 --control kills the daemon 1.5 s after the event.
 """
 
-import contextlib
-import http.client
-import json
 import os
 import subprocess
 import sys
 import time
-import urllib.parse
 
-from harness import Device, Network, require, wait_for_convergence
+from event_streams import read_events
+from harness import Network, require, wait_for_convergence
 from restores import use_previous_release
 
 IS_CONTROL = "--control" in sys.argv
 os.environ.update(TANGLE_NO_DISCOVERY="1", TANGLE_LISTEN="127.0.0.1:0")
-
-
-def read_events(device: Device, query: str, idle_timeout: float = 2) -> list[dict]:
-    """Returns the events of /v1/events?query that arrive before idle_timeout seconds pass without data."""
-    connection = http.client.HTTPConnection(urllib.parse.urlsplit(device.api["url"]).netloc, timeout=idle_timeout)
-    connection.request("GET", f"/v1/events?{query}", headers={"Authorization": f"Bearer {device.api['token']}"})
-    response, events, fields = connection.getresponse(), [], {}
-    require(response.status == 200, f"/v1/events?{query} returned {response.status}")
-    with contextlib.suppress(TimeoutError):
-        for line in response:
-            name, _, value = line.decode().partition(":")
-            if line != b"\n":
-                fields[name] = value.strip()
-                continue
-            if "event" in fields:
-                events.append({**fields, "data": json.loads(fields["data"])})
-            fields = {}
-    connection.close()
-    return events
 
 
 def main() -> None:

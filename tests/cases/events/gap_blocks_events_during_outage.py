@@ -7,36 +7,11 @@ arrive. With the bug: no event of any feed for 15 s. `--control` leaves out the 
 """
 
 import contextlib
-import http.client
-import json
 import sys
-import threading
 import time
-import urllib.request
 
+from event_streams import start_event_reader
 from harness import ApiError, Network, require, run_command, wait_until
-
-
-def start_event_reader(device, cursor="0"):
-    """Returns a list to which a thread appends (event name, post) for each event of a stream."""
-    events = []
-    headers = {"Authorization": f"Bearer {device.api['token']}"}
-    request = urllib.request.Request(f"{device.api['url']}/v1/events?after={cursor}", headers=headers)
-    response = urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request)
-
-    def read_events():
-        name = None
-        with contextlib.suppress(OSError, http.client.HTTPException):
-            for line in response:
-                field, _, value = line.decode().strip().partition(": ")
-                if field == "event":
-                    name = value
-                elif field == "data":
-                    events.append((name, json.loads(value)))
-
-    threading.Thread(target=read_events, daemon=True).start()
-    return events
-
 
 with Network(3) as network:
     owner, writer, removed, newcomer = (network.create_person(name) for name in ("owner", "writer", "old", "new"))
@@ -64,5 +39,5 @@ with Network(3) as network:
     for index in range(15):
         newcomer.publish_post(other_feed, f"note {index}")
         time.sleep(1)
-    event_count = sum(item["feed"] == other_feed for _, item in events)
+    event_count = sum(item["feed"] == other_feed for _, item, _ in events)
     require(event_count == 15, f"the stream sent {event_count} of another feed's 15 posts")

@@ -8,37 +8,11 @@ With the bug: no event in 25 s, while the timeline shows the post. `--control` c
 which wakes the stream.
 """
 
-import contextlib
-import http.client
-import json
 import sys
-import threading
 import time
-import urllib.request
 
+from event_streams import start_event_reader
 from harness import Network, require, run_command
-
-
-def start_event_reader(device, cursor="0"):
-    """Returns a list to which a thread appends (event name, post) for each event of a stream."""
-    events = []
-    headers = {"Authorization": f"Bearer {device.api['token']}"}
-    request = urllib.request.Request(f"{device.api['url']}/v1/events?after={cursor}", headers=headers)
-    response = urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request)
-
-    def read_events():
-        name = None
-        with contextlib.suppress(OSError, http.client.HTTPException):
-            for line in response:
-                field, _, value = line.decode().strip().partition(": ")
-                if field == "event":
-                    name = value
-                elif field == "data":
-                    events.append((name, json.loads(value)))
-
-    threading.Thread(target=read_events, daemon=True).start()
-    return events
-
 
 with Network(3) as network:
     owner, writer, removed, newcomer = (network.create_person(name) for name in ("owner", "writer", "old", "new"))
@@ -60,4 +34,6 @@ with Network(3) as network:
     if "--control" in sys.argv:
         newcomer.create_feed("notes")
     time.sleep(16)
-    require(any(item["id"] == post for _, item in events), "the timeline has had the post for 25 s, and no event has")
+    require(
+        any(item["id"] == post for _, item, _ in events), "the timeline has had the post for 25 s, and no event has"
+    )

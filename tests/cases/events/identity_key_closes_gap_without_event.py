@@ -8,37 +8,11 @@ Gaps). With the bug: the timeline has the text, and the stream has sent nothing 
 another member answer the tablet's request in the feed, while the laptop stays offline.
 """
 
-import contextlib
-import http.client
-import json
 import sys
-import threading
 import time
-import urllib.request
 
+from event_streams import start_event_reader
 from harness import Network, require, run_command, wait_until
-
-
-def start_event_reader(device, cursor="0"):
-    """Returns a list to which a thread appends (event name, post) for each event of a stream."""
-    events = []
-    headers = {"Authorization": f"Bearer {device.api['token']}"}
-    request = urllib.request.Request(f"{device.api['url']}/v1/events?after={cursor}", headers=headers)
-    response = urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request)
-
-    def read_events():
-        name = None
-        with contextlib.suppress(OSError, http.client.HTTPException):
-            for line in response:
-                field, _, value = line.decode().strip().partition(": ")
-                if field == "event":
-                    name = value
-                elif field == "data":
-                    events.append((name, json.loads(value)))
-
-    threading.Thread(target=read_events, daemon=True).start()
-    return events
-
 
 with Network(3) as network:
     phone, member = network.create_person("author"), network.create_person("member")
@@ -61,8 +35,8 @@ with Network(3) as network:
     time.sleep(8)
     # A commit wakes the stream, whether or not the end of the 7 s does.
     tablet.create_feed("notes")
-    wait_until(lambda: any(item["id"] == post for _, item in events), "the post's event", 15)
-    states = [item["state"] for _, item in events if item["id"] == post]
+    wait_until(lambda: any(item["id"] == post for _, item, _ in events), "the post's event", 15)
+    states = [item["state"] for _, item, _ in events if item["id"] == post]
     require(states == ["awaiting_key"], f"setup: the post's events have the states {states}")
     event_count = len(events)
     (member if "--control" in sys.argv else laptop).set_online(True)
@@ -70,5 +44,5 @@ with Network(3) as network:
     time.sleep(5)
     tablet.create_feed("more notes")
     time.sleep(5)
-    is_announced = any(name == "key" or item["id"] == post for name, item in events[event_count:])
+    is_announced = any(name == "key" or item["id"] == post for name, item, _ in events[event_count:])
     require(is_announced, "the timeline has had the text for 10 s, but the post's last event is awaiting_key")

@@ -8,54 +8,17 @@ With the bug: a second `post` event for each, under new event IDs.
 """
 
 import collections
-import contextlib
-import http.client
-import json
 import os
 import sys
 import time
-import urllib.parse
-from pathlib import Path
 
-from harness import ApiError, Device, Network, require, run_command, wait_for_convergence, wait_until
+from command_line import run_json
+from devices import is_post_stored
+from event_streams import read_events
+from harness import Network, require, wait_for_convergence, wait_until
 
 IS_CONTROL = "--control" in sys.argv
 os.environ.update(TANGLE_NO_DISCOVERY="1", TANGLE_LISTEN="127.0.0.1:0")
-
-
-def run_json(data_directory: Path, *arguments: object, stdin: str = "") -> dict:
-    return json.loads(
-        run_command("tangle", *arguments, "--data-dir", data_directory, "--json", stdin=stdin, timeout=120)
-    )
-
-
-def read_events(device: Device, query: str, idle_timeout: float = 2) -> list[dict]:
-    """Returns the events of /v1/events?query that arrive before idle_timeout seconds pass without data."""
-    connection = http.client.HTTPConnection(urllib.parse.urlsplit(device.api["url"]).netloc, timeout=idle_timeout)
-    connection.request("GET", f"/v1/events?{query}", headers={"Authorization": f"Bearer {device.api['token']}"})
-    response, events, fields = connection.getresponse(), [], {}
-    require(response.status == 200, f"/v1/events?{query} returned {response.status}")
-    with contextlib.suppress(TimeoutError):
-        for line in response:
-            name, _, value = line.decode().partition(":")
-            if line != b"\n":
-                fields[name] = value.strip()
-                continue
-            if "event" in fields:
-                events.append({**fields, "data": json.loads(fields["data"])})
-            fields = {}
-    connection.close()
-    return events
-
-
-def is_post_stored(device: Device, post_id: str) -> bool:
-    try:
-        device.call("GET", f"/posts/{post_id}")
-    except ApiError as error:
-        if error.status != 404:
-            raise
-        return False
-    return True
 
 
 def main() -> None:

@@ -6,39 +6,11 @@ Expected: client A has one `post` event for each post.
 With the bug: 144 posts have only a `post_update`. --control has 20 posts in each gap.
 """
 
-import contextlib
-import http.client
-import json
 import sys
-import threading
 import time
-import urllib.request
 
+from event_streams import start_event_reader
 from harness import Network, require, run_command, wait_until
-
-
-def start_event_reader(device, cursor="0"):
-    """Returns a list to which a thread appends (event name, post, event ID) for each event of a stream."""
-    events = []
-    headers = {"Authorization": f"Bearer {device.api['token']}"}
-    request = urllib.request.Request(f"{device.api['url']}/v1/events?after={cursor}", headers=headers)
-    response = urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request)
-
-    def read_events():
-        name = event_id = None
-        with contextlib.suppress(OSError, http.client.HTTPException):
-            for line in response:
-                field, _, value = line.decode().strip().partition(": ")
-                if field == "event":
-                    name = value
-                elif field == "id":
-                    event_id = value
-                elif field == "data":
-                    events.append((name, json.loads(value), event_id))
-
-    threading.Thread(target=read_events, daemon=True).start()
-    return events
-
 
 POST_COUNT = 20 if "--control" in sys.argv else 200
 

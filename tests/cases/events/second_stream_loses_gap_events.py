@@ -8,38 +8,12 @@ With the bug: the second stream has no `post` event for 44 posts, and the first 
 `--control` publishes 200 posts.
 """
 
-import contextlib
-import http.client
-import json
 import sys
-import threading
 import time
-import urllib.request
 from collections import Counter
 
+from event_streams import start_event_reader
 from harness import Network, require, run_command, wait_until
-
-
-def start_event_reader(device, cursor="0"):
-    """Returns a list to which a thread appends (event name, post) for each event of a stream."""
-    events = []
-    headers = {"Authorization": f"Bearer {device.api['token']}"}
-    request = urllib.request.Request(f"{device.api['url']}/v1/events?after={cursor}", headers=headers)
-    response = urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request)
-
-    def read_events():
-        name = None
-        with contextlib.suppress(OSError, http.client.HTTPException):
-            for line in response:
-                field, _, value = line.decode().strip().partition(": ")
-                if field == "event":
-                    name = value
-                elif field == "data":
-                    events.append((name, json.loads(value)))
-
-    threading.Thread(target=read_events, daemon=True).start()
-    return events
-
 
 post_count = 200 if "--control" in sys.argv else 300
 with Network(3) as network:
@@ -62,7 +36,9 @@ with Network(3) as network:
     time.sleep(8)
     # A commit wakes the stream, whether or not the end of the 7 s does.
     newcomer.create_feed("notes")
-    wait_until(lambda: sum(name == "post" for name, _ in first_events) == post_count, "the first stream has all posts")
+    wait_until(
+        lambda: sum(name == "post" for name, _, _ in first_events) == post_count, "the first stream has all posts"
+    )
     second_events = start_event_reader(newcomer)
     time.sleep(2)
     owner.start()
@@ -70,7 +46,7 @@ with Network(3) as network:
     time.sleep(2)
     problems = []
     for label, events in (("first", first_events), ("second", second_events)):
-        counts = Counter(post["id"] for name, post in events if name == "post")
+        counts = Counter(post["id"] for name, post, _ in events if name == "post")
         missing_count, repeated_count = len(ids - set(counts)), sum(count > 1 for count in counts.values())
         if missing_count or repeated_count:
             problems.append(f"the {label} stream lacks {missing_count} post events and repeats {repeated_count}")

@@ -10,23 +10,17 @@ With the bug: about a third of the feeds have is_current true with post_count 1.
 --control adds no relay.
 """
 
-import json
 import os
 import subprocess
 import sys
 import time
 
-from harness import Network, Node, allocate_address, find_binary, require, run_command, wait_until
+from harness import Network, Node, allocate_address, find_binary, require, wait_until
+from relays import run_network_command
 
 os.environ.update(TANGLE_LISTEN="127.0.0.1:0", TANGLE_NO_DISCOVERY="true")
 
 FEED_COUNT = 24
-
-
-def run_network_command(network, *arguments):
-    return json.loads(
-        run_command("tangle", "network", *arguments, "--network-dir", network.directory / "config", "--json")
-    )
 
 
 def get_first_report(network):

@@ -11,7 +11,6 @@ With the bug: the relay requires the earlier network's roster version, so it nev
 --control deletes `etc/relay.toml.run` too.
 """
 
-import json
 import os
 import shutil
 import subprocess
@@ -20,16 +19,12 @@ import tempfile
 import time
 from pathlib import Path
 
-from harness import Network, allocate_address, find_binary, require, run_command, wait_until
+from harness import Network, allocate_address, find_binary, require, wait_until
+from relays import run_network_command
 
 os.environ.update(TANGLE_LISTEN="127.0.0.1:0", TANGLE_NO_DISCOVERY="true")
 
 FEED_COUNT = 12
-
-
-def run_network_command(network, *arguments):
-    config_directory = network.directory / "config"
-    return json.loads(run_command("tangle", "network", *arguments, "--network-dir", config_directory, "--json"))
 
 
 def install_first_config(network, path):

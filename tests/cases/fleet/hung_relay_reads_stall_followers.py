@@ -13,19 +13,11 @@ import json
 import subprocess
 import sys
 import time
-import urllib.error
-import urllib.request
 
 from harness import Network, allocate_address, find_binary, require, run_command, wait_until
+from relays import get_readiness_status
 
 FEED_COUNT, OBSERVATION_S = 60, 25
-
-
-def get_readiness_status(address):
-    try:
-        return urllib.request.urlopen(f"http://{address}/readyz", timeout=5).status
-    except urllib.error.HTTPError as error:
-        return error.code
 
 
 with Network(6) as network:

@@ -11,6 +11,7 @@ import shutil
 import subprocess
 
 from harness import Network, Node, allocate_address, find_binary, require, run_command, wait_until
+from roster_forks import run_only
 
 
 def run_network_command(directory, *arguments):
@@ -27,31 +28,22 @@ def list_versions():
     return [report["status"] and report["status"]["roster_version"] for report in reports]
 
 
-def run_only(running_relays):
-    for relay in network.relays:
-        if relay not in running_relays:
-            relay.kill()
-    for relay in running_relays:
-        if not relay.process:
-            relay.start()
-
-
 with Network(5) as network:
     first_copy, second_copy = network.directory / "config", network.directory / "config-copy"
     removed_address = run_network_command(first_copy, "status", "--wait", "30s")["relays"][4]["address"]
     shutil.copytree(first_copy, second_copy)
-    run_only(network.relays[:2])
+    run_only(network, network.relays[:2])
     run_network_command(first_copy, "remove-relay", removed_address, "--force", "--without-majority")
-    run_only(network.relays[2:4])
+    run_only(network, network.relays[2:4])
     for index in range(3):
         address = allocate_address()
         config_path = run_network_command(second_copy, "add-relay", address, "--without-majority")["config"]
         network.relays.append(Node(network.directory / f"added-{index}", ["relay", "--config", config_path]))
         network.relays[-1].start()
     # Relay 4 keeps the roster that it gets first, so it meets the second copy's before the others start.
-    run_only(network.relays[2:])
+    run_only(network, network.relays[2:])
     wait_until(lambda: list_versions()[2:] == [4] * 6, "the second copy's relays have its roster", 30)
-    run_only(network.relays)
+    run_only(network, network.relays)
     wait_until(lambda: json.loads(query_status(second_copy).stdout)["reachable_count"] == 8, "all relays answer", 30)
     versions = list_versions()
     require(versions == [3] * 2 + [4] * 6, f"the relays that saw the removal did not keep their roster: {versions}")

@@ -9,54 +9,17 @@ With the bug: all of them have is_current true without the saved post.
 --control adds relay 3 before relays 0 and 2 stop.
 """
 
-import json
 import os
 import sys
 import time
 
-from harness import Network, Node, allocate_address, require, run_command
+from harness import Network, require
+from relays import add_relay, run_network_command, save_second_posts, stop_relays
 
 os.environ.update(TANGLE_LISTEN="127.0.0.1:0", TANGLE_NO_DISCOVERY="true")
 
 IS_CONTROL = "--control" in sys.argv
 FEED_COUNT = 60
-
-
-def run_network_command(network, *arguments):
-    return json.loads(
-        run_command("tangle", "network", *arguments, "--network-dir", network.directory / "config", "--json")
-    )
-
-
-def add_relay(network):
-    """Adds a relay to the roster, starts it, and returns its address."""
-    address = allocate_address()
-    added = run_network_command(network, "add-relay", address)
-    network.ticket = added["network"]
-    network.relays.append(
-        Node(network.directory / f"relay-{len(network.relays)}", ["relay", "--config", added["config"]])
-    )
-    network.relays[-1].start()
-    time.sleep(1.5)
-    return address
-
-
-def stop_relays(network, *indexes):
-    for index in indexes:
-        network.relays[index].kill()
-    time.sleep(1.5)
-
-
-def save_second_posts(network, author, feeds, home_addresses):
-    """Saves a post in each feed whose homes include home_addresses, stops the author, and returns those feeds."""
-    selected_feeds = []
-    for feed in feeds:
-        if home_addresses <= {home["address"] for home in run_network_command(network, "homes", feed)["homes"]}:
-            author.publish_post(feed, "second", wait_saved=True)
-            selected_feeds.append(feed)
-    author.kill()
-    time.sleep(1.5)
-    return selected_feeds
 
 
 with Network(3) as network:

@@ -9,18 +9,9 @@ With the bug: 200 "ready".
 
 import sys
 import time
-import urllib.error
-import urllib.request
 
 from harness import Network, allocate_address, require, run_command
-
-
-def get_readiness_status(address):
-    try:
-        return urllib.request.urlopen(f"http://{address}/readyz", timeout=5).status
-    except urllib.error.HTTPError as error:
-        return error.code
-
+from relays import get_readiness_status
 
 with Network(3) as network:
     author = network.create_person("Author")

@@ -12,21 +12,13 @@ import shutil
 import subprocess
 
 from harness import Network, Node, allocate_address, find_binary, require, run_command, wait_until
+from roster_forks import run_only
 
 FEED_COUNT = 60
 
 
 def run_network_command(directory, *arguments):
     return json.loads(run_command("tangle", "network", *arguments, "--network-dir", directory, "--json", timeout=60))
-
-
-def run_only(running_relays):
-    for relay in network.relays:
-        if relay not in running_relays:
-            relay.kill()
-    for relay in running_relays:
-        if not relay.process:
-            relay.start()
 
 
 def check_feed(feed):
@@ -46,9 +38,9 @@ with Network(5) as network:
     addresses = [report["address"] for report in run_network_command(first_copy, "status", "--wait", "30s")["relays"]]
     shutil.copytree(first_copy, second_copy)
     author.kill()
-    run_only(network.relays[:2])
+    run_only(network, network.relays[:2])
     run_network_command(first_copy, "remove-relay", addresses[4], "--force", "--without-majority")
-    run_only(network.relays[2:])
+    run_only(network, network.relays[2:])
     for address in addresses[:2]:
         run_network_command(second_copy, "remove-relay", address, "--force")
     for index in range(2):
@@ -61,7 +53,7 @@ with Network(5) as network:
     for feed in feeds:
         author.publish_post(feed, "during the fork", wait_saved=True)
     author.kill()
-    run_only(network.relays)
+    run_only(network, network.relays)
     run_network_command(second_copy, "status", "--wait", "30s")
     command = [find_binary("tangle"), "network", "reissue-roster", "--network-dir", first_copy]
     result = subprocess.run(command, capture_output=True, text=True)

@@ -8,22 +8,17 @@ With the bug: the feeds whose homes are relays 2, 3 and the added one stay not c
 --control lets the added relay run for 6 s.
 """
 
-import json
 import os
 import sys
 import time
 
-from harness import Network, Node, allocate_address, require, run_command
+from harness import Network, Node, allocate_address, require
 from lan import poll_until
+from relays import run_network_command
 
 os.environ.update(TANGLE_LISTEN="127.0.0.1:0", TANGLE_NO_DISCOVERY="true")
 
 FEED_COUNT = 120
-
-
-def run_network_command(network, *arguments):
-    config_directory = network.directory / "config"
-    return json.loads(run_command("tangle", "network", *arguments, "--network-dir", config_directory, "--json"))
 
 
 with Network(5) as network:

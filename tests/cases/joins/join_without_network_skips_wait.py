@@ -7,22 +7,15 @@ online".
 --control gives Wu a relay network.
 """
 
-import json
 import os
 import sys
 import time
-from pathlib import Path
 
-from harness import Network, require, run_command
+from command_line import run_json
+from harness import Network, require
 
 IS_CONTROL = "--control" in sys.argv
 os.environ.update(TANGLE_NO_DISCOVERY="1", TANGLE_LISTEN="127.0.0.1:0")
-
-
-def run_json(data_directory: Path, *arguments: object, stdin: str = "") -> dict:
-    return json.loads(
-        run_command("tangle", *arguments, "--data-dir", data_directory, "--json", stdin=stdin, timeout=120)
-    )
 
 
 def main() -> None:

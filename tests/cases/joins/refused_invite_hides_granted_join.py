@@ -8,43 +8,14 @@ not join Garden: the invite has been withdrawn".
 --control leaves out the second `feed join`.
 """
 
-import json
 import os
-import subprocess
 import sys
-from pathlib import Path
 
-from harness import Network, find_binary, require, run_command
+from command_line import create_identity, list_feed_names, run_cli, run_json
+from harness import Network, require
 
 IS_CONTROL = "--control" in sys.argv
 os.environ.update(TANGLE_NO_DISCOVERY="1", TANGLE_LISTEN="127.0.0.1:0")
-
-
-def create_command(data_directory: Path, *arguments: object) -> list[str]:
-    return [find_binary("tangle"), "--data-dir", str(data_directory), *map(str, arguments)]
-
-
-def run_cli(data_directory: Path, *arguments: object, stdin: str = "") -> subprocess.CompletedProcess[str]:
-    command = create_command(data_directory, *arguments)
-    return subprocess.run(command, input=stdin, capture_output=True, text=True, timeout=120)
-
-
-def run_json(data_directory: Path, *arguments: object, stdin: str = "") -> dict:
-    return json.loads(
-        run_command("tangle", *arguments, "--data-dir", data_directory, "--json", stdin=stdin, timeout=120)
-    )
-
-
-def create_identity(network: Network, name: str) -> tuple[Path, dict]:
-    """Returns the data directory and the output of `init` for a synced device without a daemon."""
-    data_directory = network.directory / name
-    created = run_json(data_directory, "init", "--name", name, "--network", network.ticket)
-    run_json(data_directory, "sync")
-    return data_directory, created
-
-
-def list_feed_names(data_directory: Path) -> list[str]:
-    return sorted(feed["name"] for feed in run_json(data_directory, "feed", "list")["feeds"])
 
 
 def main() -> None:

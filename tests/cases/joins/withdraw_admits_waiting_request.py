@@ -8,25 +8,14 @@ With the bug: "Withdrew the invite.", and the stranger is an admin. The command 
 --control passes `--offline` to `feed withdraw`.
 """
 
-import json
 import os
-import subprocess
 import sys
-from pathlib import Path
 
-from harness import Network, find_binary, require, run_command
+from command_line import run_cli, run_json
+from harness import Network, require
 
 IS_CONTROL = "--control" in sys.argv
 os.environ.update(TANGLE_NO_DISCOVERY="1", TANGLE_LISTEN="127.0.0.1:0")
-
-
-def run_cli(data_directory: Path, *arguments: object, stdin: str = "") -> subprocess.CompletedProcess[str]:
-    command = [find_binary("tangle"), "--data-dir", str(data_directory), *map(str, arguments)]
-    return subprocess.run(command, input=stdin, capture_output=True, text=True, timeout=120)
-
-
-def run_json(data_directory: Path, *arguments: object) -> dict:
-    return json.loads(run_command("tangle", *arguments, "--data-dir", data_directory, "--json", timeout=120))
 
 
 def main() -> None:

@@ -7,38 +7,12 @@ With the bug: the device downloads its 3 MB again, and the event stream sends al
 `--control` adds the app and does not revoke it.
 """
 
-import contextlib
-import http.client
-import json
 import os
 import sys
-import threading
 import time
-import urllib.request
 
+from event_streams import start_event_reader
 from harness import Network, require, wait_for_convergence, wait_until
-
-
-def start_event_reader(device, cursor="0"):
-    """Returns a list to which a thread appends (event name, post) for each event of a stream."""
-    events = []
-    headers = {"Authorization": f"Bearer {device.api['token']}"}
-    request = urllib.request.Request(f"{device.api['url']}/v1/events?after={cursor}", headers=headers)
-    response = urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request)
-
-    def read_events():
-        name = None
-        with contextlib.suppress(OSError, http.client.HTTPException):
-            for line in response:
-                field, _, value = line.decode().strip().partition(": ")
-                if field == "event":
-                    name = value
-                elif field == "data":
-                    events.append((name, json.loads(value)))
-
-    threading.Thread(target=read_events, daemon=True).start()
-    return events
-
 
 with Network(3) as network:
     owner, member = network.create_person("owner"), network.create_person("member")
@@ -56,7 +30,7 @@ with Network(3) as network:
         member.call("DELETE", f"/apps/{app['key']}")
     time.sleep(10)
     received_bytes = member.get_status()["bytes_received"] - start_bytes
-    repeated_count = sum(name == "post" for name, _ in events) - 300
+    repeated_count = sum(name == "post" for name, _, _ in events) - 300
     require(
         received_bytes < 500_000 and repeated_count == 0,
         f"the device downloaded {received_bytes} bytes after leaving, and repeated {repeated_count} post events",

@@ -10,27 +10,14 @@ With the bug: exit code 0 and "This is now a device of Wu". The tablet's own sta
 
 import json
 import os
-import subprocess
 import sys
-from pathlib import Path
 
-from harness import Device, Network, find_binary, require, wait_until
+from command_line import run_cli
+from devices import wait_until_saved
+from harness import Network, require
 
 IS_CONTROL = "--control" in sys.argv
 os.environ.update(TANGLE_NO_DISCOVERY="1", TANGLE_LISTEN="127.0.0.1:0")
-
-
-def run_cli(data_directory: Path, *arguments: object, stdin: str = "") -> subprocess.CompletedProcess[str]:
-    command = [find_binary("tangle"), "--data-dir", str(data_directory), *map(str, arguments)]
-    return subprocess.run(command, input=stdin, capture_output=True, text=True, timeout=120)
-
-
-def wait_until_saved(*devices: Device) -> None:
-    def is_saved(device: Device) -> bool:
-        status = device.get_status()
-        return status["is_current"] and status["unsaved_count"] == 0
-
-    wait_until(lambda: all(map(is_saved, devices)), "the devices are current and have no unsaved post", 60)
 
 
 def main() -> None:

@@ -11,24 +11,15 @@ expiry.
 --control: the victim keeps the roles.
 """
 
-import json
 import re
 import signal
 import sys
 import time
 
-from harness import Device, Network, run_command, wait_until
+from devices import create_device
+from harness import Network, run_command, wait_until
 
 RETENTION_SECONDS = 15
-
-
-def create_device(network: Network, *arguments: str, stdin: str = "") -> tuple[Device, dict]:
-    directory = network.directory / f"device-{len(network.devices)}"
-    arguments = (*arguments, "--network", network.ticket, "--data-dir", directory, "--json")
-    created = json.loads(run_command("tangle", "init", *arguments, stdin=stdin))
-    network.devices.append(Device(directory, created))
-    network.devices[-1].start()
-    return network.devices[-1], created
 
 
 with Network(14) as network:

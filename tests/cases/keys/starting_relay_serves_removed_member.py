@@ -10,21 +10,16 @@ With the bug: it gets and decrypts it.
 --control keeps STALE running in step 1.
 """
 
-import json
 import os
 import sys
 import time
 
-from harness import Network, require, run_command, wait_until
+from harness import Network, require, wait_until
+from relays import run_network_command
 
 os.environ.update(TANGLE_LISTEN="127.0.0.1:0", TANGLE_NO_DISCOVERY="true")
 
 RELAY_COUNT, BACKLOG_COUNT = 3, 5000
-
-
-def run_network_command(network, *arguments):
-    config_directory = network.directory / "config"
-    return json.loads(run_command("tangle", "network", *arguments, "--network-dir", config_directory, "--json"))
 
 
 with Network(RELAY_COUNT) as network:

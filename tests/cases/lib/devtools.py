@@ -8,9 +8,11 @@ import shutil
 import signal
 import subprocess
 import threading
+import time
 from pathlib import Path
 
 from browser import APP_DIRECTORY
+from command_line import run_tangle
 from harness import require, wait_until
 
 
@@ -71,6 +73,15 @@ class Browser:
         target_id = self.call_method("Target.createTarget", url=url)["targetId"]
         self.session = self.call_method("Target.attachToTarget", targetId=target_id, flatten=True)
 
+    def open_app(self):
+        self.open_tab(f"{start_app_server()}/")
+        wait_until(lambda: self.find_element(".setup"), "setup: the page offers to create an identity", 20)
+
+    def open_feed(self, device, feed):
+        self.open_tab(json.loads(run_tangle(device, "web", "--no-open", "--json").stdout)["url"])
+        self.click_element(f'a[href*="{feed}"]')
+        time.sleep(1)
+
     def read_page_storage(self):
         return self.evaluate_script((Path(__file__).parents[2] / "clients/read-page-storage.js").read_text())
 
@@ -80,9 +91,9 @@ class Browser:
     def call_api(self, *arguments):
         return self.evaluate_script(f"import('/js/api.js').then((api) => api.callApi(...{json.dumps(arguments)}))")
 
-    def click_button(self, label):
+    def click_button(self, label, timeout=20):
         expression = f"[...document.querySelectorAll('button')].findLast((button) => button.innerText == {label!r})"
-        wait_until(lambda: self.evaluate_script(f"Boolean({expression})"), f"setup: the page has {label}", 20)
+        wait_until(lambda: self.evaluate_script(f"Boolean({expression})"), f"setup: the page has {label}", timeout)
         self.evaluate_script(f"{expression}.click()")
 
     def pair_device(self, feed):
@@ -102,6 +113,10 @@ class Browser:
     def attach_file(self, path):
         self.call_method("DOM.setFileInputFiles", files=[str(path)], objectId=self.find_element("input[type=file]"))
         wait_until(lambda: self.find_element(".composer .attachments button"), "setup: the page lists the file")
+
+    def send_file(self, path):
+        self.attach_file(path)
+        self.click_element(".composer button.primary")
 
 
 def start_app_server():

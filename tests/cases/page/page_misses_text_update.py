@@ -9,37 +9,15 @@ With the bug: no event for any of them, although a later page has the texts.
 --control reads the page once the feed is current.
 """
 
-import contextlib
-import http.client
-import json
 import os
 import sys
 import time
-import urllib.parse
 
+from event_streams import read_events
 from harness import Device, Network, require, wait_until
 
 IS_CONTROL = "--control" in sys.argv
 os.environ.update(TANGLE_NO_DISCOVERY="1", TANGLE_LISTEN="127.0.0.1:0")
-
-
-def read_events(device: Device, query: str, idle_timeout: float = 2) -> list[dict]:
-    """Returns the events of /v1/events?query that arrive before idle_timeout seconds pass without data."""
-    connection = http.client.HTTPConnection(urllib.parse.urlsplit(device.api["url"]).netloc, timeout=idle_timeout)
-    connection.request("GET", f"/v1/events?{query}", headers={"Authorization": f"Bearer {device.api['token']}"})
-    response, events, fields = connection.getresponse(), [], {}
-    require(response.status == 200, f"/v1/events?{query} returned {response.status}")
-    with contextlib.suppress(TimeoutError):
-        for line in response:
-            name, _, value = line.decode().partition(":")
-            if line != b"\n":
-                fields[name] = value.strip()
-                continue
-            if "event" in fields:
-                events.append({**fields, "data": json.loads(fields["data"])})
-            fields = {}
-    connection.close()
-    return events
 
 
 def read_first_page(member: Device, feed: str) -> dict:

@@ -11,29 +11,13 @@ With the bug: "Wrote ... kB", exit code 0 and an empty stderr. After the import 
 
 import json
 import os
-import subprocess
 import sys
-from pathlib import Path
 
-from harness import Network, find_binary, require, run_command, wait_for_convergence, wait_until
+from command_line import run_cli, run_json
+from harness import Network, require, wait_for_convergence, wait_until
 
 IS_CONTROL = "--control" in sys.argv
 os.environ.update(TANGLE_NO_DISCOVERY="1", TANGLE_LISTEN="127.0.0.1:0")
-
-
-def create_command(data_directory: Path, *arguments: object) -> list[str]:
-    return [find_binary("tangle"), "--data-dir", str(data_directory), *map(str, arguments)]
-
-
-def run_cli(data_directory: Path, *arguments: object, stdin: str = "") -> subprocess.CompletedProcess[str]:
-    command = create_command(data_directory, *arguments)
-    return subprocess.run(command, input=stdin, capture_output=True, text=True, timeout=120)
-
-
-def run_json(data_directory: Path, *arguments: object, stdin: str = "") -> dict:
-    return json.loads(
-        run_command("tangle", *arguments, "--data-dir", data_directory, "--json", stdin=stdin, timeout=120)
-    )
 
 
 def main() -> None:

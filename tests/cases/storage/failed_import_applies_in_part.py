@@ -8,20 +8,14 @@ events, and 2 feeds, chosen by their IDs, are followed on all of the person's de
 """
 
 import os
-import subprocess
 import sys
 import threading
-from pathlib import Path
 
-from harness import Network, find_binary, require, run_command
+from command_line import run_cli
+from harness import Network, require, run_command
 
 IS_CONTROL = "--control" in sys.argv
 os.environ.update(TANGLE_NO_DISCOVERY="1", TANGLE_LISTEN="127.0.0.1:0")
-
-
-def run_cli(data_directory: Path, *arguments: object, stdin: str = "") -> subprocess.CompletedProcess[str]:
-    command = [find_binary("tangle"), "--data-dir", str(data_directory), *map(str, arguments)]
-    return subprocess.run(command, input=stdin, capture_output=True, text=True, timeout=120)
 
 
 def main() -> None:

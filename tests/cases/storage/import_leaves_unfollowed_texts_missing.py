@@ -12,18 +12,11 @@ import os
 import sys
 import time
 
-from harness import Device, Network, require, run_command, wait_for_convergence, wait_until
+from devices import wait_until_saved
+from harness import Device, Network, require, run_command, wait_for_convergence
 
 IS_CONTROL = "--control" in sys.argv
 os.environ.update(TANGLE_NO_DISCOVERY="1", TANGLE_LISTEN="127.0.0.1:0")
-
-
-def wait_until_saved(*devices: Device) -> None:
-    def is_saved(device: Device) -> bool:
-        status = device.get_status()
-        return status["is_current"] and status["unsaved_count"] == 0
-
-    wait_until(lambda: all(map(is_saved, devices)), "the devices are current and have no unsaved post", 60)
 
 
 def count_missing_posts(device: Device, feed: str) -> int:

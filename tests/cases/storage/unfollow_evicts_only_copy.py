@@ -14,19 +14,10 @@ import os
 import sys
 import time
 
-from harness import ApiError, Network, require, wait_for_convergence, wait_until
+from devices import get_post
+from harness import Network, require, wait_for_convergence, wait_until
 
 IS_CONTROL = "--control" in sys.argv
-
-
-def get_post(device, post_id):
-    """Returns an empty dictionary while device lacks post_id."""
-    try:
-        return device.call("GET", f"/posts/{post_id}")
-    except ApiError as error:
-        if error.status != 404:
-            raise
-        return {}
 
 
 with Network(3) as network:

@@ -7,19 +7,13 @@ With the bug: all 20 texts and file names are still in the store after 10 s.
 """
 
 import os
-import subprocess
 import sys
-from pathlib import Path
 
-from harness import Device, Network, find_binary, wait_until
+from command_line import run_cli
+from harness import Device, Network, wait_until
 
 IS_CONTROL = "--control" in sys.argv
 os.environ.update(TANGLE_NO_DISCOVERY="1", TANGLE_LISTEN="127.0.0.1:0")
-
-
-def run_cli(data_directory: Path, *arguments: object, stdin: str = "") -> subprocess.CompletedProcess[str]:
-    command = [find_binary("tangle"), "--data-dir", str(data_directory), *map(str, arguments)]
-    return subprocess.run(command, input=stdin, capture_output=True, text=True, timeout=120)
 
 
 def count_stored_texts(device: Device, markers: list[str]) -> int:

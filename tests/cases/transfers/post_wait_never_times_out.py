@@ -11,16 +11,12 @@ import contextlib
 import os
 import subprocess
 import sys
-from pathlib import Path
 
-from harness import Network, find_binary, require
+from command_line import create_command
+from harness import Network, require
 
 IS_CONTROL = "--control" in sys.argv
 os.environ.update(TANGLE_NO_DISCOVERY="1", TANGLE_LISTEN="127.0.0.1:0")
-
-
-def create_command(data_directory: Path, *arguments: object) -> list[str]:
-    return [find_binary("tangle"), "--data-dir", str(data_directory), *map(str, arguments)]
 
 
 def main() -> None:

@@ -7,30 +7,15 @@ With the bug: 10.8 s each, of which 1.6 s are the catch-up and the rest is one w
 --control kills the relays, so that connections are refused.
 """
 
-import json
 import os
 import sys
 import time
-from pathlib import Path
 
-from harness import Network, require, run_command
+from command_line import create_identity, run_json
+from harness import Network, require
 
 IS_CONTROL = "--control" in sys.argv
 os.environ.update(TANGLE_NO_DISCOVERY="1", TANGLE_LISTEN="127.0.0.1:0")
-
-
-def run_json(data_directory: Path, *arguments: object, stdin: str = "") -> dict:
-    return json.loads(
-        run_command("tangle", *arguments, "--data-dir", data_directory, "--json", stdin=stdin, timeout=120)
-    )
-
-
-def create_identity(network: Network, name: str) -> tuple[Path, dict]:
-    """Returns the data directory and the output of `init` for a synced device without a daemon."""
-    data_directory = network.directory / name
-    created = run_json(data_directory, "init", "--name", name, "--network", network.ticket)
-    run_json(data_directory, "sync")
-    return data_directory, created
 
 
 def main() -> None:
