@@ -1,16 +1,12 @@
 //! The posts that a device names to a home once it can no longer write in a tangle. The home takes their causal past
 //! also after the grace period.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 
 use tangle_core::{PostId, TangleId};
 use tangle_sync::limits::MAX_FINAL_HEADS;
-use tangle_sync::{ChannelId, ConnectionId, Io, Salt};
 
 use super::Context;
-use super::outbox::Outbox;
-use super::subscriptions::Subscriptions;
 use crate::Result;
 
 /// The least distance between two milestones, in log entries.
@@ -41,34 +37,4 @@ pub(super) fn list_final_heads(context: &mut Context, tangle: &TangleId, unsaved
         indexes.extend(unsaved.step_by(distance).skip(1).filter(|&index| index < graph.len()));
         indexes.into_iter().take(MAX_FINAL_HEADS).map(|index| graph.get_id(index)).collect()
     })?)
-}
-
-/// Opens the channels that carry a revocation and its past.
-pub(super) struct RevocationUploader<'a> {
-    pub gateway: (ConnectionId, Salt),
-    pub outbox: &'a Outbox,
-    pub subscriptions: &'a Subscriptions,
-    /// The tangles whose homes take no post without the final heads.
-    pub heads_requests: &'a BTreeSet<TangleId>,
-}
-
-impl RevocationUploader<'_> {
-    /// `index` is the revocation's. The heads are final as for [`HeadsRequest::AwaitingRevocation`].
-    pub fn open_channel(
-        &self,
-        context: &mut Context,
-        io: &mut dyn Io,
-        tangle: TangleId,
-        index: u32,
-    ) -> Result<ChannelId> {
-        let names_heads = self.heads_requests.contains(&tangle)
-            && [tangle, context.identity.id].iter().all(|tangle| self.subscriptions.is_synced(tangle));
-        let heads =
-            names_heads.then(|| list_final_heads(context, &tangle, self.outbox.get_range(&tangle))).transpose()?;
-        let channel = context.engine.open_revocation_upload(io, self.gateway.0, self.gateway.1, tangle, index);
-        if let Some(heads) = heads {
-            context.engine.name_final_heads(io, channel, heads);
-        }
-        Ok(channel)
-    }
 }

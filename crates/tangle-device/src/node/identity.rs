@@ -5,11 +5,10 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use tangle_core::{
     CascadeRecord, Graph, IdentityId, KeyLevel, KeyProof, Kind, Post, PostId, Principal, PrincipalError, PublicKey,
-    TangleId,
+    TangleId, VerifiedPost,
 };
 use tangle_sync::{ControlMessage, Hello, Salt};
 
-use super::access::decode_cascade_record;
 use crate::contact::{encode_contact_ticket, encode_excerpt};
 use crate::profile::{ProfileRecord, get_display_name};
 
@@ -31,6 +30,20 @@ pub(crate) struct IdentityState {
     /// An excerpt of the log that proves this device's key.
     pub encoded_log: Bytes,
     pub contact: String,
+}
+
+/// Returns the record that `post` is, if any.
+pub(super) fn decode_cascade_record(post: &VerifiedPost) -> Option<CascadeRecord> {
+    let body = (*post.kind() == Kind::IdentityMerge).then(|| ProfileRecord::decode(post))?;
+    (body.endorsed_cascades.is_some() || !body.cascade_keys.is_empty()).then(|| CascadeRecord {
+        id: post.id(),
+        identity: post.tangle(),
+        signer: post.header().key,
+        keys: body.cascade_keys.iter().filter_map(|key| key.parse().ok()).collect(),
+        admins: Vec::new(),
+        endorsed_ids: body.endorsed_cascades.unwrap_or_default(),
+        is_local: false,
+    })
 }
 
 impl IdentityState {

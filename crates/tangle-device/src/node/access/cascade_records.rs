@@ -7,13 +7,13 @@ use std::collections::BTreeMap;
 use tangle_core::limits::MAX_SUBJECTS;
 use tangle_core::{
     CascadeInputs, CascadePlan, CascadeRecord, Composition, Graph, IdentityId, Kind, PostId, PublicKey, TangleId,
-    VerifiedPost,
 };
 use tangle_sync::Time;
 
 use crate::Result;
 use crate::error::log_failure;
 use crate::node::Context;
+use crate::node::identity::decode_cascade_record;
 use crate::node::invite::index_invited_grants;
 use crate::node::values::Table;
 use crate::profile::ProfileRecord;
@@ -22,20 +22,6 @@ use crate::profile::ProfileRecord;
 const LOCAL_KEY_CASCADES: Table<PublicKey> = Table::new("key-cascade/1/");
 /// By feed: the first `revoke` of each cascade that the previous release ran without a record, and the admins that it named.
 const UNRECORDED_ADMIN_CASCADES: Table<Vec<(PostId, Vec<IdentityId>)>> = Table::new("admin-cascade/1/");
-
-/// Returns the record that `post` is, if any.
-pub(in crate::node) fn decode_cascade_record(post: &VerifiedPost) -> Option<CascadeRecord> {
-    let body = (*post.kind() == Kind::IdentityMerge).then(|| ProfileRecord::decode(post))?;
-    (body.endorsed_cascades.is_some() || !body.cascade_keys.is_empty()).then(|| CascadeRecord {
-        id: post.id(),
-        identity: post.tangle(),
-        signer: post.header().key,
-        keys: body.cascade_keys.iter().filter_map(|key| key.parse().ok()).collect(),
-        admins: Vec::new(),
-        endorsed_ids: body.endorsed_cascades.unwrap_or_default(),
-        is_local: false,
-    })
-}
 
 /// Returns the subjects of a command of this device.
 pub(super) fn create_request(context: &Context, keys: &[PublicKey], admins: &[IdentityId]) -> CascadeRecord {

@@ -9,8 +9,8 @@ use tangle_core::{Kind, TangleId, VerifiedPost};
 use tangle_store::Store;
 use tangle_sync::{ControlMessage, Features, Io, Time, send_control_message};
 
-use super::cascade_records::decode_cascade_record;
 use super::keys::select_device_keys;
+use crate::node::identity::decode_cascade_record;
 use crate::node::values::Setting;
 use crate::node::{Context, DeviceNode, take_due_timer};
 

@@ -30,7 +30,6 @@ use tangle_core::{Graph, IdentityId, LapsedGrant, PostId, PublicKey, Role, Tangl
 use tangle_store::Store;
 use tangle_sync::Time;
 
-pub(super) use self::cascade_records::decode_cascade_record;
 pub use self::conversion::Successors;
 pub(super) use self::members::check_grantable;
 pub(crate) use self::members::check_identity_count;

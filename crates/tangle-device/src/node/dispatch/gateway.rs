@@ -181,7 +181,8 @@ impl DeviceNode {
             let receipt = receipt.clone();
             self.run_step(now, tangle, "apply a receipt", move |node, now| {
                 let first_index = node.outbox.get_range(&tangle).start;
-                if node.outbox.handle_receipt(&mut node.context, now, &receipt, coverage, &node.subscriptions)? {
+                let is_synced = |tangle: &_| node.subscriptions.is_synced(tangle);
+                if node.outbox.handle_receipt(&mut node.context, now, &receipt, coverage, is_synced)? {
                     node.context.record_change();
                     if node.gateway.progress.is_post_awaited(&tangle, first_index)
                         && !node.outbox.get_range(&tangle).contains(&first_index)

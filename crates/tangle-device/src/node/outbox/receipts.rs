@@ -7,7 +7,6 @@ use super::Outbox;
 use super::copies::SavedRange;
 use crate::Result;
 use crate::node::Context;
-use crate::node::subscriptions::Subscriptions;
 
 impl Outbox {
     /// Tells whether `receipt` names a recent or requested unsaved post, so that it is worth verifying.
@@ -27,12 +26,12 @@ impl Outbox {
         now: Time,
         receipt: &Receipt,
         coverage: Coverage,
-        subscriptions: &Subscriptions,
+        is_synced: impl Fn(&TangleId) -> bool,
     ) -> Result<bool> {
         let mut has_progressed = false;
         for id in &receipt.post_ids {
             let Some(&(tangle, index)) = self.locations.get(id) else { continue };
-            if coverage == Coverage::Headers && may_upload_bytes(context, (&tangle, index), subscriptions)? {
+            if coverage == Coverage::Headers && may_upload_bytes(context, (&tangle, index), is_synced(&tangle))? {
                 continue;
             }
             // A start could not apply a receipt for headers again.
@@ -122,12 +121,8 @@ impl Outbox {
 }
 
 /// Tells whether the device has, or may yet get, the bytes that a receipt for entry `index` covers.
-fn may_upload_bytes(
-    context: &mut Context,
-    (tangle, index): (&TangleId, u32),
-    subscriptions: &Subscriptions,
-) -> Result<bool> {
-    Ok(!subscriptions.is_synced(tangle)
+fn may_upload_bytes(context: &mut Context, (tangle, index): (&TangleId, u32), is_synced: bool) -> Result<bool> {
+    Ok(!is_synced
         || context.engine.is_transferring_bodies(tangle)
         || context.get_store_mut().has_erasable_coverage(tangle, index)?)
 }

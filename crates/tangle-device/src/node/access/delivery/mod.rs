@@ -7,6 +7,7 @@
 mod record;
 mod repeats;
 mod short_posts;
+mod uploader;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -23,11 +24,11 @@ use self::record::Record;
 use self::repeats::RepeatedUploads;
 pub(super) use self::short_posts::ShortPost;
 use self::short_posts::list_short_posts;
+use self::uploader::RevocationUploader;
 use super::AccessWarning;
 use super::notices::Notices;
 use crate::limits::RECEIPT_RETRY_INTERVAL;
 use crate::node::feed_list::FeedList;
-use crate::node::final_heads::RevocationUploader;
 use crate::node::outbox::{MAX_PACED_QUEUE_BYTES, MIN_REQUEST_BATCH, Outbox, send_receipt_requests};
 use crate::node::subscriptions::Subscriptions;
 use crate::node::values::Table;

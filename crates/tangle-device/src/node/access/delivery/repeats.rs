@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use tangle_core::{Graph, PostFormat, TangleId};
 use tangle_sync::{ChannelId, CloseReason, EngineEvent, Io, RefusalCode, Time};
 
+use super::uploader::RevocationUploader;
 use crate::error::log_failure;
-use crate::node::final_heads::RevocationUploader;
 use crate::node::{Context, DeviceNode};
 
 /// The number of a device's latest revocations that are repeated in a feed of format 2, where none is in the past of the next.
@@ -33,7 +33,7 @@ impl RepeatedUploads {
         }
     }
 
-    pub fn flush(&mut self, context: &mut Context, io: &mut dyn Io, uploader: Option<&RevocationUploader>) {
+    pub(super) fn flush(&mut self, context: &mut Context, io: &mut dyn Io, uploader: Option<&RevocationUploader>) {
         self.finished_channels
             .drain(..)
             .for_each(|channel| context.engine.close_channel(io, channel, CloseReason::Finished));
