@@ -50,7 +50,7 @@ pub struct Traffic {
     /// Heartbeats are not frames.
     pub frame_count: u64,
     pub frame_bytes: u64,
-    pub deferred_frame_count: u64,
+    pub deferred_broadcast_count: u64,
     /// By sender and receiver.
     link_bytes: BTreeMap<(HostId, HostId), u64>,
     /// The number of times at which frames of channels have left, and the last of those times.

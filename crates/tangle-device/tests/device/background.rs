@@ -72,12 +72,12 @@ fn homes_defer_only_the_posts_of_devices_that_get_batches() {
     let feeds = [(); 4].map(|()| world.create_feed(writer));
     feeds.iter().for_each(|&feed| world.add_member(writer, feed, reader, Role::Reader));
     world.network.run_for(10 * SECOND);
-    // Returns the time until the reader has one more post in each feed, and the frames that were deferred for those.
+    // Returns the time until the reader has one more post in each feed, and the broadcasts that were deferred for those.
     let publish_round = |world: &mut World, post_count| {
         world.network.take_traffic();
         feeds.iter().for_each(|&feed| drop(world.publish(writer, feed, 1).unwrap()));
         let duration: Duration = feeds.iter().map(|&feed| world.wait_for_post_count(reader, feed, post_count)).sum();
-        (duration, world.network.take_traffic().deferred_frame_count)
+        (duration, world.network.take_traffic().deferred_broadcast_count)
     };
     assert_eq!(publish_round(&mut world, 1).1, 0);
     world.call(reader, |node, now| node.set_background(now, true));
@@ -85,7 +85,7 @@ fn homes_defer_only_the_posts_of_devices_that_get_batches() {
     publish_round(&mut world, 2);
     world.network.run_for(10 * SECOND);
     let (duration, deferred_count) = publish_round(&mut world, 3);
-    assert!(deferred_count > 0 && duration < 6 * SECOND, "{deferred_count} frames, {duration:?}");
+    assert!(deferred_count > 0 && duration < 6 * SECOND, "{deferred_count} broadcasts, {duration:?}");
 
     world.call(reader, |node, now| node.set_background(now, false));
     world.wait_until(reader, |node| node.is_current());

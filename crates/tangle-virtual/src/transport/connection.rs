@@ -114,8 +114,9 @@ impl Transport {
         if frames.iter().chain([&frame]).map(Bytes::len).sum::<usize>() >= MAX_DEFERRED_BYTES {
             return self.send_frame(id, frame);
         }
+        self.traffic.deferred_broadcast_count +=
+            u64::from(matches!(Frame::decode(id, &frame), Ok(Frame::Broadcast { .. })));
         frames.push(frame);
-        self.traffic.deferred_frame_count += 1;
         let end_time = self.schedule.get_now() + max_delay;
         if frames.len() == 1 || deferral_end_time.is_none_or(|time| end_time < time) {
             *deferral_end_time = Some(end_time);
