@@ -46,7 +46,11 @@ pub(super) fn index_authors(store: &mut Store, tangle: &TangleId, range: Range<u
         }
         let range = range.start..range.end.min(graph.len());
         // The owner's first posts precede the first grant.
-        let owner = graph.iterate_control_posts(range.clone()).next().and(graph.get_root()).map(|root| root.identity());
+        let owner = graph
+            .iterate_control_posts(range.clone())
+            .next()
+            .and_then(|_| graph.get_root())
+            .map(|root| root.identity());
         range
             .filter(|&index| graph.is_first_post_of_key(index))
             .map(|index| graph.get_author(index).0)
