@@ -36,6 +36,17 @@ The tests now have 30 holders, and assert three answers for each lease, since tw
 
 With 15 requests and 15 holders whose commits take 4 s, there are 51 answers. Pacing, which is deleted, kept that case under the same bound of 60.
 
+`bench city` ran in 10 network namespaces of one machine at a load average of 80 to 140 on 32 cores, with release builds: 10 relays, 50 device processes, 1,000 emulated people,
+20 posts and one race a second, and 40% of the hosts cut off for 600 s.
+
+| Build | Converged after the healing | Violations of convergence | Answers |
+| --- | ---: | ---: | ---: |
+| 14d27f38 | 37.8 s | 25 | Not logged |
+| 14d27f38 | 58.8 s | 34 | 7,385 |
+| 7dbadef9 | 7.3 s | 0 | 223 |
+
+That is not the leases' gain alone. In the second run the fleet log also had no leader for 12 s after the healing, and 7dbadef9 has other changes to the fleet.
+
 ## Wrong guesses
 
 - That slow deliveries were the only cause. A holder that lost its gateway during its delay signed its answer offline, and uploaded it after the partition.
