@@ -98,6 +98,8 @@ impl DeviceNode {
             let due_steps = Vec::from_iter(steps.drain(..steps.len().min(MAX_REPEATED_STEPS)));
             *retry_time = (!steps.is_empty()).then_some(now.monotonic + READ_RETRY_INTERVAL);
             due_steps.into_iter().for_each(|failed| self.run_or_park(now, failed));
+            // `is_current` can wait for such a step.
+            self.context.record_change();
         }
     }
 

@@ -176,9 +176,11 @@ fn an_upgraded_device_is_not_current_before_it_has_searched_for_conversions() {
     world.call(member, |node, now| node.follow_feed(now, feed)).unwrap();
     world.network.run_for(TIMEOUT);
     assert!(!world.get_node(member).is_feed_followed(&successor));
+    // The search loads one feed after the other.
+    (0..200).for_each(|_| _ = world.create_feed(member));
     delete_value(&mut world, b"conversion-search/1");
     world.restart_device(member, true);
-    world.network.set_disk_delay(member, std::time::Duration::from_millis(300));
+    world.devices[&member].1.drop_cache();
     world.wait_until(member, |node| node.is_current() || node.is_feed_current(feed));
     assert_eq!(world.get_node(member).get_successors().resolve_feed(feed), successor);
 }
