@@ -26,6 +26,8 @@ pub(crate) struct LocalLoad {
     pub has_session_burst: bool,
     /// Whether a tick was late enough to count towards a slow CPU, a moment ago.
     pub has_late_tick: bool,
+    /// Whether it has stalled repeatedly, and not run steadily since.
+    pub is_stalling: bool,
 }
 
 /// What a delay must exceed beyond its fixed threshold. It grows while many relays call themselves slow, so that in a

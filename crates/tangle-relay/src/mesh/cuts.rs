@@ -40,7 +40,7 @@ impl Mesh {
             } else {
                 Reach::Impaired
             }
-        } else if self.has_cut_link(now) && !self.is_congested(now) {
+        } else if self.has_cut_link(now) && !(self.is_congested(now) && self.is_included(RelayId::LOCAL)) {
             // In a congested fleet the exclusion is probably only late, and all other gateways lack that link too.
             Reach::Impaired
         } else {

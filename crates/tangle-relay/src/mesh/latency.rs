@@ -59,6 +59,8 @@ pub(super) struct LocalLatency {
     tolerance: DelayTolerance,
     congestion_end_time: Duration,
     is_shedding: bool,
+    /// Whether this relay keeps stalling while few others are slow. Its devices then do better on any other.
+    is_outlier: bool,
     /// Whether the network or the CPU had a recent delay at the last tick.
     has_recent_delay: bool,
 }
@@ -141,9 +143,12 @@ impl Mesh {
         busy_count >= 2 && 3 * busy_count > count_peers(&|peer| now < peer.latency.answer_expiry_time)
     }
 
+    fn count_slow_relays(&self) -> usize {
+        self.peers.iter().filter(|peer| peer.peer_connection.is_some() && peer.health.slow_resource.is_some()).count()
+    }
+
     fn update_congestion(&mut self, now: Duration) {
-        let connected = self.peers.iter().filter(|peer| peer.peer_connection.is_some());
-        let slow_count = connected.filter(|peer| peer.health.slow_resource.is_some()).count();
+        let slow_count = self.count_slow_relays();
         let has_many_slow_relays = slow_count > get_max_slow_count(self.get_connected_count());
         self.latency.tolerance.update_extra_delay(has_many_slow_relays && slow_count >= MIN_NOISY_FLEET_SLOW_COUNT);
         if has_many_slow_relays || self.is_fleet_busy(now) {
@@ -211,13 +216,16 @@ impl Mesh {
                 && (peer.health.slow_resource.is_some() || peer.latency.detector.is_slow(now))
         };
         self.update_congestion(now);
+        self.latency.is_outlier = load.is_stalling
+            && load.has_late_tick
+            && self.count_slow_relays() <= get_max_slow_count(self.get_relay_count());
         let max_slow_count = get_max_slow_count(self.get_connected_count());
         let has_spare_capacity = self.peers.iter().filter(|peer| is_slow(peer)).count() <= max_slow_count;
         let can_move_work = has_spare_capacity && !self.is_congested(now);
         let mut avoided_count = self.peers.iter().filter(|peer| peer.latency.is_avoided).count();
         self.latency.has_recent_delay = load.has_late_tick || self.latency.detector.has_recent_delay(now);
         // Devices that were just set up would cost the next relay as much.
-        let can_start_shedding = can_move_work && !load.has_session_burst;
+        let can_start_shedding = (can_move_work && !load.has_session_burst) || self.latency.is_outlier;
         self.latency.is_shedding = self.get_health(RelayId::LOCAL).is_slow_gateway()
             && (can_start_shedding || (self.latency.is_shedding && has_spare_capacity));
         for (peer, relay) in self.peers.iter_mut().zip((0..).map(RelayId)) {
@@ -254,7 +262,7 @@ impl Mesh {
     /// Returns how many of those devices the fleet can take in one tick.
     pub fn get_shedding_limit(&self, now: Duration) -> usize {
         if self.is_congested(now) {
-            return 0;
+            return if self.latency.is_outlier { 2 * MIN_SHED_SESSIONS_PER_TICK } else { 0 };
         }
         let slow_count =
             self.peers.iter().filter(|peer| peer.peer_connection.is_some() && peer.health.is_slow_gateway());

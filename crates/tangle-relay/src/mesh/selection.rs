@@ -164,6 +164,16 @@ impl Mesh {
             candidates = self.placement.select_relays(name, |relay| self.get_connection(relay).is_some());
         }
         let homes = self.get_homes(name, cache);
+        // Another substitute would copy the whole tangle from the homes that this relay is still dialling.
+        let awaits_home =
+            !candidates.iter().any(|relay| homes.contains(relay)) && homes.iter().any(|&home| !self.is_resolved(home));
+        if awaits_home
+            && self.is_available(RelayId::LOCAL)
+            && self.is_in_service(RelayId::LOCAL)
+            && !self.lacks_voters(name, homes)
+        {
+            return RelayId::LOCAL;
+        }
         let get_penalty = |&relay: &RelayId| {
             let (is_local, is_home) = (relay == RelayId::LOCAL, homes.contains(&relay));
             let is_blocked = is_local && self.lacks_voters(name, homes);

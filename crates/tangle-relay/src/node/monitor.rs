@@ -116,6 +116,7 @@ impl ResourceMonitor {
             is_loop_busy: now < self.busy_expiry_time || now >= self.tick_time + BUSY_LOOP_LATENESS,
             has_session_burst: self.session_rate >= BUSY_SESSION_RATE,
             has_late_tick: self.cpu_detector.has_recent_delay(now),
+            is_stalling: !self.is_steady(now),
         }
     }
 

@@ -52,7 +52,7 @@ impl Replication {
         };
         let relays = Vec::from_iter(state.peers.iter().filter(is_discarded).map(|peer| peer.relay));
         let unoffered = state.peers.iter().filter(|peer| peer.content.is_none() && peer.has_running_fetch());
-        let channels = Vec::from_iter(unoffered.filter_map(|peer| peer.channel));
+        let channels = Vec::from_iter(unoffered.filter_map(|peer| Some((peer.relay, peer.channel?))));
         if !relays.is_empty() {
             state.demand_time = now;
         }
@@ -60,6 +60,10 @@ impl Replication {
             self.discard_offer(relay, tangle, |_| true);
             self.outbox.get_batch(relay).discards.push(*tangle);
         }
-        channels.into_iter().for_each(|channel| self.close_channel(context, tangle, channel));
+        for (relay, channel) in channels {
+            self.close_channel(context, tangle, channel);
+            // Posts of this relay's devices may have been on their way.
+            self.offer_update(context, relay, tangle);
+        }
     }
 }

@@ -121,3 +121,41 @@ fn a_congested_fleet_leaves_a_frozen_relay_and_one_that_is_cut_off_within_three_
         assert_eq!(fleet.get_node(index).get_linked_relay_count(), expected, "relay {index}");
     }
 }
+
+#[test]
+fn a_relay_that_keeps_stalling_sheds_its_devices_also_in_a_congested_fleet() {
+    let (mut fleet, author, feed) = start_fleet();
+    run_traffic(&mut fleet, (author, feed), 20);
+    fleet.network.heal_links();
+    let set_loop_period = |fleet: &mut Fleet, index: usize, period_ms| {
+        let duty_cycle = DutyCycle { run_time: Duration::from_millis(5), period: Duration::from_millis(period_ms) };
+        fleet.network.set_duty_cycle(fleet.hosts[index], Some(duty_cycle));
+    };
+    (0..RELAY_COUNT).for_each(|index| set_loop_period(&mut fleet, index, 97));
+    run_traffic(&mut fleet, (author, feed), 3);
+    let stalling = RELAY_COUNT - 1;
+    assert!(fleet.get_status(stalling).connection_count > 0);
+    set_loop_period(&mut fleet, stalling, 1100);
+    run_traffic(&mut fleet, (author, feed), 8);
+    let (status, shed_count) =
+        (fleet.get_status(stalling), fleet.sum_statuses(|status| status.counters.shed_session_count));
+    assert!(shed_count > 0 && status.counters.shed_session_count == shed_count && status.connection_count == 0);
+}
+
+#[test]
+fn a_gateway_that_wakes_from_a_pause_causes_no_copy_while_it_dials_the_homes() {
+    let mut fleet = Fleet::start(RELAY_COUNT);
+    let (_, feeds) = fleet.start_author(1);
+    let ranks = fleet.rank_relays(&feeds[0]);
+    let device = start_follower_at(&mut fleet, ranks[3], feeds[0]);
+    fleet.network.run_for(Duration::from_secs(20));
+    fleet.network.set_paused(fleet.hosts[ranks[3]], true);
+    fleet.network.run_for(Duration::from_millis(2400));
+    ranks[..3].iter().for_each(|&home| fleet.network.set_extra_delay(fleet.hosts[home], Duration::from_millis(300)));
+    fleet.network.set_extra_delay(device, Duration::from_millis(200));
+    fleet.network.set_paused(fleet.hosts[ranks[3]], false);
+    fleet.assert_during(Duration::from_secs(4), |fleet| {
+        ranks[4..].iter().all(|&index| fleet.get_post_count(index, &feeds[0]) == 0)
+    });
+    fleet.wait_until_device_is_current(device);
+}
