@@ -10,6 +10,8 @@ The relays' samples of those two runs showed these loops. Each figure is from on
 | Lost connections cause lost connections | A VM's network drops what exceeds about 40,000 packets a second. Each lost connection closed 7,000 channels, each with a write of its own. A relay's writes to devices rose from 2,700 to 20,750 a second, and half of all connections timed out. Relays then took themselves for isolated, and closed all of their channels too |
 | Copies outlive their cause | Gateways that reached no home of a feed chose substitutes, 6,400 tangles for each relay. Their copies took 75% of the thread for minutes after all homes were back |
 | Copies starve the homes that would end them | 28 restarted relays each lacked 2,000 to 9,000 posts, were idle for up to a third of their time, and finished no repair in 50 s. Their sources spent the whole budget on urgent copies to substitutes, which also could hold 56 of their 64 slots |
+| Saves cost more the longer they take | A device repeats its request every second, and each repetition was signed. Without any new post, each relay signed 2,000 receipts a second, where the peak takes under 100 |
+| Devices keep relays apart | A saturated listener drops SYNs, also those of relays. Eight restarted relays had 28 to 38 of 40 connections after 5 s, and 33 to 39 after 20 s. Full relays answered soonest, and refused up to 700 devices a second each |
 | Everybody is slow | 29% to 80% of the relays called themselves slow. That doubled their votes, and stopped all moves, also from a home that was seconds behind |
 
 We first took the restarted relays' own lack of idle time for the cause, and [raised their rate](metastability.md#views). The samples refute that: they had idle time, and received nothing.
@@ -37,6 +39,21 @@ The window of `Open`s counted each as read after 1 s, so a home that was over a 
 | The receiver discards offers that its own view does not call for | Kept. A sender with another view repeats its offer within the next 2 s, so the copy goes on |
 | No copy for a save: a receipt for the newest posts alone | Not built. It needs [receipts for spans](page-delivery.md) |
 
+Our first cancellation told a handoff's channels from a copy's by the kind of the slot. A handoff inherits the slot of a finished copy, so its channels were closed and opened for ever.
+800 seeds had passed. One of the next 400 did not end, and a run on 40 VMs sent 250,000 frames a second from each relay. The channel itself now records who opened it.
+
+A large feed usually has a merge post, which may be a deletion, so its handoff still fetches the rest of it. That is background work, and follows the checkpoint.
+
+## Retries
+
+| Option | Verdict |
+| --- | --- |
+| Devices repeat their requests for receipts less often | Not built. Released devices would not, and a request to a new relay would be late |
+| The gateway thins them out, for each peer connection | Kept. A save that waits for a minute costs a quarter of the signatures |
+| A second port for relays | Not built. Every operator would have to open it |
+| The relay that was away accepts every socket, and admits the addresses that it has dialled first | Kept. The others dial it every 1.5 s. Devices behind the same address share that budget |
+| A full relay names a lighter one | Not built. It needs a new message. The full relay pauses its handshakes instead, so the others win the races |
+
 ## Slowness
 
 | Option | Verdict |
@@ -44,6 +61,8 @@ The window of `Open`s counted each as read after 1 s, so a home that was over a 
 | Rank the relays by their delays | Not built. A relay probes each other once in 16 s, and the ranks would need a new message |
 | A margin that grows while over a tenth call themselves slow | Kept. Every relay counts about the same number, so all have about the same margin. It shrinks again, so for some seconds in each minute too many are slow. No device is shed while it lasts |
 | Avoid a home whose round trips exceed 500 ms and four times the median, even without spare capacity | Kept, for up to a tenth of the relays. Its queue would otherwise grow without end, and most devices have a feed on it |
+
+A relay that keeps stalling sheds its devices even in a congested fleet. Otherwise 5% of all devices stayed on starved gateways.
 
 A new channel joins the gateway's other channels of its feed, and those in the background stayed on a slow home. By our estimate half of all reconnects then met one of 5% slow homes. The new channel now moves them.
 

@@ -27,6 +27,8 @@ use crate::{RelayConfig, RelayLimits, RelayNode, RelayOptions};
 /// The connections that the transport takes beyond the node's limits: peer connections, and those that are told why
 /// they are refused.
 const CONNECTION_HEADROOM: usize = 4096;
+/// The same under a low open-file limit. It exceeds the arrivals that wait while relays are expected.
+const REDUCED_CONNECTION_HEADROOM: usize = 1536;
 
 /// A shard takes three file descriptors, so a low open-file limit permits one for each such number of connections.
 const CAPACITY_PER_SHARD: usize = 64;
@@ -166,7 +168,7 @@ impl RelayServer {
 /// Lowers `max_connections` to what the open-file limit permits, so that devices cannot lock out relays or the operator.
 fn get_feasible_options(config: &RelayConfig) -> RelayOptions {
     let (mut options, capacity) = (config.get_options(), tangle_net::get_inbound_capacity());
-    let max_connections = capacity - CONNECTION_HEADROOM.min(capacity / 4);
+    let max_connections = capacity - REDUCED_CONNECTION_HEADROOM.min(capacity / 4);
     if max_connections < options.limits.max_connections {
         tracing::warn!(max_connections, "the open-file limit lowers max_connections; raise it, as with LimitNOFILE");
         options.limits.max_connections = max_connections;
