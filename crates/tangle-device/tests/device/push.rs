@@ -200,13 +200,8 @@ fn a_conversation_notifies_of_its_request_and_once_accepted_and_never_a_revoked_
 fn a_subscription_is_registered_once_the_disk_can_be_read_again() {
     let (mut world, feed, [author, phone]) = World::start_with_feed(PostFormat::V1);
     let (log, question) = (PushLog::attach(&mut world), world.send_text(phone, feed, "question"));
-    world.set_online(phone, false);
-    subscribe(&mut world, phone, "https://push.test/phone");
-    world.restart_device(phone, false);
-    world.network.run_for(TIMEOUT);
     world.devices[&phone].1.set_failing_reads(0..u64::MAX);
-    world.set_online(phone, true);
-    world.network.run_for(TIMEOUT);
+    subscribe(&mut world, phone, "https://push.test/phone");
     world.devices[&phone].1.set_failing_reads(0..0);
     world.network.run_for(TIMEOUT);
     send_reply(&mut world, author, feed, question);
