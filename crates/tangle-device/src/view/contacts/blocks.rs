@@ -58,6 +58,12 @@ impl DeviceNode {
         );
         let annotation = Annotation::Block { identity, name: is_blocked.then(|| name.unwrap_or_default()) };
         let parents = previous.map_or_else(Vec::new, |register| register.parents);
+        if !is_blocked {
+            // A step cannot park once it has signed, so this reads what the record below needs.
+            self.context.compose_posts(now, self.get_identity(), None, |composer, _| {
+                composer.compose_identity_post(Kind::IdentityMerge, Default::default())
+            })?;
+        }
         let ids = self.publish_annotations(now, list, (&[annotation], &parents), None)?;
         if !is_blocked {
             // Every later grant links this record, so no device gets one without learning that the unblock exists.
