@@ -115,7 +115,12 @@ fn check_additions(world: &mut World) -> Result<()> {
                 continue;
             }
             for member in world.people.iter().map(|person| person.identity).filter(|member| *member != identity) {
-                let mut grants = posts.iter().filter_map(|id| model.get_valid_post(id));
+                // A conversion copies only one of a member's live grants.
+                let predecessor = world.state.conversion.find_predecessor(&feed);
+                let earlier_posts = predecessor.map(|feed| (feed, world.ledger.get_ids(host, &feed)));
+                let earlier_posts = earlier_posts.filter(|(feed, posts)| model.has_live_role(*feed, member, posts));
+                let ids = posts.iter().chain(earlier_posts.into_iter().flat_map(|(_, posts)| posts));
+                let mut grants = ids.filter_map(|id| model.get_valid_post(id));
                 let has_other_grant = grants.any(|post| {
                     matches!(post.kind(), Kind::Grant { identities, .. } if identities.contains(&member))
                         && find_original_grant(model, post).header().key != stolen_key

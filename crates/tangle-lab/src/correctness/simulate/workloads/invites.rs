@@ -371,7 +371,9 @@ fn check_requests(world: &mut World) -> Result<()> {
         let (identity, join) = (node.get_identity(), node.get_join(&feed));
         let Some(join) = join.filter(|_| world.can_read(host, identity, &history, &history)) else { continue };
         let issuer_disk = world.state.invites.invites[world.state.invites.requests[&key].invite_index].issuer_disk;
-        let can_issuer_answer = is_disk_intact(world, issuer_disk)
+        // Two homes must sign for a reservation.
+        let can_issuer_answer = world.list_home_hosts(&feed).len() >= 2
+            && is_disk_intact(world, issuer_disk)
             && world.machines[issuer_disk.0.0].is_awake_device(&world.network)
             && is_admin_device(world, issuer_disk.0, feed, &history);
         let (request, model) = (&world.state.invites.requests[&key], &world.ledger.model);

@@ -1,7 +1,7 @@
 //! The posts of honest devices in feeds of format 2 leave out nothing that protects them in format 1.
 
 use anyhow::{Context, Result, ensure};
-use tangle_core::{Kind, Post, PostFormat, PostId, Role};
+use tangle_core::{ControlField, Kind, Post, PostFormat, PostId, Role};
 use tangle_virtual::HostId;
 
 use super::Workload;
@@ -66,7 +66,8 @@ fn check_post(model: &ReferenceModel, post: &Post, held: &History, has_floods: b
         let is_listed = |other: &&Post| {
             other.tangle() == feed && matches!(other.kind(), Kind::Content | Kind::Merge | Kind::Grant { .. })
         };
-        let unseen = held_posts().filter(is_by_subject).filter(is_listed).find(|other| !model.has_seen(post, other));
+        let mut listed_posts = held_posts().filter(is_by_subject).filter(is_listed);
+        let unseen = listed_posts.find(|other| !model.has_seen(post, other) && !is_dropped_by_copy(model, post, other));
         ensure!(unseen.is_none(), "it has not seen the held post {:?} of its subject", unseen.map(Post::id));
     }
     if !has_floods && matches!(post.kind(), Kind::Content | Kind::Merge | Kind::Grant { .. }) {
@@ -78,4 +79,12 @@ fn check_post(model: &ReferenceModel, post: &Post, held: &History, has_floods: b
         ensure!(uncited.is_none(), "its past lacks the held revocations of the admin grant {uncited:?}");
     }
     Ok(())
+}
+
+/// Tells whether `removal` is a copy in a converted feed, and `grant` gives a role that the past of its original lacks.
+fn is_dropped_by_copy(model: &ReferenceModel, removal: &Post, grant: &Post) -> bool {
+    let original = ControlField::Source.find_id(removal).and_then(|id| model.get_valid_post(&id));
+    let past = original.and_then(|original| Some((original.tangle(), model.get_control_past(&original.id())?)));
+    let (Kind::Grant { identities, role }, Some((feed, past))) = (grant.kind(), past) else { return false };
+    identities.iter().any(|identity| !model.has_role_at_least(feed, *identity, *role, past))
 }
