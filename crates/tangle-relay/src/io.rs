@@ -15,6 +15,9 @@ pub(crate) trait RelayIo: Io {
     /// Returns the shards and the driver's own [`Io`].
     fn split_shards(&mut self) -> (&mut ShardRouter, &mut dyn Io);
 
+    /// Has the deferred frames of a peer connection written within the budget for reads.
+    fn request_write_turn(&mut self, connection: ConnectionId);
+
     fn get_shards(&mut self) -> &mut ShardRouter {
         self.split_shards().0
     }
@@ -30,6 +33,12 @@ pub(crate) struct RoutingIo<'a> {
 impl RelayIo for RoutingIo<'_> {
     fn split_shards(&mut self) -> (&mut ShardRouter, &mut dyn Io) {
         (self.shards, self.driver)
+    }
+
+    fn request_write_turn(&mut self, connection: ConnectionId) {
+        if connection != ConnectionId::LOOPBACK {
+            self.read_batcher.add_connection(connection);
+        }
     }
 }
 
@@ -64,9 +73,7 @@ impl Io for RoutingIo<'_> {
     /// Only for peer connections.
     fn send_batched(&mut self, connection: ConnectionId, parts: &[&[u8]]) {
         self.send_deferred(connection, parts, MAX_SEND_DEFERRAL);
-        if connection != ConnectionId::LOOPBACK {
-            self.read_batcher.add_connection(connection);
-        }
+        self.request_write_turn(connection);
     }
 
     fn get_queued_bytes(&self, connection: ConnectionId) -> usize {

@@ -160,6 +160,9 @@ pub const READ_WRITES_PER_RELAY: u64 = 25;
 pub const MIN_READ_WRITES_PER_SECOND: u64 = 1000;
 pub const MAX_READ_WRITES_PER_SECOND: u64 = 4000;
 pub const READ_WRITE_BURST_COUNT: u64 = 256;
+/// An authentication and its answer each wait at most this long for their turn. A device whose `Welcome` takes 0.75 s dials
+/// a further relay.
+pub const MAX_AUTHENTICATION_DEFERRAL: Duration = Duration::from_millis(50);
 /// The queueing delay is the median of the samples of this period, if there are this many.
 pub const QUEUEING_DELAY_PERIOD: Duration = Duration::from_secs(2);
 pub const MIN_QUEUEING_DELAY_SAMPLES: usize = 8;

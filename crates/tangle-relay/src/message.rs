@@ -13,11 +13,12 @@ use tangle_core::{IdentityId, PostId, PublicKey, Receipt, SignedRoster, TangleId
 use tangle_fleet::{FleetMessage, FleetStatus, Stamp};
 use tangle_sync::limits::MAX_SEND_DEFERRAL;
 use tangle_sync::{
-    AnswerLeaseId, ConnectionId, DeferringIo, Features, Io, MailboxId, MailboxRemoval, Reader, Refusal,
+    AnswerLeaseId, ConnectionId, DeferringIo, Features, MailboxId, MailboxRemoval, Reader, Refusal,
     send_batched_relay_message, send_relay_message,
 };
 
-use crate::limits::OFFER_DEFERRAL;
+use crate::io::RelayIo;
+use crate::limits::{MAX_AUTHENTICATION_DEFERRAL, OFFER_DEFERRAL};
 use crate::node::DialMessage;
 use crate::policy::PolicyMessage;
 use crate::replication::RepairMessage;
@@ -103,7 +104,7 @@ pub(crate) enum RelayMessage {
 
 impl RelayMessage {
     /// Sends the message at once, within the budget of writes for reads, or with another write if nobody waits for it.
-    pub fn send_on(&self, io: &mut dyn Io, connection: ConnectionId) {
+    pub fn send_on(&self, io: &mut dyn RelayIo, connection: ConnectionId) {
         use RepairMessage::{Confirm, ForwardVotes, RequestVotes, StampedVotes, Votes};
         use SessionRequest::{Authenticate, End, MailboxUnwatch, MailboxWatch};
         match self {
@@ -112,9 +113,11 @@ impl RelayMessage {
             }
             Self::Repair(Confirm(_)) => send_relay_message(&mut DeferringIo(io, OFFER_DEFERRAL), connection, self),
             Self::Repair(ForwardVotes(_) | RequestVotes(_) | Votes { .. } | StampedVotes(_))
-            | Self::Request { request: Authenticate { .. } | MailboxWatch(_), .. }
+            | Self::Request { request: MailboxWatch(_), .. } => send_batched_relay_message(io, connection, self),
+            Self::Request { request: Authenticate { .. }, .. }
             | Self::Response { response: SessionResponse::Authenticated(Some(Reader::Key(_))), .. } => {
-                send_batched_relay_message(io, connection, self)
+                send_relay_message(&mut DeferringIo(io, MAX_AUTHENTICATION_DEFERRAL), connection, self);
+                io.request_write_turn(connection);
             }
             _ => send_relay_message(io, connection, self),
         }
