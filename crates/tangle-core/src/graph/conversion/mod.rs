@@ -45,14 +45,9 @@ impl Graph {
         self.list_owner_notices().into_iter().any(has_successor)
     }
 
-    /// Returns the successor that the last of the owner's key notices names whose own key no notice has revoked.
+    /// Lists, the last one first, the distinct successors in the owner's key notices whose own key no notice has revoked.
     ///
     /// So a revoked key converts no feed. The notice that revokes an honest converting key names the successor again.
-    pub fn find_successor(&self) -> Option<TangleId> {
-        self.list_successors().first().copied()
-    }
-
-    /// Lists the distinct successors of all notices that [`find_successor`](Self::find_successor) considers, the last one first.
     pub fn list_successors(&self) -> Vec<TangleId> {
         let (authority, notices) = (&self.authority, self.list_owner_notices());
         let find_id = |notice: u32| ControlField::Successor.find_id(authority.get_post(notice));
