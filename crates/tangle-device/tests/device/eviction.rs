@@ -215,7 +215,7 @@ fn a_feed_that_is_followed_again_is_current_only_with_its_texts() {
 
 #[test]
 fn a_member_gets_the_texts_that_its_local_peers_have_evicted_from_their_author() {
-    let mut lan = crate::overlay::Lan::start(12);
+    let mut lan = crate::lan::Lan::start(12);
     let mut hosts = lan.list_hosts_by_key();
     // The reader's channels go to lower keys, and the author has the highest.
     let reader = hosts.remove(10);

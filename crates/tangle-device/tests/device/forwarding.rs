@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tangle_core::Role;
 use tangle_device::PublishRequest;
 
-use crate::overlay::Lan;
+use crate::lan::Lan;
 use crate::support::{ROUND_TRIP, TIMEOUT, World};
 
 const POST_INTERVAL: Duration = Duration::from_millis(10);

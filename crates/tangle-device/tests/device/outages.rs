@@ -8,7 +8,7 @@ use tangle_device::view::PostChange;
 use tangle_virtual::Stop;
 
 use crate::attachments::{assert_downloads, publish_file, publish_file_with_key, start_feed};
-use crate::overlay::Lan;
+use crate::lan::Lan;
 use crate::peers::{announce_to_each_other, start_offline_members};
 use crate::restores::{change_post, get_post};
 use crate::support::{TIMEOUT, World};

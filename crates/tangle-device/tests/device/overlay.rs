@@ -2,104 +2,15 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use rand::seq::IndexedRandom;
-use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha8Rng;
-use tangle_core::{KeyLevel, Role, TangleId};
+use tangle_core::{KeyLevel, Role};
 use tangle_device::limits::{LIVE_PEER_KEEPALIVE, MAX_PEERS};
-use tangle_device::{InviteOptions, JoinState, PublishRequest};
-use tangle_sync::Event;
-use tangle_virtual::{HostId, Stop};
+use tangle_device::{InviteOptions, JoinState};
+use tangle_virtual::Stop;
 
-use crate::attachments::{assert_downloads, count_stored_bytes, publish_file};
+use crate::lan::Lan;
 use crate::pairing::pair_device;
-use crate::support::{TIMEOUT, World, get_address};
-
-pub struct Lan {
-    pub world: World,
-    pub hosts: Vec<HostId>,
-    rng: ChaCha8Rng,
-}
-
-impl Lan {
-    /// Starts `device_count` people, who have not discovered each other.
-    pub fn start(device_count: usize) -> Self {
-        let mut world = World::start();
-        let hosts = (0..device_count).map(|_| world.add_person_with(None).0).collect();
-        Self { world, hosts, rng: ChaCha8Rng::seed_from_u64(1) }
-    }
-
-    /// Creates a feed that the first of `members` owns. The others follow it, and have none of its posts.
-    pub fn create_feed(&mut self, members: &[HostId]) -> TangleId {
-        let feed = self.world.create_feed(members[0]);
-        let contacts = members[1..].iter().map(|&host| self.world.get_status(host).contact.parse().unwrap()).collect();
-        self.world.call(members[0], |node, now| node.grant_role(now, feed, contacts, Role::Writer)).unwrap();
-        self.follow_feed(feed, &members[1..]);
-        feed
-    }
-
-    pub fn follow_feed(&mut self, feed: TangleId, hosts: &[HostId]) {
-        hosts.iter().for_each(|&host| self.world.call(host, |node, now| node.follow_feed(now, feed)).unwrap());
-    }
-
-    pub fn announce_hosts(&mut self, hosts: &[HostId], others: &[HostId]) {
-        for (&host, &other) in hosts.iter().flat_map(|host| others.iter().map(move |other| (host, other))) {
-            self.world.network.deliver_event(host, Event::Discovered { address: get_address(other) });
-            self.world.network.deliver_event(other, Event::Discovered { address: get_address(host) });
-        }
-    }
-
-    /// Lets only the hosts within each of `groups` reach each other.
-    pub fn set_reachability(&mut self, groups: &[&[HostId]]) {
-        let pairs = self.hosts.iter().flat_map(|&host| self.hosts.iter().map(move |&other| (host, other)));
-        let is_cut = |(host, other): &_| !groups.iter().any(|group| group.contains(host) && group.contains(other));
-        self.world.network.heal_links();
-        self.world.network.cut_links(pairs.filter(is_cut));
-    }
-
-    pub fn announce_one_by_one(&mut self, hosts: &[HostId]) {
-        for &host in hosts {
-            self.world.network.enable_discovery(host);
-            self.world.network.run_for(Duration::from_millis(500));
-        }
-        self.world.network.run_for(TIMEOUT);
-    }
-
-    /// Publishes 200 random bytes from each of `post_count` random members, and checks that all have them in time.
-    #[track_caller]
-    pub fn assert_delivery(&mut self, feed: TangleId, members: &[HostId], post_count: usize) {
-        let expected_count = self.count_posts(feed, members[0]) + post_count as u64;
-        for _ in 0..post_count {
-            let body = Bytes::from_iter(self.rng.random::<[u8; 200]>());
-            let request = PublishRequest { bodies: vec![body], ..Default::default() };
-            let author = *members.choose(&mut self.rng).unwrap();
-            self.world.call(author, |node, now| node.publish(now, feed, request)).unwrap();
-            self.world.network.run_for(Duration::from_millis(100));
-        }
-        self.assert_convergence(feed, members, expected_count);
-    }
-
-    #[track_caller]
-    pub fn assert_convergence(&mut self, feed: TangleId, members: &[HostId], expected_count: u64) {
-        let start_time = self.world.network.get_elapsed();
-        for &host in members {
-            self.world.wait_for_post_count(host, feed, expected_count);
-        }
-        let elapsed = self.world.network.get_elapsed() - start_time;
-        assert!(elapsed < TIMEOUT, "convergence took {elapsed:?}");
-    }
-
-    pub fn count_posts(&mut self, feed: TangleId, host: HostId) -> u64 {
-        self.world.get_node(host).get_feed(feed).unwrap().post_count
-    }
-
-    pub fn list_hosts_by_key(&mut self) -> Vec<HostId> {
-        let mut hosts = self.hosts.clone();
-        hosts.sort_by_cached_key(|&host| self.world.get_node(host).get_key());
-        hosts
-    }
-}
+use crate::support::TIMEOUT;
 
 fn check_overlay(member_count: usize) {
     let mut lan = Lan::start(member_count + 10);
@@ -379,65 +290,6 @@ fn a_standby_connection_still_repairs_after_a_moment_in_the_background() {
     lan.world.network.start_withholding(hosts[0]);
     lan.world.publish(hosts[2], feed, 1).unwrap();
     lan.assert_convergence(feed, &[phone], 1);
-}
-
-#[track_caller]
-fn assert_timely_download(lan: &mut Lan, host: HostId, id: tangle_device::view::AttachmentId) {
-    let start_time = lan.world.network.get_elapsed();
-    assert_downloads(&mut lan.world, host, id);
-    let elapsed = lan.world.network.get_elapsed() - start_time;
-    assert!(elapsed < TIMEOUT, "the download took {elapsed:?}");
-}
-
-#[test]
-fn a_file_downloads_from_its_author_or_from_any_member_that_has_it() {
-    let mut lan = Lan::start(40);
-    let hosts = lan.list_hosts_by_key();
-    let feed = lan.create_feed(&hosts);
-    lan.announce_one_by_one(&hosts);
-    let id = publish_file(&mut lan.world, hosts[39], feed);
-    lan.assert_convergence(feed, &hosts, 1);
-    assert_timely_download(&mut lan, hosts[38], id);
-    lan.world.network.stop_node(hosts[39], Stop::PowerLoss);
-    lan.world.network.run_for(TIMEOUT);
-    assert_timely_download(&mut lan, hosts[37], id);
-    assert!(hosts[..37].iter().all(|&host| count_stored_bytes(&mut lan.world, host, feed) < 100_000));
-}
-
-#[test]
-fn a_requested_file_arrives_when_its_author_returns_also_after_a_restart() {
-    let mut lan = Lan::start(20);
-    let hosts = lan.list_hosts_by_key();
-    let (feed, author, readers) = (lan.create_feed(&hosts), hosts[19], [hosts[17], hosts[18]]);
-    lan.announce_one_by_one(&hosts);
-    let id = publish_file(&mut lan.world, author, feed);
-    lan.assert_convergence(feed, &hosts, 1);
-    for (reader, restarts) in readers.into_iter().zip([false, true]) {
-        let holders = Vec::from_iter([author].into_iter().chain(restarts.then_some(readers[0])));
-        holders.iter().for_each(|&host| drop(lan.world.network.stop_node(host, Stop::Kill)));
-        assert_eq!(lan.world.call(reader, |node, now| node.read_attachment(now, id, 0)), Ok(None));
-        lan.world.network.run_for(TIMEOUT);
-        if restarts {
-            lan.world.restart_device(reader, true);
-        }
-        lan.world.network.run_for(TIMEOUT);
-        lan.world.start_device(author, true);
-        lan.world.network.run_for(TIMEOUT);
-        assert!(count_stored_bytes(&mut lan.world, reader, feed) > crate::attachments::FILE_BYTES);
-    }
-}
-
-#[test]
-fn a_file_crosses_a_chain_of_devices_that_each_reach_two_others() {
-    let mut lan = Lan::start(6);
-    let hosts = lan.hosts.clone();
-    let feed = lan.create_feed(&hosts);
-    lan.set_reachability(&Vec::from_iter(hosts.windows(2)));
-    lan.announce_one_by_one(&hosts);
-    let id = publish_file(&mut lan.world, hosts[1], feed);
-    lan.assert_convergence(feed, &hosts, 1);
-    assert_timely_download(&mut lan, hosts[4], id);
-    assert!([hosts[0], hosts[5]].iter().all(|&host| count_stored_bytes(&mut lan.world, host, feed) < 100_000));
 }
 
 #[test]

@@ -13,7 +13,7 @@ use crate::attachments::{assert_downloads, publish_file, start_feed};
 use crate::erasure::{EDITED_TEXT, Fixture};
 use crate::support::*;
 
-const LATE_TEXT: &str = "a late edit";
+pub const LATE_TEXT: &str = "a late edit";
 
 pub fn change_post(world: &mut World, host: HostId, post: (TangleId, PostId), change: PostChange) {
     try_change_post(world, host, post, change).unwrap();
@@ -58,7 +58,7 @@ pub fn get_post(world: &mut World, host: HostId, (feed, post): (TangleId, PostId
     world.call(host, |node, _| node.get_post(feed, post)).unwrap().stored.unwrap().0
 }
 
-fn count_relays_that_serve_all_parts(world: &mut World, (feed, post): (TangleId, PostId)) -> usize {
+pub fn count_relays_that_serve_all_parts(world: &mut World, (feed, post): (TangleId, PostId)) -> usize {
     let has_all_parts = |&relay: &HostId| {
         let store = world.network.get_node::<tangle_relay::RelayNode>(relay).get_store_mut();
         let index = store.read_graph(&feed, |graph| graph.get_index(&post)).unwrap();
@@ -190,60 +190,6 @@ fn an_offline_device_without_the_text_signs_no_restore() {
     assert_eq!(fixture.world.get_node(phone).get_unsaved_count(), 0);
 }
 
-/// The laptop's restore is honest, and its key is revoked before the absent home learns of the restore.
-#[test]
-fn a_home_serves_the_file_of_a_revoked_keys_restore_once_all_of_it_is_supplied_again() {
-    let (mut world, feed, [author, _]) = start_feed();
-    let laptop = world.link_device(author);
-    let post = (feed, publish_file(&mut world, author, feed).post);
-    world.wait_until_settled(author);
-    change_post(&mut world, author, post, PostChange::Delete);
-    let gateways = [author, laptop].map(|host| world.find_gateway(host));
-    let absent_relay = *world.relays.iter().find(|relay| !gateways.contains(relay)).unwrap();
-    world.network.partition_hosts(&[absent_relay]);
-    world.network.run_for(TIMEOUT);
-    change_post(&mut world, laptop, post, PostChange::Restore);
-    world.wait_until_settled(laptop);
-    world.revoke_device(author, laptop);
-    world.network.run_for(TIMEOUT);
-    assert_eq!(count_relays_that_serve_all_parts(&mut world, post), 2);
-    world.network.heal_links();
-    world.network.run_for(3 * TIMEOUT);
-    assert_eq!(count_relays_that_serve_all_parts(&mut world, post), 3);
-}
-
-/// ```text
-/// post ── deletion ─┬─ key_notice (author)
-///                   └─ restore (stolen laptop, which retains the text and never had the file)
-/// ```
-#[test]
-fn a_revoked_keys_restore_releases_no_file_that_it_lacks_and_the_authors_own_does() {
-    let (mut world, feed, [reader, author]) = start_feed();
-    let laptop = world.link_device(author);
-    let id = publish_file(&mut world, author, feed);
-    let post = (feed, id.post);
-    world.wait_until_settled(author);
-    assert_downloads(&mut world, reader, id);
-    world.set_online(reader, false);
-    change_post(&mut world, author, post, PostChange::Delete);
-    world.set_online(laptop, false);
-    world.revoke_device(author, laptop);
-    sign_unprepared_change(&mut world, laptop, post, ChangeKind::Restore);
-    for host in [laptop, reader] {
-        world.set_online(host, true);
-        world.network.run_for(TIMEOUT);
-    }
-    assert_eq!(get_post(&mut world, reader, post).state, TextState::Missing);
-    assert_eq!(count_relays_that_serve_all_parts(&mut world, post), 0);
-
-    change_post(&mut world, author, post, PostChange::Restore);
-    world.wait_until_settled(author);
-    assert!(count_relays_that_serve_all_parts(&mut world, post) >= 2);
-    assert_downloads(&mut world, reader, id);
-    world.set_online(author, false);
-    assert_downloads(&mut world, author, id);
-}
-
 #[test]
 fn a_home_that_was_cut_off_during_a_restore_releases_the_file_too() {
     let (mut world, feed, [author, _]) = start_feed();
@@ -302,24 +248,6 @@ fn concurrent_restores_of_a_deletion_and_a_removal_release_the_text() {
 }
 
 /// ```text
-/// post ─┬─ deletion (stolen laptop) ── restore (stolen laptop)
-///       └─ key_notice (phone) ── removal (admin) ── its undoing
-/// ```
-#[test]
-fn a_concurrent_restore_releases_nothing_after_a_revoked_keys_restore() {
-    let mut fixture @ Fixture { admin, phone, laptop, .. } = Fixture::start();
-    fixture.world.set_online(laptop, false);
-    fixture.change_post(laptop, PostChange::Delete);
-    fixture.sign_unprepared_change(laptop, ChangeKind::Restore);
-    fixture.world.revoke_device(phone, laptop);
-    fixture.change_post(admin, PostChange::Remove);
-    fixture.change_post(admin, PostChange::SetHidden { is_hidden: false });
-    fixture.world.set_online(laptop, true);
-    fixture.world.network.run_for(TIMEOUT);
-    fixture.assert_state(&[admin, phone], TextState::Missing);
-}
-
-/// ```text
 /// post ─┬─ edit (laptop)
 ///       ├─ revoke (admin)
 ///       └─ deletion (phone) ── restore
@@ -370,34 +298,6 @@ fn a_removed_members_late_edit_is_saved_after_a_restore_that_it_cannot_read() {
         world.network.run_for(Duration::from_secs(120));
         assert!(world.get_node(phone).get_unsaved_count() == 0, "the edit is unsaved with is_restored {is_restored}");
     }
-}
-
-/// ```text
-/// post ─┬─ edit (phone)
-///       └─ deletion (laptop) ─┬─ revoke (admin)
-///                             └─ restore (stolen laptop)
-/// ```
-#[test]
-fn a_revoked_keys_restore_releases_no_late_edit_of_a_removed_member() {
-    let mut world = World::start();
-    let (admin, phone, feed) = world.create_shared_feed(tangle_core::Role::Writer);
-    let laptop = world.link_device(phone);
-    let post = (feed, world.publish(phone, feed, 1).unwrap()[0]);
-    world.network.run_for(TIMEOUT);
-    world.set_online(phone, false);
-    change_post(&mut world, phone, post, PostChange::Edit { text: LATE_TEXT.into() });
-    change_post(&mut world, laptop, post, PostChange::Delete);
-    world.set_online(laptop, false);
-    let identity = world.get_node(phone).get_identity();
-    world.call(admin, |node, now| node.revoke_members(now, feed, vec![identity])).unwrap();
-    sign_unprepared_change(&mut world, laptop, post, ChangeKind::Restore);
-    world.revoke_device(phone, laptop);
-    for host in [laptop, phone] {
-        world.set_online(host, true);
-        world.network.run_for(TIMEOUT);
-    }
-    let rendered = get_post(&mut world, admin, post);
-    assert_eq!((rendered.state, rendered.text.as_str()), (TextState::Missing, ""));
 }
 
 /// The author's device retains its removed post, whose file is damaged there and, without `has_intact_copy`, on every home.

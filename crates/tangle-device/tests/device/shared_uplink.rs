@@ -7,7 +7,7 @@ use tangle_core::{KeyLevel, TangleId};
 use tangle_device::PublishRequest;
 use tangle_virtual::{HostId, Stop};
 
-use crate::overlay::Lan;
+use crate::lan::Lan;
 use crate::pairing::pair_device;
 use crate::support::{TIMEOUT, World};
 

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::Rng;
-use tangle_core::{PublicKey, TangleId};
+use tangle_core::TangleId;
 use tangle_store::Store;
 use tangle_sync::{Access, ChannelId, CloseReason, ConnectionId, Engine, EngineEvent, LinkOffsets, Reader, Salt, Time};
 
@@ -36,8 +36,6 @@ const OPEN_TIMEOUT: Duration = Duration::from_secs(3);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 /// The connecting end closes a connection that neither end has used for this long.
 const IDLE_TIMEOUT: Duration = Duration::from_millis(900);
-/// A transfer of up to this size may be that of a live post or a new channel, and does not count as interrupted.
-const MAX_LIVE_TRANSFER_BYTES: u64 = 8 * 1024;
 
 #[derive(Default)]
 pub(super) struct LivePeer {
@@ -95,38 +93,6 @@ impl LiveChannel {
     /// Tells whether neither end has declined the channel's posts.
     pub fn is_usable(&self, engine: &Engine) -> bool {
         matches!(self.access, None | Some(Access::Full)) && !engine.is_refusing_uploads(self.id)
-    }
-
-    /// The overlay replaces a peer that leaves, so a channel may still be opening when the next one leaves.
-    fn has_long_transfer(&self, engine: &Engine) -> bool {
-        engine.get_stream_offsets(self.id).filter(|_| self.is_usable(engine)).is_some_and(|offsets| {
-            (!offsets.is_synced || offsets.is_receiving_posts)
-                && offsets.sent_bytes + offsets.committed_bytes > MAX_LIVE_TRANSFER_BYTES
-                || (offsets.has_commit_acks || self.is_commit_pending)
-                    && offsets.sent_bytes > offsets.acknowledged_bytes + MAX_LIVE_TRANSFER_BYTES
-        })
-    }
-}
-
-/// The transfers that ended with their connection, and that the same peer has not resumed.
-#[derive(Default)]
-pub(super) struct Interruptions {
-    total_count: u64,
-    /// The peer and the sequence number of each tangle's latest interruption.
-    tangles: BTreeMap<TangleId, (PublicKey, u64)>,
-}
-
-impl Interruptions {
-    pub fn record_transfers(&mut self, engine: &Engine, key: PublicKey, live: &LivePeer) {
-        let channels = live.channels.iter().filter(|_| !live.is_peer_stalled);
-        for (&tangle, _) in channels.filter(|(_, channel)| channel.has_long_transfer(engine)) {
-            self.total_count += 1;
-            self.tangles.insert(tangle, (key, self.total_count));
-        }
-    }
-
-    pub fn remove_resumed(&mut self, key: PublicKey, live: &LivePeer) {
-        self.tangles.retain(|tangle, (peer_key, _)| *peer_key != key || !live.channels.contains_key(tangle));
     }
 }
 
@@ -227,7 +193,7 @@ impl LivePeer {
 
 impl Peers {
     pub fn get_interruption_number(&self) -> u64 {
-        self.interruptions.tangles.values().map(|(_, number)| *number).max().unwrap_or(0)
+        self.interruptions.get_last_number()
     }
 
     pub(super) fn set_commit_pending(&mut self, id: ChannelId, tangle: &TangleId, is_pending: bool) {

@@ -19,6 +19,7 @@ mod exchange;
 mod feed_search;
 mod file_search;
 mod flooding;
+mod interruptions;
 mod key_check;
 mod live;
 mod messages;
@@ -128,7 +129,7 @@ pub(super) struct Peers {
     remembered: remembered::RememberedPeers,
     syncs: direct::DirectSyncs,
     write_monitor: write_stalls::WriteMonitor,
-    interruptions: live::Interruptions,
+    interruptions: interruptions::Interruptions,
     exchange: exchange::Exchange,
     /// When a connection last failed for its protocol version, and the error.
     pub version_mismatch: Option<(Duration, String)>,

@@ -13,6 +13,7 @@ mod key_floods;
 mod limits;
 mod migration;
 mod reservations;
+mod standard_departures;
 
 use std::time::Duration;
 
