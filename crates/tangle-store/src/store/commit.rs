@@ -88,7 +88,7 @@ impl Store {
             return;
         }
         let number = self.begin_write(tangle);
-        let mut former_sequences = self.recognize_lost_posts(*tangle, number, &posts).into_iter();
+        let mut former_sequences = self.lost_post_records().recognize_lost_posts(*tangle, number, &posts).into_iter();
         let end_index = self.get_loaded(tangle).expect("the graph is loaded").graph.len();
         let range = end_index - posts.len() as u32..end_index;
         self.record_append(tangle, range.start);
@@ -180,7 +180,7 @@ impl Store {
         let had_early_drop = self.has_early_drop();
         changes.into_iter().for_each(|change| self.index.apply_change(change));
         match (had_early_drop, self.has_early_drop()) {
-            (false, true) => self.cancel_compaction(),
+            (false, true) => self.maintenance.reclamation.cancel_compaction(&mut self.index),
             (true, false) => self.maintenance.backoff_commit_count = 0,
             _ => {}
         }

@@ -95,7 +95,7 @@ impl Store {
                 tangle,
                 annotation,
                 messages,
-                lost_sequences: self.take_lost_sequences(number),
+                lost_sequences: self.lost_post_records().take_lost_sequences(number),
             });
             self.delete_value(&build_key(number));
         }

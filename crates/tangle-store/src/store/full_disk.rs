@@ -46,7 +46,7 @@ impl Store {
         if !self.maintenance.lacks_space || !self.is_erasing() {
             return None;
         }
-        self.retire_unused_files();
+        self.maintenance.reclamation.retire_unused_files(&mut self.index);
         let disk = self.maintenance.reclamation.has_compacted_files().then(|| self.disk.clone())?;
         let work = move || match disk.remove_file(FileName::Manifest(TreeName::Index)) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
@@ -55,7 +55,7 @@ impl Store {
         self.maintenance.lacks_space = false;
         Some(create_task(work, |store, result| {
             result?;
-            store.force_retirement_of_compacted_files();
+            store.maintenance.reclamation.force_retirement_of_compacted_files(&mut store.index);
             // The removal makes room for the flush.
             store.maintenance.backoff_commit_count = 0;
             Ok(())

@@ -34,7 +34,7 @@ impl Store {
         self.get_loaded_mut(tangle).expect("the graph is open").graph.discard_held(ids);
         self.rewrite_held(tangle);
         let number = self.begin_write(tangle);
-        self.discard_incomplete_posts(number, ids);
+        self.lost_post_records().discard_incomplete_posts(number, ids);
         Ok(())
     }
 

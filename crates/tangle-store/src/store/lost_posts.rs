@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use tangle_core::{Post, PostId, Signature, TangleId, VerifiedPost};
 
 use super::Store;
-use super::values::list_with_prefix;
+use super::stale_values::StaleValueRemoval;
+use super::values::{Values, list_with_prefix};
 use crate::disk::is_data_loss;
 use crate::entry::{Entry, EntryDecoder, UNKNOWN_HINT, decode_payload, get_hint};
 use crate::index::arrivals::ArrivalReader;
@@ -177,7 +178,97 @@ impl LostPosts {
     }
 }
 
+/// The lost posts of all tangles. Each change is also stored in their values.
+pub(super) struct LostPostRecords<'a> {
+    tangles: &'a mut BTreeMap<TangleNumber, LostPosts>,
+    values: Values<'a>,
+    stale_value_removal: &'a mut StaleValueRemoval,
+}
+
+impl LostPostRecords<'_> {
+    /// Remembers the posts that are about to be truncated from the tangle's log.
+    pub fn await_lost_posts(&mut self, tangle: TangleNumber, mut posts: LostPosts) {
+        let lost = self.tangles.entry(tangle).or_default();
+        lost.sequences.append(&mut posts.sequences);
+        lost.incomplete_posts.append(&mut posts.incomplete_posts);
+        self.save_lost_posts(tangle);
+    }
+
+    /// Takes note of `posts`, which are entering the log. Returns the former arrival sequence number of each, or
+    /// nothing if the tangle has lost no posts.
+    pub fn recognize_lost_posts(
+        &mut self,
+        tangle: TangleId,
+        number: TangleNumber,
+        posts: &[VerifiedPost],
+    ) -> Vec<Option<u64>> {
+        let Some(lost) = self.tangles.get_mut(&number) else { return Vec::new() };
+        let mut retired_posts = Vec::new();
+        let has_changed = lost.complete_posts(tangle, posts, &mut retired_posts);
+        let take_sequence = |post: &VerifiedPost| {
+            let by_id = lost.sequences.remove(&get_id_prefix(&post.id()));
+            by_id.or(lost.sequences.remove(&get_signature_prefix(&post.signature())))
+        };
+        let sequences = posts.iter().map(take_sequence).collect();
+        // A stored number whose post is back is harmless, so the value is rewritten only when it halves.
+        if has_changed || lost.sequences.len() * 2 < lost.stored_sequence_count {
+            self.save_lost_posts(number);
+        }
+        for (id, sequence) in retired_posts {
+            self.values.put_value(&[RETIRED_SEQUENCE_PREFIX, &id.0, &sequence.to_be_bytes()].concat(), vec![1]);
+        }
+        sequences
+    }
+
+    pub fn discard_incomplete_posts(&mut self, tangle: TangleNumber, ids: &[PostId]) {
+        if let Some(lost) = self.tangles.get_mut(&tangle) {
+            ids.iter().for_each(|id| _ = lost.incomplete_posts.remove(id));
+            lost.completed_posts.retain(|post| lost.incomplete_posts.contains_key(&post.id()));
+            self.save_lost_posts(tangle);
+        }
+    }
+
+    pub fn forget_lost_posts(&mut self, tangle: TangleNumber) {
+        if self.tangles.remove(&tangle).is_some_and(|lost| lost.stored_incomplete_count > 0) {
+            self.stale_value_removal.request_removal(&mut self.values);
+        }
+        self.values.delete_value(&build_key(tangle));
+    }
+
+    /// Takes the stored sequence numbers of the lost posts of the dropped `tangle`.
+    pub fn take_lost_sequences(&mut self, tangle: TangleNumber) -> BTreeMap<Fingerprint, u64> {
+        let mut lost: LostPosts = self.values.decode_value(&build_key(tangle)).unwrap_or_default();
+        lost.record_stored_counts();
+        let sequences = std::mem::take(&mut lost.sequences);
+        self.tangles.insert(tangle, lost);
+        self.forget_lost_posts(tangle);
+        sequences
+    }
+
+    fn save_lost_posts(&mut self, tangle: TangleNumber) {
+        let lost = self.tangles.entry(tangle).or_default();
+        if lost.incomplete_posts.is_empty() && lost.sequences.is_empty() {
+            return self.forget_lost_posts(tangle);
+        }
+        let has_removed_post = lost.incomplete_posts.len() < lost.stored_incomplete_count;
+        lost.record_stored_counts();
+        let value = encode_value(lost);
+        self.values.put_value(&build_key(tangle), value);
+        if has_removed_post {
+            self.stale_value_removal.request_removal(&mut self.values);
+        }
+    }
+}
+
 impl Store {
+    pub(super) fn lost_post_records(&mut self) -> LostPostRecords<'_> {
+        LostPostRecords {
+            tangles: &mut self.lost_posts,
+            values: Values { index: &self.index, commits: &mut self.commits },
+            stale_value_removal: &mut self.maintenance.stale_value_removal,
+        }
+    }
+
     /// Lists the stored posts that name a post that damage took. Each returns to the log after that post does.
     pub fn list_incomplete_posts(&self, tangle: &TangleId) -> Vec<&IncompletePost> {
         let lost = self.tangles.get(tangle).and_then(|state| self.lost_posts.get(&state.number?));
@@ -204,7 +295,7 @@ impl Store {
             let named = named.map(|(prefix, sequence)| (Some(prefix), sequence));
             let retired = Vec::from_iter(named.chain(unnamed.map(|sequence| (None, sequence))));
             if !retired.is_empty() {
-                self.save_lost_posts(number);
+                self.lost_post_records().save_lost_posts(number);
                 tangles.extend(self.find_tangle_id(number).map(|tangle| (tangle, retired)));
             }
         }
@@ -234,45 +325,11 @@ impl Store {
         self.lost_posts = self.list_values(LOST_POSTS_PREFIX).into_iter().filter_map(decode_value).collect();
     }
 
-    /// Remembers the posts that are about to be truncated from the tangle's log.
-    pub(super) fn await_lost_posts(&mut self, tangle: TangleNumber, mut posts: LostPosts) {
-        let lost = self.lost_posts.entry(tangle).or_default();
-        lost.sequences.append(&mut posts.sequences);
-        lost.incomplete_posts.append(&mut posts.incomplete_posts);
-        self.save_lost_posts(tangle);
-    }
-
     /// Remembers the `sequences` of posts that the recovery has not found. The store may have lost all of `tangle`.
     pub(super) fn await_unindexed_posts(&mut self, tangle: &TangleId, sequences: BTreeMap<Fingerprint, u64>) {
         let number = self.tangles.get(tangle).and_then(|state| state.number);
         let number = number.unwrap_or_else(|| self.begin_write(tangle));
-        self.await_lost_posts(number, LostPosts { sequences, ..LostPosts::default() });
-    }
-
-    /// Takes note of `posts`, which are entering the log. Returns the former arrival sequence number of each, or
-    /// nothing if the tangle has lost no posts.
-    pub(super) fn recognize_lost_posts(
-        &mut self,
-        tangle: TangleId,
-        number: TangleNumber,
-        posts: &[VerifiedPost],
-    ) -> Vec<Option<u64>> {
-        let Some(lost) = self.lost_posts.get_mut(&number) else { return Vec::new() };
-        let mut retired_posts = Vec::new();
-        let has_changed = lost.complete_posts(tangle, posts, &mut retired_posts);
-        let take_sequence = |post: &VerifiedPost| {
-            let by_id = lost.sequences.remove(&get_id_prefix(&post.id()));
-            by_id.or(lost.sequences.remove(&get_signature_prefix(&post.signature())))
-        };
-        let sequences = posts.iter().map(take_sequence).collect();
-        // A stored number whose post is back is harmless, so the value is rewritten only when it halves.
-        if has_changed || lost.sequences.len() * 2 < lost.stored_sequence_count {
-            self.save_lost_posts(number);
-        }
-        for (id, sequence) in retired_posts {
-            self.put_value(&[RETIRED_SEQUENCE_PREFIX, &id.0, &sequence.to_be_bytes()].concat(), vec![1]);
-        }
-        sequences
+        self.lost_post_records().await_lost_posts(number, LostPosts { sequences, ..LostPosts::default() });
     }
 
     /// Submits the completed posts. It is called outside the ingest path, which completes them.
@@ -284,46 +341,6 @@ impl Store {
             if self.find_tangle_id(number).is_some_and(|tangle| self.submit(tangle, posts, Source::NONE).is_ok()) {
                 self.lost_posts.entry(number).and_modify(|lost| lost.completed_posts.clear());
             }
-        }
-    }
-
-    pub(super) fn discard_incomplete_posts(&mut self, tangle: TangleNumber, ids: &[PostId]) {
-        if let Some(lost) = self.lost_posts.get_mut(&tangle) {
-            ids.iter().for_each(|id| _ = lost.incomplete_posts.remove(id));
-            lost.completed_posts.retain(|post| lost.incomplete_posts.contains_key(&post.id()));
-            self.save_lost_posts(tangle);
-        }
-    }
-
-    pub(super) fn forget_lost_posts(&mut self, tangle: TangleNumber) {
-        if self.lost_posts.remove(&tangle).is_some_and(|lost| lost.stored_incomplete_count > 0) {
-            self.request_stale_value_removal();
-        }
-        self.delete_value(&build_key(tangle));
-    }
-
-    /// Takes the stored sequence numbers of the lost posts of the dropped `tangle`.
-    pub(super) fn take_lost_sequences(&mut self, tangle: TangleNumber) -> BTreeMap<Fingerprint, u64> {
-        let lost = self.get_value(&build_key(tangle)).and_then(|value| postcard::from_bytes::<LostPosts>(value).ok());
-        let mut lost = lost.unwrap_or_default();
-        lost.record_stored_counts();
-        let sequences = std::mem::take(&mut lost.sequences);
-        self.lost_posts.insert(tangle, lost);
-        self.forget_lost_posts(tangle);
-        sequences
-    }
-
-    fn save_lost_posts(&mut self, tangle: TangleNumber) {
-        let lost = self.lost_posts.entry(tangle).or_default();
-        if lost.incomplete_posts.is_empty() && lost.sequences.is_empty() {
-            return self.forget_lost_posts(tangle);
-        }
-        let has_removed_post = lost.incomplete_posts.len() < lost.stored_incomplete_count;
-        lost.record_stored_counts();
-        let value = encode_value(lost);
-        self.put_value(&build_key(tangle), value);
-        if has_removed_post {
-            self.request_stale_value_removal();
         }
     }
 }

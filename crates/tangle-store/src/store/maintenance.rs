@@ -199,7 +199,7 @@ impl Store {
     fn start_index_rebuild(&mut self) -> MaintenanceTask {
         tracing::error!("the store's index is damaged; rebuilding it from the log");
         self.counters.damage_count += 1;
-        self.cancel_compaction();
+        self.maintenance.reclamation.cancel_compaction(&mut self.index);
         let (mut index, disk, max_bytes) =
             (self.index.start_rebuild(), self.disk.clone(), self.options.max_memtable_bytes);
         let work = move || (index.rebuild_durably(&*disk, max_bytes), index.list_missing_bounds(), index);
@@ -211,7 +211,7 @@ impl Store {
             store.request_demand_scan();
             store.list_tangles().iter().for_each(|tangle| store.report_retained_loss(tangle));
             store.maintenance.backoff_commit_count = 0;
-            store.retire_compacted_files();
+            store.maintenance.reclamation.retire_compacted_files(&mut store.index);
             for (number, indexes) in missing_bounds? {
                 let event = store.find_tangle_id(number).map(|tangle| StoreEvent::BodiesNeeded { tangle, indexes });
                 store.events.extend(event);
@@ -224,7 +224,7 @@ impl Store {
     pub(super) fn start_shutdown(&mut self) {
         self.maintenance.is_closing = true;
         self.maintenance.reclamation.is_selection_due |= self.counters.commit_count > 0;
-        self.cancel_compaction();
+        self.maintenance.reclamation.cancel_compaction(&mut self.index);
     }
 
     /// Makes recovery able to tell damage to the last commit from a torn write, by a frame after it.
@@ -257,7 +257,7 @@ fn create_index_task(task: MergeTask) -> MaintenanceTask {
         |store, outcome| {
             store.index.finish_task(outcome)?;
             store.copies.release_flushed_values(store.index.flushed_end);
-            store.retire_compacted_files();
+            store.maintenance.reclamation.retire_compacted_files(&mut store.index);
             Ok(())
         },
     )

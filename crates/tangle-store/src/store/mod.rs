@@ -241,7 +241,7 @@ impl Store {
         }
         if let Some(number) = number {
             self.commits.push_operation(Operation::Bare(RecordKind::DropTangle { tangle: number }), 0);
-            self.forget_lost_posts(number);
+            self.lost_post_records().forget_lost_posts(number);
             self.forget_content(tangle, number);
             self.mark_dropped_withheld_bytes(number);
             self.copies.set_unsaved_posts(*tangle, &BTreeSet::new());

@@ -3,9 +3,10 @@
 use std::io;
 
 use super::Store;
-use super::maintenance::{COMMITS_AFTER_FAILURE, MaintenanceTask, create_task};
+use super::maintenance::{COMMITS_AFTER_FAILURE, Maintenance, MaintenanceTask, create_task};
 use crate::StoreOptions;
 use crate::disk::{Disk, FileName};
+use crate::index::Index;
 use crate::index::schema::{DROPPED_WITHHELD_PREFIX, FileUsage, get_space};
 use crate::log::record::{LogFile, TangleNumber};
 use crate::maintenance::compaction::{Compaction, CompactionError};
@@ -69,6 +70,95 @@ impl Reclamation {
     pub fn is_compacting(&self) -> bool {
         !matches!(self.state, CompactionState::Idle)
     }
+
+    /// Must follow any change that voids flushed extents, since a compaction may have merged them with live ones.
+    pub fn cancel_compaction(&mut self, index: &mut Index) {
+        match std::mem::take(&mut self.state) {
+            CompactionState::Idle => {}
+            CompactionState::BetweenSteps(compaction) => self.discard_compaction(&compaction, index),
+            CompactionState::InStep | CompactionState::Cancelled => self.state = CompactionState::Cancelled,
+        }
+    }
+
+    fn discard_compaction(&mut self, compaction: &Compaction, index: &mut Index) {
+        let pack = compaction.pack.get_file();
+        self.is_selection_due = true;
+        if compaction.may_be_in_catalog() {
+            self.unused_files.push(pack);
+            self.request_catalog();
+        } else {
+            index.tree.retire_files(vec![pack.get_name()]);
+        }
+    }
+
+    /// An index flush must follow.
+    fn apply_compaction(&mut self, compaction: Compaction, index: &mut Index) {
+        let Compaction { mut sources, pack, rows, moved_held_records, catalog_bytes, .. } = compaction;
+        if let length @ 1.. = pack.file.get_length() as u32 {
+            index.header.files.insert(pack.get_file(), FileUsage { length, ..FileUsage::default() });
+        }
+        for (former, (tangle, moved)) in moved_held_records {
+            let held_records = index.tangles.get(&tangle).map_or(&[][..], |indexed| &indexed.held_records);
+            match held_records.iter().position(|location| *location == former) {
+                Some(position) => index.change_tangle(tangle).held_records[position] = moved,
+                None => {
+                    index.add_stale_posts(moved.file, moved.length);
+                    // An erasure that began meanwhile has forced only the sources.
+                    index.header.files.entry(moved.file).and_modify(|usage| usage.is_compaction_forced = true);
+                }
+            }
+        }
+        index.header.files.retain(|file, _| !sources.contains(file));
+        index.tree.insert_frozen_rows(rows);
+        index.blob_listings = Default::default();
+        self.compacted_files.append(&mut sources);
+        self.compacted_files.append(&mut self.unused_files);
+        (self.catalog_bytes, self.is_catalog_requested) = (catalog_bytes, false);
+        self.is_selection_due = true;
+    }
+
+    /// Schedules the removal of the files that the flushed index no longer needs.
+    pub fn retire_compacted_files(&mut self, index: &mut Index) {
+        if !index.tree.has_frozen_rows() {
+            self.force_retirement_of_compacted_files(index);
+        }
+    }
+
+    pub fn force_retirement_of_compacted_files(&mut self, index: &mut Index) {
+        retire_log_files(std::mem::take(&mut self.compacted_files), index);
+    }
+
+    pub fn retire_unused_files(&mut self, index: &mut Index) {
+        retire_log_files(std::mem::take(&mut self.unused_files), index);
+    }
+}
+
+fn retire_log_files(files: Vec<LogFile>, index: &mut Index) {
+    if !files.is_empty() {
+        index.tree.retire_files(files.into_iter().map(LogFile::get_name).collect());
+    }
+}
+
+impl Maintenance {
+    /// Returns whether the disk may have a copy of a body or part that the index does not refer to. After a failed task,
+    /// stale records do not count: `start_stale_record_erasure` zeroes them, and their compaction stays forced.
+    pub fn may_have_second_copies(&self, index: &Index) -> bool {
+        let reclamation = &self.reclamation;
+        reclamation.is_compacting()
+            || !reclamation.compacted_files.is_empty()
+            || !reclamation.unused_files.is_empty()
+            || !self.unremoved_files.is_empty()
+            || index.tree.has_retired_files()
+            || (self.backoff_commit_count == 0 && index.header.files.values().any(|usage| usage.is_compaction_forced))
+    }
+}
+
+impl Index {
+    /// Yields the files whose stale records may have erased bytes.
+    pub(super) fn iterate_stale_files(&self) -> impl Iterator<Item = LogFile> {
+        let files = self.header.files.iter();
+        files.filter(|(_, usage)| usage.is_compaction_forced && usage.has_stale_posts).map(|(file, _)| *file)
+    }
 }
 
 /// Creates the file whose removal lets a drop or an eviction be committed on a full disk. Without room, the store works without it.
@@ -84,33 +174,16 @@ fn build_dropped_withheld_key(tangle: TangleNumber) -> Vec<u8> {
 }
 
 impl Store {
-    /// Returns whether the disk may have a copy of a body or part that the index does not refer to. After a failed task,
-    /// stale records do not count: `start_stale_record_erasure` zeroes them, and their compaction stays forced.
-    pub(super) fn may_have_second_copies(&self) -> bool {
-        let reclamation = &self.maintenance.reclamation;
-        reclamation.is_compacting()
-            || !reclamation.compacted_files.is_empty()
-            || !reclamation.unused_files.is_empty()
-            || !self.maintenance.unremoved_files.is_empty()
-            || self.index.tree.has_retired_files()
-            || (self.maintenance.backoff_commit_count == 0
-                && self.index.header.files.values().any(|usage| usage.is_compaction_forced))
-    }
-
-    /// Yields the files whose stale records may have erased bytes.
-    pub(super) fn iterate_stale_files(&self) -> impl Iterator<Item = LogFile> {
-        let files = self.index.header.files.iter();
-        files.filter(|(_, usage)| usage.is_compaction_forced && usage.has_stale_posts).map(|(file, _)| *file)
-    }
-
     /// Zeroes the stale records of one file whose forced compaction is delayed.
     pub(super) fn start_stale_record_erasure(&mut self) -> Option<MaintenanceTask> {
         // Recovery would take zeros in the last frame for a torn write, so the last segment is sealed first.
         let last_segment = LogFile::Segment(self.index.header.end.segment);
-        let file =
-            self.iterate_stale_files().find(|file| *file != last_segment && !self.index.zeroed_files.contains(file))?;
+        let file = self
+            .index
+            .iterate_stale_files()
+            .find(|file| *file != last_segment && !self.index.zeroed_files.contains(file))?;
         // Its index may still refer to these records, so it would take the zeros for damage.
-        self.cancel_compaction();
+        self.maintenance.reclamation.cancel_compaction(&mut self.index);
         self.index.zeroed_files.insert(file);
         let (header, tangles) = (self.index.header.clone(), self.index.tangles.clone());
         let index = self.index.tree.get_reader().clone();
@@ -196,38 +269,20 @@ impl Store {
         Some(create_task(work, |store, (result, compaction)| store.finish_compaction_step(compaction, result)))
     }
 
-    /// Must follow any change that voids flushed extents, since a compaction may have merged them with live ones.
-    pub(super) fn cancel_compaction(&mut self) {
-        let reclamation = &mut self.maintenance.reclamation;
-        match std::mem::take(&mut reclamation.state) {
-            CompactionState::Idle => {}
-            CompactionState::BetweenSteps(compaction) => self.discard_compaction(&compaction),
-            CompactionState::InStep | CompactionState::Cancelled => reclamation.state = CompactionState::Cancelled,
-        }
-    }
-
-    fn discard_compaction(&mut self, compaction: &Compaction) {
-        let (reclamation, pack) = (&mut self.maintenance.reclamation, compaction.pack.get_file());
-        reclamation.is_selection_due = true;
-        if compaction.may_be_in_catalog() {
-            reclamation.unused_files.push(pack);
-            reclamation.request_catalog();
-        } else {
-            self.index.tree.retire_files(vec![pack.get_name()]);
-        }
-    }
-
     fn finish_compaction_step(
         &mut self,
         compaction: Box<Compaction>,
         result: Result<bool, CompactionError>,
     ) -> io::Result<()> {
-        let state = &mut self.maintenance.reclamation.state;
-        let is_cancelled = matches!(std::mem::take(state), CompactionState::Cancelled);
+        let reclamation = &mut self.maintenance.reclamation;
+        let is_cancelled = matches!(std::mem::take(&mut reclamation.state), CompactionState::Cancelled);
         match result {
-            Ok(false) if !is_cancelled => *state = CompactionState::BetweenSteps(compaction),
-            Ok(true) if !is_cancelled => self.apply_compaction(*compaction),
-            _ => self.discard_compaction(&compaction),
+            Ok(false) if !is_cancelled => reclamation.state = CompactionState::BetweenSteps(compaction),
+            Ok(true) if !is_cancelled => {
+                reclamation.apply_compaction(*compaction, &mut self.index);
+                self.maintenance.is_flush_requested = true;
+            }
+            _ => reclamation.discard_compaction(&compaction, &mut self.index),
         }
         match result {
             Err(CompactionError::Io(error)) => Err(error),
@@ -236,55 +291,6 @@ impl Store {
                 Err(io::Error::other("a compaction found a damaged record"))
             }
             _ => Ok(()),
-        }
-    }
-
-    fn apply_compaction(&mut self, compaction: Compaction) {
-        let Compaction { mut sources, pack, rows, moved_held_records, catalog_bytes, .. } = compaction;
-        let (index, reclamation) = (&mut self.index, &mut self.maintenance.reclamation);
-        if let length @ 1.. = pack.file.get_length() as u32 {
-            index.header.files.insert(pack.get_file(), FileUsage { length, ..FileUsage::default() });
-        }
-        for (former, (tangle, moved)) in moved_held_records {
-            let held_records = index.tangles.get(&tangle).map_or(&[][..], |indexed| &indexed.held_records);
-            match held_records.iter().position(|location| *location == former) {
-                Some(position) => index.change_tangle(tangle).held_records[position] = moved,
-                None => {
-                    index.add_stale_posts(moved.file, moved.length);
-                    // An erasure that began meanwhile has forced only the sources.
-                    index.header.files.entry(moved.file).and_modify(|usage| usage.is_compaction_forced = true);
-                }
-            }
-        }
-        index.header.files.retain(|file, _| !sources.contains(file));
-        index.tree.insert_frozen_rows(rows);
-        index.blob_listings = Default::default();
-        reclamation.compacted_files.append(&mut sources);
-        reclamation.compacted_files.append(&mut reclamation.unused_files);
-        (reclamation.catalog_bytes, reclamation.is_catalog_requested) = (catalog_bytes, false);
-        (reclamation.is_selection_due, self.maintenance.is_flush_requested) = (true, true);
-    }
-
-    /// Schedules the removal of the files that the flushed index no longer needs.
-    pub(super) fn retire_compacted_files(&mut self) {
-        if !self.index.tree.has_frozen_rows() {
-            self.force_retirement_of_compacted_files();
-        }
-    }
-
-    pub(super) fn force_retirement_of_compacted_files(&mut self) {
-        let files = std::mem::take(&mut self.maintenance.reclamation.compacted_files);
-        self.retire_log_files(files);
-    }
-
-    pub(super) fn retire_unused_files(&mut self) {
-        let files = std::mem::take(&mut self.maintenance.reclamation.unused_files);
-        self.retire_log_files(files);
-    }
-
-    fn retire_log_files(&mut self, files: Vec<LogFile>) {
-        if !files.is_empty() {
-            self.index.tree.retire_files(files.into_iter().map(LogFile::get_name).collect());
         }
     }
 }

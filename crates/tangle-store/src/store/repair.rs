@@ -211,7 +211,7 @@ impl Store {
         // Tangles take turns, so that an unreadable one does not hold up the others.
         let tangle = *ready_tangles.nth((repair.failure_count as usize).checked_rem(ready_tangles.clone().count())?)?;
         // Compaction would merge records across the index at which the repair truncates.
-        self.cancel_compaction();
+        self.maintenance.reclamation.cancel_compaction(&mut self.index);
         Some(create_task(self.prepare_scan(&tangle), move |store, scan| {
             store.discard_prefetched_reads();
             match scan {
@@ -273,7 +273,7 @@ impl Store {
             held.posts.extend(loaded.graph.list_held_posts());
         }
         if is_truncated {
-            self.await_lost_posts(reader.number, lost_posts);
+            self.lost_post_records().await_lost_posts(reader.number, lost_posts);
             self.truncate_tangle(&reader, &suffix.extents);
         }
         held.posts.extend(suffix.posts.into_iter().map(VerifiedPost::from_trusted_storage));

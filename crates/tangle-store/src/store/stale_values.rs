@@ -3,6 +3,7 @@
 //! An erasure would miss those copies, and ordinary merges may never reach the oldest run.
 
 use super::Store;
+use super::values::Values;
 use crate::index::schema::STALE_VALUES_KEY;
 
 #[derive(Clone, Copy, Default)]
@@ -13,15 +14,17 @@ pub(super) enum StaleValueRemoval {
     Merging,
 }
 
-impl Store {
+impl StaleValueRemoval {
     /// Starts the removal after the next commit. A restart resumes it.
-    pub(super) fn request_stale_value_removal(&mut self) {
+    pub fn request_removal(&mut self, values: &mut Values) {
         // The deletion makes an existing value uncommitted, so that no flush precedes that commit.
-        self.delete_value(STALE_VALUES_KEY);
-        self.put_value(STALE_VALUES_KEY, Vec::new());
-        self.maintenance.stale_value_removal = StaleValueRemoval::Idle;
+        values.delete_value(STALE_VALUES_KEY);
+        values.put_value(STALE_VALUES_KEY, Vec::new());
+        *self = Self::Idle;
     }
+}
 
+impl Store {
     /// No maintenance task may be in flight.
     pub(super) fn advance_stale_value_removal(&mut self) {
         if !self.index.values.contains_key(STALE_VALUES_KEY) || self.is_value_uncommitted(STALE_VALUES_KEY) {

@@ -177,7 +177,7 @@ impl Store {
         let Stage::Durable(count) = self.content.early_erasures.stage else { return None };
         let (reader, options) = (self.create_reader(self.find_early_tangle()?)?, self.options.clone());
         // Its index lacks these erasures, so it would take the zeros for damage.
-        self.cancel_compaction();
+        self.maintenance.reclamation.cancel_compaction(&mut self.index);
         let erasures = Vec::from_iter(self.content.early_erasures.queue.drain(..count).map(|next| next.erasure));
         self.content.early_erasures.stage = Stage::Zeroing;
         let work =

@@ -141,8 +141,13 @@ impl Store {
         let mut pending =
             keys.filter(|key| !self.commits.values.contains_key(*key)).filter_map(parse_erasure_key).peekable();
         let is_backing_off = self.maintenance.backoff_commit_count > 0;
-        let is_delayed =
-            || if is_backing_off { self.maintenance.has_erasure_failed } else { self.may_have_second_copies() };
+        let is_delayed = || {
+            if is_backing_off {
+                self.maintenance.has_erasure_failed
+            } else {
+                self.maintenance.may_have_second_copies(&self.index)
+            }
+        };
         let number = pending.peek().filter(|_| !is_delayed())?.0;
         let erasures: Vec<_> = pending
             .take_while(|(other, _)| *other == number)
@@ -150,8 +155,8 @@ impl Store {
             .map(|(_, erasure)| erasure)
             .collect();
         // After a failed task, a compaction may wait for free space indefinitely.
-        self.cancel_compaction();
-        if self.may_have_second_copies() {
+        self.maintenance.reclamation.cancel_compaction(&mut self.index);
+        if self.maintenance.may_have_second_copies(&self.index) {
             return None;
         }
         let reader = self.create_reader(number);

@@ -71,7 +71,7 @@ impl Store {
     }
 
     fn needs_retry(&self) -> bool {
-        let may_have_erased_bytes = || self.is_erasing() || self.iterate_stale_files().next().is_some();
+        let may_have_erased_bytes = || self.is_erasing() || self.index.iterate_stale_files().next().is_some();
         !self.content.bans.failed_tangles.is_empty()
             || (self.maintenance.backoff_commit_count > 0 && may_have_erased_bytes())
     }
