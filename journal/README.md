@@ -28,6 +28,7 @@ code of its time; [docs/](../docs/README.md) describes the present. [bugs/](bugs
 
 - [Storage engine: a log of our own, not redb](storage-engine.md)
 - [The store's index: a merge tree of our own, beside the log](store-index.md)
+- [The store's components, and the size of the large types](store-structure.md)
 - [Damage: what one bad record may cost](store-damage.md)
 - [A second copy of unsaved posts, and repairs that sign nothing](second-copy.md)
 - [Graphs that do not grow with a feed](graph-paging.md)

@@ -45,6 +45,23 @@ as a state machine was not built. They are now closures that the store repeats a
 an insertion is first tried on a fork of the graph. The first fork copied the cached pages, which grew with the
 membership and took 94% of the aged relay's fill; 7bcafb2 forks without them.
 
+### A `Result` after all?
+
+With a `Result`, the browser and the daemon would take one path. We measured both sides on the release build of 14d27f38.
+
+| | Method | Result |
+| --- | --- | --- |
+| The cost of unwinding | `perf record -e cpu-clock` on the relay of `bench aged-relay --day-count 1 --feed-count 400 --person-count 6000 --duration-s 20`, from a cold page cache, three runs | 1.3, 1.2 and 1.1% of the samples are in the unwinder. Graphs, paging and authorization have 6.0, 6.2 and 6.1% |
+| The cost of a `Result`, **estimated** | Callgrind on `tangle-lab replay` of `generated-scenarios.jsonl`, at four instructions for each call of a function that can fault | 96,500 calls: 4% more than those functions' own 9.6 million instructions, and 0.03% of the run |
+| The size of the change | The binary's call graph, and a search of the source | 386 functions of `tangle-core` can fault, without the inlined ones. 427 call sites in 172 files read a graph |
+
+So a `Result` would cost a cold relay about 0.25% of its CPU time, and save about 1%. The estimate omits lost inlining and
+larger return values; no variant was built. Speed is therefore no reason to keep the unwinding.
+
+It stays in 0.2 because of the change's size and its risk. In a filter or a sort key, `?` is not available, and one `.ok()`
+there turns a missing page into a missing revocation. The browser would gain one thing: it could rebuild a damaged page
+without [restarting its worker](bugs/browser-traps-on-damaged-rows.md). Its disk answers at once, so it has nothing to park.
+
 ## Structures
 
 - **Changes are kept by row**, never in a page. Otherwise each post would pin one random page of chain tips.
