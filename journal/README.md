@@ -114,4 +114,5 @@ code of its time; [docs/](../docs/README.md) describes the present. [bugs/](bugs
 - [A load generator that can be the city](city-generator.md)
 - [The whole city](whole-city.md)
 - [Where the city's time goes](city-time.md)
+- [Four runs of a fifth of the city](city-rehearsals.md)
 - [What the fixes since 7edd28b cost](cost-of-the-fixes.md)
