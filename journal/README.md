@@ -66,6 +66,7 @@ code of its time; [docs/](../docs/README.md) describes the present. [bugs/](bugs
 - [A relay's CPU and memory](relay-cost.md)
 - [Fan-out under overload](fan-out.md)
 - [A relay's steady state](wake-ups.md)
+- [A relay's writes](link-writes.md)
 - [Keeping the tail flat when a relay is slow](slow-relays.md)
 - [Feedback loops under overload](overload.md)
 - [A fleet that does not amplify a shortage of CPU](metastability.md)
