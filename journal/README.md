@@ -103,6 +103,7 @@ code of its time; [docs/](../docs/README.md) describes the present. [bugs/](bugs
 - [Fault runs on real processes](chaos.md)
 - [Planted bugs](planted-bugs.md)
 - [Review of the checks that changed before release 0.2](changed-checks.md)
+- [An independent check of the promises](independent-check.md)
 - [Child processes and ports in tests and the demo](process-harness.md)
 - [Findings without a test](unconfirmed-findings.md)
 

@@ -1,0 +1,88 @@
+# An independent check of the promises
+
+The fault runs and the simulator were written beside the product, so they share its blind spots. Before release 0.2, a model that had
+written none of the code listed the promises of the brief and the manual, drove real relays and devices under faults, and checked the record
+with a checker of its own. Its scripts are not in this repository. Each finding has a test here.
+
+## The promises
+
+| Area | What was checked |
+| --- | --- |
+| Durability | Saved posts and files survive, and shown posts stay |
+| Agreement | One timeline and order; convergence within 10 s; the rules for concurrent edits, deletions, restores and hiding |
+| Authorization | Only authorized posts are shown; roles, labels, cascades and `undo`; outsiders, removed members and revoked keys read nothing later; apps stay in scope |
+| Currentness | `is_current` means every post that was saved before the connection |
+| The API | Idempotency keys, atomic batches, each `post` event once, `post_update`, no 500 and no crash |
+| Erasure and search | Erased text is not served or found, and leaves members' disks; search finds every match; relays have no members-only text |
+| Community features | Reactions, pins, read markers, muting, approvals, reports, purges, requests, blocks, conversions and push notifications |
+| Operations | A drain ends, and all copies return |
+
+The load did not cover power loss, recovery, held or forged posts, grace and retention periods, quotas, damage, wrong clocks, the local network, the browser
+device, upgrades or the city's scale.
+
+## Method
+
+A run has 9 to 20 relays and about 40 devices, each in a network namespace, and takes about 7 minutes on 1.5 cores. It uses only the command line and
+the HTTP API, and records every call, response, event and push request. All features run at once, in feeds of both post formats and in two that get converted.
+
+Each of five rounds has 35 s of faults, and then heals, except that two relays are always down. Relays are killed, paused, wiped, partitioned, starved, added and drained,
+and the fleet log loses its leader and its quorum. Devices are killed during writes, stay offline for rounds, and are stolen. The 10 s of convergence count
+from the end of the last fault or call. Once, a call ended 11 s after the faults. At the end all devices are killed and a relay is wiped, and a device that was off since the setup reads everything.
+
+The checker has 43 checks. It treats each changeable value as a register, which must hold a write that no later, acknowledged write has replaced. The posts that a device
+had when it said `is_current` are the first `post_count` of its event stream, so every poll is a probe. To show that the checks can fail, the record was corrupted in 44 ways,
+at least one for each. All were detected. One of them went undetected on a second record, in which the load had restored every deleted public post, so it now leaves those deleted.
+
+## Results
+
+The machine had 32 cores and a load average of 70 to 170. The load grew during the first runs, and a trial run is not counted.
+
+| Build | Runs | Calls | Events | Saved posts | Changes | Faults | Checks that failed |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 14d27f38 | 16 | 526,133 | 4,389,327 | 289,771 | 34,003 | 3,029 | By the findings below |
+| 7dbadef9 | 5 | 167,603 | 1,411,816 | 86,188 | 10,957 | 919 | By the findings on reinstatements and evicted texts, and once by the limit on approvals below |
+| A development build shortly before 8f39ae2c | 2 | 62,939 | 553,554 | 33,700 | 4,011 | 367 | One slow download |
+| 8f39ae2c | 5 | 149,024 | 1,292,158 | 83,324 | 9,080 | 864 | None, once the checker allowed a deletion to win over a concurrent restore |
+
+No run lost a saved post, repeated or lost a `post` event, showed an unauthorized post, or found an erased text. In 140 healings the median time to
+equal digests was under 2 s. The longest took 9.5 s, of which a thread had waited nearly all for a CPU.
+
+Three documented limits occurred, and the checker counts them apart:
+
+- A reader was current without a post that was saved during a partition in 282 of 45,220 probes. Wherever the homes were recorded, the author's side had fewer than two included ones.
+- An approved newcomer waited while two homes of the feed were absent.
+- Under faults, 10 of 420 mentions sent no push notification on the builds after 14d27f38, and 2 sent two. In the three losses that were examined, at 14d27f38, the homes were or may have been down. After healing, all 240 sent one.
+
+## Findings
+
+All are fixed. Eight of the eleven are in converted feeds, where a feature looked at only one of the two tangles.
+
+| Finding at 14d27f38 | Found by | Fixed in |
+| --- | --- | --- |
+| A grant that a purge had cancelled, but that arrived later, made the purge impossible to undo. The posts were erased after their retention | A script, while tracing the next | a98f60e0 |
+| A converting device that got a removal's copy before its original granted the role again. A reinstatement then left the earlier posts removed, and reported success | The load | e3be2975 |
+| A reinstatement without reachable copies granted the role, and could not be repeated | The load | a98f60e0 |
+| With a storage budget, a page across a conversion failed with a 404, or lacked the evicted texts | The load | e3be2975 |
+| A conversion removed every member's unsent draft from the page | Reading the page's code | 14dbf860 |
+| A conversion ended the push notifications of members whose devices were closed | The load | 3aeface1 |
+| The list of notifications lost an unread mention after 200 later posts | The load | 3aeface1 |
+| A reply to a post from before a conversion notified nobody | A script | 3aeface1 |
+| A feed that was muted before its conversion had entries in that list | The load | 3aeface1 |
+| A warning about the predecessor's lapsed members could not be dismissed | The same calls on a plain and a converted feed | e3be2975 |
+| A converted feed took a 21st pin, and dropped its oldest | The same | e3be2975 |
+
+One observation is unexplained. A file was not downloaded within the client's 10 s right after one home was wiped while another was absent, at a load average of 150.
+That run's data was gone before anyone could tell whether the file was late or lost. The client now waits 35 s, since the device waits 30. Later downloads in that situation took up
+to 8.4 s and succeeded, and three repetitions with nothing else running on their relays took at most 0.7 s.
+
+## Where the checker was wrong
+
+| It reported | The cause |
+| --- | --- |
+| A false `is_current` without a partition | The events of posts under a private epoch are sent with their key, after those of later arrivals. The device had the posts, as its `post_count` showed |
+| A current, empty feed | During a conversion, the owner's other device listed the successor apart for a second |
+| A thief's posts without a label | The key notice was still pending, and had seen them when it was signed |
+| A hiding or a restore without effect | Hiding a removed post changes nothing, and a concurrent deletion wins |
+| A pin that took effect despite a 404 | The same client had unfollowed the feed before the response was read |
+
+At first it printed three examples for each check, and one finding hid another behind them for half an hour. It now prints examples that differ.
