@@ -122,8 +122,10 @@ pub const MAX_PROBED_SESSIONS_PER_TICK: usize = 4096;
 /// The channels that a gateway moves in one tick from homes that still work. The channels of a tangle move together.
 pub const MOVED_ROUTES_PER_TICK: usize = 256;
 /// The devices in the background that a gateway tells in one tick to open channels again, and their channels.
-pub const RESYNCED_DEVICES_PER_TICK: usize = 256;
-pub const RESYNCED_CHANNELS_PER_TICK: usize = 2048;
+pub const RESYNCED_DEVICES_PER_TICK: usize = 512;
+pub const RESYNCED_CHANNELS_PER_TICK: usize = 4096;
+/// It tells an eighth of them while this many `Open`s wait. One home that answers slowly causes fewer.
+pub const THROTTLING_WAITING_OPENS: usize = MAX_WAITING_OPENS / 4;
 /// A device's new channel moves the others of its tangle from a slow home only while fewer have moved in the tick.
 pub const MOVED_ROUTES_PER_TICK_FOR_OPENS: usize = 64;
 /// A tangle that has left a working home stays at the next one for one to two such periods, even if that is slow.

@@ -11,7 +11,7 @@ use tangle_sync::{ChannelId, ChannelMessage, CloseReason, ConnectionId, send_cha
 use super::Gateway;
 use super::urgency::Pace;
 use crate::context::Context;
-use crate::limits::{RESYNCED_CHANNELS_PER_TICK, RESYNCED_DEVICES_PER_TICK};
+use crate::limits::{RESYNCED_CHANNELS_PER_TICK, RESYNCED_DEVICES_PER_TICK, THROTTLING_WAITING_OPENS};
 
 #[derive(Default)]
 pub(super) struct ResyncQueue {
@@ -66,7 +66,7 @@ impl Gateway {
         }
         // Further `Open`s would only wait too, or go to substitutes and move again once the homes are back.
         let is_throttled =
-            self.open_windows.get_waiting_count() > RESYNCED_CHANNELS_PER_TICK / 2 || context.mesh.is_isolated();
+            self.open_windows.get_waiting_count() > THROTTLING_WAITING_OPENS || context.mesh.is_isolated();
         let divisor = if is_throttled { 8 } else { 1 };
         let queue = &mut self.resyncs;
         while queue.device_count < queue.max_device_count_override.unwrap_or(RESYNCED_DEVICES_PER_TICK / divisor)

@@ -172,7 +172,7 @@ fn no_session_is_refused_because_its_feeds_cannot_become_current() {
 
 #[test]
 fn devices_in_the_background_leave_a_lost_home_at_a_bounded_rate_and_get_every_post() {
-    const DEVICE_COUNT: usize = 800;
+    const DEVICE_COUNT: usize = 1400;
     let mut fleet = start_fleet(6);
     let (author, mut feeds) = fleet.start_author(8);
     feeds.retain(|feed| !fleet.rank_relays(feed)[..3].contains(&0));
