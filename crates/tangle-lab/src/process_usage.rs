@@ -59,6 +59,14 @@ pub fn read_process_usage(process_id: u32) -> anyhow::Result<ProcessUsage> {
     })
 }
 
+/// Reads the bytes that the running process `process_id` has caused to be written to a disk.
+pub fn read_written_bytes(process_id: u32) -> anyhow::Result<u64> {
+    let path = format!("/proc/{process_id}/io");
+    let counters = std::fs::read_to_string(&path).with_context(|| format!("cannot read {path}"))?;
+    let value = counters.lines().find_map(|line| line.strip_prefix("write_bytes: "));
+    Ok(value.with_context(|| format!("{path} has no write_bytes"))?.parse()?)
+}
+
 /// Reads the CPU time of the first thread named `thread_name` in the running process `process_id`, or else of its
 /// main thread.
 pub fn read_thread_cpu_time(process_id: u32, thread_name: &str) -> anyhow::Result<Duration> {

@@ -17,7 +17,6 @@ use tangle_store::{MemoryDisk, Store, StoreOptions};
 use tangle_sync::Time;
 
 const KEY_COUNT: usize = 4;
-const ADMIN_COUNT: usize = 10;
 const TEXT_BYTES: usize = 199;
 const ENVELOPE_BYTES: usize = 84;
 /// The events of a year for each member, and the admins that a feed replaces in that time.
@@ -98,6 +97,8 @@ pub struct SparseFeed {
 }
 
 impl SparseFeed {
+    pub const ADMIN_COUNT: usize = 10;
+
     pub fn create(seed: u64, member_count: usize) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let (owner, timestamp) = (Member::create("Owner", &mut rng), START_TIME_MS);
@@ -141,7 +142,7 @@ impl SparseFeed {
                 *due_count += rates[event] * years_per_post * count as f64;
                 while *due_count >= 1.0 {
                     *due_count -= 1.0;
-                    let indexes = [0..self.members.len(), ADMIN_COUNT..self.members.len(), 1..ADMIN_COUNT];
+                    let indexes = [0..self.members.len(), Self::ADMIN_COUNT..self.members.len(), 1..Self::ADMIN_COUNT];
                     let index = self.rng.random_range(indexes[event].clone());
                     if event == 0 { self.replace_key(index) } else { self.replace_member(index) }
                 }
@@ -176,13 +177,15 @@ impl SparseFeed {
 
     fn admit_member(&mut self, index: usize) -> Member {
         let member = Member::create(&format!("Member {}", self.graph.len()), &mut self.rng);
-        let (identity, role) = (member.log.tangle(), if index < ADMIN_COUNT { Role::Admin } else { Role::Writer });
+        let (identity, role) =
+            (member.log.tangle(), if index < Self::ADMIN_COUNT { Role::Admin } else { Role::Writer });
         self.grant_role(identity, role, &member.log.list_identity_posts(&identity));
         member
     }
 
     fn grant_role(&mut self, identity: IdentityId, role: Role, posts: &[VerifiedPost]) {
-        let admin = if role == Role::Admin { 0 } else { self.rng.random_range(0..ADMIN_COUNT.min(self.members.len())) };
+        let admin =
+            if role == Role::Admin { 0 } else { self.rng.random_range(0..Self::ADMIN_COUNT.min(self.members.len())) };
         let grant = self.sign_posts((admin, 0), |composer, feed| {
             composer.compose_grant(feed, vec![identity], role, posts, Bytes::new())
         });
@@ -192,7 +195,7 @@ impl SparseFeed {
     }
 
     fn replace_member(&mut self, index: usize) {
-        let admin = if index < ADMIN_COUNT { 0 } else { self.rng.random_range(0..ADMIN_COUNT) };
+        let admin = if index < Self::ADMIN_COUNT { 0 } else { self.rng.random_range(0..Self::ADMIN_COUNT) };
         let identity = self.members[index].log.tangle();
         self.sign_posts((admin, 0), |composer, feed| composer.compose_removals(feed, &[identity]));
         self.finish_revocation(admin);
@@ -206,7 +209,7 @@ impl SparseFeed {
     }
 
     fn finish_revocation(&mut self, signer: usize) {
-        if signer < ADMIN_COUNT {
+        if signer < Self::ADMIN_COUNT {
             self.sign_posts((signer, 0), |composer, feed| composer.compose_summary(feed));
         }
         self.epoch.iter_mut().for_each(|epoch| epoch.3 = false);

@@ -32,7 +32,8 @@ const OWN_BACKLOG_FEED: usize = 1;
 const OWN_BACKLOG_POST_COUNT: usize = 200;
 const OPENED_FEED: usize = 10;
 const MISSED_POST_COUNT: usize = 20;
-pub(super) const TIMEOUT: Duration = Duration::from_secs(300);
+/// A feed of a million posts takes ten minutes on the busy link.
+pub(super) const TIMEOUT: Duration = Duration::from_secs(1200);
 const PUBLISH_INTERVAL: Duration = Duration::from_millis(50);
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 

@@ -90,6 +90,11 @@ struct Fixture {
 }
 
 pub fn run(args: Args, output: Output) -> Result<()> {
+    ensure!(
+        args.member_count.min(args.small_feed_member_count) > SparseFeed::ADMIN_COUNT,
+        "--member-count and --small-feed-member-count must exceed the {} admins",
+        SparseFeed::ADMIN_COUNT
+    );
     let Some(outer_namespace) = &args.outer_namespace else { return restart_in_new_namespace(find_unshare_options()?) };
     let harness = create_harness()?;
     let router = Router::create(&harness, 1, outer_namespace)?;

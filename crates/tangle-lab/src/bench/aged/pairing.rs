@@ -1,26 +1,30 @@
 //! Pairs a new device over a mobile link, to one large feed and many small ones. All are encrypted.
 
 use std::path::PathBuf;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::Serialize;
-use tangle_harness::{Device, Harness, Network};
+use tangle_harness::{ApiClient, Device, Harness, Network};
 use tangle_store::StoreOptions;
 
 use super::device::{CHURN_SHARE, TIMEOUT, has_newest_post, measure_publishing, measure_until, wait_until_current};
-use super::read_epoch_key;
 use super::store_writer::{StoreWriter, write_history};
+use super::{evict_files, read_epoch_key};
 use crate::correctness::chaos::namespaces::{Router, find_unshare_options, get_host_ip, restart_in_new_namespace};
 use crate::history::{CommunityFeed, Draft, generate_people};
-use crate::mobile_link::{LinkProfile, MobileLink, SERVER_IP};
+use crate::mobile_link::{LinkConditions, LinkProfile, MobileLink, SERVER_IP};
 use crate::output::Output;
+use crate::process_usage::read_written_bytes;
 use crate::processes::{create_harness, read_usage};
 use crate::statistics::LatencySummary;
 
 const FEED_COUNT: usize = 30;
 const SMALL_FEED_MEMBER_COUNT: usize = 5;
 const PUBLISH_INTERVAL: Duration = Duration::from_millis(500);
+const STATUS_INTERVAL: Duration = Duration::from_millis(20);
 const IDLE_DURATION: Duration = Duration::from_secs(20);
 
 #[derive(clap::Args)]
@@ -43,6 +47,9 @@ pub struct Args {
     /// How long the new device publishes while it downloads the large feed.
     #[arg(long, default_value_t = 15)]
     duration_s: u64,
+    /// Remove the link's limits once the large feed's page is shown, which shortens the run.
+    #[arg(long)]
+    unlimited_after_page: bool,
     #[arg(long, hide = true)]
     outer_namespace: Option<PathBuf>,
 }
@@ -57,10 +64,43 @@ struct Report {
     large_page_received_mb: f64,
     /// Of the requests for that page, which start after the publishing.
     max_page_request_ms: f64,
+    /// Until the device is current. A request runs on the node's thread, so the maximum bounds how long that is held.
+    status_request: LatencySummary,
     current_s: f64,
     received_mb: f64,
+    /// What the daemon has written to its disk, and the final size of its data directory.
+    written_mb: f64,
+    disk_mb: f64,
     peak_rss_mb: f64,
     idle_rss_mb: f64,
+}
+
+/// Requests a device's status at each [`STATUS_INTERVAL`], and times the answers.
+struct StatusProbe {
+    /// Dropping it stops the thread.
+    stop_sender: mpsc::Sender<()>,
+    thread: JoinHandle<Result<LatencySummary>>,
+}
+
+impl StatusProbe {
+    fn start(api: ApiClient) -> Self {
+        let (stop_sender, stop_receiver) = mpsc::channel();
+        let thread = std::thread::spawn(move || {
+            let mut samples_ms = Vec::new();
+            while stop_receiver.recv_timeout(STATUS_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+                let start = Instant::now();
+                api.get_status()?;
+                samples_ms.push(start.elapsed().as_secs_f64() * 1e3);
+            }
+            Ok(LatencySummary::from_samples(&mut samples_ms))
+        });
+        Self { stop_sender, thread }
+    }
+
+    fn finish(self) -> Result<LatencySummary> {
+        drop(self.stop_sender);
+        self.thread.join().expect("the probe does not panic")
+    }
 }
 
 pub fn run(args: Args, output: Output) -> Result<()> {
@@ -79,6 +119,7 @@ pub fn run(args: Args, output: Output) -> Result<()> {
     device.init(&["--link", &ticket], "")?;
     let paired_s = start.elapsed().as_secs_f64();
     device.start()?;
+    let status_probe = StatusProbe::start(device.read_api_file()?);
     let small_feeds_s = measure_until(start, || {
         let feeds = device.api.list_feeds()?;
         Ok(ids[1..].iter().all(|id| feeds.iter().any(|feed| feed.id == *id && feed.extra["is_current"] == true)))
@@ -92,7 +133,11 @@ pub fn run(args: Args, output: Output) -> Result<()> {
             .inspect(|_| max_request_time = max_request_time.max(request_start.elapsed()))
     })?;
     let large_page_received_mb = device.api.get_status()?.bytes_received as f64 / 1e6;
+    if args.unlimited_after_page {
+        link.set_conditions(LinkConditions::UNLIMITED);
+    }
     let current_s = wait_until_current(&device, start)?;
+    let status_request = status_probe.finish()?;
     std::thread::sleep(IDLE_DURATION);
     let usage = read_usage(&device.process)?;
     for id in &ids {
@@ -105,8 +150,11 @@ pub fn run(args: Args, output: Output) -> Result<()> {
         large_page_s,
         large_page_received_mb,
         max_page_request_ms: max_request_time.as_secs_f64() * 1e3,
+        status_request,
         current_s,
         received_mb: device.api.get_status()?.bytes_received as f64 / 1e6,
+        written_mb: read_written_bytes(device.process.get_pid().context("the device is not running")?)? as f64 / 1e6,
+        disk_mb: evict_files(&device.data_directory)?,
         peak_rss_mb: usage.peak_rss_bytes as f64 / 1e6,
         idle_rss_mb: usage.rss_bytes as f64 / 1e6,
     })
