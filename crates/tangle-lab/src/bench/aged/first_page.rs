@@ -57,8 +57,18 @@ pub struct Args {
     missed_post_count: usize,
     #[arg(long, default_value_t = 3)]
     run_count: usize,
+    /// Measure only the newcomers, which spares the set-up of the absent device's store.
+    #[arg(long)]
+    newcomers_only: bool,
     #[arg(long, hide = true)]
     outer_namespace: Option<PathBuf>,
+}
+
+impl Args {
+    /// The number of runs with the absent person's devices.
+    fn get_device_run_count(&self) -> usize {
+        if self.newcomers_only { 0 } else { self.run_count }
+    }
 }
 
 /// Times count from the device's going online, until the pages are read with all texts and names.
@@ -120,7 +130,7 @@ pub fn run(args: Args, output: Output) -> Result<()> {
     }
 
     let (mut absent_open_feed, mut absent_all_feeds) = (Vec::new(), Vec::new());
-    for run in 0..args.run_count {
+    for run in 0..args.get_device_run_count() {
         let mut device = harness.create_device(&format!("returning-{run}"));
         std::fs::create_dir_all(&device.data_directory)?;
         let mut copy = Command::new("cp");
@@ -206,7 +216,7 @@ impl Fixture {
             device.init(&["--link", &absent_device.api.invite_device("standard")?], "")?;
             Ok(device)
         };
-        let new_devices = (0..args.run_count).map(link_device).collect::<Result<_>>()?;
+        let new_devices = (0..args.get_device_run_count()).map(link_device).collect::<Result<_>>()?;
         wait_until_current(&absent_device, Instant::now())?;
         absent_device.process.terminate()?;
         network.relays.iter_mut().try_for_each(|relay| relay.process.terminate().map(drop))?;
@@ -232,7 +242,8 @@ impl Fixture {
             };
             let mut feed = SparseFeed::create(args.seed << 16 | index as u64, member_count);
             feed.add_reader(reader, &reader_posts);
-            feed.generate_period(args.day_count, post_count, |feed| write_arrivals(feed, &writers));
+            let history_writers = &writers[usize::from(args.newcomers_only)..];
+            feed.generate_period(args.day_count, post_count, |feed| write_arrivals(feed, history_writers));
             feed.generate_period(21.0, missed_count, |feed| write_arrivals(feed, &writers[1..]));
             late_readers.iter().filter(|_| index == 0).for_each(|(reader, posts)| feed.add_reader(*reader, posts));
             write_arrivals(&mut feed, &writers[1..]);
@@ -245,7 +256,7 @@ impl Fixture {
         // The person has followed and read the feeds all year.
         absent_device.start_with(&["--offline"])?;
         absent_device.api.timeout = TIMEOUT;
-        for feed in &feeds {
+        for feed in feeds.iter().filter(|_| !args.newcomers_only) {
             absent_device.api.follow_feed(&feed.0)?;
             absent_device.api.call::<Value>("PUT", &format!("/v1/feeds/{}/read-marker", feed.0), Value::Null)?;
             has_page(&absent_device, feed, OPEN_PAGE_POSTS)?;
