@@ -19,7 +19,7 @@ const MAX_PUBLISH_BATCH: usize = 1000;
 /// Wall times until a backlog has two receipts and the follower shows all of it.
 #[derive(Serialize)]
 pub struct Convergence {
-    /// From a phone's daemon going online, with posts that it published offline.
+    /// From a phone's daemon going online, with posts that it published offline, until both devices' digests are equal too.
     converged_s: f64,
     /// From a protocol-level client's connecting. Each backlog adds to the feed of the one before.
     uploads: Vec<UploadTime>,
@@ -107,10 +107,11 @@ impl Setup {
         phone.api.set_online(true)?;
         self.wait_until_shown(&self.follower)?;
         self.harness.wait_until("the backlog is saved", TIMEOUT, || Ok(phone.api.get_status()?.unsaved_count == 0))?;
-        let elapsed = start.elapsed();
-        let [phone_feed, follower_feed] = [phone, &self.follower].map(|device| device.api.get_feed(&self.feed));
-        ensure!(phone_feed?.digest == follower_feed?.digest, "the phone and the follower have different posts");
-        Ok(elapsed.as_secs_f64())
+        // The follower can sign a post of its own meanwhile, which reaches the phone after the backlog's receipts.
+        let get_digest = |device: &Device| device.api.get_feed(&self.feed).map(|feed| feed.digest);
+        let has_equal_digests = || Ok(get_digest(phone)? == get_digest(&self.follower)?);
+        self.harness.wait_until("the phone and the follower have the same posts", TIMEOUT, has_equal_digests)?;
+        Ok(start.elapsed().as_secs_f64())
     }
 
     fn measure_upload(&mut self, variant: Variant, post_count: usize) -> Result<f64> {
