@@ -185,8 +185,11 @@ impl RaftMessage {
         let msg_type = *MESSAGE_TYPES.get(self.type_index)?;
         // The library takes the term 0 for a match with any entry that it lacks, and then commits that entry.
         let snapshot_term = self.snapshot.as_ref().map(|snapshot| snapshot.term);
-        let mut entry_terms = self.entries.iter().map(|entry| entry.term).chain(snapshot_term);
-        if entry_terms.any(|term| term == 0)
+        let entry_terms = self.entries.iter().map(|entry| entry.term).chain(snapshot_term);
+        // The library's search for a conflict needs ascending terms. A member that had stored others could lead and never commit.
+        let are_terms_ascending = [log_term].into_iter().chain(entry_terms.clone()).chain([term]).is_sorted();
+        if entry_terms.clone().any(|term| term == 0)
+            || (matches!(msg_type, MessageType::MsgAppend | MessageType::MsgSnapshot) && !are_terms_ascending)
             || (msg_type == MessageType::MsgAppend && log_term == 0)
             || (msg_type == MessageType::MsgSnapshot && snapshot_term.is_none())
         {
@@ -225,5 +228,25 @@ mod tests {
             Message { msg_type: MessageType::MsgAppend, to: 2, term: 2, index: 12, commit: 5, ..Message::default() };
         assert!(group.handle_message(leader, &RaftMessage::from_message(&message).unwrap(), 0).is_ok());
         assert!(group.take_output().unwrap().messages.is_empty());
+    }
+
+    #[test]
+    fn an_append_whose_terms_do_not_ascend_to_its_own_is_dropped() {
+        for (terms, expected) in [([2, 3], true), ([2, 34], false), ([3, 2], false), ([1, 3], false)] {
+            let entries = terms.map(|term| Entry { term, ..Entry::default() }).to_vec().into();
+            let message = Message {
+                msg_type: MessageType::MsgAppend,
+                to: 2,
+                term: 3,
+                log_term: 2,
+                entries,
+                ..Message::default()
+            };
+            assert_eq!(
+                RaftMessage::from_message(&message).unwrap().to_message(MemberId(1)).is_some(),
+                expected,
+                "{terms:?}"
+            );
+        }
     }
 }
