@@ -52,9 +52,15 @@ impl ReplicatedPosts {
         }
     }
 
-    fn list_before(&self, tangle: &TangleId, time: Duration) -> History {
+    /// Omits the posts that only `hidden_hosts` still hold.
+    fn list_before(&self, tangle: &TangleId, time: Duration, hidden_hosts: &[HostId]) -> History {
         let posts = self.counted.get(tangle).into_iter().flatten();
-        posts.filter(|(_, replication)| replication.time < time).map(|(id, _)| *id).collect()
+        let is_reachable =
+            |replication: &Replication| replication.holders.iter().any(|host| !hidden_hosts.contains(host));
+        posts
+            .filter(|(_, replication)| replication.time < time && is_reachable(replication))
+            .map(|(id, _)| *id)
+            .collect()
     }
 }
 
@@ -157,9 +163,8 @@ impl World {
 
     /// Tells whether the round has a fault against which the rule of currentness does not protect.
     fn may_mislead_relays(&self) -> bool {
-        // The rule needs two homes that kept their disks, so one stale disk misleads only with a second loss or an absence.
-        (self.round.has_stale_relay_disk && self.round.loss_count + self.count_absent_relays() > 1)
-            || !self.list_dishonest_relays().is_empty()
+        // The rule needs two homes that kept their disks, so one stale disk misleads only with a second loss.
+        (self.round.has_stale_relay_disk && self.round.loss_count > 1) || !self.list_dishonest_relays().is_empty()
     }
 
     /// Asks a relay about every tangle, as a new device would. Those that it calls current must have what all of their
@@ -191,14 +196,19 @@ impl World {
         }
         let address = self.network.get_node::<DeviceNode>(host).get_status().relay_address;
         let start = address.and_then(|address| self.network.get_connection_start(host, &address)).unwrap_or_default();
+        // A restored snapshot of a machine may hide a post whose other signer is absent.
+        let hidden_hosts = self.list_hosts(|machine, _| machine.is_absent && self.round.has_stale_relay_disk);
         let tangles = self.round.settled_posts.keys().chain(self.replicated_posts.counted.keys());
         for tangle in tangles.copied().collect::<BTreeSet<_>>() {
             if !self.network.get_node::<DeviceNode>(host).is_tangle_current(&tangle) {
                 continue;
             }
             let is_verified = self.machines[host.0].verified_claims.insert(tangle, start) == Some(start);
-            let replicated =
-                if is_verified { History::new() } else { self.replicated_posts.list_before(&tangle, start) };
+            let replicated = if is_verified {
+                History::new()
+            } else {
+                self.replicated_posts.list_before(&tangle, start, &hidden_hosts)
+            };
             let (ids, settled) = (self.ledger.get_ids(host, &tangle), self.round.settled_posts.get(&tangle));
             let (missing_id, holders) = match settled.and_then(|settled| settled.difference(ids).next()) {
                 Some(id) => (*id, "all homes had before the round"),

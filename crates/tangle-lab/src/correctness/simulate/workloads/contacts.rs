@@ -31,6 +31,8 @@ const OPEN_REQUEST_COUNT: usize = 4;
 pub struct State {
     /// The sender, the recipient and the kind of every request that a call may have signed.
     requests: Vec<(IdentityId, IdentityId, RequestKind)>,
+    /// Includes those without a request, whose grant has failed.
+    conversations: BTreeSet<tangle_core::TangleId>,
     /// The blocker and the subject of every block that a call has signed.
     blocks: BTreeSet<(IdentityId, IdentityId)>,
 }
@@ -46,7 +48,7 @@ fn choose_device_and_person(world: &mut World) -> Option<(HostId, IdentityId, Id
 
 impl State {
     pub fn is_conversation(&self, feed: tangle_core::TangleId) -> bool {
-        self.requests.iter().any(|(.., kind)| *kind == RequestKind::Conversation(feed))
+        self.conversations.contains(&feed)
     }
 }
 
@@ -54,6 +56,7 @@ fn start_conversation(world: &mut World) -> Result<()> {
     let Some((host, identity, peer)) = choose_device_and_person(world) else { return Ok(()) };
     let open = |node: &mut DeviceNode, now| node.open_conversation(now, peer, None);
     let Some(feed) = world.call_device("open_conversation", host, open) else { return Ok(()) };
+    world.state.contacts.conversations.insert(feed);
     let grant = |node: &mut DeviceNode, now| {
         node.grant_conversation(now, feed, peer)?;
         let list_grants = |graph: &tangle_core::Graph| {
@@ -65,7 +68,7 @@ fn start_conversation(world: &mut World) -> Result<()> {
     };
     let Some(grants) = world.call_device("grant_conversation", host, grant) else { return Ok(()) };
     world.explicit_grants.extend(grants);
-    if !world.state.contacts.is_conversation(feed) {
+    if !world.state.contacts.requests.iter().any(|(.., kind)| *kind == RequestKind::Conversation(feed)) {
         world.state.contacts.requests.push((identity, peer, RequestKind::Conversation(feed)));
         record_ended_conversations(world);
     }
@@ -115,7 +118,7 @@ fn toggle_block(world: &mut World) -> Result<()> {
 
 /// A block makes the recipient of a conversation leave it, and its sender unfollow it.
 fn record_ended_conversations(world: &mut World) {
-    let State { requests, blocks } = &world.state.contacts;
+    let State { requests, blocks, .. } = &world.state.contacts;
     for &(sender, recipient, kind) in requests {
         let RequestKind::Conversation(feed) = kind else { continue };
         world.ledger.left_feeds.extend(blocks.contains(&(recipient, sender)).then_some((recipient, feed)));
