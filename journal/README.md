@@ -99,6 +99,7 @@ code of its time; [docs/](../docs/README.md) describes the present. [bugs/](bugs
 
 - [Simulation](simulation.md)
 - [Simulator workloads](simulator-workloads.md)
+- [The simulator's failures before release 0.2](simulator-failures.md)
 - [Widening the simulator for files, restores and eviction](simulator-content-checks.md)
 - [Fault runs on real processes](chaos.md)
 - [Planted bugs](planted-bugs.md)

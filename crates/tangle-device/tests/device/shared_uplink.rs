@@ -157,3 +157,20 @@ fn a_new_device_takes_its_history_from_its_inviter_or_another_member_nearby() {
         assert!(wait_until_settled(&mut world, &[laptop], feed, 10_000) < max_count);
     }
 }
+
+/// An expected failure, in docs/known-issues.md. The posts alone take 10 s on this link, and go to each neighbour too.
+#[test]
+#[should_panic(expected = "posts are unsaved")]
+fn local_peers_do_not_delay_a_save_over_a_narrow_link() {
+    let count_unsaved_posts = |member_count| {
+        let (Lan { mut world, hosts, .. }, feed) = start_building(member_count);
+        world.network.set_bandwidth(hosts[1], 4000);
+        world.network.set_extra_delay(hosts[1], Duration::from_millis(800));
+        let request = PublishRequest { bodies: vec![Bytes::from(vec![1; 10_000]); 4], ..Default::default() };
+        world.call(hosts[1], |node, now| node.publish(now, feed, request)).unwrap();
+        world.network.run_for(2 * TIMEOUT);
+        world.get_node(hosts[1]).get_unsaved_count()
+    };
+    assert_eq!(count_unsaved_posts(2), 0, "without a neighbour");
+    assert_eq!(count_unsaved_posts(8), 0, "posts are unsaved");
+}
