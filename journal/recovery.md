@@ -24,7 +24,8 @@ We first took the restarted relays' own lack of idle time for the cause, and [ra
 | Heartbeats ahead of other frames | Not built. The send queues were empty, and TCP waited for its retransmissions |
 | Keeping a lost connection's routes for its return | Not built. Both ends would have to resume thousands of streams |
 | In a congested fleet, only the log's exclusion ends a silent connection after 2 s | Kept. Most voters must miss the relay, which one lossy connection cannot cause. The price is that a cut between two included relays then takes 8 s, unless a relay hears under a quarter of the fleet |
-| A budget for the `Resync`s of devices in the background | Kept. A single failure of 200 relays fits about 1.3 s of it. After the loss of a zone, such a device waits for 9 s or more, and one in the foreground not at all |
+| A budget for the `Resync`s of devices in the background | Kept, at 2,048 devices a second. After the loss of a zone, the last such device waits for 4.5 s or more, and one in the foreground not at all |
+| Half of that budget, and an eighth of that while 1,024 `Open`s wait | Built first. One tick's budget exceeded the threshold, so the throttle mostly applied. On 40 VMs, devices in the background converged 54 s after a partition, on loops that were 50% to 65% busy |
 
 The window of `Open`s counted each as read after 1 s, so a home that was over a second behind got 8,192 more in every second. It now times out only while the home answers nothing.
 
@@ -35,7 +36,7 @@ The window of `Open`s counted each as read after 1 s, so a home that was over a 
 | What goes to a home that catches up goes ahead of urgent copies, and has 256 slots of its own | Kept |
 | The log includes a relay that lacks few posts after 5 s | Kept. Otherwise its slowest source of 199 decides. Without the bound of 16,384 posts, a new post would make each active feed's refill unpaced |
 | Everything from a substitute to a home goes ahead too | Built first. Two tests of saves then missed their limits, with 1.8 and 11 s. That direction is mostly an echo of the copy |
-| A substitute that is asked for a receipt opens a channel only to the home | Kept. Two substitutes used to send each other the whole feed as well. With the row above reverted, twelve saves that need copies take 5.8 s, where they took 8.5 s |
+| A substitute that is asked for a receipt opens a channel only to the home | Kept. Two substitutes used to send each other the whole feed as well. With the row above reverted, twelve saves that need copies take 5.8 s, where they took 7.4 s |
 | The receiver discards offers that its own view does not call for | Kept. A sender with another view repeats its offer within the next 2 s, so the copy goes on |
 | No copy for a save: a receipt for the newest posts alone | Not built. It needs [receipts for spans](page-delivery.md) |
 
@@ -74,4 +75,19 @@ late posts share writes and [cost half as much](../docs/performance.md). A refus
 ## Evidence
 
 The tests run in virtual time: `saturation.rs`, `noisy_fleet.rs`, `background_copies.rs` and `overload.rs` in `crates/tangle-relay/tests/fleet`. The virtual network drops no packet because of load,
-so the first loop is tested only in its two halves.
+so the first loop is tested only in its two halves. Each figure is from the one deterministic run, on the parent of 9abcb789 and on that commit or a later one.
+
+| Scenario | Before | After |
+| --- | --- | --- |
+| Ten saturated relays lose a zone and a further relay, which return while saves wait for copies: until all are included and saved | 26.5 s | 2.5 s |
+| The slowest reconnect meanwhile | 16 s | 1.6 s |
+| Nine of 20 relays are late: the mean number that call themselves slow | 9.0 | 1.7 |
+| 20 connections of a congested fleet lose their packets for 3 s: lost connections | 20 | 0 |
+| Attempts in 20 s of a device that every relay refuses as full | 40 | At most 15 |
+
+On 40 VMs, 8f39ae2c had the changes above except those for stalling relays and the final budget. One run lost exactly one zone: all devices were connected again after 14 s, with a failover p99 of 31 s,
+and the relays were included 12 s after their restart. It passed its checks through all of its faults. The runs of earlier builds did not recover, but they had lost eight relays of two zones,
+and so two homes of 4% of the feeds. **The gain is therefore not isolated**, and no single change was measured by itself on VMs.
+
+On one busy machine, 15 relays with 6,000 devices shared two cores, and five of them were killed or starved. All were included again about 28 s after their return with 14d27f38, and about 20 s with e62ecbba,
+in one run each with samples of 8 s. The latencies during the fault were worse in the second run, and so were those before it, since the machine was busier.
