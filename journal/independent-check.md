@@ -31,7 +31,7 @@ from the end of the last fault or call. Once, a call ended 11 s after the faults
 
 The checker has 43 checks. It treats each changeable value as a register, which must hold a write that no later, acknowledged write has replaced. The posts that a device
 had when it said `is_current` are the first `post_count` of its event stream, so every poll is a probe. To show that the checks can fail, the record was corrupted in 44 ways,
-at least one for each. All were detected. One of them went undetected on a second record, in which the load had restored every deleted public post, so it now leaves those deleted.
+at least one for each. All were detected. Two later records each hid one: the load had restored every deleted public post, and reactions to newcomers' posts were not checked. Both gaps are closed.
 
 ## Results
 
@@ -42,16 +42,16 @@ The machine had 32 cores and a load average of 70 to 170. The load grew during t
 | 14d27f38 | 16 | 526,133 | 4,389,327 | 289,771 | 34,003 | 3,029 | By the findings below |
 | 7dbadef9 | 5 | 167,603 | 1,411,816 | 86,188 | 10,957 | 919 | By the findings on reinstatements and evicted texts, and once by the limit on approvals below |
 | A development build shortly before 8f39ae2c | 2 | 62,939 | 553,554 | 33,700 | 4,011 | 367 | One slow download |
-| 8f39ae2c | 5 | 149,024 | 1,292,158 | 83,324 | 9,080 | 864 | None, once the checker allowed a deletion to win over a concurrent restore |
+| 8f39ae2c | 6 | 183,043 | 1,604,207 | 103,090 | 11,511 | 1,057 | None, once the checker allowed a deletion to win over a concurrent restore |
 
-No run lost a saved post, repeated or lost a `post` event, showed an unauthorized post, or found an erased text. In 140 healings the median time to
+No run lost a saved post, repeated or lost a `post` event, showed an unauthorized post, or found an erased text. In 145 healings the median time to
 equal digests was under 2 s. The longest took 9.5 s, of which a thread had waited nearly all for a CPU.
 
 Three documented limits occurred, and the checker counts them apart:
 
-- A reader was current without a post that was saved during a partition in 282 of 45,220 probes. Wherever the homes were recorded, the author's side had fewer than two included ones.
+- A reader was current without a post that was saved during a partition in 283 of 47,102 probes. Wherever the homes were recorded, the author's side had fewer than two included ones.
 - An approved newcomer waited while two homes of the feed were absent.
-- Under faults, 10 of 420 mentions sent no push notification on the builds after 14d27f38, and 2 sent two. In the three losses that were examined, at 14d27f38, the homes were or may have been down. After healing, all 240 sent one.
+- Under faults, 10 of 448 mentions sent no push notification on the builds after 14d27f38, and 3 sent two. In the three losses that were examined, at 14d27f38, the homes were or may have been down. After healing, all 260 sent one.
 
 ## Findings
 
