@@ -51,6 +51,7 @@ timestamp of its last result, which the product no longer does. That has no test
 | 60000249, with the same workloads | A copied removal cancels the grants whose roles its original had not seen | Only those are exempt |
 | 50008078, 50009104 at 14d27f38 | Substitutes act for excluded homes, so one can be the absent relay's partner | A pair counts if it acted in some view |
 | 50016395 at f3fb08e0 | A dishonest relay's false report can replace a store long after it has turned dishonest | Each such replacement counts as a loss |
+| 50027136 at 66abb5e4 | A checkpoint that excluded the absent relay preceded both its absence and the loss of another store | It must have the running relays' stores |
 | 50012972 at 14d27f38 | A restored snapshot may hide a post whose other signer is absent, which is a stated limit | Only such posts are exempt |
 | 50015747 at 14d27f38 | An owner who cancels a request to join keeps the role | Owners are exempt |
 | 50012840 at 14d27f38 | An author's restore does not undo a purge | Removed targets are exempt |

@@ -10,3 +10,7 @@ Models that tested the fixes saw these. None has a short script, and few have a 
 | A save took over 5 s when the leader's disk hung just after another home had returned, and before its inclusion. The hang is noticed after 3 s, and the gateway then holds the receipts for up to 4 s while it expects a view | Simulator seed 31000878 at d9c3842a |
 | A save took over 5 s when a voter's disk hung 0.2 s after an election, while another voter had been wiped and not yet replaced. The hang is noticed after 3 s, and the log's recovery and its election took 1.6 s more | Seed 50006130 at 14d27f38 |
 | A save took over 5 s at a home that was short of CPU and copying a megabyte. Its gateway left it only after 4.6 s, when another relay stopped counting as slow | Seed 50026014 at f6174c7a |
+| A removed admin's last post stayed unsaved, with `grace_period_ended`. A wiped home behind a partition had made it name its final heads and sent it no revocation, so the device went on signing. The post came eight days later | Seed 50026856 at 66abb5e4. Why that home saw a revocation is not traced |
+| At 32 kbit/s, a post stayed unsaved for 60 s. The answer for its feed queued behind another feed's chunks of 40 kB, and the device kept changing its gateway | Seed 3680 at cb951b54. The virtual network reports no bytes of an incomplete frame, which a real device counts as progress |
+| A message had no event 10 s after healing. It lacked its key, and probably arrived so late that the event's wait of 7 s ended after that | Seed 50028910 at cb951b54, in post format 2 |
+| After a purge of thousands of posts and a wiped disk, the status showed missing copies for over 20 s. Each offer of retained copies ends at its first read from the disk, so on a relay without a cache it had one to three | Seed 50029841 at cb951b54 |

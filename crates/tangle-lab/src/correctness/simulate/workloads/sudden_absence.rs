@@ -109,8 +109,26 @@ impl World {
     fn observe_checkpoint(&mut self) {
         let absent = self.machines.iter().filter(|machine| machine.is_absent);
         let absent_keys = Vec::from_iter(absent.map(|machine| machine.get_relay_info().key));
-        for host in self.list_hosts(Machine::is_awake_relay) {
+        let hosts = self.list_hosts(Machine::is_awake_relay);
+        let get_store = |&host: &HostId| {
+            (
+                self.machines[host.0].get_relay_info().key,
+                self.network.get_node::<RelayNode>(host).get_fleet_log().get_store(),
+            )
+        };
+        let stores = Vec::from_iter(hosts.iter().map(get_store));
+        for host in hosts {
             let history = self.network.get_node::<RelayNode>(host).get_fleet_log().get_history();
+            // The absent relay may have been excluded earlier, so the checkpoint can precede the loss of a store.
+            let is_replaced = |(key, store): &(PublicKey, StoreId)| {
+                history
+                    .get_membership()
+                    .find_member(key)
+                    .is_some_and(|member| member.is_included && member.store != *store)
+            };
+            if stores.iter().any(is_replaced) {
+                continue;
+            }
             let is_excluded = |key| history.get_membership().find_member(key).is_none_or(|member| !member.is_included);
             if history.count_pending_memberships() + history.count_gaps() == 0 && absent_keys.iter().all(is_excluded) {
                 self.state.sudden_absence.later_loss_count.get_or_insert(0);
