@@ -163,6 +163,7 @@ mod tests {
     #[test]
     fn each_author_takes_8_bytes_once_and_a_dropped_feed_none() {
         let store = &mut Store::open(Arc::new(MemoryDisk::new()), StoreOptions::for_relay()).unwrap();
+        store.run_until_idle().unwrap();
         let feed = TangleId::from_bytes([1; 32]);
         let authors = Vec::from_iter(
             (0..300u32).map(|seed| blake3::hash(&seed.to_le_bytes())).map(|hash| IdentityId::from_bytes(hash.into())),
@@ -170,6 +171,9 @@ mod tests {
         [0..1, 0..128, 100..129, 50..300, 0..300]
             .into_iter()
             .for_each(|range| add_authors(store, &feed, &authors[range]));
+        store.run_until_idle().unwrap();
+        let first_key = [CHUNK_PREFIX, &feed.0, &[0; 4]].concat();
+        assert!(store.is_value_uncommitted(&first_key), "the index has caused a commit of its own");
         let chunks = Vec::from_iter(store.list_values(CHUNK_PREFIX).into_iter().map(|(_, chunk)| chunk));
         assert_eq!(Vec::from_iter(chunks.iter().map(|chunk| chunk.len())), [1024, 1024, 44 * 8]);
         let prefixes = BTreeSet::from_iter(chunks.concat().as_chunks::<8>().0.iter().copied());
