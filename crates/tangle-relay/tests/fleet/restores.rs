@@ -236,6 +236,18 @@ fn silent_former_members_do_not_block_the_receipts_of_a_restore_with_a_lost_edit
     fixture.assert_owner_has_text_when_current();
 }
 
+#[test]
+fn a_restore_whose_fetch_finds_the_last_part_damaged_gets_it_from_another_home() {
+    let mut fixture @ Fixture { author, .. } = Fixture::start(3, true);
+    fixture.change_post(author, PostChange::Delete);
+    fixture.restrict_gateway(author, 0);
+    // No later request then shows the home that the device lacks bytes.
+    fixture.damage_file_at(0, 1_056_000);
+    assert_eq!(fixture.fleet.get_status(0).damage_count, 0);
+    fixture.assert_restore_uses_other_home(author, PostChange::Restore);
+    assert_eq!(fixture.fleet.get_status(0).damage_count, 1);
+}
+
 /// The status passes before any scrub, but each refill reads the damaged copy or uses the intact one.
 #[test]
 fn disks_can_be_replaced_in_turn_beside_undetected_damage() {

@@ -125,10 +125,15 @@ impl Fixture {
 
     /// Destroys a part of the post's file on relay `index`.
     pub fn damage_file(&mut self, index: usize) {
+        self.damage_file_at(index, 500_000);
+    }
+
+    /// `start_offset` is in the relay's largest file, nearly all of which is the post's file.
+    pub fn damage_file_at(&mut self, index: usize, start_offset: u64) {
         self.fleet.network.run_for(CONVERGENCE_TIMEOUT);
         let disk = &self.fleet.disks[index];
         let name = disk.list_files().unwrap().into_iter().max_by_key(|name| disk.read_to_end(*name, 0).unwrap().len());
-        (500_000..500_064).for_each(|offset| disk.corrupt_byte(name.unwrap(), offset).unwrap());
+        (start_offset..start_offset + 64).for_each(|offset| disk.corrupt_byte(name.unwrap(), offset).unwrap());
     }
 
     pub fn set_retention(&mut self, index: usize, retention: Duration) {

@@ -263,7 +263,14 @@ impl Store {
         let (post, stored_ids) = (PostWithParts { index, id, root }, ids.clone());
         let found = self.read_content(tangle, move |reader| reader.read_slices(&post, &stored_ids, max_bytes))?;
         let demand = found.select_demand(&state, !state.list_missing_slices(self.own_identity).is_empty());
+        let has_damage = !found.damaged_ids.is_empty();
         self.replace_lost_slices(tangle, &post, found.damaged_ids, demand);
+        // Only a request makes the store tell the reader of the repaired slices of a withheld entry.
+        if let Some(reader) = retained_for.filter(|_| has_damage && state.is_withheld)
+            && let Some(state) = self.read_state(tangle, index)?
+        {
+            self.check_retained_fetch(tangle, &state, reader)?;
+        }
         let later_id = state.slice_ids.range(last_id.0.saturating_add(1)..).next().copied().map(SliceId);
         Ok(SliceAnswer { slices: found.slices, next_available: ids.get(found.visited_count).copied().or(later_id) })
     }
