@@ -49,6 +49,16 @@ impl Window {
         self.waiting.len() + self.background_waiting.len()
     }
 
+    fn record_answer(&mut self, now: Duration, channel_number: u64) {
+        self.answer_time = now;
+        let read_count = match self.unread.iter().position(|(number, _)| *number == channel_number) {
+            Some(position) => position + 1,
+            // An `Open` that bypassed the window has followed those with lower numbers, whose devices may have left.
+            None => self.unread.iter().take_while(|(number, _)| *number < channel_number).count(),
+        };
+        self.unread.drain(..read_count);
+    }
+
     fn get_queue(&mut self, is_background: bool) -> &mut BTreeMap<u64, WaitingOpen> {
         if is_background { &mut self.background_waiting } else { &mut self.waiting }
     }
@@ -102,11 +112,8 @@ impl OpenWindows {
     /// Records the first message on a route, which shows that its home has read all earlier `Open`s too.
     pub fn record_answer(&mut self, now: Duration, id: RouteId) {
         let Some(window) = self.windows.get_mut(&id.peer_connection) else { return };
-        window.answer_time = now;
-        if let Some(position) = window.unread.iter().position(|(number, _)| *number == id.number) {
-            window.unread.drain(..=position);
-            self.reopened.extend((window.count_waiting() > 0).then_some(id.peer_connection));
-        }
+        window.record_answer(now, id.number);
+        self.reopened.extend((window.count_waiting() > 0).then_some(id.peer_connection));
     }
 
     /// Drops the `Open` of a route if it still waits, and tells whether it did.
@@ -227,6 +234,17 @@ mod tests {
                 WaitingOpen { device_connection: ConnectionId(1), open, reader: Reader::Relay, salt: [0; 32] };
             window.get_queue(is_background).insert(number, waiting);
         }
+    }
+
+    #[test]
+    fn the_answer_to_an_open_that_bypassed_the_window_frees_the_earlier_entries() {
+        let (mut window, limits) = (Window::default(), (1, OPEN_WINDOW_TIMEOUT));
+        add_opens(&mut window, 1..3, false);
+        assert!(window.pop_waiting(Duration::ZERO, limits).is_some());
+        window.record_answer(Duration::ZERO, 0);
+        assert!(window.pop_waiting(Duration::ZERO, limits).is_none());
+        window.record_answer(Duration::ZERO, 3);
+        assert!(window.pop_waiting(Duration::ZERO, limits).is_some());
     }
 
     #[test]
