@@ -124,7 +124,7 @@ impl World {
         Some((self.choose_host(Machine::is_awake_device)?, self.feeds.choose(&mut self.rng)?.0))
     }
 
-    fn list_identity_posts(&mut self, host: HostId) -> Vec<VerifiedPost> {
+    pub fn list_identity_posts(&mut self, host: HostId) -> Vec<VerifiedPost> {
         let node = self.network.get_node::<DeviceNode>(host);
         let identity = node.get_identity();
         node.get_store_mut()

@@ -99,7 +99,7 @@ impl World {
     }
 
     /// The ledger alone does not tell, because it learns of a feed's deletion only with the next commit.
-    fn has_feed(&mut self, host: HostId, feed: &TangleId) -> bool {
+    pub fn has_feed(&mut self, host: HostId, feed: &TangleId) -> bool {
         !self.ledger.get_ids(host, feed).is_empty()
             && self.machines[host.0].get_store(&mut self.network).contains_tangle(feed)
     }
@@ -190,7 +190,7 @@ impl World {
     }
 
     /// Submits `post` with whatever `host` lacks of its causal past, except the post `withheld`.
-    fn deliver_post(&mut self, host: HostId, post: Post, withheld: Option<PostId>) {
+    pub fn deliver_post(&mut self, host: HostId, post: Post, withheld: Option<PostId>) {
         let (tangle, is_valid) = (post.tangle(), self.ledger.model.insert_post(&post));
         let (model, known_ids) = (&self.ledger.model, self.ledger.get_ids(host, &tangle));
         let ancestors = post.header().parents.iter().chain(&post.header().links);

@@ -20,6 +20,7 @@ mod eviction;
 mod files;
 mod identity_flood;
 mod invites;
+mod key_requests;
 mod local_network;
 mod long_history;
 mod maintenance;
@@ -113,6 +114,7 @@ pub const FEATURE_WORKLOADS: &[&Workload] = &[
     &reactions::WORKLOAD,
     &reachability::FIREWALLS,
     &reachability::CUT_GATEWAYS,
+    &key_requests::WORKLOAD,
 ];
 const FEATURE_PROBABILITY: f64 = 0.1;
 
