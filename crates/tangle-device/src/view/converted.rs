@@ -13,9 +13,9 @@ impl DeviceNode {
         predecessor.into_iter().chain([feed]).collect()
     }
 
-    /// Tells whether either tangle of the feed that `tangle` belongs to is muted.
+    /// Tells whether a followed tangle of the feed that `tangle` belongs to is muted.
     pub fn is_feed_muted(&self, tangle: TangleId) -> bool {
-        self.get_successors().list_tangles(tangle).iter().any(|tangle| self.is_muted(tangle))
+        self.list_feed_tangles(self.get_successors().resolve_feed(tangle)).iter().any(|tangle| self.is_muted(tangle))
     }
 
     /// Returns the predecessor of `feed` if that has the post `id`.
