@@ -14,3 +14,4 @@ Models that tested the fixes saw these. None has a short script, and few have a 
 | At 32 kbit/s, a post stayed unsaved for 60 s. The answer for its feed queued behind another feed's chunks of 40 kB, and the device kept changing its gateway | Seed 3680 at cb951b54. The virtual network reports no bytes of an incomplete frame, which a real device counts as progress |
 | A message had no event 10 s after healing. It lacked its key, and probably arrived so late that the event's wait of 7 s ended after that | Seed 50028910 at cb951b54, in post format 2 |
 | After a purge of thousands of posts and a wiped disk, the status showed missing copies for over 20 s. Each offer of retained copies ends at its first read from the disk, so on a relay without a cache it had one to three | Seed 50029841 at cb951b54 |
+| On a local network without an uplink and with two withholding devices, a reader lacked a new post after 10 s. Another device had signed its removal 3 s before the post | Seed 5801324 with the workloads `encryption`, `key-requests`, `rotations`, `local-network`, `background` and `stalled-disks`, shortly after fc7fb21d. It has no key request |
