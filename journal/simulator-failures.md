@@ -56,6 +56,7 @@ timestamp of its last result, which the product no longer does. That has no test
 | 50015747 at 14d27f38 | An owner who cancels a request to join keeps the role | Owners are exempt |
 | 50012840 at 14d27f38 | An author's restore does not undo a purge | Removed targets are exempt |
 | 50022281 at f6174c7a | No invite is decided while two homes are absent, as documented | That is exempt |
+| 50030395 at cb951b54 | A removal had erased the shown text, and a later edit awaited its key | Exempt while the original is missing |
 | 50025365 at f6174c7a | A conversation whose grant had failed was no known feed | It is known |
 
 Two checks of `moderation` were too weak. That of purges ran only without other workloads, so in no drawn seed. That of reports

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
+use tangle_core::{PostId, TangleId};
 use tangle_device::DeviceNode;
 use tangle_device::view::{PageCursor, TextState};
 use tangle_virtual::HostId;
@@ -36,6 +37,9 @@ pub fn check_commit(world: &mut World, host: HostId) -> Result<()> {
                 _ if !node.is_feed_followed(&feed) => _ = shown_ids.remove(&post.id),
                 TextState::Original | TextState::Edited => _ = shown_ids.insert(post.id),
                 TextState::Missing if may_evict || ledger.has_erasing_change(&feed, &post.id) => {}
+                // The state is that of an edit, which has no erased original to fall back on.
+                TextState::AwaitingKey
+                    if ledger.has_erasing_change(&feed, &post.id) && lacks_body(node, &feed, &post.id) => {}
                 TextState::Missing | TextState::AwaitingKey => ensure!(
                     !shown_ids.contains(&post.id) || ledger.has_deleted_post(host, &post.id),
                     "post {} of feed {feed} was shown with its text, and is now {:?}",
@@ -50,4 +54,10 @@ pub fn check_commit(world: &mut World, host: HostId) -> Result<()> {
         world.network.request_flush(host);
     }
     Ok(())
+}
+
+fn lacks_body(node: &mut DeviceNode, feed: &TangleId, id: &PostId) -> bool {
+    let store = node.get_store_mut();
+    let Ok(Some(index)) = store.read_graph(feed, |graph| graph.get_index(id)) else { return false };
+    store.read_posts(feed, index..index + 1, usize::MAX).is_ok_and(|posts| posts[0].body().is_detached())
 }
