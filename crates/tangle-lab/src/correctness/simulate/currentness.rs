@@ -21,6 +21,8 @@ struct Replication {
     time: Duration,
     /// Those of its signers that have not lost their disks since.
     holders: Vec<HostId>,
+    /// Whether the machine of a signer has been restored from a snapshot.
+    has_restored_signer: bool,
 }
 
 #[derive(Default)]
@@ -43,6 +45,13 @@ struct Signer {
 }
 
 impl ReplicatedPosts {
+    /// It must precede the [`remove_holder`](Self::remove_holder) of a rollback.
+    pub fn record_rollback(&mut self, host: HostId) {
+        for replication in self.counted.values_mut().flat_map(BTreeMap::values_mut) {
+            replication.has_restored_signer |= replication.holders.contains(&host);
+        }
+    }
+
     pub fn remove_holder(&mut self, host: HostId) {
         for posts in self.counted.values_mut() {
             posts.retain(|_, replication| {
@@ -52,11 +61,12 @@ impl ReplicatedPosts {
         }
     }
 
-    /// Omits the posts that only `hidden_hosts` still hold.
-    fn list_before(&self, tangle: &TangleId, time: Duration, hidden_hosts: &[HostId]) -> History {
+    /// Omits the posts of a restored snapshot that only `absent_hosts` still hold, which is a limit of currentness.
+    fn list_before(&self, tangle: &TangleId, time: Duration, absent_hosts: &[HostId]) -> History {
         let posts = self.counted.get(tangle).into_iter().flatten();
-        let is_reachable =
-            |replication: &Replication| replication.holders.iter().any(|host| !hidden_hosts.contains(host));
+        let is_reachable = |replication: &Replication| {
+            !replication.has_restored_signer || replication.holders.iter().any(|host| !absent_hosts.contains(host))
+        };
         posts
             .filter(|(_, replication)| replication.time < time && is_reachable(replication))
             .map(|(id, _)| *id)
@@ -138,12 +148,11 @@ impl World {
                 *self.outcome.counts.entry("counted_home_saves").or_default() += u64::from(is_stamped);
             }
             if !counted_holders.is_empty() {
-                posts
-                    .counted
-                    .entry(tangle)
-                    .or_default()
-                    .entry(id)
-                    .or_insert(Replication { time, holders: counted_holders });
+                posts.counted.entry(tangle).or_default().entry(id).or_insert(Replication {
+                    time,
+                    holders: counted_holders,
+                    has_restored_signer: false,
+                });
             } else if holder_count >= 2 && posts.counted.get(&tangle).is_none_or(|counted| !counted.contains_key(&id)) {
                 posts.pending.entry(tangle).or_default().insert(id);
             }
@@ -196,8 +205,7 @@ impl World {
         }
         let address = self.network.get_node::<DeviceNode>(host).get_status().relay_address;
         let start = address.and_then(|address| self.network.get_connection_start(host, &address)).unwrap_or_default();
-        // A restored snapshot of a machine may hide a post whose other signer is absent.
-        let hidden_hosts = self.list_hosts(|machine, _| machine.is_absent && self.round.has_stale_relay_disk);
+        let absent_hosts = self.list_hosts(|machine, _| machine.is_absent);
         let tangles = self.round.settled_posts.keys().chain(self.replicated_posts.counted.keys());
         for tangle in tangles.copied().collect::<BTreeSet<_>>() {
             if !self.network.get_node::<DeviceNode>(host).is_tangle_current(&tangle) {
@@ -207,7 +215,7 @@ impl World {
             let replicated = if is_verified {
                 History::new()
             } else {
-                self.replicated_posts.list_before(&tangle, start, &hidden_hosts)
+                self.replicated_posts.list_before(&tangle, start, &absent_hosts)
             };
             let (ids, settled) = (self.ledger.get_ids(host, &tangle), self.round.settled_posts.get(&tangle));
             let (missing_id, holders) = match settled.and_then(|settled| settled.difference(ids).next()) {

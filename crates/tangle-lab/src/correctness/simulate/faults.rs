@@ -207,6 +207,7 @@ impl World {
         self.round.has_stale_relay_disk |= machine.is_relay();
         let ((backup, run_id), was_damaged) = (machine.backup.take().unwrap_or_default(), machine.is_damaged);
         machine.run_id = run_id;
+        self.replicated_posts.record_rollback(host);
         self.replace_disk(host, backup);
         self.machines[host.0].is_damaged = was_damaged;
         self.restart_sometimes(host)
