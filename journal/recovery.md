@@ -50,7 +50,7 @@ A large feed usually has a merge post, which may be a deletion, so its handoff s
 | Option | Verdict |
 | --- | --- |
 | Devices repeat their requests for receipts less often | Not built. Released devices would not, and a request to a new relay would be late |
-| The gateway thins them out, for each peer connection | Kept. A save that waits for a minute costs a quarter of the signatures |
+| The gateway thins them out, for each peer connection | Kept, for homes. A save that waits for a minute costs a quarter of the signatures. At first substitutes got fewer too, and one that saw no absent home would have cancelled its copy between two requests |
 | A second port for relays | Not built. Every operator would have to open it |
 | The relay that was away accepts every socket, and admits the addresses that it has dialled first | Kept. The others dial it every 1.5 s. Devices behind the same address share that budget |
 | A full relay names a lighter one | Not built. It needs a new message. The full relay pauses its handshakes instead, so the others win the races |

@@ -185,9 +185,12 @@ fn request_receipts(
     let mut requests = BTreeMap::<_, Vec<_>>::new();
     for &(tangle, post) in posts.iter().take(MAX_RECEIPT_REQUEST_IDS) {
         let mut is_due = repeats.record_request(context.now.monotonic, (connection, post));
-        for relay in context.mesh.list_active(&tangle.0, &mut CachedHomes::default()) {
+        let mut homes = CachedHomes::default();
+        for relay in context.mesh.list_active(&tangle.0, &mut homes) {
             session.receipt_relays.insert(relay);
-            if context.mesh.get_connection(relay).is_some_and(|found| is_due(found.id)) {
+            // A substitute that sees no absent home keeps its copy only while the requests go on.
+            let is_substitute = !context.mesh.get_homes(&tangle.0, &mut homes).contains(&relay);
+            if is_substitute || context.mesh.get_connection(relay).is_some_and(|found| is_due(found.id)) {
                 requests.entry(relay).or_default().push((tangle, post));
             }
         }
