@@ -53,3 +53,30 @@ fn an_author_who_reaches_no_acting_store_gets_a_save_from_any_two_relays() {
         fleet.network.run_for(Duration::from_secs(1));
     }
 }
+
+/// Only the gateway lacks two homes, so nothing but its repeated requests keeps the substitutes copying.
+#[test]
+fn a_substitute_that_reaches_the_homes_finishes_a_long_copy_for_a_save() {
+    let mut fleet = Fleet::start(7);
+    let (author, feeds) = fleet.start_author(30);
+    fleet.network.run_for(EXCLUSION_TIME);
+    let gateway = (0..7).find(|&index| fleet.get_status(index).connection_count > 0).unwrap();
+    let feed = feeds.into_iter().find(|feed| !fleet.rank_relays(feed)[..5].contains(&gateway)).unwrap();
+    (0..512).for_each(|_| _ = fleet.publish_post(author, feed, 8 << 10));
+    fleet.wait_until_saved(author);
+    let (ranks, hosts) = (fleet.rank_relays(&feed), fleet.hosts.clone());
+    fleet.network.cut_links((0..7).filter(|&index| index != gateway).map(|index| (author, hosts[index])));
+    for &home in &ranks[1..3] {
+        fleet.network.cut_links([(hosts[gateway], hosts[home]), (hosts[home], hosts[gateway])]);
+    }
+    for &substitute in ranks[3..].iter().filter(|&&index| index != gateway) {
+        fleet.network.set_bandwidth(hosts[substitute], 400_000);
+    }
+    fleet.network.run_for(CONVERGENCE_TIMEOUT);
+    fleet.publish_post(author, feed, 100);
+    fleet.network.run_for(Duration::from_secs(15));
+    assert_eq!(fleet.get_device(author).get_unsaved_count(), 1, "the copy must outlast the unthinned requests");
+    fleet.network.run_for(Duration::from_secs(15));
+    fleet.wait_until_saved(author);
+    assert_eq!(fleet.sum_statuses(|status| status.counters.handoff_count), 0);
+}
