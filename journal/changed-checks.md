@@ -40,3 +40,38 @@ those posts survive the loss of each relay's disk. All of that worked.
 - A small device does not pin the search index, since it builds none below 10,000 posts. The fixture's device indexed a
   small feed beside a large one, and then left the large one.
 - Invites and push registrations expire, so that fixture runs with the clock at which it was written.
+
+## The changes after 14d27f38
+
+A further model, which had written none of them, read these. It also compared the names of all Rust tests and the text of all
+assertions with 14d27f38: no test was deleted, and five assertions were reworded or replaced.
+
+| Change | Verdict | Reason | Correction |
+| --- | --- | --- | --- |
+| f6174c7a: a stale disk beside an absent relay may mislead | Too lenient | It exempted every tangle of the round. After 1a0b4bf6 it still covered damage, missing volumes and posts of two absent signers | 3805025c exempts only a post of a rolled-back signer whose other holders are absent. That is the [limit](../docs/specification/currentness.md#limits), except that a later report from that relay is ignored |
+| f6174c7a, cc1a2303: `sudden_absence` allows a stall behind more pairs | Looser, by the rule | Substitutes save too, so a pair counts if it acted under any view's exclusions since the last convergence. It allows only a feed that is not current, never a false `is_current` | |
+| f6174c7a: `check_leaves` skips the owner, and `restores` a purged target | As strict | An owner's role comes from no request, and an author's restore undoes no purge | |
+| f6174c7a: reports and purges | Stricter | Purges were checked in no drawn seed. A person with a revoked key was exempt from the comparison of reports, and now only the keys that the reporter did not know are | |
+| f6174c7a, 73bf2f82: each seed draws the feature workloads | More coverage | The traces of the seeds that draw one shift. No limit changed | |
+| 66abb5e4: `cascades` accepts an honest grant in the predecessor | As strict | Only while the member has a live role there. A conversion copies one grant | |
+| 66abb5e4: `invite_unavailable` while two homes are absent | Looser, by the rule | [invites.md](../docs/specification/invites.md#several-admins) states it. A request without any answer still fails | |
+| 66abb5e4: a copied removal need not have seen a grant | Looser, by the rule | Only for a role that the past of the original removal lacks | |
+| 8f39ae2c: no push is expected from a blocked author or in a muted feed | Slightly too lenient | The exemptions are right, but the oracle asks the device's `is_feed_muted` after the unmuting. So it passes if unmuting has no effect, a bug that b4a68f16 fixed for converted feeds | None yet |
+| 475295a8: an erased text may be `awaiting_key` | Looser, narrowly | Only with an erasing change and without the body, where `missing` was already allowed | |
+| `the_features_keep_their_promises` runs up to 16 seeds | As strict | The same four seeds always run, and a failure in any fails the test | |
+| ab82af24: the test of deferred posts counts only broadcasts | As strict | Other frames are now deferred by design. They no longer satisfy its `> 0` | |
+| 55e64d79: the city's false `is_current` | Stricter | Any fault of a relay excused all of them, and now only a partition and the 10 s after it do | |
+| 55e64d79: a post from before an unfinished reconnect is no infinite delivery | As strict | Completed deliveries already had that filter. The reconnect is still infinite, and the incomplete subscription still fails the run | |
+| 72be6dc6: `bench backlog` waits for equal digests | As strict | The wait is inside the measured time | |
+| 3e4a8433: the test of a voter's replacement | Stricter | The same steps and limit, at 20 times instead of one | |
+| 9abcb789, 51bb0455, e63686bf | No check changed | They add tests and arguments. fc7fb21d raises a new test's devices from 800 to 1,400, since it doubles the budget that the test must exceed | |
+| 7dbadef9: the backdated revocation of an offline recovery is a limit | The argument holds, under its premises | The verdicts of format 1 stay, and the recovery key is not stored. The test remains, with the same `should_panic`. But the default is open to it, and `--format 2` is not, so it is forced only by compatibility | It is in the known issues again |
+
+## Two bugs between mechanisms
+
+Reading the [recovery mechanisms](recovery.md) against each other found two, which no seed had.
+
+- Thinned requests for receipts came up to 4 s apart, and a substitute that reaches the homes ends its copy 2 s after the last. Behind a gateway that was cut from two homes,
+  a post whose copy takes 28 s was unsaved after 200 s, with 72 handoffs of partial copies. The simulator's cut gateways save only into small feeds.
+  `a_substitute_that_reaches_the_homes_finishes_a_long_copy_for_a_save` failed until fb6a9505.
+- The answer to an `Open` that bypassed a window postponed its timeout and freed no entry. 2558ca40 fixed it.
