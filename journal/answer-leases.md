@@ -36,14 +36,18 @@ The tests now have 30 holders, and assert three answers for each lease, since tw
 
 With 15 requests and 15 holders whose commits take 4 s, there are 51 answers. Pacing, which is deleted, kept that case under the same bound of 60.
 
-`bench city` ran in 10 network namespaces of one machine at a load average of 80 to 140 on 32 cores, with release builds: 10 relays, 50 device processes, 1,000 emulated people,
-20 posts and one race a second, and 40% of the hosts cut off for 600 s.
+`bench city` ran in 10 network namespaces of one machine at a load average of 45 to 140 on 32 cores, with release builds: 10 relays, 50 device processes, 1,000 emulated people,
+20 posts and one race a second, two thefts, a backlog, a killed and a wiped relay, and then 40% of the hosts cut off for 600 s.
 
-| Build | Converged after the healing | Violations of convergence | Answers |
-| --- | ---: | ---: | ---: |
-| 14d27f38 | 37.8 s | 25 | Not logged |
-| 14d27f38 | 58.8 s | 34 | 7,385 |
-| 7dbadef9 | 7.3 s | 0 | 223 |
+| Build | A device thread's wait for a core, over its CPU time | Converged after the healing | Violations of convergence | Answers | A device's CPU time in those 10 s, mean and maximum |
+| --- | --- | ---: | ---: | ---: | --- |
+| 14d27f38 | Not measured | 37.8 s | 25 | Not logged | 0.42 s, 0.99 s |
+| 14d27f38 | Not measured | 58.8 s | 34 | 7,385 | 0.43 s, 1.06 s |
+| 7dbadef9 | 3 to 4 | 7.3 s | 0 | 223 | 1.12 s, 2.09 s |
+| 8f39ae2c | 6 to 8 | 15.7 s | 21 | 480 | 0.58 s, 1.33 s |
+| fc7fb21d | 1.6 | 4.3 s | 0 | 210 | 1.38 s, 2.56 s |
+
+Every run passed the benchmark's own check, and broke no other promise. In the fourth, each relay's event loop got an eighth of a core, and the backlog of 10,000 posts took 14.1 s too.
 
 That is not the leases' gain alone. In the second run the fleet log also had no leader for 12 s after the healing, and 7dbadef9 has other changes to the fleet.
 
