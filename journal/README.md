@@ -112,6 +112,7 @@ code of its time; [docs/](../docs/README.md) describes the present. [bugs/](bugs
 
 - [The baseline](baseline.md)
 - [Performance of version 0.1.1](performance-0.1.1.md)
+- [Measurements between versions 0.1.1 and 0.2](performance-before-0.2.md)
 - [Making one run of the city benchmark count](city-benchmark.md)
 - [The city on separate machines](city-runs.md)
 - [A load generator that can be the city](city-generator.md)

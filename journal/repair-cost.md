@@ -33,7 +33,7 @@ an addition and 3.2 million for the first loss after a start, against 55,000 wit
 
 ## On separate machines
 
-[performance.md](../docs/performance.md#operating-a-fleet) has the run. It showed that adding one relay and draining another kept
+[performance-before-0.2.md](performance-before-0.2.md#operating-a-fleet) has the run. It showed that adding one relay and draining another kept
 every reconnect waiting for up to 11 s, because a new roster ended all currentness until every inventory had come. Tangles that keep
 their homes now stay current, and a new relay's scan skips what it has yet to fetch. A second run gave 5 s. Five of its relays
 started after the load, so only its later phases count.

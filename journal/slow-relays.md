@@ -43,7 +43,7 @@ a second for each relay. Neither cost grows with deliveries.
 
 ## On separate machines
 
-[performance.md](../docs/performance.md#slow-relays) has the figures. Two things differed from virtual time:
+[performance-before-0.2.md](performance-before-0.2.md#slow-relays) has the figures. Two things differed from virtual time:
 
 - At 1 Mbit/s, reconnects on the whole fleet stalled for 5 s several times after the relay had shed its work. Probably its
   connections timed out and returned, and the other homes then waited for its inventory. Since a current home no longer does that,
