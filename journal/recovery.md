@@ -42,6 +42,7 @@ The window of `Open`s counted each as read after 1 s, so a home that was over a 
 
 Our first cancellation told a handoff's channels from a copy's by the kind of the slot. A handoff inherits the slot of a finished copy, so its channels were closed and opened for ever.
 800 seeds had passed. One of the next 400 did not end, and a run on 40 VMs sent 250,000 frames a second from each relay. The channel itself now records who opened it.
+`a_handoff_that_follows_a_copy_does_not_reopen_its_channels` heals two cut links during a copy. The relays then send about 1,000 frames in 20 s, and without the fix each of its four cases exceeds the limit of 20,000.
 
 A large feed usually has a merge post, which may be a deletion, so its handoff still fetches the rest of it. That is background work, and follows the checkpoint.
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tangle_core::TangleId;
 use tangle_virtual::{HostId, NetworkOptions, WorkCost};
 
-use crate::fleet::{Fleet, create_posts, get_tangle};
+use crate::fleet::{CONVERGENCE_TIMEOUT, Fleet, create_posts, get_tangle};
 
 /// About what a relay needs for the posts of a feed that is not in memory.
 const WORK_COST: WorkCost =
@@ -210,4 +210,38 @@ fn copies_end_once_the_homes_have_returned() {
     scenario.fleet.network.run_for(Duration::from_secs(20));
     assert_eq!(count_commits(&mut scenario), commit_count);
     assert_eq!(scenario.fleet.sum_statuses(|status| status.substitute_count + status.under_replicated_count), 0);
+}
+
+/// The links heal while the substitutes copy, so that a handoff can inherit the transfer slot of a copy. That depends on
+/// the order of events, which each `post_count` changes.
+#[test]
+fn a_handoff_that_follows_a_copy_does_not_reopen_its_channels() {
+    for post_count in [12, 24, 32, 48] {
+        let mut fleet = Fleet::start(RELAY_COUNT);
+        let (author, feeds) = fleet.start_author(1);
+        (0..post_count).for_each(|_| _ = fleet.publish_post(author, feeds[0], POST_BYTES));
+        fleet.wait_until_saved(author);
+        fleet.set_online(author, false);
+        fleet.network.run_for(Duration::from_secs(1));
+        let (ranks, hosts) = (fleet.rank_relays(&feeds[0]), fleet.hosts.clone());
+        let (homes, substitutes) = ranks.split_at(3);
+        let has_substitute_copy =
+            |fleet: &mut Fleet| substitutes.iter().any(|&index| fleet.get_post_count(index, &feeds[0]) > 0);
+        substitutes.iter().for_each(|&index| fleet.network.set_bandwidth(hosts[index], 50_000));
+        for &home in &homes[..2] {
+            fleet.network.cut_links([(hosts[home], hosts[homes[2]]), (hosts[homes[2]], hosts[home])]);
+        }
+        fleet.wait_until(has_substitute_copy);
+        fleet.network.heal_links();
+
+        fleet.network.take_traffic();
+        let mut frame_count = 0;
+        fleet.assert_during(2 * CONVERGENCE_TIMEOUT, |fleet| {
+            frame_count += fleet.network.take_traffic().frame_count;
+            assert!(frame_count < 20_000, "{frame_count} frames since the links healed, with {post_count} posts");
+            true
+        });
+        println!("the relays sent {frame_count} frames with {post_count} posts");
+        assert!(!has_substitute_copy(&mut fleet), "a substitute has kept its copy of {post_count} posts");
+    }
 }
