@@ -5,7 +5,7 @@ use std::time::Duration;
 use tangle_core::TangleId;
 use tangle_virtual::HostId;
 
-use crate::fleet::{CONVERGENCE_TIMEOUT, Fleet};
+use crate::fleet::{CONVERGENCE_TIMEOUT, Fleet, create_relay_info};
 
 /// Adds a fourth relay, which saves a post of the returned feed. The first three then start on new machines, while the
 /// fourth is down and the post's author is offline. The returned reader is offline, and has the second roster.
@@ -87,6 +87,42 @@ fn no_read_is_current_if_the_relay_that_returns_a_lost_roster_fails_at_once() {
     fleet.start_relay(3);
     fleet.wait_until(is_current);
     assert_eq!(fleet.count_shown_posts(reader, &[feed]), 1);
+}
+
+/// Gives the running relays the lost roster as the operator does, without views. A new addition has the same bytes.
+fn repeat_lost_addition(fleet: &mut Fleet) {
+    let first_roster = fleet.get_node(0).get_roster().clone();
+    let lost_roster = std::mem::replace(&mut fleet.roster, first_roster);
+    fleet.change_roster(|relays| relays.push(create_relay_info(3)));
+    assert_eq!(fleet.roster, lost_roster);
+}
+
+/// A limit in docs/specification/currentness.md: the reachable relays have received only the input of a new addition.
+#[test]
+fn a_roster_that_returns_without_views_hides_a_post_until_a_relay_with_its_log_returns() {
+    let (mut fleet, reader, feed) = lose_roster();
+    repeat_lost_addition(&mut fleet);
+    fleet.set_online(reader, true);
+    fleet.wait_until(|fleet| fleet.get_device(reader).get_feed(feed).unwrap().is_current);
+    assert_eq!(fleet.count_shown_posts(reader, &[feed]), 0);
+
+    fleet.start_relay(3);
+    fleet.wait_until(|fleet| fleet.count_shown_posts(reader, &[feed]) == 1);
+    fleet.wait_until(|fleet| fleet.get_device(reader).get_feed(feed).unwrap().is_current);
+}
+
+/// An expected failure, in docs/known-issues.md. The gateway has reported the roster as lost for 10 s when it gets it.
+#[test]
+#[should_panic(expected = "the feed is current without its saved post")]
+fn a_roster_that_a_device_has_reported_as_lost_hides_no_post() {
+    let (mut fleet, reader, feed) = lose_roster();
+    fleet.set_online(reader, true);
+    fleet.wait_until(|fleet| fleet.sum_statuses(|status| status.details.device_roster.is_some().into()) > 0);
+    fleet.network.run_for(CONVERGENCE_TIMEOUT);
+    repeat_lost_addition(&mut fleet);
+    fleet.network.run_for(CONVERGENCE_TIMEOUT);
+    let status = fleet.get_device(reader).get_feed(feed).unwrap();
+    assert!(!status.is_current || status.post_count == 1, "the feed is current without its saved post");
 }
 
 #[test]
