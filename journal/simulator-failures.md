@@ -68,3 +68,19 @@ exempted everybody with a revoked key.
   save within 10 s, and no seed here showed that.
 - Of three relays, two recovered the log while the third could not write, and one of the two stopped. Two voters need each other.
   `network status` says that the log has no leader, and to start the unreachable relays or recover it.
+
+## The runs
+
+| Build | First seed | Seeds | In format 2 | Failed | Over the limit |
+| --- | --- | --- | --- | --- | --- |
+| 14d27f38 | 50,000,000 | 15,935 | 3,980 | 24 | 18 |
+| The first fixes, later rebased (f3fb08e0) | 50,015,935 | 5,834 | 1,460 | 3 | 0 |
+| f6174c7a | 50,021,769 | 4,582 | 1,141 | 14 | 0 |
+| 66abb5e4, with uncommitted changes | 50,026,351 | 3,151 | 789 | 4 | 0 |
+| cb951b54 | 50,029,502 | 1,425 | 360 | 2 | 0 |
+| cc1a2303 | 50,030,927 | 3,067 | 764 | 0 | 0 |
+| 3805025c before its rebase (3da8562b) | 50,033,994 | 6,300 | 1,576 | 5 | 0 |
+| e190b286 | 50,040,294 | 3,567 | 890 | 1 | 1 |
+
+The first build has the release profile, and the others the dev profile. From f6174c7a on, seeds combine the workloads of features.
+Seeds 50007383, 50007983 and 50015678 passed after the first fixes and were not traced; their traces may merely have shifted.
