@@ -11,6 +11,8 @@ use tangle_fleet::{FleetLog, FleetMessage, FleetStatus, LocalState};
 const STEP: Duration = Duration::from_millis(10);
 const PEER_TIMEOUT: Duration = Duration::from_secs(2);
 
+type MessageQueue = VecDeque<(Duration, Vec<u8>)>;
+
 #[derive(Default)]
 struct Host {
     log: Option<FleetLog>,
@@ -21,8 +23,9 @@ struct Host {
 struct Network {
     roster: Roster,
     hosts: Vec<Host>,
-    /// By sender and recipient. A pair is connected if it has queues.
-    queues: BTreeMap<(usize, usize), VecDeque<Vec<u8>>>,
+    /// The messages with their delivery times, by sender and recipient. A pair is connected if it has queues.
+    queues: BTreeMap<(usize, usize), MessageQueue>,
+    message_delay: Duration,
     /// The pairs that drop their messages, with the start of that.
     cut_times: BTreeMap<(usize, usize), Duration>,
     /// The encoded history of each adopted view, by the log's description and the view.
@@ -42,6 +45,7 @@ impl Network {
             roster: Roster::new(1, (0..relay_count).map(create_relay).collect()),
             hosts: (0..relay_count).map(|_| Host::default()).collect(),
             queues: BTreeMap::new(),
+            message_delay: Duration::ZERO,
             cut_times: BTreeMap::new(),
             adopted_histories: BTreeMap::new(),
             now: Duration::ZERO,
@@ -104,7 +108,7 @@ impl Network {
         for (&(sender, recipient), queue) in
             self.queues.iter_mut().filter(|(pair, _)| !self.cut_times.contains_key(pair))
         {
-            for bytes in queue.drain(..) {
+            for (_, bytes) in queue.drain(..queue.partition_point(|(time, _)| *time <= self.now)) {
                 let message: FleetMessage = postcard::from_bytes(&bytes).unwrap();
                 self.hosts[recipient].log.as_mut().unwrap().handle_message(self.now, get_key(sender), message);
             }
@@ -131,7 +135,8 @@ impl Network {
             host.running_write = host.running_write.take().or_else(|| log.start_write());
             for (key, message) in log.take_messages() {
                 let recipient = keys.iter().position(|found| *found == key).unwrap();
-                self.queues.get_mut(&(index, recipient)).unwrap().push_back(postcard::to_stdvec(&message).unwrap());
+                let entry = (self.now + self.message_delay, postcard::to_stdvec(&message).unwrap());
+                self.queues.get_mut(&(index, recipient)).unwrap().push_back(entry);
             }
             if let Some(view) = log.get_adopted_view().filter(|view| *view == log.get_history().get_view() && *view > 0)
             {
@@ -217,6 +222,22 @@ fn a_silent_zone_with_the_leader_is_excluded_within_three_seconds_and_its_voters
         assert!(network.is_settled());
         assert_eq!(network.list_voters(observer).iter().filter(|voter| zone.contains(voter)).count(), 2);
     }
+}
+
+/// An expected failure, in docs/known-issues.md. The round trip equals the election timeout, half of `PEER_TIMEOUT`.
+#[test]
+#[should_panic(expected = "the killed leader is still included")]
+fn a_killed_leader_is_excluded_while_messages_are_delayed() {
+    let is_leader_excluded = |message_delay| {
+        let mut network = Network::start(5, 5, 0);
+        let leader = network.find_leader();
+        network.message_delay = message_delay;
+        network.kill_host(leader);
+        network.run_for(30.0);
+        network.list_excluded((leader + 1) % 5) == [leader]
+    };
+    assert!(is_leader_excluded(Duration::ZERO), "no exclusion without a message delay");
+    assert!(is_leader_excluded(Duration::from_millis(500)), "the killed leader is still included after 30 s");
 }
 
 #[test]
