@@ -260,6 +260,8 @@ impl Fixture {
         self.newcomer.api.publish_batch(&self.feeds[0].id.to_string(), &create_texts(MISSED_POST_COUNT / 4))?;
         for _ in 0..3 {
             let feed = &mut self.feeds[rng.random_range(OWN_BACKLOG_FEED + 1..FEED_COUNT)];
+            // Churn would start an epoch, whose envelopes `upload_posts` cannot send.
+            feed.churn_share = 0.0;
             let checkpoint = feed.get_checkpoint();
             let drafts: Vec<_> = (0..MISSED_POST_COUNT / 4).flat_map(|_| feed.generate_post()).collect();
             upload_posts(&self.network, &self.owner, (feed.id, checkpoint), &sign_drafts(&drafts))?;
