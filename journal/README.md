@@ -119,4 +119,5 @@ code of its time; [docs/](../docs/README.md) describes the present. [bugs/](bugs
 - [The whole city](whole-city.md)
 - [Where the city's time goes](city-time.md)
 - [Four runs of a fifth of the city](city-rehearsals.md)
+- [The whole city before release 0.2](city-release.md)
 - [What the fixes since 7edd28b cost](cost-of-the-fixes.md)

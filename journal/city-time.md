@@ -85,7 +85,7 @@ We first guessed that pushes of sponsors made the upload slow with 200 relays. T
 
 ## The next questions
 
-One machine cannot give 40 relays their load of 10,000 devices each, so these need a fleet of VMs. A fifth of the city comes first.
+One machine cannot give 40 relays their load of 10,000 devices each, so these needed a fleet of VMs. [Four runs of a fifth](city-rehearsals.md) and [a second whole city](city-release.md) answer them.
 
 1. With the changes that no run has had, does a fleet at its peak recover from a tenth of its relays failing, a lost zone, a carrier's return and a partition?
 2. Do VMs of eight cores with four relays each delay packets less than twice as many small ones?
