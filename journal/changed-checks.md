@@ -67,6 +67,24 @@ assertions with 14d27f38: no test was deleted, and five assertions were reworded
 | 9abcb789, 51bb0455, e63686bf | No check changed | They add tests and arguments. fc7fb21d raises a new test's devices from 800 to 1,400, since it doubles the budget that the test must exceed | |
 | 7dbadef9: the backdated revocation of an offline recovery is a limit | The argument holds, under its premises | The verdicts of format 1 stay, and the recovery key is not stored. The test remains, with the same `should_panic`. But the default is open to it, and `--format 2` is not, so it is forced only by compatibility | It is in the known issues again |
 
+## The changes up to bfc21e58
+
+Another model, which had written none of them, compared these with the documented rules. It ran nothing. Where a change
+is also in the table above, this verdict replaces that one.
+
+| Change | Verdict | Reason | Correction |
+| --- | --- | --- | --- |
+| 66abb5e4: `cascades` accepts an honest grant in the predecessor | Looser, narrowly | It needs a live role there, and the thief's grants alone still fail. The roles of both tangles are [kept equal](../docs/specification/format-2.md#converting-a-feed), but that section does not state that one grant is copied | |
+| 66abb5e4: in `sparse-posts`, a copied removal need not have seen a grant | Looser, by the rule | Equal roles require that the copy cancels what its original did. Messages and merges must still be seen. One subject without the role exempts the whole grant, which is cancelled as one post | |
+| 66abb5e4: `invite_unavailable` while two homes are absent | Too lenient | The [rule](../docs/specification/invites.md#several-admins) covers only uses that need a reservation. The issuer spends a held invite and its own share without relays, and the check exempts those too | None yet. It should apply only to a shared invite whose issuer has no share left |
+| cc1a2303: a checkpoint counts only with the running relays' stores | Looser, by the rule | Such a checkpoint can precede the absence. A loss that `choose_loss` draws observes the checkpoint first, so a later one still counts | |
+| f6174c7a: a store that is replaced beside a dishonest relay counts as lost | Too lenient, as before | The [rule](../docs/development/simulation.md) allows a stall after two lost stores, but `later_loss_count` counts calls. One rollback is recorded by both `choose_loss` and `replace_disk`, and a dishonest relay records every relay before any report. Both were so at 14d27f38 | None yet. It should count distinct stores, and only reported ones |
+| 475295a8: an erased text may be `awaiting_key` | Looser, narrowly | It needs an erasing change and a detached original, so no readable version is left. A failed read exempts nothing | |
+| 1a0b4bf6: a conversation is known before its grant | As strict | An event must still name a signed message of that feed. In `contacts`, fewer removals now exempt the comparison of requests | |
+| 72be6dc6: `bench backlog` waits for equal digests | Looser, harmlessly | Digests may now differ for up to 120 s, but the reported time includes that, and a lasting difference fails. Earlier times are not comparable | |
+| 95df2d4d: the aged benchmarks abort after 1,200 s, not 300 s | No check | It bounds only waits and requests. A slower run is reported with its whole time | |
+| bfc21e58: `bench aged-device` has no churn among the missed posts | Lost coverage, slightly | About 6% of the reconnects would have had a replaced member or key, which hardly moves the reported p50. The history keeps its churn, and the digests are still compared. A reconnect across a new epoch is not measured here | |
+
 ## Two bugs between mechanisms
 
 Reading the [recovery mechanisms](recovery.md) against each other found two, which no seed had.
