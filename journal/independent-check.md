@@ -35,7 +35,7 @@ at least one for each. All were detected. Two later records each hid one: the lo
 
 ## Results
 
-The machine had 32 cores and a load average of 70 to 170, and less in the last two rows. The load grew during the first runs, and a trial run is not counted.
+The machine had 32 cores and a load average of 70 to 170, and of 15 to 90 in the last two rows. The load grew during the first runs, and a trial run is not counted.
 
 | Build | Runs | Calls | Events | Saved posts | Changes | Faults | Checks that failed |
 | --- | --- | --- | --- | --- | --- | --- | --- |
