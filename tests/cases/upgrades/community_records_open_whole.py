@@ -1,4 +1,5 @@
 # Requires: root faketime
+# Variants: --released
 """The records that release 0.2 added open whole, on the devices, on the relays and in the operator's directory.
 
 The fixture has feeds of post format 2, a converted feed, reactions, a pin, a renamed feed, read markers, muting, a
@@ -13,7 +14,7 @@ Steps:
    restored one and starts a new fleet log, so the tests of tangle-fleet pin that format.
 3. A mention notifies a stopped device, and a device that has never synced reads the feeds with their authors stopped.
 
-`--write DIRECTORY` writes a fixture with the present build.
+`--released` takes the fixture that 5e1c89f8 wrote. `--write DIRECTORY` writes a fixture with the present build.
 """
 
 import contextlib
@@ -35,7 +36,8 @@ from push_service import PushService
 from admission import wait_until_saved
 
 os.environ.update(TANGLE_LISTEN="127.0.0.1:0", TANGLE_NO_DISCOVERY="true")
-FIXTURE_DIRECTORY = Path(__file__).resolve().parents[3] / "crates/tangle/tests/fixtures/version-5/community"
+FIXTURE_NAME = "5e1c89f8/community" if "--released" in sys.argv else "community"
+FIXTURE_DIRECTORY = Path(__file__).resolve().parents[3] / "crates/tangle/tests/fixtures/version-5" / FIXTURE_NAME
 RELAY_COUNT = 3
 PUSH_PORT = 19_000
 DEVICE_PATHS = ["/feeds", "/devices", "/apps", "/requests", "/blocks", "/notifications", "/joins", "/push-subscription"]

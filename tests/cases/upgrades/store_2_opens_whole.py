@@ -1,5 +1,5 @@
 # Requires: root
-# Variants: --format-3 --format-4 --format-5
+# Variants: --format-3 --format-4 --format-5 --released
 """The directories, backups and export file of store format 2 and encryption format 1 open whole.
 
 The fixture has an encrypted and a public feed with a reply, edits, an attachment, a retained copy of a deleted post, a
@@ -11,7 +11,7 @@ Steps, first with the relays' directories and then with their backups:
 3. The phone, which signed the deletion and has no copy, restores the post from the relays.
 Without relays, the laptop restores it from its own copy, the member imports the export, and the held posts are released.
 
-`--format-3` to `--format-5` take the fixtures of those store formats.
+`--format-3` to `--format-5` take the fixtures of those store formats, and `--released` that of 5e1c89f8.
 `--write DIRECTORY` writes a fixture with the present build, and needs cc.
 """
 
@@ -29,7 +29,8 @@ from harness import Device, Network, Node, require, run_command, wait_until
 
 os.environ.update(TANGLE_LISTEN="127.0.0.1:0", TANGLE_NO_DISCOVERY="true")
 STORE_VERSION = next((version for version in (3, 4, 5) if f"--format-{version}" in sys.argv), 2)
-FIXTURE_DIRECTORY = Path(__file__).resolve().parents[3] / f"crates/tangle/tests/fixtures/version-{STORE_VERSION}"
+FIXTURE_NAME = "version-5/5e1c89f8" if "--released" in sys.argv else f"version-{STORE_VERSION}"
+FIXTURE_DIRECTORY = Path(__file__).resolve().parents[3] / "crates/tangle/tests/fixtures" / FIXTURE_NAME
 POST_FIELDS = ("id", "identity", "key", "timestamp", "text", "state", "reply_to", "concurrent_with_revocation")
 FILE_CONTENT = bytes(range(256)) * 300
 RETENTION_S = 100 * 365 * 86_400

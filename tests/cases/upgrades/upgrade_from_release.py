@@ -1,6 +1,6 @@
-# Requires: TANGLE_OLD_BINARY TANGLE_PREVIOUS_BINARY
-# Variants: --previous
-"""Data written by release 0.1.1, or with --previous by the previous release, must open whole with the new binary.
+# Requires: TANGLE_OLD_BINARY TANGLE_PREVIOUS_BINARY TANGLE_RELEASED_BINARY
+# Variants: --previous --released
+"""Data written by release 0.1.1, with --previous by 90e0eba8, or with --released by 5e1c89f8, must open whole.
 
 Steps: that release runs four relays and eight devices. They write members-only and public feeds with replies, edits,
 deletions, hidings, a large text, a batch, an app, a revoked device with concurrent changes, a removed member, a
@@ -31,8 +31,9 @@ from harness import ApiError, Device, Node, allocate_address, find_binary, requi
 
 os.environ.update(TANGLE_LISTEN="127.0.0.1:0", TANGLE_NO_DISCOVERY="true")
 
-IS_PREVIOUS_RELEASE = "--previous" in sys.argv
-OLD_BINARY = os.environ["TANGLE_PREVIOUS_BINARY" if IS_PREVIOUS_RELEASE else "TANGLE_OLD_BINARY"]
+RELEASE_NAME = next((name for name in ("previous", "released") if f"--{name}" in sys.argv), "old")
+IS_PREVIOUS_RELEASE = RELEASE_NAME != "old"
+OLD_BINARY = os.environ[f"TANGLE_{RELEASE_NAME.upper()}_BINARY"]
 NEW_BINARY = OLD_BINARY if "--control" in sys.argv else find_binary("tangle")
 POST_FIELDS = (
     "id",
@@ -324,7 +325,8 @@ with Cluster(4) as cluster:
     carol.publish_post(offline_feed, "only on this device")
     snapshots = {label: read_snapshot(device) for label, device in cluster.devices.items()}
     for label, snapshot in snapshots.items():
-        subtract_concealed_posts(snapshot, read_feed=garden if label == "bob" else None)
+        if RELEASE_NAME != "released":
+            subtract_concealed_posts(snapshot, read_feed=garden if label == "bob" else None)
     # In the previous release, Bob's device has admitted Erin. Posts from before a member's grant are no longer unread.
     for row in (row for row in snapshots["erin"]["feeds"] if row[0] == garden):
         row[5] = 0

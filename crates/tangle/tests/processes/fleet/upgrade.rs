@@ -1,4 +1,4 @@
-//! A rolling upgrade to a build that has one more protocol feature, and back.
+//! Rolling upgrades: from the last release, and to a build that has one more protocol feature and back.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -25,14 +25,26 @@ fn was_feature_used(harness: &Harness) -> Result<bool> {
 #[ignore = "needs a second build; run tests/rolling-upgrade/run"]
 fn every_mix_of_two_releases_saves_and_delivers_under_load() -> Result<()> {
     let next_binary = std::env::var_os("TANGLE_NEXT_BINARY").expect("TANGLE_NEXT_BINARY is set");
-    let binaries = [Path::new(env!("CARGO_BIN_EXE_tangle")), Path::new(&next_binary)];
+    let binary = Path::new(env!("CARGO_BIN_EXE_tangle"));
+    upgrade_under_load(&[binary, Path::new(&next_binary), binary])
+}
+
+#[test]
+#[ignore = "needs a second build; run tests/rolling-upgrade/run"]
+fn a_fleet_of_the_last_release_upgrades_under_load() -> Result<()> {
+    let released_binary = std::env::var_os("TANGLE_RELEASED_BINARY").expect("TANGLE_RELEASED_BINARY is set");
+    upgrade_under_load(&[Path::new(&released_binary), Path::new(env!("CARGO_BIN_EXE_tangle"))])
+}
+
+/// Starts a fleet on the first of `binaries`, and restarts one process at a time on each of the others.
+fn upgrade_under_load(binaries: &[&Path]) -> Result<()> {
     let directory = tempfile::tempdir()?;
     let link = directory.path().join("tangle");
     install_binary(binaries[0], &link)?;
     let mut scenario = Scenario::start_on(Harness::new(&link)?.create_fleet(5)?)?;
     let mut feeds = scenario.create_public_feeds(12, 20)?;
     feeds.iter().try_for_each(|(feed, _)| scenario.member.api.follow_feed(feed))?;
-    for (round, binary) in [binaries[1], binaries[0]].into_iter().enumerate() {
+    for (round, binary) in binaries[1..].iter().enumerate() {
         install_binary(binary, &link)?;
         scenario.run_under_load(&mut feeds, |scenario| {
             scenario.member.start()?;
