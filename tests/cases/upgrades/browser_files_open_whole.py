@@ -1,9 +1,9 @@
 # Requires: chromium browser-app
-# Variants: --format-3 --format-5
+# Variants: --format-3 --format-5 --released
 """The files that a browser device of store format 2 wrote to its origin-private file system open whole.
 
 The fixture has an encrypted feed with a reply, an edit, a deleted post and an attachment, all of them unsaved.
-`--format-3` and `--format-5` take the fixtures of those store formats.
+`--format-3` and `--format-5` take the fixtures of those store formats, and `--released` that of 5e1c89f8.
 `--write FILE` writes a fixture with the present build.
 """
 
@@ -15,9 +15,8 @@ from browser import run_browser_test
 from harness import require
 
 STORE_VERSION = next((version for version in (3, 5) if f"--format-{version}" in sys.argv), 2)
-FIXTURE_PATH = (
-    Path(__file__).resolve().parents[3] / f"crates/tangle/tests/fixtures/version-{STORE_VERSION}/browser.json"
-)
+FIXTURE_NAME = "version-5/5e1c89f8" if "--released" in sys.argv else f"version-{STORE_VERSION}"
+FIXTURE_PATH = Path(__file__).resolve().parents[3] / "crates/tangle/tests/fixtures" / FIXTURE_NAME / "browser.json"
 HELPERS = """
 const openDirectory = async () => (await navigator.storage.getDirectory()).getDirectoryHandle("tangle", { create: true });
 async function describeDevice(tab) {
