@@ -71,8 +71,8 @@ impl Caller {
             if is_longer_than_id && tangle_device::Contact::is_ticket(&query) {
                 return Ok(query);
             }
-            let result = match (node.find_person(feed, &query), &node.list_feed_tangles(feed)[..]) {
-                (Err(Error::View(ViewError::NoMatch { .. })), &[predecessor, _]) => {
+            let result = match (node.find_person(feed, &query), node.get_successors().find_predecessor(&feed)) {
+                (Err(Error::View(ViewError::NoMatch { .. })), Some(predecessor)) => {
                     node.find_person(predecessor, &query)
                 }
                 (result, _) => result,
@@ -109,14 +109,15 @@ fn find_feed(node: &mut DeviceNode, query: &str, scope: Option<&[TangleId]>) -> 
         Ok(feed) if !node.is_feed_followed(&feed) => return Ok(feed),
         Ok(feed) => {
             let stored_name = node.get_feed_name(feed)?;
-            if node.read_feed_profile(feed)?.name.is_none_or(|name| Some(name) == stored_name) {
+            node.list_feed_tangles(feed).into_iter().try_for_each(|tangle| node.read_feed_profile(tangle).map(drop))?;
+            if node.get_feed_name(feed)? == stored_name {
                 return Ok(feed);
             }
         }
         Err(Error::View(_)) => {}
         Err(error) => return Err(error),
     }
-    list_visible_feeds(node, scope).into_iter().try_for_each(|feed| node.get_overview(feed).map(drop))?;
+    list_visible_feeds(node, scope).into_iter().try_for_each(|feed| node.get_feed_overview(feed).map(drop))?;
     match_feed(node, query, scope)
 }
 

@@ -53,9 +53,7 @@ fn describe_members(
     feed: TangleId,
     members: &Subjects<IdentityId>,
 ) -> AccessWarning {
-    // Only the predecessor knows a person who has no role in the successor.
-    let tangle = if code == Code::UnconvertedMembers { node.list_feed_tangles(feed)[0] } else { feed };
-    let mut names = node.list_names(tangle, &members.listed).unwrap_or_default().into_iter();
+    let mut names = node.list_feed_names(feed, &members.listed).unwrap_or_default().into_iter();
     let describe_person = |identity: &IdentityId| Person {
         identity: identity.to_string(),
         name: names.next().unwrap_or_else(|| shorten_id(identity)),

@@ -28,9 +28,9 @@ pub use handle::{FilePool, mount_file_pool};
 #[cfg(unix)]
 pub use handle::{RepairRequest, create_export_file};
 pub use node::{
-    AccessChange, AccessChangeId, AccessReport, AccessWarning, DeviceNode, Enrollment, EnrollmentNode, ImportId,
-    Membership, NodeOptions, PairingGrant, Plaintext, RecoveryRequest, RestoreProgress, Subjects, Successors, SyncId,
-    get_invite_network,
+    AccessChange, AccessChangeId, AccessReport, AccessWarning, DeviceNode, Enrollment, EnrollmentNode, FeedTangles,
+    ImportId, Membership, NodeOptions, PairingGrant, Plaintext, RecoveryRequest, RestoreProgress, Subjects, Successors,
+    SyncId, get_invite_network,
 };
 pub use node::{AppRequest, Draft, LostAction, RepairReport};
 pub use phrase::{PhraseLanguage, RecoveryPhrase};

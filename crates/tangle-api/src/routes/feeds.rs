@@ -120,9 +120,7 @@ pub async fn unfollow_feed(caller: Caller, Path(feed): Path<String>) -> ApiResul
 /// Gives up the person's role and stops following.
 #[utoipa::path(post, path = "/v1/feeds/{feed}/leave", params(("feed" = String, Path)), responses((status = 204)))]
 pub async fn leave_feed(caller: Caller, Path(feed): Path<String>) -> ApiResult<StatusCode> {
-    for tangle in caller.resolve_tangles(&feed).await?.into_iter().rev() {
-        caller.device.leave_feed(tangle).await?;
-    }
+    caller.device.leave_feed(caller.resolve_feed(&feed).await?).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use axum::Json;
 use axum::http::StatusCode;
 use tangle_core::{IdentityId, LapsedGrant, TangleId};
-use tangle_device::{AccessChange, AccessReport, ErrorKind, Membership, parse_contacts};
+use tangle_device::{AccessChange, AccessReport, Membership, parse_contacts};
 
 use crate::caller::Caller;
 use crate::error::{ApiError, ApiResult};
@@ -64,21 +64,8 @@ pub async fn revoke_members(
         caller.device.call(move |node, _| node.check_admin(feed)).await?;
     }
     let change = AccessChange::Remove { feed, identities: identities.clone(), is_cascading: request.cascade };
-    let mut report = change_access(&caller, change).await?;
+    let report = change_access(&caller, change).await?;
     let tangles = caller.resolve_tangles(&feed.to_string()).await?;
-    if let (&[predecessor, _], true) = (&tangles[..], request.cascade) {
-        // The cascade of the predecessor ends the members that were added there. It may have nobody left to remove.
-        let change = AccessChange::Remove { feed: predecessor, identities: identities.clone(), is_cascading: true };
-        match caller.device.change_access(change).await {
-            Err(error) if matches!(error.get_kind(), ErrorKind::NotFound | ErrorKind::Forbidden) => {}
-            result => {
-                let members = result?.into_iter().flat_map(|earlier| earlier.removed_members);
-                report.removed_members.extend(members.map(|member| Membership { feed, ..member }));
-                let mut listed = BTreeSet::new();
-                report.removed_members.retain(|member| listed.insert((member.feed, member.identity)));
-            }
-        }
-    }
     let mut response = describe_change(&caller, feed, &report).await?;
     if request.remove_posts {
         // A cascade only demotes a member who has another role.
@@ -134,6 +121,7 @@ pub async fn restore_members(
 ) -> ApiResult<Json<MemberList>> {
     let feed = caller.resolve_feed(&feed).await?;
     caller.device.sync_unfollowed_feed(feed).await?;
+    let feed = caller.device.get_successors().resolve_feed(feed);
     let identities = resolve_identities(&caller, feed, request.identities).await?;
     let change = AccessChange::Restore { feed, identities, max_role: request.max_role.map(Into::into) };
     let members = caller.device.change_access(change).await?.map(|report| report.restored_members);
@@ -169,6 +157,8 @@ async fn describe_change(
     feed: TangleId,
     report: &AccessReport,
 ) -> ApiResult<Json<RoleChangeResponse>> {
+    // The lookup of an unfollowed feed may have revealed its conversion.
+    let feed = caller.device.get_successors().resolve_feed(feed);
     Ok(Json(RoleChangeResponse {
         id: report.id.to_string(),
         added_members: describe_memberships(caller, feed, &report.added_members).await?,
@@ -208,7 +198,7 @@ async fn list_names(caller: &Caller, feed: TangleId, identities: Vec<IdentityId>
     if identities.is_empty() {
         return Ok(Vec::new());
     }
-    Ok(caller.device.call(move |node, _| node.list_names(feed, &identities)).await?)
+    Ok(caller.device.call(move |node, _| node.list_feed_names(feed, &identities)).await?)
 }
 
 async fn describe_members(

@@ -149,7 +149,7 @@ impl Authority {
     }
 
     /// Tells whether the post that issues `grant` lists `revoker`, a subject index, among its seniors.
-    pub(super) fn is_listed_senior(&self, revoker: u32, grant: u32) -> bool {
+    pub fn is_listed_senior(&self, revoker: u32, grant: u32) -> bool {
         let grant = self.get_grant(grant);
         self.seen_index.is_some()
             && grant.depth == 1

@@ -54,7 +54,9 @@ impl Composer<'_> {
     ) -> Result<Composition, ComposeError> {
         let drafts = Vec::from_iter(copies.iter().map(|copy| {
             let kind = Kind::Revoke { identities: vec![copy.identity], kept_role: copy.kept_role };
-            (kind, ControlField::Source.encode_id(&copy.source))
+            let body = ControlField::Source.encode_id(&copy.source);
+            let marked_body = ControlField::Departure.append_id(&body, &copy.source).filter(|_| copy.is_departure);
+            (kind, marked_body.unwrap_or(body))
         }));
         self.compose_copies(feed, drafts, RequiredAncestors::default(), |sequence, position, (kind, body)| {
             sequence.sign_revocation(kind, Some(copies[position].source.0), body, dropped_ids)

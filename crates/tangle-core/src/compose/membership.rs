@@ -7,7 +7,7 @@ use bytes::Bytes;
 
 use super::{ComposeError, Composer, Composition, RequiredAncestors};
 use crate::limits::MAX_SUBJECTS;
-use crate::{Graph, IdentityId, Kind, Member, PostFormat, RemovalCause, Role, VerifiedPost};
+use crate::{ControlField, Graph, IdentityId, Kind, Member, PostFormat, PostId, RemovalCause, Role, VerifiedPost};
 
 /// One subject of a `revoke`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -16,18 +16,20 @@ pub struct Removal {
     /// The highest role whose grants stay.
     pub kept_role: Option<Role>,
     pub cause: Option<RemovalCause>,
+    /// The `revoke` that it copies from the other tangle of a converted feed.
+    pub source: Option<PostId>,
 }
 
 impl Removal {
     /// Returns a removal that keeps no role and belongs to no cascade.
     pub fn new(identity: IdentityId) -> Self {
-        Self { identity, kept_role: None, cause: None }
+        Self { identity, kept_role: None, cause: None, source: None }
     }
 }
 
 impl From<(IdentityId, Option<Role>)> for Removal {
     fn from((identity, kept_role): (IdentityId, Option<Role>)) -> Self {
-        Self { identity, kept_role, cause: None }
+        Self { kept_role, ..Self::new(identity) }
     }
 }
 
@@ -111,11 +113,12 @@ impl Composer<'_> {
             return Err(crate::Rejection::SelfRevocationWithOthers.into());
         }
         let mut identities_by_terms = BTreeMap::<_, Vec<_>>::new();
-        for &Removal { identity, kept_role, cause } in subjects {
-            identities_by_terms.entry((cause, kept_role)).or_default().push(identity);
+        for &Removal { identity, kept_role, cause, source } in subjects {
+            identities_by_terms.entry((cause, kept_role, source)).or_default().push(identity);
         }
-        let drafts = identities_by_terms.iter().flat_map(|(&(cause, kept_role), identities)| {
+        let drafts = identities_by_terms.iter().flat_map(|(&(cause, kept_role, source), identities)| {
             let body = cause.map(RemovalCause::encode).unwrap_or_default();
+            let body = source.and_then(|source| ControlField::Source.append_id(&body, &source)).unwrap_or(body);
             let chunks = identities.chunks(MAX_SUBJECTS);
             chunks.map(move |chunk| (Kind::Revoke { identities: chunk.to_vec(), kept_role }, body.clone()))
         });

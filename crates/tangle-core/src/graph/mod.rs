@@ -33,7 +33,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::bundles::Bundle;
 pub use self::cancelled_proofs::CancelledProofs;
-pub use self::cascades::{Addition, CascadeInputs, CascadePlan, CascadeRecord, RemovalCause};
+pub use self::cascades::{Addition, CascadeInputs, CascadePlan, CascadeRecord, GrantOrigins, RemovalCause};
 pub use self::chains::Chain;
 use self::chains::ChainIndex;
 pub use self::conversion::{ConversionPlan, GrantCopy, RemovalCopy, RoleCopies, RoleSummary};

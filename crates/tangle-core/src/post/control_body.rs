@@ -27,6 +27,8 @@ pub enum ControlField {
     Successor = 6,
     /// The grant or revocation that this one copies from the other tangle of a converted feed.
     Source = 7,
+    /// In the copy of a `revoke` with which a member has left: that `revoke`.
+    Departure = 8,
 }
 
 impl ControlField {

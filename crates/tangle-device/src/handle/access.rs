@@ -8,9 +8,13 @@ use crate::error::{AccessError, FeedError};
 use crate::{AccessChange, AccessReport, Contact, KeyInfo, Member, Result};
 
 impl Device {
-    /// Runs `change` as [`DeviceNode::start_access_change`](crate::DeviceNode::start_access_change) describes. Returns
-    /// `None` if there was nothing to sign.
-    pub async fn change_access(&self, change: AccessChange) -> Result<Option<AccessReport>> {
+    /// Runs `change` as [`DeviceNode::start_access_change`](crate::DeviceNode::start_access_change) describes, in all
+    /// tangles of its feed. Returns `None` if there was nothing to sign.
+    pub async fn change_access(&self, mut change: AccessChange) -> Result<Option<AccessReport>> {
+        use AccessChange::{Grant, Leave, Remove, Restore};
+        if let Grant { feed, .. } | Remove { feed, .. } | Leave { feed } | Restore { feed, .. } = &mut change {
+            *feed = self.get_successors().resolve_feed(*feed);
+        }
         let id =
             self.call(move |node, now| check_writes(node).and_then(|()| node.start_access_change(now, change))).await?;
         let report = self.0.driver.wait_for(move |node| node.take_access_result(id).transpose()).await?;
@@ -56,7 +60,7 @@ impl Device {
     /// if that is unfollowed.
     pub async fn list_lapsed_members(&self, feed: TangleId) -> Result<Vec<LapsedGrant>> {
         self.sync_unfollowed_feed(feed).await?;
-        self.call(move |node, _| node.list_lapsed_members(feed)).await
+        self.call(move |node, _| node.list_lapsed_members(node.get_successors().resolve_feed(feed))).await
     }
 
     /// If `feed` is unfollowed, syncs it for a while, and waits until the relays have sent it. Fails if they have not, unless the

@@ -12,16 +12,17 @@ use crate::{DeviceNode, Result, Successors};
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl Device {
-    /// Returns the converted feeds. The other methods treat the two tangles of one as separate feeds.
+    /// Returns the converted feeds. Most other methods take one tangle.
     pub fn get_successors(&self) -> &Successors {
         &self.0.successors
     }
 
-    /// Converts a feed that the person owns to the experimental post format 2, and returns its successor. A repeated call
+    /// Converts a feed that the person owns to post format 2, and returns its successor. A repeated call
     /// continues an interrupted one.
     ///
     /// When online, it catches up first, and tells the members only once a relay has taken the successor.
     pub async fn convert_feed(&self, feed: TangleId) -> Result<TangleId> {
+        let feed = self.call(move |node, _| node.resolve_converted_feed(feed)).await?;
         self.catch_up_on_feed(feed).await?;
         let successor = self.prepare_successor(feed).await?;
         let has_answer =

@@ -77,9 +77,13 @@ fn find_name_posts(graph: &Graph) -> Option<(Bytes, Vec<u32>)> {
 impl DeviceNode {
     /// Returns the name that `feed` had when its [profile](Self::read_feed_profile) was last read.
     pub fn get_feed_name(&mut self, feed: TangleId) -> Result<Option<String>> {
-        PRESENT_NAMES
-            .get(self.get_store(), &feed.0)
-            .map_or_else(|| self.get_first_feed_name(feed), |name| Ok(Some(name)))
+        self.find_present_name(feed).map_or_else(|| self.get_first_feed_name(feed), |name| Ok(Some(name)))
+    }
+
+    /// A successor that has not been renamed takes the renames of its predecessor.
+    fn find_present_name(&self, feed: TangleId) -> Option<String> {
+        let mut tangles = [feed].into_iter().chain(self.get_successors().find_predecessor(&feed));
+        tangles.find_map(|tangle| PRESENT_NAMES.get(self.get_store(), &tangle.0))
     }
 
     /// `name` is `None` for a feed that has not been renamed.

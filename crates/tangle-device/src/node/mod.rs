@@ -53,7 +53,9 @@ use tangle_store::{Source, Store};
 use tangle_sync::Time;
 
 pub(crate) use self::access::check_identity_count;
-pub use self::access::{AccessChange, AccessChangeId, AccessReport, AccessWarning, Membership, Subjects, Successors};
+pub use self::access::{
+    AccessChange, AccessChangeId, AccessReport, AccessWarning, FeedTangles, Membership, Subjects, Successors,
+};
 pub use self::commit::ImportId;
 pub(crate) use self::context::Context;
 pub use self::enrollment::{Enrollment, EnrollmentNode, RecoveryRequest};

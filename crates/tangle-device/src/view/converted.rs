@@ -1,7 +1,7 @@
 //! Reads a converted feed as one: the predecessor's messages come before the successor's. For any other feed, each method
 //! equals the one for a single tangle.
 
-use tangle_core::{PostId, Role, TangleId};
+use tangle_core::{IdentityId, PostId, Role, TangleId};
 
 use super::{FeedOverview, Page, PageCursor, RemovedMember, RenderedPost};
 use crate::{DeviceNode, Result};
@@ -64,6 +64,7 @@ impl DeviceNode {
         let mut new = self.get_overview(feed)?;
         let [predecessor, _] = self.list_feed_tangles(feed)[..] else { return Ok(new) };
         let old = self.get_overview(predecessor)?;
+        new.profile.name = new.profile.name.or(old.profile.name);
         if new.profile.description.is_empty() {
             new.profile.description = old.profile.description;
         }
@@ -75,6 +76,19 @@ impl DeviceNode {
             digest: PostId(blake3::hash((old.digest + &new.digest).as_bytes()).into()).to_string(),
             ..new
         })
+    }
+
+    /// Like [`DeviceNode::list_names`]. The predecessor names those who have had a role only there.
+    pub fn list_feed_names(&mut self, feed: TangleId, identities: &[IdentityId]) -> Result<Vec<String>> {
+        let tangles = self.get_successors().resolve_tangles(feed);
+        let mut names = self.list_names(tangles.id, identities)?;
+        let Some(predecessor) = tangles.predecessor else { return Ok(names) };
+        for (identity, name) in std::iter::zip(identities, &mut names) {
+            if self.get_store_mut().read_graph(&tangles.id, |graph| graph.list_role_changes(identity).is_empty())? {
+                *name = self.list_names(predecessor, &[*identity])?.concat();
+            }
+        }
+        Ok(names)
     }
 
     /// Like [`DeviceNode::find_last_post`].

@@ -4,6 +4,7 @@
 //! `docs/specification/authorization.md` states the rules. In format 2 they read the dense context of a post in place
 //! of its past.
 
+mod inheritance;
 mod lapses;
 mod provenance;
 mod records;
@@ -13,6 +14,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
 
+pub use self::inheritance::GrantOrigins;
+use self::inheritance::Trace;
 use self::provenance::{Origin, Provenance, Rules};
 pub use self::records::{CascadeRecord, RemovalCause};
 use self::records::{KeyDirectory, KeySubjects, select_records_in_force};
@@ -28,8 +31,10 @@ pub struct CascadeInputs<'a> {
     pub records: &'a [&'a CascadeRecord],
     /// Maps the entries of grants to those of the invites that they answer.
     pub invited_grants: &'a BTreeMap<u32, u32>,
-    /// The entries of the grants that copy a live one from the other tangle of a converted feed. They derive from nothing here.
+    /// The entries of the grants that copy a live one from the other tangle of a converted feed. They derive only as that does.
     pub inherited_grants: &'a BTreeSet<u32>,
+    /// What derives from the cascades in that other tangle.
+    pub partner_origins: &'a GrantOrigins,
     /// The subjects and the signer of a command. Its `id` differs from those of `records`.
     pub request: Option<&'a CascadeRecord>,
 }
@@ -66,7 +71,9 @@ impl<'a> CascadeInputs<'a> {
     pub fn new(identity_log: &'a Graph) -> Self {
         static NO_INVITES: BTreeMap<u32, u32> = BTreeMap::new();
         static NO_GRANTS: BTreeSet<u32> = BTreeSet::new();
-        Self { identity_log, records: &[], invited_grants: &NO_INVITES, inherited_grants: &NO_GRANTS, request: None }
+        static NO_ORIGINS: GrantOrigins = GrantOrigins::EMPTY;
+        let (invited_grants, inherited_grants, partner_origins) = (&NO_INVITES, &NO_GRANTS, &NO_ORIGINS);
+        Self { identity_log, records: &[], invited_grants, inherited_grants, partner_origins, request: None }
     }
 }
 
@@ -109,19 +116,30 @@ impl Graph {
         let senior_grants = RefCell::new(HashMap::default());
         // The person cannot remove an admin who has a senior grant, so that admin's further additions stay too.
         let is_removable = |grant: u32, origin: Origin| {
-            let (revoker, subject) =
-                (records[&origin].identity, self.authority.get_grant_subject(grant).get_identity());
+            // An inherited origin may name a record that only the other tangle links.
+            let Some(revoker) = records.get(&origin).map(|record| record.identity) else { return false };
+            let subject = self.authority.get_grant_subject(grant).get_identity();
+            let revoker_subject =
+                self.iterate_role_grants(&revoker).next().map(|own| self.authority.get_grant(own).subject);
             let is_senior = |&other: &u32| {
-                let mut chain = self.authority.iterate_chain(other).skip(1);
-                chain.all(|proof| self.authority.get_grant_subject(proof).get_identity() != revoker)
+                let mut chain = self.authority.iterate_chain(other);
+                let is_listed = |proof| revoker_subject.is_some_and(|own| self.authority.is_listed_senior(own, proof));
+                !chain.any(|proof| {
+                    is_listed(proof)
+                        || proof != other && self.authority.get_grant_subject(proof).get_identity() == revoker
+                })
             };
             let list_senior_grants = || Vec::from_iter(self.iterate_admin_grants(&subject).filter(is_senior));
             let (senior_grants, control) = (&mut *senior_grants.borrow_mut(), self.authority.get_grant(grant).control);
             let senior_grants = senior_grants.entry((revoker, subject)).or_insert_with(list_senior_grants);
             senior_grants.iter().all(|&other| self.is_cancelled_in_context(other, control))
         };
+        let mut subject_grants = inputs.partner_origins.index_subject_grants(Trace::Records(scope), self);
+        subject_grants.retain(|_, origin| records.contains_key(origin));
+        subject_grants.extend(self.index_subject_grants(&records, scope));
         let rules = Rules {
-            subject_grants: self.index_subject_grants(&records, scope),
+            trace: Trace::Records(scope),
+            subject_grants,
             is_transitive: &|grant, origin| !is_continued || is_removable(grant, origin),
             is_trusted: &|grant, origin| {
                 origin.is_none() && cascaded.is_none_or(|cascaded| cascaded.find_grant_origin(grant).is_none())
@@ -212,7 +230,7 @@ impl Graph {
 }
 
 /// How far a search from the subjects of records goes.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Scope {
     /// Through every derived admin.
     Complete,
@@ -275,13 +293,16 @@ impl<'a> CascadePlan<'a> {
         additions
     }
 
-    fn list_own_additions(&self, records: &[&'a CascadeRecord], scope: Scope) -> Vec<Addition> {
+    /// Returns `None` if the person has none of `records`.
+    fn trace_own_records(&self, records: &[&'a CascadeRecord], scope: Scope) -> Option<Provenance<'a>> {
         let identity = self.inputs.identity_log.tangle();
         let records = Vec::from_iter(records.iter().copied().filter(|record| record.identity == identity));
-        if records.is_empty() {
-            return Vec::new();
-        }
-        let provenance = self.feed.trace_records(self.inputs, &records, scope, Some(&self.cascaded));
+        (!records.is_empty()).then(|| self.feed.trace_records(self.inputs, &records, scope, Some(&self.cascaded)))
+    }
+
+    fn list_own_additions(&self, records: &[&'a CascadeRecord], scope: Scope) -> Vec<Addition> {
+        let identity = self.inputs.identity_log.tangle();
+        let Some(provenance) = self.trace_own_records(records, scope) else { return Vec::new() };
         let mut additions = self.list_derived_members(&provenance, |_, _| true);
         additions.retain(|addition| self.feed.may_remove(&identity, &addition.identity));
         additions
@@ -299,7 +320,8 @@ impl<'a> CascadePlan<'a> {
         let find_addition = |identity: IdentityId| {
             let (mut derived_grants, other_grants): (Vec<_>, Vec<_>) =
                 feed.iterate_role_grants(&identity).partition(|&grant| provenance.find_grant_origin(grant).is_some());
-            derived_grants.retain(|&grant| feed.is_live(grant));
+            // The tangle of an original knows the member's other grants, so it decides, and the removal is copied from there.
+            derived_grants.retain(|&grant| feed.is_live(grant) && provenance.find_local_origin(grant).is_some());
             let highest_grant = derived_grants.iter().copied().max_by_key(|&grant| get_role(grant))?;
             let kept_grants = other_grants.into_iter().filter(|&grant| {
                 self.cascaded.find_grant_origin(grant).is_none() && is_independent(grant, &derived_grants)
@@ -334,6 +356,7 @@ impl<'a> CascadePlan<'a> {
                 })
             };
             let rules = Rules {
+                trace: Trace::RevokedKeys,
                 subject_grants: HashMap::default(),
                 is_transitive: &|_, _| true,
                 is_trusted: &|grant, _| self.cascaded.find_grant_origin(grant).is_none(),

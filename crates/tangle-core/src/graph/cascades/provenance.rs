@@ -1,10 +1,12 @@
 //! Which posts derive from a set of keys and admins: by their proofs, by the invites that they answer, and transitively.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 
 use foldhash::HashMap;
 
 use super::CascadeInputs;
+use super::inheritance::Trace;
 use crate::authorization::get_present;
 use crate::{Graph, IdentityId, PostId, PublicKey, Role};
 
@@ -16,6 +18,7 @@ pub(super) type FindKeyOrigin<'a> = dyn Fn(&(IdentityId, PublicKey), u32) -> Opt
 
 /// How a search passes through admin grants.
 pub(super) struct Rules<'a> {
+    pub trace: Trace,
     /// The admin grants of the subjects, at which the search starts.
     pub subject_grants: HashMap<u32, Origin>,
     /// Tells whether the posts under a derived admin grant are derived too.
@@ -30,6 +33,7 @@ pub(super) struct Rules<'a> {
 pub(super) struct Provenance<'a> {
     feed: &'a Graph,
     inputs: CascadeInputs<'a>,
+    trace: Trace,
     find_key_origin: Box<FindKeyOrigin<'a>>,
     subject_grants: HashMap<u32, Origin>,
     derived_admin_grants: HashMap<u32, Origin>,
@@ -49,6 +53,7 @@ impl<'a> Provenance<'a> {
         let mut provenance = Self {
             feed,
             inputs,
+            trace: rules.trace,
             find_key_origin,
             subject_grants: rules.subject_grants,
             derived_admin_grants: HashMap::default(),
@@ -79,6 +84,33 @@ impl<'a> Provenance<'a> {
     }
 
     pub fn find_grant_origin(&self, grant: u32) -> Option<Origin> {
+        let find_inherited = || self.inputs.partner_origins.find_inherited_origin(self.trace, self.feed, grant);
+        self.find_local_origin(grant).or_else(find_inherited)
+    }
+
+    /// Returns the origin that a copy of `grant` inherits. A conversion copies one of an admin's grants, which then stands for
+    /// those that justify the admin's posts too.
+    pub fn find_inheritable_origin(&self, grant: u32) -> Option<Origin> {
+        let (origin, details) = (self.find_grant_origin(grant)?, self.feed.authority.get_grant(grant));
+        if details.get_role() < Role::Admin {
+            return Some(origin);
+        }
+        let mut alternatives = self.trusted_admin_grants.get(&details.subject).into_iter().flatten();
+        let is_justified = alternatives.any(|&(other, other_origin)| {
+            other_origin != Some(origin)
+                && self.feed.is_live(other)
+                && self.feed.describe_dense_grant(other).2.is_none()
+        });
+        (!is_justified && self.derived_admin_grants.contains_key(&grant)).then_some(origin)
+    }
+
+    /// Iterates over [`Rules::subject_grants`] in ascending order.
+    pub fn iterate_subject_grants(&self) -> impl Iterator<Item = (u32, Origin)> {
+        BTreeMap::from_iter(self.subject_grants.iter().map(|(grant, origin)| (*grant, *origin))).into_iter()
+    }
+
+    /// Like [`find_grant_origin`](Self::find_grant_origin), without the origin that a copy inherits.
+    pub fn find_local_origin(&self, grant: u32) -> Option<Origin> {
         get_present(self.feed.authority.get_grant(grant).proof)?;
         let index = self.feed.get_original_grant(self.feed.get_grant_index(grant));
         if self.inputs.inherited_grants.contains(&index) { None } else { self.find_post_origin(index) }
@@ -130,7 +162,7 @@ impl Graph {
     }
 
     /// Returns the grants of the owner and of all admins, live or not, ancestors first.
-    fn list_admin_grants(&self) -> Vec<u32> {
+    pub(super) fn list_admin_grants(&self) -> Vec<u32> {
         let admins = self.authority.iterate_admins();
         let mut grants = Vec::from_iter(admins.flat_map(|admin| self.iterate_admin_grants(&admin.get_identity())));
         grants.sort_unstable();

@@ -9,7 +9,15 @@ use std::collections::BTreeSet;
 pub use self::plan::{ConversionPlan, GrantCopy, RemovalCopy, RoleCopies};
 pub use self::roles::RoleSummary;
 use super::Graph;
-use crate::{ControlField, IdentityId, PostFormat, TangleId};
+use crate::{ControlField, IdentityId, Kind, Post, PostFormat, TangleId};
+
+impl Post {
+    /// Tells whether this is a `revoke` with which `subject` has left, or the copy of one in a converted feed.
+    pub fn is_departure_of(&self, subject: &IdentityId) -> bool {
+        matches!(self.kind(), Kind::Revoke { .. })
+            && (self.identity() == *subject || ControlField::Departure.find_id(self).is_some())
+    }
+}
 
 impl Graph {
     /// Returns the feed that the root claims to be converted from. Only that feed's own posts prove the claim.
@@ -49,6 +57,18 @@ impl Graph {
     ///
     /// So a revoked key converts no feed. The notice that revokes an honest converting key names the successor again.
     pub fn list_successors(&self) -> Vec<TangleId> {
+        self.select_successors(true)
+    }
+
+    /// Lists the named successors that do not continue the feed, those of revoked keys last. Each can have saved posts.
+    pub fn list_superseded_successors(&self) -> Vec<TangleId> {
+        let (successors, mut revoked_successors) = (self.list_successors(), self.select_successors(false));
+        revoked_successors.retain(|successor| !successors.contains(successor));
+        successors.into_iter().skip(1).chain(revoked_successors).collect()
+    }
+
+    /// Lists the distinct successors in the notices for which `is_key_live` tells whether their keys are live, the last one first.
+    fn select_successors(&self, is_key_live: bool) -> Vec<TangleId> {
         let (authority, notices) = (&self.authority, self.list_owner_notices());
         let find_id = |notice: u32| ControlField::Successor.find_id(authority.get_post(notice));
         let has_live_key = |&notice: &u32| {
@@ -56,9 +76,9 @@ impl Graph {
             self.is_live(key_grant)
                 || !notices.iter().any(|&other| authority.is_cancelled(key_grant, authority.get_control(other).history))
         };
-        let conversions = notices.iter().copied().filter(|&notice| find_id(notice).is_some()).filter(has_live_key);
+        let conversions = notices.iter().copied().filter(|&notice| find_id(notice).is_some());
         let get_index = |notice: u32| authority.get_control(notice).log_index;
-        let mut conversions = Vec::from_iter(conversions);
+        let mut conversions = Vec::from_iter(conversions.filter(|notice| has_live_key(notice) == is_key_live));
         conversions.sort_by(|&left, &right| self.compare_display_order(get_index(right), get_index(left)));
         let mut listed_ids = BTreeSet::new();
         let iterate_ids = |notice: u32| ControlField::Successor.iterate_ids(authority.get_post(notice));

@@ -2,11 +2,12 @@
 //!
 //! A copy names its original, and the two form a **pair**. The successor decides: whatever ends one of its grants ends the
 //! other of the pair. A revocation in the predecessor does so only if its author could have signed it in the successor.
+//! A removal in the successor also ends the predecessor's unpaired grants, unless those follow its copy.
 //! A grant in the predecessor is copied only by the key that signed it, so that the revocation of that key reaches the copy.
 
 use std::collections::BTreeSet;
 
-use super::roles::{CancellerSummary, GrantSummary, MemberSummary, RoleSummary};
+use super::roles::{CancellerSummary, GrantSummary, MemberSummary, RemovalSummary, RoleSummary};
 use crate::limits::MAX_SENIORS;
 use crate::{IdentityId, PostId, PublicKey, Role};
 
@@ -30,6 +31,8 @@ pub struct RemovalCopy {
     pub source: PostId,
     /// The key that signed it.
     pub cause_key: PublicKey,
+    /// Whether the member signed it.
+    pub is_departure: bool,
 }
 
 /// The posts that one tangle lacks. The grants go first.
@@ -140,7 +143,9 @@ impl Planner<'_> {
                 // Whoever signs a copy has seniority over it, and it lapses with that key.
                 let is_original = grant.source == Some(partner.id);
                 let is_decision = |other: &&CancellerSummary| {
-                    other.source.is_none() && !other.is_late && (other.is_direct || is_original)
+                    // All copies of a revocation are one operation, so none cancels a grant that follows the first.
+                    let is_copied = new.removals.iter().any(|copy| copy.source == Some(other.id));
+                    other.source.is_none() && !other.is_late && !is_copied && (other.is_direct || is_original)
                 };
                 for canceller in partner.cancellers.iter().filter(is_decision) {
                     let (author, cause_key) = canceller.author;
@@ -164,6 +169,7 @@ impl Planner<'_> {
                             kept_role: old.role,
                             source: canceller.id,
                             cause_key,
+                            is_departure: author == identity && canceller.is_direct,
                         });
                     }
                     return true;
@@ -206,10 +212,18 @@ impl Planner<'_> {
         let higher_grants = old.iterate_live_grants().filter(|grant| Some(grant.role) > new.role);
         let mut cancellers =
             higher_grants.flat_map(|grant| new.iterate_partners(grant)).flat_map(|partner| &partner.cancellers);
-        let Some(canceller) = cancellers.next() else { return false };
+        // No grant of the predecessor follows a removal without a copy there, and a removal beats a concurrent grant.
+        let is_uncopied = |removal: &&RemovalSummary| {
+            old.role > new.role.max(removal.kept_role)
+                && removal.source.is_none()
+                && old.removals.iter().all(|copy| copy.source != Some(removal.id))
+        };
+        let removal = new.removals.iter().rfind(is_uncopied).map(|removal| (removal.id, removal.author, true));
+        let find_canceller = || cancellers.next().map(|other| (other.id, other.author, other.is_direct));
+        let Some((source, (author, cause_key), is_direct)) = removal.or_else(find_canceller) else { return false };
         if identity != self.signer.0 && self.old.may_remove(&self.signer.0, old) {
-            let (source, cause_key, copies) = (canceller.id, canceller.author.1, &mut self.plan.predecessor);
-            copies.removals.push(RemovalCopy { identity, kept_role: new.role, source, cause_key });
+            let (is_departure, copies) = (is_direct && author == identity, &mut self.plan.predecessor);
+            copies.removals.push(RemovalCopy { identity, kept_role: new.role, source, cause_key, is_departure });
         }
         true
     }

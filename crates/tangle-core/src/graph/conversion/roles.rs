@@ -10,7 +10,7 @@ use crate::{ControlField, Graph, IdentityId, Kind, Member, PostId, PublicKey, Ro
 pub struct RoleSummary {
     pub(super) owner: Option<IdentityId>,
     pub(super) members: BTreeMap<IdentityId, MemberSummary>,
-    /// The revocations that cancel the dense grants, also those whose sparse grants are live.
+    /// The revocations that name a member or cancel a dense grant, also one whose sparse grant is live.
     pub(super) canceller_ids: BTreeSet<PostId>,
 }
 
@@ -19,6 +19,16 @@ pub(super) struct MemberSummary {
     pub role: Option<Role>,
     /// In log order.
     pub grants: Vec<GrantSummary>,
+    /// The `revoke` posts that name the member, in log order.
+    pub removals: Vec<RemovalSummary>,
+}
+
+pub(super) struct RemovalSummary {
+    pub id: PostId,
+    pub author: (IdentityId, PublicKey),
+    pub kept_role: Option<Role>,
+    /// The revocation of the other tangle that it copies.
+    pub source: Option<PostId>,
 }
 
 pub(super) struct GrantSummary {
@@ -99,11 +109,28 @@ impl Graph {
                 }
                 grants.push(summary);
             }
+            let removals = self.summarize_removals(&identity);
+            canceller_ids.extend(removals.iter().map(|removal| removal.id));
             if Some(identity) != owner && !grants.is_empty() {
-                members.insert(identity, MemberSummary { role: self.get_role(&identity), grants });
+                members.insert(identity, MemberSummary { role: self.get_role(&identity), grants, removals });
             }
         });
         RoleSummary { owner, members, canceller_ids }
+    }
+
+    fn summarize_removals(&self, identity: &IdentityId) -> Vec<RemovalSummary> {
+        let summarize_removal = |index: u32| {
+            let post = self.get_control_post(index)?;
+            let Kind::Revoke { kept_role, .. } = *post.kind() else { return None };
+            let (author, source) = ((post.identity(), post.header().key), ControlField::Source.find_id(post));
+            Some(RemovalSummary { id: post.id(), author, kept_role, source })
+        };
+        self.list_role_changes(identity).into_iter().filter_map(summarize_removal).collect()
+    }
+
+    /// Tells whether a `revoke` names `identity` and copies none from the other tangle.
+    pub fn has_original_removal(&self, identity: &IdentityId) -> bool {
+        self.summarize_removals(identity).iter().any(|removal| removal.source.is_none())
     }
 
     fn summarize_grant(&self, lateness: &Lateness, grant: u32) -> GrantSummary {

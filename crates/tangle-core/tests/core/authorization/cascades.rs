@@ -89,6 +89,7 @@ impl Theft {
             identity,
             kept_role,
             cause: Some(RemovalCause::Addition(cascade)),
+            source: None,
         }));
         if !removals.is_empty() {
             let composition =

@@ -3,6 +3,7 @@
 mod access;
 mod cascades;
 mod compose;
+mod conversion;
 mod format_2;
 mod held;
 mod key_proofs;

@@ -10,6 +10,7 @@ use tangle_core::{
 };
 use tangle_sync::Time;
 
+use super::conversion::{PartnerInputs, compute_partner_inputs};
 use crate::Result;
 use crate::error::log_failure;
 use crate::node::Context;
@@ -119,6 +120,19 @@ impl OwnRecords {
         request: Option<&CascadeRecord>,
         read: impl Fn(&CascadePlan, &Graph) -> T,
     ) -> Result<T> {
+        let inputs = compute_partner_inputs(context, feed, |context, tangle, inputs| {
+            self.evaluate_tangle(context, (tangle, inputs), request, |plan, _| plan.compute_grant_origins())
+        })?;
+        self.evaluate_tangle(context, (feed, &inputs), request, read)
+    }
+
+    fn evaluate_tangle<T>(
+        &self,
+        context: &mut Context,
+        (feed, PartnerInputs { inherited_grants, partner_origins }): (TangleId, &PartnerInputs),
+        request: Option<&CascadeRecord>,
+        read: impl Fn(&CascadePlan, &Graph) -> T,
+    ) -> Result<T> {
         // An unreadable announcement does not prevent a revocation.
         let invited_grants = match index_invited_grants(context.get_store_mut(), feed) {
             Err(error) if error.is_loading() => return Err(error),
@@ -128,15 +142,15 @@ impl OwnRecords {
         let unrecorded = Vec::from_iter(
             unrecorded.map(|(id, admins)| CascadeRecord { id, ..create_request(context, &[], &admins) }),
         );
-        let inherited_grants = &super::conversion::list_inherited_grants(context, feed)?;
         let identity_log = &context.identity.log;
         Ok(context.engine.get_store_mut().read_uncommitted_graph(&feed, |graph| {
             let other_admins = graph.list_all_time_admins().into_iter().filter(|admin| *admin != identity_log.tangle());
             let posts = other_admins.flat_map(|admin| graph.iterate_identity_posts(&admin));
             let other_records = Vec::from_iter(posts.filter_map(decode_cascade_record));
             let records = &Vec::from_iter(other_records.iter().chain(&unrecorded).chain(&self.0));
+            let invited_grants = &invited_grants;
             let inputs =
-                CascadeInputs { identity_log, records, invited_grants: &invited_grants, inherited_grants, request };
+                CascadeInputs { identity_log, records, invited_grants, inherited_grants, partner_origins, request };
             read(&graph.plan_cascades(inputs), graph)
         })?)
     }

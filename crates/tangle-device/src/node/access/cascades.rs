@@ -69,7 +69,7 @@ impl PendingCascades {
 
 /// Returns the removal or demotion of `addition` by the cascade with the record `cascade`.
 pub(super) fn create_removal(addition: &Addition, cascade: tangle_core::PostId) -> Removal {
-    Removal { identity: addition.identity, kept_role: addition.kept_role, cause: Some(RemovalCause::Addition(cascade)) }
+    Removal { cause: Some(RemovalCause::Addition(cascade)), ..(addition.identity, addition.kept_role).into() }
 }
 
 impl DeviceNode {
@@ -101,6 +101,11 @@ impl DeviceNode {
                 PARTIAL_DOWNLOADS.put(store, &feed.0, &());
             }
             self.enqueue_feed(feed, range.start);
+            // The copies of these grants, and what their subjects have granted, derive from the same cascades.
+            let partner = self.get_successors().resolve_tangles(feed).into_iter().find(|tangle| *tangle != feed);
+            if let Some(partner) = partner.filter(|partner| self.check_managed(partner).is_ok()) {
+                self.enqueue_feed(partner, u32::MAX);
+            }
             self.advance_cascades(now);
         }
         Ok(())
@@ -193,10 +198,8 @@ impl DeviceNode {
 
     fn is_download_awaited(&mut self, now: Time, feed: &TangleId) -> bool {
         // The other tangle of a converted feed has the originals of copied grants.
-        let partner = self.access.conversions.find_partner(feed).filter(|partner| self.is_feed_followed(partner));
-        if partner.is_some_and(|partner| {
-            self.is_relay_expected() && !self.subscriptions.is_synced(&partner) && !self.is_feed_refused(&partner)
-        }) {
+        let partner = self.access.conversions.find_partner(feed);
+        if partner.is_some_and(|partner| self.is_relay_expected() && self.is_sync_pending(&partner)) {
             return true;
         }
         let is_partial = PARTIAL_DOWNLOADS.get(self.get_store(), &feed.0).is_some();

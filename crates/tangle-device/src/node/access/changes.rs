@@ -115,13 +115,16 @@ impl DeviceNode {
     /// and a grant links every key revocation. Afterwards it waits for every reachable home to confirm the revocations.
     pub fn start_access_change(&mut self, now: Time, change: AccessChange) -> Result<AccessChangeId> {
         self.check_access_change(&change)?;
-        let (mut unsynced, mut lookups) = (vec![self.get_changed_tangle(&change)], Vec::new());
+        let (mut unsynced, mut lookups) = (Vec::from_iter(self.get_changed_tangles(&change)), Vec::new());
         if let AccessChange::Remove { feed, .. } | AccessChange::Restore { feed, .. } = &change
             && self.is_relay_expected()
             && !self.is_feed_followed(feed)
         {
             self.look_up_unfollowed_feeds(now, Some(*feed))?;
         }
+        // A predecessor that the device neither syncs nor may read must not delay the change.
+        let named_tangle = self.get_changed_tangles(&change).id;
+        unsynced.retain(|tangle| *tangle == named_tangle || self.is_sync_pending(tangle));
         match &change {
             _ if !self.is_relay_expected() => {}
             AccessChange::Grant { feed, contacts, .. } => {
@@ -164,7 +167,8 @@ impl DeviceNode {
         self.end_feed_lookups(now);
         self.report_unreachable_homes();
         for (id, operation) in std::mem::take(&mut self.access.changes.operations) {
-            if let Some(result) = self.advance_operation(now, id, operation) {
+            if let Some(mut result) = self.advance_operation(now, id, operation) {
+                result.iter_mut().flatten().for_each(|report| report.merge_converted_feeds(self.get_successors()));
                 let results = &mut self.access.changes.results;
                 if results.len() >= MAX_RESULTS {
                     results.pop_first();
@@ -183,9 +187,10 @@ impl DeviceNode {
             let homes = list_homes(roster, confirmed_tangle.as_bytes());
             let homes = homes.iter().filter(|home| !confirming_relays.contains(home));
             let addresses = Vec::from_iter(homes.filter_map(|home| Some(roster.find_relay(home)?.address.clone())));
+            let confirmed_tangles = self.get_successors().resolve_tangles(confirmed_tangle);
             for operation in self.access.changes.operations.values_mut() {
                 if let Phase::Confirming { report, tangle, .. } = &mut operation.phase
-                    && [confirmed_tangle, self.context.identity.id].contains(tangle)
+                    && (*tangle == self.context.identity.id || confirmed_tangles.contains(tangle))
                 {
                     report.unreachable_homes.extend(addresses.iter().cloned());
                 }
@@ -226,7 +231,7 @@ impl DeviceNode {
                         .park_operation(id, Phase::CatchingUp { change, unsynced: Vec::new(), lookups });
                 };
                 self.access.changes.end_lookups(&lookups);
-                let tangle = self.get_changed_tangle(&change);
+                let tangle = self.get_changed_tangles(&change).id;
                 let (keys, is_cascading) = match &change {
                     AccessChange::RevokeKeys { keys, is_cascading } => {
                         (keys::select_device_keys(&self.context, keys), *is_cascading)
@@ -264,10 +269,11 @@ impl DeviceNode {
                         report.set_remaining_members(effects.added_members);
                     }
                 }
-                self.update_delivery_state(&mut report, &tangle);
+                self.update_delivery_state(&mut report, self.get_named_tangles(tangle));
                 report.is_confirmed &= unsynced.iter().all(|feed| self.subscriptions.is_synced(feed));
                 report.is_confirmed &=
-                    !report.removed_members.iter().any(|member| self.access.deliveries.is_unconfirmed(&member.feed));
+                    !report.removed_members.iter().any(|member| self.is_feed_unconfirmed(member.feed));
+                report.is_confirmed &= !self.has_pending_copies(&report, tangle);
                 Some(Ok(Some(report)))
             }
         }
@@ -285,12 +291,22 @@ impl DeviceNode {
         unsynced.len() + 4 * unsigned_count + deliveries.iterate_tangles().map(count_steps).sum::<usize>()
     }
 
+    /// Tells whether a revocation in `tangle` or in a feed of `report` may still need its copy in a converted feed.
+    fn has_pending_copies(&self, report: &AccessReport, tangle: TangleId) -> bool {
+        let feeds = BTreeSet::from_iter(report.removed_members.iter().map(|member| member.feed).chain([tangle]));
+        feeds.into_iter().any(|feed| self.is_role_copy_pending(feed))
+    }
+
     fn is_waiting(&self, now: Time, operation: &mut Operation) -> bool {
         let (subscriptions, identity) = (&self.subscriptions, &self.context.identity.id);
         match &mut operation.phase {
             Phase::CatchingUp { change, unsynced, .. } => {
                 while unsynced.pop_if(|tangle| subscriptions.is_synced(tangle)).is_some() {}
-                let AccessChange::Grant { contacts, .. } = change else { return !unsynced.is_empty() };
+                let AccessChange::Grant { contacts, .. } = change else {
+                    // The download of an unfollowed feed can reveal its other tangle.
+                    let tangle = self.get_changed_tangles(change).id;
+                    return !unsynced.is_empty() || self.is_role_copy_pending(tangle);
+                };
                 if unsynced.is_empty() {
                     operation.deadline = operation.deadline.min(now.monotonic + UNKNOWN_IDENTITY_TIMEOUT);
                 }
@@ -298,7 +314,11 @@ impl DeviceNode {
                 !unsynced.is_empty()
                     || bare_ids.any(|contact| self.get_store().get_committed_log(&contact.identity).is_empty())
             }
-            Phase::Confirming { tangle, .. } if tangle != identity => self.access.deliveries.is_in_progress(tangle),
+            Phase::Confirming { report, tangle, .. } if self.has_pending_copies(report, *tangle) => true,
+            Phase::Confirming { tangle, .. } if tangle != identity => {
+                let mut tangles = self.get_successors().resolve_tangles(*tangle).into_iter();
+                tangles.any(|tangle| self.access.deliveries.is_in_progress(&tangle))
+            }
             Phase::Confirming { unsynced, is_cascading, .. } => {
                 while unsynced.pop_if(|feed| subscriptions.is_synced(feed)).is_some() {}
                 // A notice waits without end for a home that cannot catch up.

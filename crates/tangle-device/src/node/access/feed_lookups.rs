@@ -28,15 +28,26 @@ impl FeedLookups {
 }
 
 impl DeviceNode {
-    /// Syncs the unfollowed feeds for a minute, or only `feed` if it is one of them. Returns them.
+    /// Syncs the unfollowed feeds for a minute, or only the tangles of `feed` among them. Returns them.
     pub fn look_up_unfollowed_feeds(&mut self, now: Time, feed: Option<TangleId>) -> Result<Vec<TangleId>> {
         let mut feeds = self.feed_list.list_unfollowed_feeds(&mut self.context)?;
-        feeds.retain(|other| self.gateway.network.is_some() && feed.is_none_or(|feed| feed == *other));
+        let tangles = feed.map(|feed| self.get_successors().resolve_tangles(feed));
+        feeds.retain(|other| self.gateway.network.is_some() && tangles.is_none_or(|tangles| tangles.contains(other)));
         for &feed in &feeds {
             self.access.feed_lookups.end_times.insert(feed, now.monotonic + LOOKUP_DURATION);
             self.update_subscription(feed);
         }
         Ok(feeds)
+    }
+
+    /// Syncs both unfollowed tangles of a converted feed, until the lookup of `tangle` ends, or else for a minute.
+    pub(super) fn look_up_partner(&mut self, now: Time, tangle: TangleId, partner: TangleId) {
+        let end_times = &mut self.access.feed_lookups.end_times;
+        if self.gateway.network.is_some() && !end_times.contains_key(&partner) {
+            let end_time = *end_times.entry(tangle).or_insert(now.monotonic + LOOKUP_DURATION);
+            end_times.insert(partner, end_time);
+            [tangle, partner].into_iter().for_each(|tangle| self.update_subscription(tangle));
+        }
     }
 
     /// If the device uses relays, iterates over the followed feeds that those have neither sent nor refused.

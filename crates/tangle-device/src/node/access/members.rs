@@ -1,16 +1,13 @@
-//! Signing grants, removals and restorations in one feed.
+//! Signing grants and restorations in one feed.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tangle_core::{
-    Addition, Graph, IdentityId, LapseCause, LapsedGrant, Removal, RemovalCause, Role, TangleId, VerifiedPost,
-};
+use tangle_core::{Addition, ControlField, Graph, IdentityId, LapseCause, LapsedGrant, Role, TangleId, VerifiedPost};
 use tangle_sync::Time;
 
-use super::cascade_records::{OwnRecords, compose_after_record, compose_record, create_request};
-use super::cascades::create_removal;
-use super::short_revocation::{compose_revocations, shorten_removals};
-use super::{AccessReport, Membership};
+use super::cascade_records::{OwnRecords, create_request};
+use super::short_revocation::shorten_removals;
+use super::{AccessReport, FeedTangles, Membership};
 use crate::error::AccessError;
 use crate::limits::MAX_REQUEST_IDENTITIES;
 use crate::node::Context;
@@ -56,43 +53,6 @@ pub(super) fn grant_roles(
     Ok(AccessReport { added_members, ..AccessReport::new(ids[0]) })
 }
 
-pub(super) fn remove_members(
-    context: &mut Context,
-    now: Time,
-    (subscriptions, feed): (&Subscriptions, TangleId),
-    identities: &[IdentityId],
-    is_cascading: bool,
-) -> Result<AccessReport> {
-    let own_identity = context.identity.id;
-    let admins = context.get_store_mut().read_uncommitted_graph(&feed, |graph| {
-        Vec::from_iter(identities.iter().copied().filter(|identity| graph.has_been_admin(identity)))
-    })?;
-    let additions = list_admin_additions(context, feed, &admins)?;
-    let removable = context.get_store_mut().read_uncommitted_graph(&feed, |graph| {
-        select_removable(graph, &own_identity, if is_cascading { &additions } else { &[] })
-    })?;
-    let request = create_request(context, &[], if is_cascading { &admins } else { &[] });
-    let record = compose_record(context, now, &request, true)?;
-    let mut subjects = BTreeMap::from_iter(identities.iter().map(|&identity| (identity, Removal::new(identity))));
-    if let Some(cascade) = record.as_ref().map(|record| record.ids[0]) {
-        let cause = Some(RemovalCause::Subject(cascade));
-        subjects.extend(admins.iter().map(|&admin| (admin, Removal { cause, ..Removal::new(admin) })));
-        for addition in &removable {
-            subjects.entry(addition.identity).or_insert_with(|| create_removal(addition, cascade));
-        }
-    }
-    let removals = compose_after_record(context, record.as_ref(), |context| {
-        compose_revocations(context, now, (subscriptions, feed), &Vec::from_iter(subjects.into_values()))
-    })?;
-    if let Some(record) = record {
-        context.insert_composition(record)?;
-        context.get_store_mut().admit_step();
-    }
-    let ids = context.insert_composition(removals)?;
-    let [added_members, removed_members] = [additions, removable].map(|additions| list_memberships(feed, &additions));
-    Ok(AccessReport { added_members, removed_members, ..AccessReport::new(ids[0]) })
-}
-
 /// Returns `None` if nobody is to be restored.
 pub(super) fn restore_members(
     context: &mut Context,
@@ -112,10 +72,11 @@ pub(super) fn restore_members(
 /// Returns the roles that an [`AccessChange::Restore`](super::AccessChange::Restore) grants.
 pub(super) fn select_restored_members(
     context: &mut Context,
-    feed: TangleId,
+    tangles: FeedTangles,
     identities: &[IdentityId],
     max_role: Option<Role>,
 ) -> Result<Vec<Member>> {
+    let feed = tangles.id;
     max_role.map_or(Ok(()), check_grantable)?;
     check_admin(context, feed)?;
     let select_role =
@@ -128,17 +89,15 @@ pub(super) fn select_restored_members(
             role if graph.get_role(&identity) >= Some(role) => Err(AccessError::NotLapsed { identity, feed }),
             role => Ok(Member { identity, role }),
         };
-    let members = OwnRecords::load(context).evaluate_feed(context, feed, None, |plan, graph| {
+    let grants = list_lapsed_grants(context, tangles)?;
+    let members = context.get_store_mut().read_uncommitted_graph(&feed, |graph| {
         if identities.is_empty() {
-            let grants = plan
-                .list_lapsed_grants()
-                .into_iter()
-                .filter(|grant| grant.cause != LapseCause::RemovedEarlier && !grant.is_suspect);
-            return Ok(grants.filter_map(|grant| select_role(graph, &grant).ok()).collect());
+            let grants = grants.iter().filter(|grant| grant.cause != LapseCause::RemovedEarlier && !grant.is_suspect);
+            return Ok(grants.filter_map(|grant| select_role(graph, grant).ok()).collect());
         }
-        let select_named = |&identity| {
-            select_role(graph, &plan.find_lapsed_grant(&identity).ok_or(AccessError::NotLapsed { identity, feed })?)
-        };
+        let grants = BTreeMap::from_iter(grants.iter().map(|grant| (grant.identity, grant)));
+        let select_named =
+            |&identity| select_role(graph, grants.get(&identity).ok_or(AccessError::NotLapsed { identity, feed })?);
         BTreeSet::from_iter(identities).into_iter().map(select_named).collect::<Result<_, AccessError>>()
     })?;
     Ok(members?)
@@ -149,15 +108,42 @@ pub(super) fn select_removable(graph: &Graph, revoker: &IdentityId, additions: &
     additions.iter().filter(|addition| graph.may_remove(revoker, &addition.identity)).copied().collect()
 }
 
-pub(super) fn list_lapsed_grants(context: &mut Context, feed: TangleId) -> Result<Vec<LapsedGrant>> {
-    OwnRecords::load(context).evaluate_feed(context, feed, None, |plan, _| plan.list_lapsed_grants())
+/// In a converted feed, the tangle that has the original of a revocation describes the lapse.
+pub(super) fn list_lapsed_grants(context: &mut Context, tangles: FeedTangles) -> Result<Vec<LapsedGrant>> {
+    let records = OwnRecords::load(context);
+    let grants = records.evaluate_feed(context, tangles.id, None, |plan, _| plan.list_lapsed_grants())?;
+    let Some(predecessor) = tangles.predecessor else { return Ok(grants) };
+    let is_original = |graph: &Graph, grant: &LapsedGrant| {
+        let post = graph.get_index(&grant.revocation).and_then(|index| graph.get_control_post(index));
+        post.is_none_or(|post| ControlField::Source.find_id(post).is_none())
+    };
+    let earlier_grants = records.evaluate_feed(context, predecessor, None, |plan, graph| {
+        Vec::from_iter(plan.list_lapsed_grants().into_iter().filter(|grant| is_original(graph, grant)))
+    })?;
+    context
+        .get_store_mut()
+        .read_uncommitted_graph(&tangles.id, |graph| {
+            let grants = Vec::from_iter(grants.iter().filter(|grant| is_original(graph, grant)));
+            let listed_ids = BTreeSet::from_iter(grants.iter().map(|grant| grant.identity));
+            let is_offered = |LapsedGrant { identity, role, .. }: &&LapsedGrant| {
+                !listed_ids.contains(identity)
+                    && graph.get_role(identity) < Some(*role)
+                    && !graph.has_original_removal(identity)
+            };
+            earlier_grants.iter().filter(is_offered).chain(grants).cloned().collect()
+        })
+        .map_err(Into::into)
 }
 
-fn list_memberships(feed: TangleId, additions: &[Addition]) -> Vec<Membership> {
+pub(super) fn list_memberships(feed: TangleId, additions: &[Addition]) -> Vec<Membership> {
     additions.iter().map(|addition| Membership::from_addition(feed, addition)).collect()
 }
 
-fn list_admin_additions(context: &mut Context, feed: TangleId, admins: &[IdentityId]) -> Result<Vec<Addition>> {
+pub(super) fn list_admin_additions(
+    context: &mut Context,
+    feed: TangleId,
+    admins: &[IdentityId],
+) -> Result<Vec<Addition>> {
     if admins.is_empty() {
         return Ok(Vec::new());
     }

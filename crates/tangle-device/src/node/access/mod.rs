@@ -1,4 +1,4 @@
-//! Roles and keys: signing their changes (`members`, `keys`, `recovery`) in the right sequence (`changes`), carrying
+//! Roles and keys: signing their changes (`members`, `removals`, `keys`, `recovery`) in the right sequence (`changes`), carrying
 //! revocations into every feed (`notices`) and to every home (`delivery`), finding their side effects (`reviews`,
 //! `feed_lookups`, `feed_discovery`), recording and carrying out cascades (`cascade_records`, `cascades`), and converted feeds
 //! (`conversion`).
@@ -15,6 +15,7 @@ mod members;
 mod migration;
 mod notices;
 mod recovery;
+mod removals;
 mod reviews;
 mod short_revocation;
 mod step_counter;
@@ -23,6 +24,7 @@ mod tests;
 mod types;
 pub(super) mod undelivered;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -30,7 +32,7 @@ use tangle_core::{Graph, IdentityId, LapsedGrant, PostId, PublicKey, Role, Tangl
 use tangle_store::Store;
 use tangle_sync::Time;
 
-pub use self::conversion::Successors;
+pub use self::conversion::{FeedTangles, Successors};
 pub(super) use self::members::check_grantable;
 pub(crate) use self::members::check_identity_count;
 pub(super) use self::short_revocation::compose_revocations;
@@ -70,6 +72,7 @@ impl Access {
     /// Tells whether `tangle` must be synced, followed or not.
     pub fn needs_tangle(&self, tangle: &TangleId) -> bool {
         self.notices.is_pending(tangle)
+            || self.notices.iterate_waiting_feeds(tangle).next().is_some()
             || self.changes.is_looked_up(tangle)
             || self.feed_lookups.contains(tangle)
             || self.pending_cascades.contains(tangle)
@@ -102,7 +105,7 @@ impl Access {
             warnings.extend(self.reviews.list_warnings());
             warnings.extend(self.conversions.list_warnings());
         }
-        warnings
+        AccessWarning::merge_by_feed(warnings, self.conversions.get_successors())
     }
 
     /// Takes the new log entries `range`, before their commit.
@@ -130,23 +133,29 @@ impl DeviceNode {
     /// for the relays. Returns `None` if there is nothing to sign.
     pub fn apply_access_change(&mut self, now: Time, change: AccessChange) -> Result<Option<AccessReport>> {
         self.check_access_change(&change)?;
-        let tangle = self.get_changed_tangle(&change);
-        let previous_revocation = self.access.deliveries.get_last_post(&tangle);
+        let tangles = self.get_changed_tangles(&change);
+        let list_revocations = |node: &Self| {
+            Vec::from_iter(tangles.into_iter().map(|tangle| node.access.deliveries.get_last_post(&tangle)))
+        };
+        let previous_revocations = list_revocations(self);
         let is_departure = match &change {
             AccessChange::Remove { identities, .. } => identities[..] == [self.get_identity()],
             change => matches!(change, AccessChange::Leave { .. }),
         };
-        let may_lack_grant = matches!(change, AccessChange::Leave { .. }) && !self.is_tangle_current(&tangle);
-        let result = self.sign_access_change(now, change);
-        if is_departure && result.is_ok() {
+        let is_leave = matches!(change, AccessChange::Leave { .. });
+        let left_tangles = tangles.into_iter().filter(|tangle| *tangle == tangles.id || self.is_feed_followed(tangle));
+        let left_tangles = left_tangles.filter(|_| is_departure);
+        let left_tangles =
+            Vec::from_iter(left_tangles.map(|tangle| (tangle, is_leave && !self.is_tangle_current(&tangle))));
+        let result = self.sign_access_change(now, change, tangles);
+        for (tangle, may_lack_grant) in left_tangles.into_iter().filter(|_| result.is_ok()) {
             self.invites.joins.record_leave(&mut self.context, now, &mut self.feed_list, tangle, may_lack_grant);
         }
         self.propagate_changes(now);
         let Some(mut report) = result? else { return Ok(None) };
-        self.update_delivery_state(&mut report, &tangle);
+        self.update_delivery_state(&mut report, tangles);
         // A grant that demotes nobody does not wait for the feed's earlier revocations.
-        report.is_confirmed |=
-            tangle != self.get_identity() && self.access.deliveries.get_last_post(&tangle) == previous_revocation;
+        report.is_confirmed |= tangles.id != self.get_identity() && list_revocations(self) == previous_revocations;
         Ok(Some(report))
     }
 
@@ -216,18 +225,20 @@ impl DeviceNode {
     /// Lists the roles that lapsed with a revocation, or that a since-revoked key or admin took.
     pub fn list_lapsed_members(&mut self, feed: TangleId) -> Result<Vec<LapsedGrant>> {
         self.check_managed(&feed)?;
-        members::list_lapsed_grants(&mut self.context, feed)
+        let tangles = self.get_named_tangles(feed);
+        members::list_lapsed_grants(&mut self.context, tangles)
     }
 
     /// Lists all subjects of the feed's [`AccessWarning::SuspectMembers`].
     pub fn list_suspect_members(&self, feed: &TangleId) -> Vec<IdentityId> {
-        self.access.reviews.list_suspects(feed)
+        let tangles = self.get_named_tangles(*feed).into_iter();
+        Vec::from_iter(BTreeSet::from_iter(tangles.flat_map(|tangle| self.access.reviews.list_suspects(&tangle))))
     }
 
     /// Accepts the present roles of `identities` in `feed`, or of everyone if it is empty, and ends this device's
     /// warnings about them.
     pub fn dismiss_member_warnings(&mut self, feed: TangleId, identities: &[IdentityId]) {
-        for tangle in self.list_feed_tangles(feed) {
+        for tangle in self.get_successors().resolve_tangles(feed) {
             self.access.reviews.dismiss_members(&mut self.context, tangle, identities);
             self.dismiss_unverified_epochs(tangle, identities);
         }
@@ -281,40 +292,55 @@ impl DeviceNode {
         }
     }
 
-    fn get_changed_tangle(&self, change: &AccessChange) -> TangleId {
+    /// A change that names a predecessor covers only that, as on a device that lacks the conversion.
+    fn get_named_tangles(&self, feed: TangleId) -> FeedTangles {
+        FeedTangles { id: feed, predecessor: self.get_successors().find_predecessor(&feed) }
+    }
+
+    fn get_changed_tangles(&self, change: &AccessChange) -> FeedTangles {
         use AccessChange::*;
         match change {
-            Grant { feed, .. } | Remove { feed, .. } | Leave { feed } | Restore { feed, .. } => *feed,
-            RevokeKeys { .. } => self.get_identity(),
+            Grant { feed, .. } | Remove { feed, .. } | Leave { feed } | Restore { feed, .. } => {
+                self.get_named_tangles(*feed)
+            }
+            RevokeKeys { .. } => FeedTangles { id: self.get_identity(), predecessor: None },
         }
     }
 
-    fn sign_access_change(&mut self, now: Time, change: AccessChange) -> Result<Option<AccessReport>> {
+    fn sign_access_change(
+        &mut self,
+        now: Time,
+        change: AccessChange,
+        tangles: FeedTangles,
+    ) -> Result<Option<AccessReport>> {
         let Self { context, feed_list, subscriptions, .. } = self;
         match change {
             AccessChange::Grant { feed, contacts, role } => {
                 let grants = contacts.into_iter().map(|contact| (contact, role)).collect();
                 members::grant_roles(context, now, (feed_list, feed), subscriptions, grants).map(Some)
             }
-            AccessChange::Remove { feed, identities, is_cascading } => {
-                members::remove_members(context, now, (subscriptions, feed), &identities, is_cascading).map(Some)
+            AccessChange::Remove { identities, is_cascading, .. } => {
+                removals::remove_members(context, now, (subscriptions, tangles), &identities, is_cascading).map(Some)
             }
-            AccessChange::Leave { feed } => {
-                let report = match context.find_role(feed)? {
+            AccessChange::Leave { .. } => {
+                let identities = [context.identity.id];
+                let roles = tangles.into_iter().map(|tangle| context.find_role(tangle));
+                let report = match roles.collect::<Result<Vec<_>>>()?.into_iter().max().flatten() {
                     None => None,
                     Some(Role::Owner) => return Err(AccessError::OwnerCannotLeave.into()),
-                    Some(_) => Some(members::remove_members(
-                        context,
-                        now,
-                        (subscriptions, feed),
-                        &[context.identity.id],
-                        false,
-                    )?),
+                    Some(_) => {
+                        Some(removals::remove_members(context, now, (subscriptions, tangles), &identities, false)?)
+                    }
                 };
-                feed_list.leave(context, now, feed).map(|()| report)
+                let followed_tangles =
+                    Vec::from_iter(tangles.into_iter().filter(|tangle| feed_list.is_followed(tangle)));
+                followed_tangles
+                    .into_iter()
+                    .try_for_each(|tangle| feed_list.leave(context, now, tangle))
+                    .map(|()| report)
             }
             AccessChange::Restore { feed, identities, max_role } => {
-                let members = members::select_restored_members(context, feed, &identities, max_role)?;
+                let members = members::select_restored_members(context, tangles, &identities, max_role)?;
                 members::restore_members(context, now, (feed_list, feed), subscriptions, members)
             }
             AccessChange::RevokeKeys { keys, is_cascading } => {
@@ -323,9 +349,15 @@ impl DeviceNode {
         }
     }
 
-    fn update_delivery_state(&self, report: &mut AccessReport, tangle: &TangleId) {
-        report.is_confirmed = !self.access.deliveries.is_unconfirmed(tangle);
-        if *tangle == self.get_identity() {
+    /// Tells whether a home may lack a revocation in the feed that `tangle` belongs to.
+    fn is_feed_unconfirmed(&self, tangle: TangleId) -> bool {
+        let mut tangles = self.get_successors().resolve_tangles(tangle).into_iter();
+        tangles.any(|tangle| self.access.deliveries.is_unconfirmed(&tangle))
+    }
+
+    fn update_delivery_state(&self, report: &mut AccessReport, tangles: FeedTangles) {
+        report.is_confirmed = !self.is_feed_unconfirmed(tangles.id);
+        if tangles.id == self.get_identity() {
             let feeds = self.access.notices.iterate_pending_feeds().filter(|feed| !self.feed_list.is_list(feed));
             report.pending_notice_feeds = feeds.copied().collect();
             report.is_confirmed &= report.pending_notice_feeds.is_empty();

@@ -11,6 +11,7 @@ use crate::Result;
 use crate::error::{ErrorKind, log_failure};
 use crate::node::Context;
 use crate::node::feed_list::FeedList;
+use crate::node::subscriptions::Subscriptions;
 use crate::node::values::Table;
 
 /// The number of `revoke_key` posts for which a feed is known to need no notice. It spares reading every feed.
@@ -31,13 +32,21 @@ pub(in crate::node) struct Notices {
     scheduled: BTreeSet<(Duration, TangleId)>,
     /// The checks that wait for a load.
     parked: BTreeSet<(Duration, TangleId)>,
-    /// The feeds that have become or ceased to be pending.
+    /// The successors that the notices of pending feeds wait for, each with its feed.
+    awaited_successors: BTreeSet<(TangleId, TangleId)>,
+    /// The tangles that have become or ceased to be pending or awaited.
     changed: BTreeSet<TangleId>,
 }
 
 impl Notices {
     pub fn is_pending(&self, feed: &TangleId) -> bool {
         self.pending.contains_key(feed)
+    }
+
+    /// Iterates over the feeds whose notices wait for `successor`.
+    pub fn iterate_waiting_feeds(&self, successor: &TangleId) -> impl Iterator<Item = TangleId> {
+        let range = (*successor, PostId([0; 32]))..=(*successor, PostId([u8::MAX; 32]));
+        self.awaited_successors.range(range).map(|(_, feed)| *feed)
     }
 
     pub fn iterate_pending_feeds(&self) -> impl ExactSizeIterator<Item = &TangleId> {
@@ -81,6 +90,8 @@ impl Notices {
             self.scheduled.insert((time, feed));
             self.changed.insert(feed);
         } else if self.pending.remove(&feed).is_some() {
+            let successors = self.awaited_successors.extract_if(.., |(_, other)| *other == feed);
+            self.changed.extend(successors.map(|(successor, _)| successor));
             self.changed.insert(feed);
         }
     }
@@ -102,19 +113,34 @@ impl Notices {
             true => self.scheduled.extend(self.pending.iter().map(|(feed, time)| (*time, *feed))),
             false => self.scheduled.extend(self.pending.get(&tangle).map(|time| (*time, tangle))),
         }
+        self.handle_successor_answer(&tangle);
+    }
+
+    /// Checks the pending feeds that waited for `successor`, which the gateway has sent or refused.
+    pub fn handle_successor_answer(&mut self, successor: &TangleId) {
+        for feed in Vec::from_iter(self.iterate_waiting_feeds(successor)) {
+            self.scheduled.extend(self.pending.get(&feed).map(|time| (*time, feed)));
+        }
     }
 
     pub fn handle_load(&mut self) {
         self.scheduled.append(&mut self.parked);
     }
 
-    /// The notice in a converted feed also waits until each successor `is_settled`, so that it can name them.
-    pub fn post_due_notices(
+    /// The notice in a converted feed also waits for the root of each successor, followed or not, so that it can name them. A
+    /// successor that the relays lack or refuse does not hold it up.
+    pub fn post_due_notices(&mut self, context: &mut Context, now: Time, subscriptions: &Subscriptions) {
+        let is_current = |tangle: &TangleId| subscriptions.is_current(tangle);
+        let is_unavailable = |tangle: &TangleId| is_current(tangle) || subscriptions.get_refusal(tangle).is_some();
+        self.post_scheduled_notices(context, now, is_current, is_unavailable);
+    }
+
+    fn post_scheduled_notices(
         &mut self,
         context: &mut Context,
         now: Time,
         is_current: impl Fn(&TangleId) -> bool,
-        is_settled: impl Fn(&TangleId) -> bool,
+        is_unavailable: impl Fn(&TangleId) -> bool,
     ) {
         while let Some(&(_, feed)) = self.scheduled.first().filter(|(time, _)| *time <= now.monotonic) {
             self.scheduled.pop_first();
@@ -122,8 +148,12 @@ impl Notices {
                 continue;
             }
             let result = tangle_store::Store::try_step(context, |context| {
-                let successors = list_awaited_successors(context, feed)?;
-                match is_current(&context.identity.id) && is_current(&feed) && successors.iter().all(&is_settled) {
+                let mut successors = list_awaited_successors(context, feed)?;
+                successors.retain(|id| context.get_store().get_uncommitted_count(id) == 0 && !is_unavailable(id));
+                for &successor in &successors {
+                    self.changed.extend(self.awaited_successors.insert((successor, feed)).then_some(successor));
+                }
+                match is_current(&context.identity.id) && is_current(&feed) && successors.is_empty() {
                     true => self.post_notices(context, now, &[feed]).map(drop),
                     false => link_revocations(context, now, feed),
                 }
@@ -242,7 +272,7 @@ mod tests {
             let now = Time { monotonic: Duration::from_secs(second), ..Default::default() };
             add_and_revoke_key(&mut context, second as u8);
             notices.schedule_all_feeds(&context, now, &feed_list, false);
-            notices.post_due_notices(&mut context, now, |_| true, |_| true);
+            notices.post_scheduled_notices(&mut context, now, |_| true, |_| true);
             assert_eq!(is_notice_due(&mut context, feed).unwrap(), now.monotonic < DEFERRAL);
         }
     }

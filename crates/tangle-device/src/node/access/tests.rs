@@ -28,7 +28,15 @@ fn a_removal_is_pending_across_a_reload_until_each_reachable_home_has_signed_for
     let root = create_identity_root(&SecretKey::from_bytes([2; 32]));
     let contact = Contact { identity: root.id(), posts: vec![root.clone()] };
     members::grant_roles(context, now, (&feed_list, feed), &Default::default(), vec![(contact, Role::Writer)]).unwrap();
-    let removal = members::remove_members(context, now, (&Default::default(), feed), &[root.id()], false).unwrap().id;
+    let removal = removals::remove_members(
+        context,
+        now,
+        (&Default::default(), FeedTangles { id: feed, predecessor: None }),
+        &[root.id()],
+        false,
+    )
+    .unwrap()
+    .id;
     pass_appends(&mut Access::load(context.get_store()), context);
 
     let mut access = Access::load(context.get_store());

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use tangle_core::{Addition, IdentityId, PostId, PublicKey, Role, TangleId};
 
+use super::Successors;
 use crate::{Contact, Member};
 
 /// A change of roles or keys. All of its posts are signed and stored together, or none is.
@@ -82,6 +83,17 @@ impl AccessReport {
         }
     }
 
+    /// Names each converted feed by its ID, and lists each of its members once.
+    pub(super) fn merge_converted_feeds(&mut self, successors: &Successors) {
+        let resolve = |member: &Membership| (successors.resolve_feed(member.feed), member.identity);
+        for members in [&mut self.added_members, &mut self.removed_members, &mut self.former_members] {
+            let mut listed = BTreeSet::new();
+            members.retain(|member| listed.insert(resolve(member)));
+            members.iter_mut().for_each(|member| member.feed = resolve(member).0);
+            members.sort_by_key(|member| member.feed);
+        }
+    }
+
     /// Makes `added_members` the `remaining` ones and the removed ones, by feed. A member who remains was not removed.
     pub(super) fn set_remaining_members(&mut self, remaining: Vec<Membership>) {
         let mut listed = BTreeSet::from_iter(remaining.iter().map(|member| (member.feed, member.identity)));
@@ -152,6 +164,40 @@ pub enum AccessWarning {
 }
 
 impl AccessWarning {
+    fn get_members_mut(&mut self) -> Option<(&mut TangleId, &mut Subjects<IdentityId>)> {
+        match self {
+            Self::PendingRemoval { feed, members }
+            | Self::LapsedMembers { feed, members }
+            | Self::SuspectMembers { feed, members }
+            | Self::UnconvertedMembers { feed, members }
+            | Self::UnverifiedEpoch { feed, members } => Some((feed, members)),
+            Self::PendingKeyRevocation { .. } | Self::IncompleteRecovery => None,
+        }
+    }
+
+    /// Names each converted feed by its ID, and merges the warnings of one kind about its two tangles.
+    pub(super) fn merge_by_feed(warnings: Vec<Self>, successors: &Successors) -> Vec<Self> {
+        let mut merged = Vec::<Self>::new();
+        for mut warning in warnings {
+            let kind = std::mem::discriminant(&warning);
+            if let Some((feed, members)) = warning.get_members_mut()
+                && let tangles = successors.resolve_tangles(*feed)
+                && tangles.predecessor.is_some()
+            {
+                *feed = tangles.id;
+                let others = merged.iter_mut().filter(|other| std::mem::discriminant(&**other) == kind);
+                if let Some((_, others)) = others.filter_map(Self::get_members_mut).find(|(other, _)| **other == *feed)
+                {
+                    others.add_subjects(&members.listed);
+                    others.count = others.count.max(members.count);
+                    continue;
+                }
+            }
+            merged.push(warning);
+        }
+        merged
+    }
+
     pub fn is_pending_revocation(&self) -> bool {
         matches!(self, Self::PendingKeyRevocation { .. } | Self::PendingRemoval { .. })
     }

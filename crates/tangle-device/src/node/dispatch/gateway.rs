@@ -216,9 +216,6 @@ impl DeviceNode {
         match *event {
             EngineEvent::Synced { tangle, status, .. } => {
                 self.access.notices.handle_synced(&self.context, tangle);
-                for feed in self.access.conversions.iterate_naming_feeds(tangle) {
-                    self.access.notices.handle_synced(&self.context, feed);
-                }
                 self.access.conversions.schedule_review(tangle);
                 self.advance_cascades(now);
                 self.lift_orphaned_bans(&tangle);
@@ -228,6 +225,7 @@ impl DeviceNode {
                     });
                 }
             }
+            EngineEvent::Refused { tangle, .. } => self.access.notices.handle_successor_answer(&tangle),
             EngineEvent::Delivered { tangle, .. } if self.audit.finish_upload(tangle) => {
                 self.eviction.resume_steps();
                 self.update_subscription(tangle)

@@ -162,6 +162,9 @@ impl DeviceNode {
             }
             self.follow_signed_revocations(now);
         }
+        while let Some(feed) = self.feed_list.local_follows.pop_first() {
+            self.access.conversions.handle_local_follow(self.context.get_store_mut(), feed);
+        }
         while let Some(tangle) = self.feed_list.poll_changed_tangle() {
             self.access.conversions.schedule_review(tangle);
             self.search.handle_following_change(tangle);
@@ -232,14 +235,7 @@ impl DeviceNode {
     fn flush_access(&mut self, now: Time) {
         self.advance_conversions(now);
         self.advance_cascades(now);
-        // A successor that cannot be synced must not hold up the notice in its predecessor.
-        let is_current = |tangle: &tangle_core::TangleId| self.subscriptions.is_current(tangle);
-        let is_settled = |tangle: &tangle_core::TangleId| {
-            self.subscriptions.is_synced(tangle)
-                || self.subscriptions.get_refusal(tangle).is_some()
-                || !self.feed_list.is_followed(tangle)
-        };
-        self.access.notices.post_due_notices(&mut self.context, now, is_current, is_settled);
+        self.access.notices.post_due_notices(&mut self.context, now, &self.subscriptions);
         self.propagate_changes(now);
         let Self { access, context, gateway, subscriptions, .. } = self;
         let relay_count = gateway.roster.as_ref().map_or(usize::MAX, |signed| signed.roster.relays.len());

@@ -52,6 +52,8 @@ pub(crate) struct FeedList {
     pub generation: u64,
     /// The requests to join and their cancellations.
     pub(in crate::node) intents: Intents,
+    /// The feeds that this device has followed since the node last took them.
+    pub(in crate::node) local_follows: BTreeSet<TangleId>,
     /// The feeds that are not followed, and that the device syncs with direct peers for now.
     temporary_feeds: BTreeSet<TangleId>,
     entries: BTreeMap<TangleId, ListEntries>,
@@ -156,6 +158,7 @@ impl FeedList {
         if context.identity.feed_lists.contains(&feed) || self.is_other_id(context, &feed)? {
             return Err(FeedError::NotAFeed { id: feed }.into());
         }
+        self.local_follows.insert(feed);
         self.add_entry(context, now, Entry { feed, action: Action::Follow });
         Ok(())
     }
@@ -165,6 +168,7 @@ impl FeedList {
         if !self.is_followed(&feed) {
             return self.follow(context, now, feed);
         }
+        self.local_follows.insert(feed);
         self.add_entry(context, now, Entry { feed, action: Action::Follow });
         Ok(())
     }

@@ -21,7 +21,7 @@ pub(super) fn is_excluded(graph: &Graph, record: &InviteRecord, identity: &Ident
     let announcement = announcement.and_then(|post| graph.get_index(&post));
     let revokes_role = |post: &VerifiedPost| {
         matches!(post.kind(), Kind::Revoke { kept_role, .. } if *kept_role < Some(record.terms.role))
-            && post.identity() != *identity
+            && !post.is_departure_of(identity)
     };
     graph.list_role_changes(identity).into_iter().any(|index| {
         graph.get_control_post(index).is_some_and(revokes_role)

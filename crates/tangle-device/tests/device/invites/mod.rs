@@ -6,6 +6,7 @@ mod cascade_records;
 mod cascades;
 mod clocks;
 pub mod conversion;
+mod conversion_roles;
 mod departures;
 mod forged_cascades;
 mod history;

@@ -37,6 +37,7 @@ impl DeviceNode {
             self.follow_feed(now, successor)?;
             let claim = Claim { predecessor: feed, has_followed: false, is_pending: false };
             self.access.conversions.store_claim(self.context.get_store_mut(), successor, claim);
+            self.access.conversions.set_unnamed(self.context.get_store_mut(), successor, true);
             return Ok(None);
         };
         let store = self.get_store_mut();
@@ -48,6 +49,16 @@ impl DeviceNode {
         sign_grant_copies(&mut self.context, now, successor, feed, &copies)?;
         self.propagate_changes(now);
         Ok(copies.is_empty().then_some(successor))
+    }
+
+    /// Returns the predecessor if `feed` is the successor of the person's unfinished conversion, and otherwise `feed`.
+    pub fn resolve_converted_feed(&mut self, feed: TangleId) -> Result<TangleId> {
+        let predecessor = self.access.conversions.resolve_claim(feed);
+        let roots = Root::read_feed(&mut self.context, &feed)?.zip(Root::read_feed(&mut self.context, &predecessor)?);
+        let is_unfinished = roots.is_some_and(|(new, old)| new.can_succeed(predecessor, &old))
+            && self.is_feed_followed(&predecessor)
+            && self.find_finished_conversion(predecessor)?.is_none();
+        Ok(if is_unfinished { predecessor } else { feed })
     }
 
     /// Makes the members' devices follow `successor`, which [`prepare_conversion`](Self::prepare_conversion) has returned.

@@ -7,34 +7,19 @@ use rand::Rng;
 use tangle_core::{ConversionPlan, GrantCopy, Graph, Member, PostId, RemovalCopy, Role, RoleCopies, TangleId};
 use tangle_sync::Time;
 
-use super::{LINKS, Link, LinkState};
+use super::{Link, LinkState};
 use crate::Result;
 use crate::node::access::short_revocation::shorten_removals;
 use crate::node::{Context, DeviceNode};
 
+/// The name of the steps that sign copies.
+pub(super) const COPY_ACTION: &str = "copy roles";
 /// The most grants or removals that one step signs.
 pub(super) const MAX_STEP_COPIES: usize = 128;
 /// The other admins' devices leave the copy of a grant to its signer for a random time in this range.
 const TAKEOVER_DELAYS: std::ops::Range<Duration> = Duration::from_secs(2)..Duration::from_secs(6);
 /// The interval at which a device without relays checks whether a peer has sent all posts.
 const PEER_POLL_INTERVAL: Duration = Duration::from_millis(500);
-
-/// Returns the entries of the grants in `feed` that only copy a live grant of the other tangle of its converted feed.
-pub(in crate::node::access) fn list_inherited_grants(context: &mut Context, feed: TangleId) -> Result<BTreeSet<u32>> {
-    let store = context.get_store_mut();
-    let predecessor = store.read_uncommitted_graph(&feed, Graph::get_predecessor)?;
-    let link = LINKS.get(store, &predecessor.unwrap_or(feed).0).filter(|link| link.state != LinkState::Invalid);
-    let Some(partner) = predecessor.or(link.as_ref().and_then(|link| link.successor)) else {
-        return Ok(BTreeSet::new());
-    };
-    // The originals of the first copies are in the past of the notice.
-    let is_complete = predecessor.is_none() || store.read_uncommitted_graph(&partner, Graph::has_conversion_notice)?;
-    let originals = store.read_uncommitted_graph(&partner, Graph::summarize_roles)?;
-    Ok(store.read_uncommitted_graph(&feed, |graph| {
-        let ids = graph.summarize_roles().list_inherited_grants(&originals, is_complete);
-        ids.iter().filter_map(|id| graph.get_index(id)).collect()
-    })?)
-}
 
 /// The grants in `feed` link the identity logs that `source_feed` has.
 pub(super) fn sign_grant_copies(
@@ -82,7 +67,7 @@ impl DeviceNode {
         let Some(mut link @ Link { successor: Some(successor), .. }) = link.cloned() else { return Ok(()) };
         let tangles = [predecessor, successor];
         let is_admin = self.context.identity.is_live_device()
-            && tangles.iter().all(|tangle| self.is_feed_followed(tangle))
+            && tangles.iter().all(|tangle| self.check_managed(tangle).is_ok())
             && self.context.find_role(successor)? >= Some(Role::Admin);
         let is_current = match self.gateway.network.is_some() {
             true => tangles.iter().all(|tangle| self.subscriptions.is_synced(tangle)),
@@ -118,6 +103,24 @@ impl DeviceNode {
             return self.sign_batch(now, (successor, predecessor), plan.successor, &dropped_ids);
         }
         self.sign_batch(now, (predecessor, successor), plan.predecessor, &BTreeSet::new())
+    }
+
+    /// Tells whether this device may be about to copy a change of roles between `tangle` and the other tangle of its feed.
+    pub(in crate::node::access) fn is_role_copy_pending(&self, tangle: TangleId) -> bool {
+        let conversions = &self.access.conversions;
+        let Some(partner) = conversions.find_partner(&tangle) else { return self.awaits_review(tangle) };
+        let tangles = [tangle, partner];
+        let has_caught_up =
+            tangles.iter().filter_map(|tangle| conversions.links.get(tangle)).any(|link| link.has_caught_up);
+        tangles.iter().any(|tangle| self.awaits_review(*tangle) || !has_caught_up && self.is_sync_pending(tangle))
+            || self.iterate_deferred_tangles(COPY_ACTION).any(|other| tangles.contains(&other))
+    }
+
+    /// Tells whether the device syncs `tangle`, and its gateway has neither sent nor refused that.
+    pub(in crate::node::access) fn is_sync_pending(&self, tangle: &TangleId) -> bool {
+        (self.is_tangle_followed(tangle) || self.access.needs_tangle(tangle))
+            && !self.subscriptions.is_synced(tangle)
+            && !self.is_feed_refused(tangle)
     }
 
     /// The grant of a demotion precedes its removal.

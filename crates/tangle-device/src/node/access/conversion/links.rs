@@ -22,6 +22,8 @@ pub(super) struct Root {
     /// Whether the person has ever had a role there.
     pub has_grant: bool,
     has_role: bool,
+    has_been_admin: bool,
+    has_messages: bool,
 }
 
 impl Root {
@@ -36,6 +38,8 @@ impl Root {
                 predecessor: graph.get_predecessor(),
                 has_grant: !graph.list_role_changes(&identity).is_empty(),
                 has_role: graph.get_role(&identity).is_some(),
+                has_been_admin: graph.has_been_admin(&identity),
+                has_messages: graph.get_content_count() > 0,
             })
         };
         Ok(context
@@ -99,36 +103,52 @@ impl DeviceNode {
             return Ok(());
         };
         let previous = self.access.conversions.claims.get(&feed).copied();
-        if previous.is_none() && !self.is_feed_followed(&feed) {
+        if previous.is_none() && !self.is_feed_followed(&feed) && !(root.has_grant && self.is_feed_unfollowed(&feed)) {
             self.access.conversions.set_unreviewed(self.context.get_store_mut(), feed, true);
             return Ok(());
         }
         let old_root = Root::read(&mut self.context, &predecessor)?;
         let is_plausible = old_root.is_none_or(|old| old.is_some_and(|old| root.can_succeed(predecessor, &old)));
-        let has_notice = self.get_store_mut().read_uncommitted_graph(&predecessor, Graph::has_conversion_notice)?;
+        let (has_notice, is_named) = self.get_store_mut().read_uncommitted_graph(&predecessor, |graph| {
+            let mut successors = graph.list_successors().into_iter().chain(graph.list_superseded_successors());
+            (graph.has_conversion_notice(), successors.any(|successor| successor == feed))
+        })?;
+        let conversions = &self.access.conversions;
+        // A successor that was followed for its predecessor does not undo the unfollowing of that.
+        let is_followed_for_link =
+            conversions.links.get(&predecessor).is_some_and(|link| link.successor == Some(feed) && link.has_followed);
+        let mut is_follow_due = is_plausible
+            && self.context.identity.is_live_device()
+            && (previous.is_none() && !is_followed_for_link || conversions.unreviewed_tangles.contains(&feed));
         let mut has_followed = previous.is_some_and(|claim| claim.has_followed);
-        if previous.is_none() && is_plausible && self.context.identity.is_live_device() {
-            has_followed = self.follow_partner(now, predecessor)?;
+        if is_follow_due && self.may_follow_partner(feed, &predecessor) {
+            has_followed |= self.follow_partner(now, predecessor)?;
+            is_follow_due = false;
         } else if !is_plausible && std::mem::take(&mut has_followed) {
             self.unfollow_partner(now, predecessor)?;
         }
+        if is_plausible && root.has_grant {
+            self.track_unfollowed_partner(now, (feed, &root), predecessor);
+        }
         // A newcomer's grant in the predecessor follows the notice.
         let is_pending = is_plausible && !has_notice && !old_root.flatten().is_some_and(|old| old.has_grant);
-        self.access.conversions.store_claim(
-            self.context.get_store_mut(),
-            feed,
-            Claim { predecessor, has_followed, is_pending },
-        );
+        let is_own = root.owner == self.get_identity() && is_plausible && old_root.is_some();
+        let (conversions, store) = (&mut self.access.conversions, self.context.get_store_mut());
+        conversions.set_unnamed(store, feed, is_own && !is_named && !root.has_messages);
+        conversions.set_unreviewed(store, feed, is_follow_due);
+        conversions.store_claim(store, feed, Claim { predecessor, has_followed, is_pending });
         Ok(())
     }
 
     fn review_link(&mut self, now: Time, feed: TangleId) -> Result<()> {
-        let successors = self.get_store_mut().read_uncommitted_graph(&feed, Graph::list_successors)?;
+        let (successors, has_notice) = self
+            .get_store_mut()
+            .read_uncommitted_graph(&feed, |graph| (graph.list_successors(), graph.has_conversion_notice()))?;
         let successor = successors.first().copied();
         let mut link = match self.access.conversions.links.get(&feed).cloned() {
             Some(link) => link,
-            None if successor.is_some() && self.is_feed_followed(&feed) => Link::default(),
-            None if successor.is_some() => {
+            None if has_notice && self.check_managed(&feed).is_ok() => Link::default(),
+            None if has_notice => {
                 self.access.conversions.set_unreviewed(self.context.get_store_mut(), feed, true);
                 return Ok(());
             }
@@ -139,18 +159,16 @@ impl DeviceNode {
         {
             (Some(None), _) => LinkState::Pending,
             (Some(Some(Some(new))), Some(old)) if new.can_succeed(feed, &old) => {
-                if new.has_grant || !old.has_role {
-                    LinkState::Confirmed
-                } else {
-                    LinkState::Pending
-                }
+                if new.has_grant || new.is_public || !old.has_role { LinkState::Confirmed } else { LinkState::Pending }
             }
             _ => LinkState::Invalid,
         };
         // A former successor that is superseded or has posts stays, as a feed of its own.
         if let Some(previous) = link.successor.filter(|_| link.has_followed) {
+            // The person has unfollowed the feed while the device did not show the successor as part of it.
+            let is_abandoned = link.state == LinkState::Pending && self.feed_list.unfollowed.contains(&feed);
             let is_void = match link.successor == successor {
-                true => state == LinkState::Invalid,
+                true => state == LinkState::Invalid || is_abandoned,
                 false => !successors.contains(&previous) && !self.get_store().contains_tangle(&previous),
             };
             if is_void {
@@ -158,16 +176,23 @@ impl DeviceNode {
                 link.has_followed = false;
             }
         }
+        let mut is_follow_due = self.access.conversions.unreviewed_tangles.contains(&feed);
         if link.successor != successor {
             // A deleted feed starts again when the person follows it.
             let follow_count = if old_root.is_some() { link.follow_count } else { 0 };
             link = Link { successor, follow_count, needs_announcement: link.needs_announcement, ..Link::default() };
-            let may_follow =
-                state != LinkState::Invalid && follow_count < MAX_FOLLOWED_SUCCESSORS && self.is_feed_followed(&feed);
-            if let Some(successor) = successor.filter(|_| may_follow) {
-                link.has_followed = self.follow_partner(now, successor)?;
-                link.follow_count += 1;
+            is_follow_due = true;
+        }
+        match (successor.filter(|_| state != LinkState::Invalid), &old_root) {
+            (Some(successor), Some(old)) if link.follow_count < MAX_FOLLOWED_SUCCESSORS => {
+                if is_follow_due && self.may_follow_partner(feed, &successor) {
+                    link.has_followed |= self.follow_partner(now, successor)?;
+                    (link.follow_count, is_follow_due) = (link.follow_count + 1, false);
+                } else if old.has_grant {
+                    link.follow_count += u32::from(self.track_unfollowed_partner(now, (feed, old), successor));
+                }
             }
+            _ => is_follow_due = false,
         }
         let is_shown = |successor: &TangleId| self.is_feed_followed(successor) || !self.is_feed_followed(&feed);
         let shown_successor = successor.filter(|successor| state == LinkState::Confirmed && is_shown(successor));
@@ -176,8 +201,41 @@ impl DeviceNode {
             conversions.successors.set_successor(feed, shown_successor);
             self.context.record_change();
         }
+        conversions.set_unreviewed(self.context.get_store_mut(), feed, is_follow_due);
         conversions.store_link(self.context.get_store_mut(), feed, Link { state, ..link });
         Ok(())
+    }
+
+    fn is_feed_unfollowed(&self, feed: &TangleId) -> bool {
+        !self.is_feed_followed(feed) && self.check_managed(feed).is_ok()
+    }
+
+    /// Tells whether the relays may be about to send entries of the feed list that the device lacks.
+    pub(super) fn is_feed_list_stale(&self) -> bool {
+        let mut tangles = self.feed_list.lists.iter().chain([&self.context.identity.id]);
+        !self.feed_list.is_read() || self.is_catch_up_expected() && tangles.any(|tangle| self.is_sync_pending(tangle))
+    }
+
+    /// Tells whether the device follows `partner` for `tangle` now. A stale feed list may lack the unfollowing of `tangle`, which
+    /// is then reviewed again later.
+    pub(super) fn may_follow_partner(&mut self, tangle: TangleId, partner: &TangleId) -> bool {
+        let must_wait = self.is_feed_followed(&tangle) && !self.is_feed_followed(partner) && self.is_feed_list_stale();
+        self.access.conversions.list_waiters.extend(must_wait.then_some(tangle));
+        self.is_feed_followed(&tangle) && !must_wait
+    }
+
+    /// If `tangle` is unfollowed, treats `partner` as unfollowed too, so that revocations reach it. While an admin's device syncs
+    /// `tangle`, it looks both up, to copy roles. Returns whether `partner` was unknown.
+    fn track_unfollowed_partner(&mut self, now: Time, (tangle, root): (TangleId, &Root), partner: TangleId) -> bool {
+        if !self.is_feed_unfollowed(&tangle) {
+            return false;
+        }
+        let is_unknown = !self.is_feed_followed(&partner) && !self.feed_list.unfollowed.contains(&partner);
+        self.feed_list.add_unlisted_feed(&mut self.context, partner);
+        if root.has_been_admin && self.access.needs_tangle(&tangle) && self.is_feed_unfollowed(&partner) {
+            self.look_up_partner(now, tangle, partner);
+        }
+        is_unknown
     }
 
     /// Returns whether `feed` was not followed before, and is now. An ID that is no feed's, or a full list, is no error.
@@ -190,7 +248,10 @@ impl DeviceNode {
                 tracing::warn!(%feed, %error, "cannot follow the other tangle of a converted feed");
                 Ok(false)
             }
-            result => result.map(|()| true),
+            result => result.map(|()| {
+                self.feed_list.local_follows.remove(&feed);
+                true
+            }),
         }
     }
 

@@ -1,9 +1,10 @@
 //! Converted feeds: finding and following their two tangles (`links`), keeping the roles equal (`copies`), and the owner's
-//! command (`command`). The node's other methods treat the two as separate feeds.
+//! command (`command`). [`FeedTangles`] resolves a feed to both.
 
 mod command;
 mod copies;
 mod links;
+mod origins;
 mod successors;
 mod superseded;
 
@@ -15,9 +16,9 @@ use tangle_core::{ControlField, IdentityId, TangleId, VerifiedPost};
 use tangle_store::Store;
 use tangle_sync::Time;
 
-pub(super) use self::copies::list_inherited_grants;
 pub(super) use self::links::{list_awaited_successors, list_upheld_successors};
-pub use self::successors::Successors;
+pub(super) use self::origins::{PartnerInputs, compute_partner_inputs};
+pub use self::successors::{FeedTangles, Successors};
 use self::superseded::{SUPERSEDED_SUCCESSORS, SupersededSuccessors};
 use super::{AccessWarning, Subjects};
 use crate::error::log_failure;
@@ -28,8 +29,11 @@ use crate::node::values::{Setting, Table};
 const LINKS: Table<Link> = Table::new("successor/1/");
 /// By successor.
 const CLAIMS: Table<Claim> = Table::new("predecessor/1/");
-/// The tangles that named another while they were not followed, as after an import.
+/// The tangles whose next review while followed also follows their partners. They named those while they were not followed, as
+/// after an import, or this device has followed them again since.
 const UNREVIEWED_TANGLES: Table<()> = Table::new("unreviewed-conversion/1/");
+/// The empty successors of the person's unfinished conversions.
+const UNNAMED_SUCCESSORS: Table<()> = Table::new("unnamed-successor/1/");
 /// Whether the feeds that an earlier release stored have been searched for conversions.
 const ARE_FEEDS_SEARCHED: Setting<bool> = Setting::new("conversion-search/1");
 
@@ -80,6 +84,9 @@ pub(in crate::node) struct Conversions {
     /// By predecessor.
     superseded: BTreeMap<TangleId, SupersededSuccessors>,
     unreviewed_tangles: BTreeSet<TangleId>,
+    unnamed_successors: BTreeSet<TangleId>,
+    /// The tangles that are reviewed again once the feed list has caught up.
+    list_waiters: BTreeSet<TangleId>,
     /// The tangles that the next flush reviews.
     due_tangles: BTreeSet<TangleId>,
     /// By predecessor: when this device signs the copies that it has left to other devices.
@@ -95,11 +102,17 @@ impl Conversions {
         for (feed, link) in links.iter().filter(|(_, link)| link.state == LinkState::Confirmed) {
             successors.set_successor(*feed, link.successor);
         }
+        let list_tangles =
+            |table: &Table<()>| BTreeSet::from_iter(table.list(store).into_iter().map(|(id, ())| id.into()));
+        let claims = BTreeMap::from_iter(CLAIMS.list(store).into_iter().map(|(feed, claim)| (feed.into(), claim)));
+        let unlinked_claimers = claims.iter().filter(|(_, claim)| !links.contains_key(&claim.predecessor));
         Self {
-            unreviewed_tangles: UNREVIEWED_TANGLES.list(store).into_iter().map(|(tangle, ())| tangle.into()).collect(),
-            due_tangles: links.keys().copied().collect(),
+            unreviewed_tangles: list_tangles(&UNREVIEWED_TANGLES),
+            unnamed_successors: list_tangles(&UNNAMED_SUCCESSORS),
+            list_waiters: BTreeSet::new(),
+            due_tangles: links.keys().chain(unlinked_claimers.map(|(feed, _)| feed)).copied().collect(),
             links,
-            claims: CLAIMS.list(store).into_iter().map(|(feed, claim)| (feed.into(), claim)).collect(),
+            claims,
             successors,
             superseded: SUPERSEDED_SUCCESSORS
                 .list(store)
@@ -109,6 +122,10 @@ impl Conversions {
             takeover_times: BTreeMap::new(),
             unsearched_feeds: ARE_FEEDS_SEARCHED.get(store).map(|_| Vec::new()),
         }
+    }
+
+    pub fn get_successors(&self) -> &Successors {
+        &self.successors
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
@@ -167,6 +184,24 @@ impl Conversions {
         }
     }
 
+    /// Takes a follow of `tangle` by this device, which applies to the other tangle of a converted feed too.
+    pub fn handle_local_follow(&mut self, store: &mut Store, tangle: TangleId) {
+        let link = self.links.get(&tangle).cloned();
+        if link.is_some() || self.claims.contains_key(&tangle) {
+            link.into_iter().for_each(|link| self.store_link(store, tangle, Link { follow_count: 0, ..link }));
+            self.set_unreviewed(store, tangle, true);
+            self.due_tangles.insert(tangle);
+        }
+    }
+
+    fn set_unnamed(&mut self, store: &mut Store, successor: TangleId, is_unnamed: bool) {
+        if is_unnamed && self.unnamed_successors.insert(successor) {
+            UNNAMED_SUCCESSORS.put(store, &successor.0, &());
+        } else if !is_unnamed && self.unnamed_successors.remove(&successor) {
+            UNNAMED_SUCCESSORS.delete(store, &successor.0);
+        }
+    }
+
     /// With `is_unreviewed`, following `tangle` will review it.
     fn set_unreviewed(&mut self, store: &mut Store, tangle: TangleId, is_unreviewed: bool) {
         if is_unreviewed && self.unreviewed_tangles.insert(tangle) {
@@ -177,7 +212,6 @@ impl Conversions {
     }
 
     fn store_link(&mut self, store: &mut Store, feed: TangleId, link: Link) {
-        self.set_unreviewed(store, feed, false);
         if self.links.get(&feed) != Some(&link) {
             LINKS.put(store, &feed.0, &link);
             self.links.insert(feed, link);
@@ -185,7 +219,6 @@ impl Conversions {
     }
 
     fn store_claim(&mut self, store: &mut Store, feed: TangleId, claim: Claim) {
-        self.set_unreviewed(store, feed, false);
         if self.claims.insert(feed, claim) != Some(claim) {
             CLAIMS.put(store, &feed.0, &claim);
         }
@@ -204,6 +237,7 @@ impl DeviceNode {
         let is_pending_successor = |link: &Link| link.successor == Some(*tangle) && link.state == LinkState::Pending;
         let is_pending_predecessor = |claim: &Claim| claim.predecessor == *tangle && claim.is_pending;
         successors.resolve_feed(*tangle) != *tangle
+            || self.access.conversions.unnamed_successors.contains(tangle)
             || links
                 .iter()
                 .any(|(feed, link)| is_pending_successor(link) && link.has_followed && self.is_feed_followed(feed))
@@ -218,7 +252,9 @@ impl DeviceNode {
     /// tangle whose download has yet to prove the conversion.
     pub fn is_feed_current(&self, feed: TangleId) -> bool {
         let conversions = &self.access.conversions;
-        if let [predecessor, _] = self.list_feed_tangles(feed)[..] {
+        if conversions.list_waiters.contains(&feed) {
+            return false;
+        } else if let [predecessor, _] = self.list_feed_tangles(feed)[..] {
             return self.is_tangle_current(&predecessor) && self.is_tangle_current(&feed);
         }
         let partner = conversions.find_partner(&feed).filter(|partner| self.is_feed_followed(partner));
@@ -227,16 +263,18 @@ impl DeviceNode {
 
     /// Tells whether a followed feed may be about to turn out as one tangle of a converted feed.
     pub(in crate::node) fn is_conversion_unresolved(&self) -> bool {
-        let Conversions { due_tangles, unsearched_feeds, .. } = &self.access.conversions;
-        let mut tangles = due_tangles.iter().copied().chain(self.iterate_deferred_tangles(links::REVIEW_ACTION));
+        let Conversions { due_tangles, list_waiters, unsearched_feeds, .. } = &self.access.conversions;
+        let mut tangles =
+            due_tangles.union(list_waiters).copied().chain(self.iterate_deferred_tangles(links::REVIEW_ACTION));
         unsearched_feeds.as_ref().is_some_and(|feeds| !feeds.is_empty())
             || tangles
                 .any(|tangle| self.is_feed_followed(&tangle) && self.get_successors().list_tangles(tangle).len() == 1)
     }
 
-    fn awaits_review(&self, tangle: TangleId) -> bool {
-        let Conversions { due_tangles, unsearched_feeds, .. } = &self.access.conversions;
+    pub(super) fn awaits_review(&self, tangle: TangleId) -> bool {
+        let Conversions { due_tangles, list_waiters, unsearched_feeds, .. } = &self.access.conversions;
         due_tangles.contains(&tangle)
+            || list_waiters.contains(&tangle)
             || unsearched_feeds.as_ref().is_some_and(|feeds| feeds.contains(&tangle))
             || self.iterate_deferred_tangles(links::REVIEW_ACTION).any(|other| other == tangle)
     }
@@ -252,6 +290,10 @@ impl DeviceNode {
 
     pub(in crate::node) fn advance_conversions(&mut self, now: Time) {
         self.search_stored_feeds();
+        if !self.access.conversions.list_waiters.is_empty() && !self.is_feed_list_stale() {
+            let conversions = &mut self.access.conversions;
+            conversions.due_tangles.append(&mut conversions.list_waiters);
+        }
         let Conversions { due_tangles, takeover_times, .. } = &mut self.access.conversions;
         let takeovers =
             BTreeSet::from_iter(takeover_times.extract_if(.., |_, time| *time <= now.monotonic).map(|(feed, _)| feed));
@@ -261,7 +303,7 @@ impl DeviceNode {
             self.run_step(now, tangle, "announce a conversion", move |node, now| {
                 node.announce_conversion(now, node.access.conversions.resolve_claim(tangle))
             });
-            self.run_step(now, tangle, "copy roles", move |node, now| {
+            self.run_step(now, tangle, copies::COPY_ACTION, move |node, now| {
                 node.sign_role_copies(now, node.access.conversions.resolve_claim(tangle), is_takeover)
             });
         }

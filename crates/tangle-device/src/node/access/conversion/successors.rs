@@ -5,6 +5,30 @@ use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard};
 
 use tangle_core::TangleId;
 
+/// The tangles of one feed. An operation on a feed takes this, so that it covers both tangles of a converted one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FeedTangles {
+    /// The feed's ID, which is that of the tangle that takes its new posts.
+    pub id: TangleId,
+    pub predecessor: Option<TangleId>,
+}
+
+impl FeedTangles {
+    pub fn contains(&self, tangle: &TangleId) -> bool {
+        self.id == *tangle || self.predecessor == Some(*tangle)
+    }
+}
+
+/// Iterates in display order: the predecessor first.
+impl IntoIterator for FeedTangles {
+    type Item = TangleId;
+    type IntoIter = std::iter::Chain<std::option::IntoIter<TangleId>, std::iter::Once<TangleId>>;
+
+    fn into_iter(self) -> Self::IntoIter {
+        self.predecessor.into_iter().chain(std::iter::once(self.id))
+    }
+}
+
 /// Maps each converted feed to its successor. Clones share their contents.
 #[derive(Clone, Default)]
 pub struct Successors(Arc<RwLock<BTreeMap<TangleId, TangleId>>>);
@@ -29,10 +53,15 @@ impl Successors {
         self.lock_map().iter().find(|(_, successor)| *successor == feed).map(|(predecessor, _)| *predecessor)
     }
 
-    /// Lists the tangles of the feed that `tangle` belongs to, in display order.
+    /// Returns the tangles of the feed that `tangle` belongs to, followed or not.
+    pub fn resolve_tangles(&self, tangle: TangleId) -> FeedTangles {
+        let id = self.resolve_feed(tangle);
+        FeedTangles { id, predecessor: self.find_predecessor(&id) }
+    }
+
+    /// Lists the result of [`resolve_tangles`](Self::resolve_tangles).
     pub fn list_tangles(&self, tangle: TangleId) -> Vec<TangleId> {
-        let feed = self.resolve_feed(tangle);
-        self.find_predecessor(&feed).into_iter().chain([feed]).collect()
+        self.resolve_tangles(tangle).into_iter().collect()
     }
 
     /// Lists the distinct tangles of all `feeds`.

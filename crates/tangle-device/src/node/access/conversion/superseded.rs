@@ -1,5 +1,5 @@
-//! Concurrent conversions name several successors, and only one continues the feed. The others are **superseded**. They can
-//! have saved posts, so members follow them as separate feeds.
+//! Concurrent conversions name several successors, and only one continues the feed. The others are **superseded**, as is
+//! one that only a revoked key names. They can have saved posts, so members follow them as separate feeds.
 
 use std::collections::BTreeMap;
 
@@ -30,10 +30,10 @@ impl DeviceNode {
         use super::LinkState::{Confirmed, Invalid, Pending};
         let Some(mut link) = self.access.conversions.links.get(&feed).cloned() else { return Ok(()) };
         let previous = self.access.conversions.superseded.get(&feed).cloned().unwrap_or_default();
-        let successors = self.get_store_mut().read_uncommitted_graph(&feed, Graph::list_successors)?;
+        let successors = self.get_store_mut().read_uncommitted_graph(&feed, Graph::list_superseded_successors)?;
         let old_root = Root::read_feed(&mut self.context, &feed)?.filter(|_| self.is_feed_followed(&feed));
         let mut records = SupersededSuccessors::new();
-        for &successor in successors.iter().skip(1).take(MAX_FOLLOWED_SUCCESSORS as usize) {
+        for &successor in successors.iter().take(MAX_FOLLOWED_SUCCESSORS as usize) {
             let Some(old) = &old_root else { break };
             let state = match Root::read(&mut self.context, &successor)? {
                 None => Pending,
@@ -47,14 +47,15 @@ impl DeviceNode {
         for (&successor, record) in previous.iter().filter(|(_, record)| record.has_followed) {
             let is_void = match records.get(&successor) {
                 Some(current) => current.state == Invalid && record.state != Invalid,
-                None => record.state == Pending && successors.first() != Some(&successor),
+                None => record.state == Pending && link.successor != Some(successor),
             };
             if is_void {
                 self.unfollow_partner(now, successor)?;
             }
         }
+        records.retain(|successor, _| previous.contains_key(successor) || self.may_follow_partner(feed, successor));
         for (&successor, record) in records.iter_mut().filter(|(successor, _)| !previous.contains_key(successor)) {
-            let is_unfollowed = self.feed_list.unfollowed.contains(&successor) || self.feed_list.is_left(&successor);
+            let is_unfollowed = self.feed_list.has_entry(&successor) && !self.is_feed_followed(&successor);
             if record.state != Invalid && !is_unfollowed && link.follow_count < MAX_FOLLOWED_SUCCESSORS {
                 record.has_followed = self.follow_partner(now, successor)?;
                 link.follow_count += u32::from(record.has_followed);
