@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use tangle_core::{IdentityId, KeyLevel, Kind, Post, PostId, PublicKey, Role, TangleId};
+use tangle_core::{ControlField, IdentityId, KeyLevel, Kind, Post, PostId, PublicKey, Role, TangleId};
 use tangle_device::{DeviceNode, InviteOptions, JoinRefusal, JoinState};
 use tangle_sync::Event;
 use tangle_virtual::HostId;
@@ -213,11 +213,15 @@ fn leave_any_feed(world: &mut World) -> Result<()> {
 
 fn leave_feed(world: &mut World, host: HostId, feed: TangleId) -> Result<()> {
     let leave = |node: &mut DeviceNode, now| Ok((node.leave_feed(now, feed)?, node.get_identity()));
+    // Leaving a converted feed leaves its predecessor too.
+    let tangles = world.network.get_node::<DeviceNode>(host).list_feed_tangles(feed);
     let Some((_, identity)) = world.call_device("leave_feed", host, leave) else { return Ok(()) };
-    world.ledger.left_feeds.extend([(identity, feed)]);
-    world.state.invites.leave_disks.remove(&(identity, feed));
+    let departures = Vec::from_iter(tangles.into_iter().map(|tangle| (identity, tangle)));
+    world.ledger.left_feeds.extend(&departures);
+    world.state.invites.leave_disks.retain(|departure, _| !departures.contains(departure));
     if world.wait_for_commit(host)? {
-        world.state.invites.leave_disks.insert((identity, feed), (host, world.machines[host.0].disk_generation));
+        let disk = (host, world.machines[host.0].disk_generation);
+        world.state.invites.leave_disks.extend(departures.into_iter().map(|departure| (departure, disk)));
     }
     Ok(())
 }
@@ -232,9 +236,12 @@ fn find_objection(
 ) -> Option<&'static str> {
     let (model, machine) = (&world.ledger.model, &world.machines[host.0]);
     let past = model.get_control_past(&grant.id())?;
+    // In a converted feed, an admin's device copies a departure from the other tangle.
+    let find_original = |post: &Post| model.get_valid_post(&ControlField::Source.find_id(post)?);
     let is_later_removal = |post: &Post| {
         matches!(post.kind(), Kind::Revoke { identities, kept_role } if identities.contains(&subject) && *kept_role < Some(invite.options.role))
             && post.identity() != subject
+            && find_original(post).is_none_or(|original| original.identity() != subject)
             && past.contains(&post.id())
             && !invite.known_posts.contains(&post.id())
     };
