@@ -41,7 +41,8 @@ pub async fn list_feeds(caller: Caller) -> ApiResult<Json<FeedList>> {
         let feeds = feeds.into_iter().enumerate();
         feeds.map(|(index, feed)| describe_feed(node, feed, index < MAX_PREVIEWED_FEED_COUNT)).collect()
     };
-    let mut feeds: Vec<Feed> = caller.device.read_committed(describe_feeds).await?;
+    let feeds: Vec<Feed> = caller.device.read_committed(describe_feeds).await?;
+    let mut feeds = Vec::from_iter(feeds.into_iter().map(|feed| redact_read_state(&caller, feed)));
     feeds.sort_by_cached_key(|feed| (feed.name.to_lowercase(), feed.id.clone()));
     Ok(Json(FeedList { feeds }))
 }
@@ -51,7 +52,12 @@ pub async fn list_feeds(caller: Caller) -> ApiResult<Json<FeedList>> {
 pub async fn get_feed(caller: Caller, Path(feed): Path<String>) -> ApiResult<Json<Feed>> {
     let feed = caller.resolve_feed(&feed).await?;
     let describe = move |node: &mut DeviceNode| describe_feed(node, feed, true);
-    Ok(Json(caller.device.read_committed(describe).await?))
+    Ok(Json(redact_read_state(&caller, caller.device.read_committed(describe).await?)))
+}
+
+/// The person's read marker and muting are in no app's scope.
+fn redact_read_state(caller: &Caller, feed: Feed) -> Feed {
+    if caller.app.is_some() { Feed { unread_count: 0, is_muted: false, ..feed } } else { feed }
 }
 
 /// Changes a feed's name or description for all members, or its muting on all of the person's devices.

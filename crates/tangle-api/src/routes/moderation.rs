@@ -1,7 +1,5 @@
 //! Requests to join that wait for an admin, reports, and undoing a member's removal.
 
-use std::collections::BTreeMap;
-
 use axum::Json;
 use axum::http::StatusCode;
 use tangle_core::{IdentityId, TangleId};
@@ -39,19 +37,10 @@ pub async fn decide_join_requests(
     JsonBody(request): JsonBody<JoinDecisionRequest>,
 ) -> ApiResult<Json<JoinRequestList>> {
     let feed = caller.resolve_feed(&feed).await?;
-    let (tangles, applications): (Vec<_>, Vec<_>) = list_applications(&caller, feed).await?.into_iter().unzip();
-    let mut decisions = BTreeMap::<_, Vec<_>>::new();
-    for query in &request.identities {
-        let identity = find_applicant(&applications, query.trim())?;
-        let position = applications.iter().position(|application| application.identity == identity);
-        decisions.entry(position.map_or(feed, |position| tangles[position])).or_default().push(identity);
-    }
-    if decisions.is_empty() {
-        decisions.insert(feed, Vec::new());
-    }
-    for (tangle, identities) in decisions {
-        caller.device.decide_joins(tangle, identities, request.is_approved).await?;
-    }
+    let applications = list_applications(&caller, feed).await?;
+    let identities = request.identities.iter().map(|query| find_applicant(&applications, query.trim()));
+    let (identities, role) = (identities.collect::<Result<_, _>>()?, request.role.map(Into::into));
+    caller.device.decide_joins_for_role(feed, identities, role, request.is_approved).await?;
     describe_join_requests(&caller, feed).await
 }
 
@@ -152,16 +141,14 @@ async fn describe_join_requests(caller: &Caller, feed: TangleId) -> ApiResult<Js
         role: role.into(),
         received_at: received_ms,
     };
-    let applications = list_applications(caller, feed).await?.into_iter().map(|(_, application)| application);
+    let applications = list_applications(caller, feed).await?.into_iter();
     Ok(Json(JoinRequestList { requests: applications.map(describe_request).collect() }))
 }
 
-/// Lists the requests to join `feed`, each with the tangle of its invite.
-async fn list_applications(caller: &Caller, feed: TangleId) -> ApiResult<Vec<(TangleId, JoinApplication)>> {
+async fn list_applications(caller: &Caller, feed: TangleId) -> ApiResult<Vec<JoinApplication>> {
     let mut applications = Vec::new();
     for tangle in caller.resolve_tangles(&feed.to_string()).await? {
-        applications
-            .extend(caller.device.list_join_applications(tangle).await?.into_iter().map(|other| (tangle, other)));
+        applications.extend(caller.device.list_join_applications(tangle).await?);
     }
     Ok(applications)
 }

@@ -53,9 +53,9 @@ pub struct Feed {
     /// The number of shown content posts.
     pub post_count: u64,
     /// The number of other people's content posts that none of the person's devices has marked as read. It omits those
-    /// from before the person joined, and those that are deleted, removed or hidden.
+    /// from before the person joined, and those that are deleted, removed or hidden. It is 0 for an app's token.
     pub unread_count: u64,
-    /// The same on all of the person's devices. A muted feed still has its `unread_count`.
+    /// The same on all of the person's devices. A muted feed still has its `unread_count`. It is false for an app's token.
     pub is_muted: bool,
     /// The last post that is not deleted, removed or hidden. A list has it for the 200 feeds with the latest arrivals.
     pub last_post: Option<PostPreview>,

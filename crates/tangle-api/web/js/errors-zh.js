@@ -122,6 +122,7 @@ export const chineseErrors = {
   // Applications
   unknown_app_key: () => "此设备没有该应用的密钥。请在添加该应用的设备上操作。",
   app_in_other_network: () => "该应用所在的中继网络与此设备的不同。请检查应用的网络设置。",
+  app_operation_not_allowed: () => "应用只能发帖、添加表情回应，以及修改它自己的帖子和回应。",
   app_request_used: () => "此请求已经批准过。如需更改频道，或在撤销后重新使用，请让应用重新发起请求。",
   approval_needs_relay: () => "批准需要通过中继送达应用，但此设备未连接中继。请联网后重试。",
   app_did_not_answer: () => "应用没有响应。一小时内，只要应用和此设备同时打开，它仍可完成连接。",
@@ -154,6 +155,7 @@ export const chineseErrors = {
   invite_predates_removal: () => "这个邀请早于你被移除或降级。请向管理员索取新的邀请。",
   join_key_not_allowed: () => "此设备已被撤销或只有应用权限，不能加入频道。请使用你的其他设备。",
   join_declined: () => "管理员拒绝了你的申请。",
+  join_role_mismatch: () => "此人现在申请的是另一个角色。请刷新页面。",
   unknown_join_request: () => "这个加入申请已被处理。请刷新页面。",
   not_a_report: () => "找不到这条举报。请刷新页面。",
   reason_too_large: () => "原因太长。请缩短后重试。",

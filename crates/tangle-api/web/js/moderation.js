@@ -30,17 +30,17 @@ export async function refreshModerationBar(bar, feedId, isAdmin) {
 
 /** @param {string} path */
 function openQueue(path) {
-  /** @type {(identities: string[], isApproved: boolean) => Promise<unknown>} */
-  const decide = (identities, isApproved) =>
-    callApi("POST", `${path}/join-decisions`, { identities, is_approved: isApproved });
+  /** @type {(identities: string[], isApproved: boolean, role?: string) => Promise<unknown>} */
+  const decide = (identities, isApproved, role) =>
+    callApi("POST", `${path}/join-decisions`, { identities, is_approved: isApproved, role });
   /** @param {JoinRequest} request */
-  const renderRequest = ({ identity, name, role, received_at }) =>
+  const renderRequest = ({ identity, name, invite, role, received_at }) =>
     html(
       "div",
-      { class: "row entry", "data-key": identity },
+      { class: "row entry", "data-key": `${identity}/${invite}` },
       renderPerson(identity, name, `${messages.levels[role]} · ${formatTime(received_at)}`),
-      renderButton(messages.approve, () => runAction(() => decide([identity], true)), "primary"),
-      renderButton(messages.decline, () => runAction(() => decide([identity], false)), "danger"),
+      renderButton(messages.approve, () => runAction(() => decide([identity], true, role)), "primary"),
+      renderButton(messages.decline, () => runAction(() => decide([identity], false, role)), "danger"),
     );
   /** @param {JoinRequest[]} requests */
   const confirmDeclineAll = (requests) => {

@@ -5,6 +5,8 @@ define_error! {
     pub enum AppError {
         #[error("this device holds no app key {key}")]
         UnknownKey { key: PublicKey } => (NotFound, "unknown_app_key"),
+        #[error("an app's key can only post, react, and change its own posts and reactions")]
+        OperationNotAllowed => (Forbidden, "app_operation_not_allowed"),
         #[error("the scope of an app key is empty; name at least one feed")]
         EmptyScope => (InvalidInput, "empty_scope"),
         #[error("the scope has {feed_count} feeds; the limit is {limit}")]

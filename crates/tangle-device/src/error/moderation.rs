@@ -1,10 +1,12 @@
-use tangle_core::{IdentityId, PostId};
+use tangle_core::{IdentityId, PostId, Role};
 
 define_error! {
     /// A failure to decide on a request to join, a report or a removal.
     pub enum ModerationError {
         #[error("this device has no request to join from {identity} that waits for an approval")]
         UnknownJoinRequest { identity: IdentityId } => (NotFound, "unknown_join_request"),
+        #[error("the request of {identity} is for the role {role}; to decide it, name that role")]
+        JoinRoleMismatch { identity: IdentityId, role: Role } => (Conflict, "join_role_mismatch"),
         #[error("post {id} is not a report")]
         NotReport { id: PostId } => (NotFound, "not_a_report"),
         #[error("reason has {byte_count} bytes; the limit is {limit}")]

@@ -71,7 +71,19 @@ impl Device {
 
     /// Approves or declines the requests of `identities`, and waits briefly for the grants.
     pub async fn decide_joins(&self, feed: TangleId, identities: Vec<IdentityId>, is_approved: bool) -> Result<()> {
-        self.call_and_commit(move |node, now| node.decide_joins(now, feed, &identities, is_approved)).await?;
+        self.decide_joins_for_role(feed, identities, None, is_approved).await
+    }
+
+    /// Decides only the requests for `role`. Without it, an approval is for the lowest role that needs one in `feed`.
+    pub async fn decide_joins_for_role(
+        &self,
+        feed: TangleId,
+        identities: Vec<IdentityId>,
+        role: Option<tangle_core::Role>,
+        is_approved: bool,
+    ) -> Result<()> {
+        self.call_and_commit(move |node, now| node.decide_joins_for_role(now, feed, &identities, role, is_approved))
+            .await?;
         self.wait_until_joins_answered().await
     }
 

@@ -33,14 +33,16 @@ pub fn normalize_name(name: &str) -> String {
     name.trim().nfc().collect()
 }
 
+/// Returns whether `query` is a prefix of `key`, or its `name`.
+pub fn matches_key(key: &impl Display, name: Option<&str>, query: &str) -> bool {
+    matches_prefix(key, query.trim()) || name.is_some_and(|name| normalize_name(name) == normalize_name(query))
+}
+
 /// Returns the one of `keys` whose prefix or name is `query`. A name selects only live keys, so that it can be used
 /// again after a revocation.
 pub fn find_key<'a>(noun: &str, query: &str, keys: impl IntoIterator<Item = &'a KeyInfo>) -> Result<PublicKey> {
-    let (query, name) = (query.trim(), Some(normalize_name(query)));
-    let is_match = |info: &&KeyInfo| {
-        matches_prefix(&info.key, query) || (!info.is_revoked && info.name.as_deref().map(normalize_name) == name)
-    };
-    select_unique_match(noun, query, keys.into_iter().filter(is_match).map(|info| info.key).collect())
+    let is_match = |info: &&KeyInfo| matches_key(&info.key, info.name.as_deref().filter(|_| !info.is_revoked), query);
+    select_unique_match(noun, query.trim(), keys.into_iter().filter(is_match).map(|info| info.key).collect())
 }
 
 impl DeviceNode {

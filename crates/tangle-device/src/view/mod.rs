@@ -39,7 +39,7 @@ pub use attachments::AttachmentId;
 pub use contacts::{ContactRequest, RequestKind};
 pub use cursor::{EventCursor, InvalidEventCursor};
 pub use feed_profile::FeedProfile;
-pub use lookup::{find_key, matches_prefix, normalize_name, select_unique_match};
+pub use lookup::{find_key, matches_key, matches_prefix, normalize_name, select_unique_match};
 pub use moderation::{PurgeProgress, RemovedMember, Report};
 pub use notifications::{Notification, NotificationKind};
 pub use overview::FeedOverview;

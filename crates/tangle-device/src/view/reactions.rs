@@ -8,7 +8,7 @@ use tangle_sync::Time;
 use super::annotations::{Annotation, Subject};
 use super::limits::{MAX_EMOJI_BYTES, MAX_SHOWN_REACTIONS};
 use super::reader::FeedReader;
-use crate::error::ViewError;
+use crate::error::{AppError, ViewError};
 use crate::{DeviceNode, Result};
 
 /// It asks for the colour form of the character before it. Keyboards differ in whether they add it.
@@ -101,6 +101,7 @@ impl FeedReader<'_> {
 
 impl DeviceNode {
     /// Sets or clears the person's reaction `emoji` to the message `target`, with `app_key` or else the device's key.
+    /// An app clears only a reaction that it has set.
     pub fn set_reaction(
         &mut self,
         now: Time,
@@ -112,17 +113,22 @@ impl DeviceNode {
         let normal_form = normalize_emoji(&emoji).ok_or(ViewError::InvalidEmoji { limit: MAX_EMOJI_BYTES })?;
         self.check_followed(&feed)?;
         let identity = self.get_identity();
+        let app_signer = self.is_app_signer(app_key).then(|| app_key.unwrap_or(self.get_key()));
         let (was_set, parents) = self.read_feed(feed, |reader| {
             let index = reader.find_message(&target)?;
             if is_set {
                 reader.check_not_erased(index, target)?;
             }
             for register in reader.list_registers(Subject::Reactions(target))? {
-                if let Annotation::Reaction { emoji, is_set, .. } = &register.annotation
+                if let Annotation::Reaction { emoji, is_set: was_set, .. } = &register.annotation
                     && normalize_emoji(emoji).as_ref() == Some(&normal_form)
                     && reader.read_graph(|graph| graph.get_author(register.index).0)? == identity
                 {
-                    return Ok((*is_set, register.parents));
+                    let key = reader.read_graph(|graph| graph.get_author(register.index).1)?;
+                    if *was_set && !is_set && app_signer.is_some_and(|app_signer| app_signer != key) {
+                        return Err(AppError::OperationNotAllowed.into());
+                    }
+                    return Ok((*was_set, register.parents));
                 }
             }
             Ok((false, vec![index]))

@@ -9,7 +9,7 @@ use tangle_api::types::{
     KeyRevocationResponse, TicketRequest,
 };
 use tangle_device::limits::DEVICE_INVITE_LIFETIME;
-use tangle_device::view::matches_prefix;
+use tangle_device::view::matches_key;
 
 use super::ticket::print_ticket;
 use super::warnings::{check_cascade, format_unreachable_homes, print_access_warnings, print_revoked_changes};
@@ -157,7 +157,7 @@ async fn check_manage_key_remains(session: &Session, query: &str, is_cascading: 
     let DeviceList { devices } = session.client.get("/v1/devices").await?;
     let (query, is_live_manager) =
         (query.trim(), |device: &&DeviceKey| device.level == KeyLevel::Manage && !device.is_revoked);
-    let is_named = |device: &&DeviceKey| matches_prefix(&device.key, query) || device.name.as_deref() == Some(query);
+    let is_named = |device: &&DeviceKey| matches_key(&device.key, device.name.as_deref(), query);
     let Some(own) = devices.iter().filter(is_live_manager).filter(is_named).find(|device| device.is_this_device) else {
         return Ok(());
     };

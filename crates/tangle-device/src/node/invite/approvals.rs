@@ -4,10 +4,11 @@
 //! like any other request, so the grant has that admin's signature. A decline is a post, so that all devices give it.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tangle_core::{Graph, IdentityId, PublicKey, TangleId};
+use tangle_core::{Graph, IdentityId, PublicKey, Role, TangleId};
 use tangle_store::Store;
 use tangle_sync::Time;
 
@@ -39,62 +40,79 @@ pub(super) struct Application {
     pub is_approved: bool,
 }
 
+/// Each of a person's devices has its own request, since any of them may be revoked before the answer. The value has the
+/// name of the record.
 #[derive(Default)]
-pub(super) struct Approvals(BTreeMap<ApplicationKey, Application>);
-
-fn compute_name(key: &ApplicationKey) -> [u8; 32] {
-    blake3::hash(&encode_record(key)).into()
-}
+pub(super) struct Approvals(BTreeMap<(ApplicationKey, PublicKey), ([u8; 32], Application)>);
 
 impl Approvals {
     pub fn load(store: &Store) -> Self {
-        Self(APPLICATIONS.list(store).into_iter().map(|(_, application)| (application.key, application)).collect())
+        let records = APPLICATIONS.list(store).into_iter();
+        Self(records.map(|(name, record)| ((record.key, record.reply_key), (name, record))).collect())
     }
 
     pub fn is_approved(&self, key: &ApplicationKey) -> bool {
-        self.0.get(key).is_some_and(|application| application.is_approved)
+        self.0.range(get_person_range(*key)).any(|(_, (_, application))| application.is_approved)
     }
 
     /// Lists the approved requests that have no answer yet.
     pub fn list_approved_requests(&self) -> Vec<(InviteId, Bytes)> {
-        let approved = self.0.values().filter(|application| application.is_approved);
-        approved.map(|application| (application.key.0, application.message.clone())).collect()
+        let approved = self.0.values().filter(|(_, application)| application.is_approved);
+        approved.map(|(_, application)| (application.key.0, application.message.clone())).collect()
     }
 
     /// Returns whether the request is new. Past the limit it stays only in its mailbox.
     pub fn add_application(&mut self, context: &mut Context, mut application: Application) -> bool {
-        let previous = self.0.get(&application.key);
-        let is_full = || self.iterate_invite(application.key.0).count() >= MAX_JOIN_APPLICATIONS;
-        if previous.map_or_else(is_full, |previous| previous.message == application.message) {
-            return false;
-        }
-        application.received_ms = previous.map_or(application.received_ms, |previous| previous.received_ms);
+        let key = (application.key, application.reply_key);
+        let name = match self.0.get(&key) {
+            Some((_, previous)) if previous.message == application.message => return false,
+            None if self.iterate_invite(application.key.0).count() >= MAX_JOIN_APPLICATIONS => return false,
+            Some((name, _)) => *name,
+            None => blake3::hash(&encode_record(&key)).into(),
+        };
+        let first = self.0.range(get_person_range(application.key)).next();
+        application.received_ms = first.map_or(application.received_ms, |(_, (_, first))| first.received_ms);
         application.name = application.name.trim().chars().take(MAX_SHOWN_NAME_CHARACTERS).collect();
-        APPLICATIONS.put(context.get_store_mut(), &compute_name(&application.key), &application);
-        self.0.insert(application.key, application);
+        APPLICATIONS.put(context.get_store_mut(), &name, &application);
+        self.0.insert(key, (name, application));
         context.record_change();
         true
     }
 
     /// Forgets the request with `reply_key`, which has been answered.
     pub fn end_application(&mut self, context: &mut Context, key: &ApplicationKey, reply_key: &PublicKey) {
-        if self.0.get(key).is_some_and(|application| application.reply_key == *reply_key) {
-            self.0.remove(key);
-            APPLICATIONS.delete(context.get_store_mut(), &compute_name(key));
+        if let Some((name, _)) = self.0.remove(&(*key, *reply_key)) {
+            APPLICATIONS.delete(context.get_store_mut(), &name);
             context.record_change();
         }
     }
 
     pub fn delete_applications(&mut self, store: &mut Store, is_obsolete: impl Fn(&InviteId) -> bool) {
-        for (key, _) in self.0.extract_if(.., |key, _| is_obsolete(&key.0)) {
-            APPLICATIONS.delete(store, &compute_name(&key));
+        for (_, (name, _)) in self.0.extract_if(.., |(key, _), _| is_obsolete(&key.0)) {
+            APPLICATIONS.delete(store, &name);
         }
     }
 
-    fn iterate_invite(&self, id: InviteId) -> impl Iterator<Item = &Application> {
-        let [first, last] = [0, u8::MAX].map(|byte| (id, IdentityId::from_bytes([byte; 32])));
-        self.0.range(first..=last).map(|(_, application)| application)
+    /// Stores the decision on all requests of one person for one invite, and returns their messages.
+    fn store_decision(&mut self, store: &mut Store, key: ApplicationKey, is_approved: bool) -> Vec<Bytes> {
+        let mut messages = Vec::new();
+        for (_, (name, application)) in self.0.range_mut(get_person_range(key)) {
+            application.is_approved = is_approved;
+            APPLICATIONS.put(store, name, application);
+            messages.push(application.message.clone());
+        }
+        messages
     }
+
+    fn iterate_invite(&self, id: InviteId) -> impl Iterator<Item = &Application> {
+        let [first, last] =
+            [[0; 32], [u8::MAX; 32]].map(|bytes| ((id, IdentityId::from_bytes(bytes)), PublicKey(bytes)));
+        self.0.range(first..=last).map(|(_, (_, application))| application)
+    }
+}
+
+fn get_person_range(key: ApplicationKey) -> RangeInclusive<(ApplicationKey, PublicKey)> {
+    (key, PublicKey([0; 32]))..=(key, PublicKey([u8::MAX; 32]))
 }
 
 impl DeviceNode {
@@ -106,7 +124,7 @@ impl DeviceNode {
         Ok(applications)
     }
 
-    /// Approves or declines the waiting requests of `identities`. This device grants the roles once it can spend the uses.
+    /// Like [`decide_joins_for_role`](Self::decide_joins_for_role) without a role.
     pub fn decide_joins(
         &mut self,
         now: Time,
@@ -114,10 +132,43 @@ impl DeviceNode {
         identities: &[IdentityId],
         is_approved: bool,
     ) -> Result<()> {
-        let open_keys = self.list_open_applications(now, feed)?.into_iter().map(|(id, open)| (id, open.identity));
-        let keys = Vec::from_iter(open_keys.filter(|key| identities.contains(&key.1)));
+        self.decide_joins_for_role(now, feed, identities, None, is_approved)
+    }
+
+    /// Approves or declines the waiting requests of `identities` for `role`. This device grants the roles once it can
+    /// spend the uses.
+    ///
+    /// A person can replace a request after an admin has listed it. So an approval without `role` is for the lowest role
+    /// of the feed's open invites that need one.
+    pub fn decide_joins_for_role(
+        &mut self,
+        now: Time,
+        feed: TangleId,
+        identities: &[IdentityId],
+        role: Option<Role>,
+        is_approved: bool,
+    ) -> Result<()> {
+        let (tangles, mut applications) = (self.list_feed_tangles(feed), Vec::new());
+        for &tangle in &tangles {
+            applications.extend(self.list_open_applications(now, tangle)?);
+        }
+        let now_ms = self.context.clock.get_time_ms(now);
+        let records = tangles.iter().flat_map(|tangle| self.invites.ledger.iterate_feed_records(*tangle));
+        let lowest_role = records
+            .filter(|(_, record)| record.declined_tags.is_some() && record.get_state(now_ms) == InviteState::Open)
+            .map(|(_, record)| record.terms.role)
+            .min();
+        let selected_role = role.or(lowest_role.filter(|_| is_approved));
+        let (selected, others): (Vec<_>, Vec<_>) = applications
+            .into_iter()
+            .filter(|(_, open)| identities.contains(&open.identity))
+            .partition(|(_, open)| selected_role.is_none_or(|role| open.role == role));
+        let keys = Vec::from_iter(selected.into_iter().map(|(id, open)| (id, open.identity)));
         if let Some(&identity) = identities.iter().find(|identity| !keys.iter().any(|key| key.1 == **identity)) {
-            return Err(ModerationError::UnknownJoinRequest { identity }.into());
+            return Err(match others.iter().find(|(_, open)| open.identity == identity) {
+                Some((_, open)) => ModerationError::JoinRoleMismatch { identity, role: open.role }.into(),
+                None => ModerationError::UnknownJoinRequest { identity }.into(),
+            });
         }
         let (context, invites) = (&mut self.context, &mut self.invites);
         for keys in keys.chunk_by(|first, second| first.0 == second.0).filter(|_| !is_approved) {
@@ -127,11 +178,9 @@ impl DeviceNode {
             }
         }
         for key in keys {
-            let Some(application) = invites.answerer.approvals.0.get_mut(&key) else { continue };
-            application.is_approved = is_approved;
-            APPLICATIONS.put(context.get_store_mut(), &compute_name(&key), application);
-            let message = application.message.clone();
-            invites.answerer.add_request(now, key.0, Route::Gateway, &message);
+            for message in invites.answerer.approvals.store_decision(context.get_store_mut(), key, is_approved) {
+                invites.answerer.add_request(now, key.0, Route::Gateway, &message);
+            }
         }
         context.record_change();
         self.propagate_changes(now);
@@ -166,6 +215,7 @@ impl DeviceNode {
                 open.push((id, JoinApplication { identity, name, invite, role, received_ms }));
             }
         }
+        open.dedup_by_key(|(id, application)| (*id, application.identity));
         Ok(open)
     }
 }

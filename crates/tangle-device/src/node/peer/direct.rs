@@ -72,7 +72,11 @@ impl DirectSyncs {
             id,
             token,
             address,
-            feed_search: if self.searches_for_feeds { FeedSearch::Due } else { FeedSearch::Answered(Vec::new()) },
+            feed_search: if self.searches_for_feeds {
+                FeedSearch::Due
+            } else {
+                FeedSearch::Answered(Vec::new(), Vec::new())
+            },
             barrier: None,
             offered: BTreeSet::new(),
             channels: BTreeMap::new(),

@@ -15,13 +15,13 @@ use crate::limits::MAX_FOLLOWED_FEEDS;
 pub(super) enum FeedSearch {
     Due,
     Requested,
-    /// The peer has named these feeds, which were new to the device.
-    Answered(Vec<TangleId>),
+    /// The peer has named these feeds, which the feed list lacks. The second field has those that were not in the store.
+    Answered(Vec<TangleId>, Vec<TangleId>),
 }
 
 impl FeedSearch {
     pub fn get_named_feeds(&self) -> Option<&[TangleId]> {
-        if let Self::Answered(feeds) = self { Some(feeds) } else { None }
+        if let Self::Answered(feeds, _) = self { Some(feeds) } else { None }
     }
 }
 
@@ -61,30 +61,31 @@ impl Peers {
             && matches!(sync.feed_search, FeedSearch::Requested)
         {
             let (list, store) = (scope.feed_list, scope.context.get_store());
-            feeds.retain(|feed| {
-                !(list.is_followed(feed)
-                    || list.is_list(feed)
-                    || list.unfollowed.contains(feed)
-                    || store.contains_tangle(feed))
-            });
+            // An interrupted sync leaves feeds in the store that it has not followed.
+            feeds.retain(|feed| !(list.is_followed(feed) || list.is_list(feed) || list.unfollowed.contains(feed)));
             feeds.sort_unstable();
             feeds.dedup();
             feeds.truncate(MAX_FOLLOWED_FEEDS.saturating_sub(list.followed.len()));
-            (sync.feed_search, peer.handshake_deadline) = (FeedSearch::Answered(feeds), None);
+            let new_feeds = feeds.iter().copied().filter(|feed| !store.contains_tangle(feed)).collect();
+            (sync.feed_search, peer.handshake_deadline) = (FeedSearch::Answered(feeds, new_feeds), None);
         }
     }
 
     /// After the round that has synced the named feeds, keeps the proven ones.
     pub(super) fn conclude_feed_search(&mut self, scope: &mut Scope, connection: ConnectionId) {
         let Some(Peer { mode: Mode::DirectOpener(sync), .. }) = self.connections.get_mut(&connection) else { return };
-        let FeedSearch::Answered(feeds) = &mut sync.feed_search else { return };
+        let FeedSearch::Answered(feeds, new_feeds) = &mut sync.feed_search else { return };
         let (identity, feeds) = (scope.context.identity.id, std::mem::take(feeds));
         for feed in &feeds {
             match scope.context.get_store_mut().read_graph(feed, |graph| (graph.is_feed(), graph.get_role(&identity))) {
                 Ok((true, Some(_))) | Err(tangle_store::StoreError::Loading { .. }) => {
                     self.events.push_back(PeerEvent::FeedFound(*feed))
                 }
-                Ok((true, None)) if !scope.feed_list.is_followed(feed) && !scope.feed_list.is_list(feed) => {
+                Ok((true, None))
+                    if new_feeds.binary_search(feed).is_ok()
+                        && !scope.feed_list.is_followed(feed)
+                        && !scope.feed_list.is_list(feed) =>
+                {
                     scope.context.engine.close_tangle(scope.io, feed, CloseReason::Finished);
                     log_failure("drop a feed", scope.context.get_store_mut().drop_tangle(feed).map_err(Into::into));
                 }

@@ -16,6 +16,7 @@ pub(crate) use self::sealed::{SealedValue, list_person_keys};
 use super::index::Table;
 use super::limits::{MAX_UNREADABLE_RETRY_COUNT, READ_CHUNK_POST_COUNT};
 use super::reader::FeedReader;
+use crate::error::AppError;
 use crate::{DeviceNode, Plaintext, Result};
 
 /// The key of the progress row. A release that indexes further variants takes a new one.
@@ -76,10 +77,14 @@ struct Progress {
 }
 
 impl FeedReader<'_> {
-    /// Lists the annotations of `subject`, whether or not their signers had the right.
+    /// Lists the annotations of `subject`, whatever their signers' roles. Those of app keys count only as reactions.
     pub(super) fn list_annotations(&mut self, subject: Subject) -> Result<Vec<Entry>> {
         self.index_annotations()?;
-        self.scan_rows(Table::Annotations, &subject.build_prefix())
+        let mut entries: Vec<Entry> = self.scan_rows(Table::Annotations, &subject.build_prefix())?;
+        if !entries.is_empty() && !matches!(subject, Subject::Reactions(_)) {
+            self.read_graph(|graph| entries.retain(|entry| graph.get_proven_rights(entry.index).0 > KeyLevel::App))?;
+        }
+        Ok(entries)
     }
 
     /// Returns the annotation of the `merge` post at `index`, if it has one and is readable.
@@ -178,6 +183,11 @@ impl FeedReader<'_> {
 }
 
 impl DeviceNode {
+    /// Returns whether `app_key`, or else the device's key, is an app's.
+    pub(super) fn is_app_signer(&self, app_key: Option<PublicKey>) -> bool {
+        app_key.is_some() || self.context.identity.get_level() == Some(KeyLevel::App)
+    }
+
     /// Signs `annotations` with `app_key` or else the device's key. In post format 1 they follow the entries `parents`.
     pub(super) fn publish_annotations(
         &mut self,
@@ -186,6 +196,10 @@ impl DeviceNode {
         (annotations, parents): (&[Annotation], &[u32]),
         app_key: Option<PublicKey>,
     ) -> Result<Vec<PostId>> {
+        if self.is_app_signer(app_key) && !annotations.iter().all(|value| matches!(value, Annotation::Reaction { .. }))
+        {
+            return Err(AppError::OperationNotAllowed.into());
+        }
         let signer = self.select_signer(app_key)?;
         let mut bodies = Vec::from_iter(annotations.iter().map(Annotation::encode));
         let epoch = self.context.encrypt_bodies(now, feed, signer.as_ref(), &Kind::Merge, &mut bodies)?;

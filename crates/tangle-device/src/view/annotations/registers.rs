@@ -1,8 +1,9 @@
 //! A register is a value that later annotations replace, such as whether someone is blocked.
 //!
 //! The last annotation in display order wins. As with edits, one that follows a revocation overrides all of the revoked signer's.
+//! An app that clears a reaction withdraws only its own value.
 
-use tangle_core::{Change, ChangeKind, ChangedValue, Graph, select_winner};
+use tangle_core::{Change, ChangeKind, ChangedValue, Graph, KeyLevel, select_winner};
 
 use super::{Annotation, Entry, Subject};
 use crate::Result;
@@ -21,13 +22,29 @@ pub(in crate::view) struct Register {
     pub parents: Vec<u32>,
 }
 
+fn select_entry<'a>(graph: &Graph, entries: &'a [Entry]) -> Option<&'a Entry> {
+    let create_change = |entry: &Entry| Change { index: entry.index, kind: ChangeKind::Show, is_legacy: false };
+    let mut changes = Vec::from_iter(entries.iter().map(create_change));
+    loop {
+        let index = match &changes[..] {
+            [change] => change.index,
+            _ => select_winner(graph, &changes, ChangedValue::Visibility)?.index,
+        };
+        let winner = entries.iter().find(|entry| entry.index == index)?;
+        let is_cleared = matches!(winner.register, Some((_, Annotation::Reaction { is_set: false, .. })));
+        if !is_cleared || graph.get_proven_rights(index).0 > KeyLevel::App {
+            return Some(winner);
+        }
+        changes.retain(|change| graph.get_author(change.index).1 != graph.get_author(index).1);
+        if changes.is_empty() {
+            return Some(winner);
+        }
+    }
+}
+
 fn resolve_register(graph: &Graph, entries: &[Entry]) -> Option<Register> {
-    let changes = entries.iter().map(|entry| Change { index: entry.index, kind: ChangeKind::Show, is_legacy: false });
-    let index = match entries {
-        [entry] => entry.index,
-        _ => select_winner(graph, &Vec::from_iter(changes), ChangedValue::Visibility)?.index,
-    };
-    let (_, annotation) = entries.iter().find(|entry| entry.index == index)?.register.clone()?;
+    let Entry { index, register } = select_entry(graph, entries)?.clone();
+    let (_, annotation) = register?;
     let others = entries.iter().map(|entry| entry.index).filter(|other| *other != index);
     Some(Register { index, annotation, parents: others.take(MAX_PARENT_COUNT).chain([index]).collect() })
 }

@@ -35,9 +35,7 @@ impl FeedReader<'_> {
         let dismissals = self.list_annotations(Subject::Dismissals(id))?;
         self.read_graph(|graph| {
             dismissals.iter().any(|entry| {
-                let (level, role) = graph.get_proven_rights(entry.index);
-                level > tangle_core::KeyLevel::App
-                    && role >= Role::Admin
+                graph.get_proven_rights(entry.index).1 >= Role::Admin
                     && !graph.is_concurrent_with_loss_of_role(entry.index, Role::Admin)
             })
         })

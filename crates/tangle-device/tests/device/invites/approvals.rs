@@ -74,3 +74,26 @@ fn a_cancelled_request_cannot_be_approved() {
     let result = world.call(owner, |node, now| node.decide_joins(now, feed, &[identity], true));
     assert_eq!(result.unwrap_err().get_cause(), "unknown_join_request");
 }
+
+#[test]
+fn an_approval_without_a_role_does_not_grant_the_higher_role_of_a_replaced_request() {
+    let (mut world, owner, feed) = start_feed();
+    let [reader_ticket, admin_ticket] = [Role::Reader, Role::Admin].map(|role| {
+        let options = InviteOptions { role, needs_approval: true, ..InviteOptions::default() };
+        issue_invite_with(&mut world, owner, feed, options)
+    });
+    let (newcomer, _) = add_newcomer(&mut world, &reader_ticket);
+    let identity = world.get_node(newcomer).get_identity();
+    assert_eq!(list_applicants(&mut world, owner, feed), [identity]);
+    world.call(newcomer, |node, now| node.leave_feed(now, feed)).unwrap();
+    world.network.run_for(TIMEOUT);
+    assert_eq!(use_invite(&mut world, newcomer, &admin_ticket), Ok(JoinState::Pending));
+
+    let mut approve = |role| {
+        let result = world.call(owner, |node, now| node.decide_joins_for_role(now, feed, &[identity], role, true));
+        world.network.run_for(TIMEOUT);
+        (result.err().map(|error| error.get_cause()), find_role(&mut world, owner, feed, newcomer))
+    };
+    assert_eq!([None, Some(Role::Reader)].map(&mut approve), [(Some("join_role_mismatch"), None); 2]);
+    assert_eq!(approve(Some(Role::Admin)), (None, Some(Role::Admin)));
+}

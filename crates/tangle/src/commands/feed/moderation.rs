@@ -3,10 +3,10 @@
 use axum::http::Method;
 use tangle_api::types::{
     IdResponse, JoinDecisionRequest, JoinRequestList, PersonRequest, Reinstatement, RemovedMemberList, ReportList,
-    ReportRequest,
+    ReportRequest, Role,
 };
 
-use super::get_feed_path;
+use super::{create_role_parser, get_feed_path};
 use crate::commands::log::format_post;
 use crate::context::Context;
 use crate::output::escape_line;
@@ -19,6 +19,9 @@ pub struct DecisionArgs {
     /// Names or ID prefixes from `tangle feed requests`
     #[arg(value_name = "PERSON", required = true)]
     people: Vec<String>,
+    /// Decide only the requests for this role; an approval needs it if another invite that needs approvals has a lower one
+    #[arg(long, ignore_case = true, value_parser = create_role_parser())]
+    role: Option<Role>,
 }
 
 /// List a feed's open reports, as an admin
@@ -69,7 +72,7 @@ pub async fn list_requests(session: &Session, feed: &str) -> anyhow::Result<()> 
 
 pub async fn decide_requests(session: &Session, args: DecisionArgs, is_approved: bool) -> anyhow::Result<()> {
     receive_requests(session).await?;
-    let request = JoinDecisionRequest { identities: args.people, is_approved };
+    let request = JoinDecisionRequest { identities: args.people, is_approved, role: args.role };
     let path = format!("{}/join-decisions", get_feed_path(&args.feed));
     let list: JoinRequestList = session.client.post(&path, &request).await?;
     session.output.print_result(&list, || {
