@@ -34,10 +34,10 @@ function openQueue(path) {
   const decide = (identities, isApproved, role) =>
     callApi("POST", `${path}/join-decisions`, { identities, is_approved: isApproved, role });
   /** @param {JoinRequest} request */
-  const renderRequest = ({ identity, name, invite, role, received_at }) =>
+  const renderRequest = ({ identity, name, role, received_at }) =>
     html(
       "div",
-      { class: "row entry", "data-key": `${identity}/${invite}` },
+      { class: "row entry", "data-key": `${identity}/${role}` },
       renderPerson(identity, name, `${messages.levels[role]} · ${formatTime(received_at)}`),
       renderButton(messages.approve, () => runAction(() => decide([identity], true, role)), "primary"),
       renderButton(messages.decline, () => runAction(() => decide([identity], false, role)), "danger"),
