@@ -275,7 +275,7 @@ impl<N: Node> EventLoop<N> {
             timeout = Some(Duration::ZERO);
         }
         // A thread that wakes after its timeout has waited for a core.
-        self.network.idle_time += (self.now.monotonic - start_time).min(max_idle_time);
+        self.network.record_wait((self.now.monotonic - start_time).min(max_idle_time));
         self.wake_up_limiter.iter_mut().for_each(|limiter| limiter.record_wake_up(self.now.monotonic));
         let is_busy = self.load.record_wait(start_time, self.now.monotonic);
         if !is_busy {

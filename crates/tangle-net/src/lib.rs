@@ -15,6 +15,8 @@ mod clock;
 #[cfg(unix)]
 mod connection;
 #[cfg(unix)]
+mod cpu_share;
+#[cfg(unix)]
 mod dial;
 #[cfg(unix)]
 mod discovery;

@@ -34,6 +34,8 @@ pub struct TransportOptions {
     /// Lets input accumulate while it would wake the loop more often than [`limits::WAKE_UP_RATE`]. That saves a server
     /// CPU time. It is off for a device, which is rarely that busy and would gain only latency (journal/wake-ups.md).
     pub limits_wake_ups: bool,
+    /// Reads the scheduler's statistics for [`Io::get_cpu_share`](tangle_sync::Io::get_cpu_share). Only a relay uses that.
+    pub measures_cpu_share: bool,
     /// The version that the handshake presents and requires.
     pub protocol_version: u32,
     /// Runs on the event-loop thread when that ends, by shutdown or by a panic.
@@ -54,6 +56,7 @@ impl TransportOptions {
             max_connections_per_address: limits::MAX_CONNECTIONS_PER_ADDRESS,
             handshake_timeout: limits::HANDSHAKE_TIMEOUT,
             limits_wake_ups: false,
+            measures_cpu_share: false,
             protocol_version: PROTOCOL_VERSION,
             on_exit: None,
         }

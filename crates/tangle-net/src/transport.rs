@@ -135,6 +135,7 @@ impl Transport {
         };
         let mut network = Network::new(settings, poll.registry().try_clone()?, limiter, notifier, counters.clone());
         network.discovery = discovery;
+        network.cpu_share_meter = (options.measures_cpu_share && !is_shard).then(Default::default);
         if let Some(socket) = udp_socket {
             network.listen_on_udp(socket)?;
         }

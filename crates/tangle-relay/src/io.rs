@@ -87,6 +87,10 @@ impl Io for RoutingIo<'_> {
         self.driver.get_idle_time()
     }
 
+    fn get_cpu_share(&self) -> f64 {
+        self.driver.get_cpu_share()
+    }
+
     fn set_keepalive(&mut self, connection: ConnectionId, keepalive: Keepalive) {
         self.shards.set_keepalive(self.driver, connection, keepalive);
     }

@@ -290,7 +290,7 @@ pub const FILTER_PULL_TIMEOUT: Duration = Duration::from_secs(5);
 pub const INDEXED_LOGS_PER_TICK: usize = 32;
 pub const INDEXED_SEQUENCE_SAVE_INTERVAL: Duration = Duration::from_secs(10);
 
-/// A home forgets a receipt request after this long.
+/// A relay forgets a request for a receipt that has not been repeated for this long. A watch ends only by its gateway.
 pub const RECEIPT_REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 pub const MAX_PENDING_RECEIPT_REQUESTS: usize = 500_000;
 /// The most post IDs that a home remembers as covered by receipts that devices presented, and for how long.
@@ -376,12 +376,19 @@ pub const RELAY_PROBE_LIFETIME: Duration = Duration::from_secs(10);
 pub const BOOTSTRAP_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a relay that starts waits for a connection to an excluded one, which is probably down.
 pub const EXCLUDED_RELAY_WAIT: Duration = Duration::from_millis(750);
-/// The most posts, and the most receipts, that a gateway tracks until their saves count.
+/// The most posts that a gateway tracks until their saves count, the most of one session, and those that a session may have
+/// although the table is full.
 pub const MAX_TRACKED_SAVES: usize = 100_000;
-/// A gateway passes a device's repeated request for a receipt on at intervals of a third of its age, up to this long.
+pub const MAX_SESSION_SAVES: usize = 32_768;
+pub const GUARANTEED_SESSION_SAVES: usize = 8;
+/// The most receipts that wait for one save.
+pub const MAX_BLOCKED_RECEIPTS: usize = 8;
+/// The saves that a gateway evaluates in a tick, and the requests for receipts that a home looks up again at one time.
+pub const VISITED_SAVES_PER_TICK: usize = 4096;
+pub const POLLED_RECEIPT_REQUESTS: usize = 256;
+/// A home of an earlier release gets a device's repeated request for a receipt at intervals of a third of its age, up to
+/// this long.
 pub const MAX_RECEIPT_REPEAT_INTERVAL: Duration = Duration::from_secs(4);
-/// The most receipts of that period that a home signs again without a request.
-pub const MAX_RECENT_STAMPS: usize = 1024;
 /// How long a synced channel may take to bring the posts of a listing, before it is opened again.
 pub const LISTED_POSTS_TIMEOUT: Duration = Duration::from_millis(250);
 /// The longest wait for the run file's sync in a roster change. A longer one would time out the peer connections.

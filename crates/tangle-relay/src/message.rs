@@ -183,6 +183,13 @@ pub(crate) enum SessionRequest {
     /// From another home, outside any session: it has sent the push notifications of this mailbox.
     PushSent(MailboxId),
     AnswerLease(LeaseRequest),
+    /// Replaces `Receipts` with [`Features::RECEIPT_WATCHES`]. The home answers or refuses each post. It keeps the watch
+    /// until it has signed as a complete acting store in `min_view` or later.
+    WatchReceipts {
+        posts: Vec<(TangleId, PostId)>,
+        min_view: u64,
+    },
+    UnwatchReceipts(Vec<(TangleId, PostId)>),
     /// A message of a later release, which the receiver skips.
     #[serde(other)]
     Unknown,
@@ -224,6 +231,14 @@ pub(crate) enum SessionResponse {
         grants: Vec<PostId>,
     },
     AnswerLease(AnswerLeaseId),
+    /// Like `StampedReceipt`, but the home keeps the watches, and signs again when the stamp or the coverage improves.
+    ProvisionalReceipt {
+        receipt: Receipt,
+        tangles: Vec<TangleId>,
+        stamp: Stamp,
+    },
+    /// The home has no room for these watches.
+    ReceiptsRefused(Vec<PostId>),
     /// A message of a later release, which the receiver skips.
     #[serde(other)]
     Unknown,

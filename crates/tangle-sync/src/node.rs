@@ -177,9 +177,14 @@ pub trait Io {
         LinkOffsets::default()
     }
 
-    /// Returns the total time for which the node's thread has had nothing to do, or `None` if work takes no time.
+    /// Returns the total CPU time that the node's thread has left unused, or `None` if work takes no time.
     fn get_idle_time(&self) -> Option<Duration> {
         None
+    }
+
+    /// Returns the share of a core that the node's thread has recently got while it had work.
+    fn get_cpu_share(&self) -> f64 {
+        1.0
     }
 
     fn set_keepalive(&mut self, connection: ConnectionId, keepalive: Keepalive);

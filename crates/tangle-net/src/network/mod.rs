@@ -35,6 +35,7 @@ use self::jobs::JobRunner;
 pub(crate) use self::transfer::ReadQueue;
 use crate::buffer_pool::BufferPool;
 use crate::connection::{Connection, Phase, WriteState};
+use crate::cpu_share::CpuShareMeter;
 use crate::handle::{LoopSender, Notification};
 use crate::limits::{COALESCING_BYTES, COALESCING_DELAY, HEARTBEAT_SLOT_COUNT, LINGER_TIMEOUT, READ_CHUNK_BYTES};
 use crate::listener::InboundLimiter;
@@ -57,7 +58,9 @@ pub(crate) struct Network {
     /// The monotonic time of the present step of the event loop.
     pub now: Duration,
     /// See [`Io::get_idle_time`].
-    pub idle_time: Duration,
+    idle_time: Duration,
+    /// `None` unless the node paces work by its idle time.
+    pub cpu_share_meter: Option<CpuShareMeter>,
     /// Whether small writes are coalesced.
     pub is_coalescing: bool,
     /// The events that the node has not yet handled.
@@ -106,6 +109,7 @@ impl Network {
         Self {
             now: Duration::ZERO,
             idle_time: Duration::ZERO,
+            cpu_share_meter: None,
             is_coalescing: false,
             events: VecDeque::new(),
             loop_counters: LocalLoopCounters::default(),
@@ -145,6 +149,11 @@ impl Network {
         let arrival_time = self.arrivals.get_start_time().filter(|_| !self.handshakes.is_full());
         let timer_time = self.timers.keys().next().copied();
         timer_time.into_iter().chain(arrival_time).chain(self.delayed_writes.front().map(|(time, _)| *time)).min()
+    }
+
+    pub fn record_wait(&mut self, wait_time: Duration) {
+        let meter = self.cpu_share_meter.as_mut();
+        self.idle_time += meter.map_or(wait_time, |meter| meter.record_wait(self.now, wait_time));
     }
 
     pub fn publish_loop_counters(&mut self) {
@@ -299,6 +308,10 @@ impl Io for Network {
 
     fn get_idle_time(&self) -> Option<Duration> {
         Some(self.idle_time)
+    }
+
+    fn get_cpu_share(&self) -> f64 {
+        self.cpu_share_meter.as_ref().map_or(1.0, |meter| meter.cpu_share)
     }
 
     fn get_traffic(&self, id: ConnectionId) -> (u64, u64) {

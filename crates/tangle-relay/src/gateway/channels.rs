@@ -296,9 +296,7 @@ impl Gateway {
 }
 
 fn check_peer_queue(context: &mut Context, peer_connection: ConnectionId) -> Result<(), Refusal> {
-    // The loopback queue is emptied in every flush, so its size says nothing about load.
-    if peer_connection != ConnectionId::LOOPBACK && context.io.get_queued_bytes(peer_connection) > MAX_PEER_QUEUE_BYTES
-    {
+    if !has_queue_capacity(context, peer_connection) {
         return Err(context.create_refusal(
             RefusalCode::Overloaded,
             "the peer connection to the feed's home is overloaded",
@@ -306,4 +304,10 @@ fn check_peer_queue(context: &mut Context, peer_connection: ConnectionId) -> Res
         ));
     }
     Ok(())
+}
+
+/// Tells whether the send queue of `peer_connection` may take more on behalf of devices.
+pub(super) fn has_queue_capacity(context: &Context, peer_connection: ConnectionId) -> bool {
+    // The loopback queue is emptied in every flush, so its size says nothing about load.
+    peer_connection == ConnectionId::LOOPBACK || context.io.get_queued_bytes(peer_connection) <= MAX_PEER_QUEUE_BYTES
 }

@@ -2,14 +2,13 @@
 //!
 //! A gateway stores and verifies nothing. It has the identity's home authenticate a device (`session`,
 //! `speculation`), maps the device's channels to channels on peer connections (`channels`, `routes`), copies broadcasts
-//! to the shards (`delivery`) and passes on receipt and mailbox requests (`requests`).
+//! to the shards (`delivery`) and passes on requests for receipts (`save_table`) and mailboxes (`requests`).
 
 mod channels;
 mod delivery;
 mod held_answers;
 mod open_windows;
 mod rate_limit;
-mod receipt_repeats;
 mod relay_probes;
 mod release_schedule;
 mod requests;
@@ -17,6 +16,7 @@ mod rerouting;
 mod resyncs;
 mod roster;
 mod routes;
+mod save_table;
 mod saves;
 mod session;
 mod setup;
@@ -35,12 +35,11 @@ use tangle_sync::{ConnectionId, ControlMessage, Frame, RefusalCode};
 use self::open_windows::OpenWindows;
 use self::rate_limit::RateLimiter;
 pub(crate) use self::rate_limit::get_limited_address;
-use self::receipt_repeats::ReceiptRepeats;
 use self::release_schedule::ReleaseSchedule;
 use self::rerouting::FleetChanges;
 use self::resyncs::ResyncQueue;
 use self::routes::RouteTable;
-use self::saves::HeldReceipts;
+use self::save_table::SaveTable;
 use self::session::Session;
 use self::setup::SetupLimiter;
 use self::shedding::Shedder;
@@ -67,8 +66,7 @@ pub(crate) struct Gateway {
     /// When each session with batched posts is checked for a quiet period, ascending.
     quiet_timers: VecDeque<(Duration, ConnectionId)>,
     vote_requests: VoteRequests,
-    held_receipts: HeldReceipts,
-    receipt_repeats: ReceiptRepeats,
+    saves: SaveTable,
     /// While set, sessions wait for the first peer connections, so that they are not routed to substitutes.
     start_timeout: Option<Duration>,
     changes: FleetChanges,
@@ -171,7 +169,6 @@ impl Gateway {
         self.release_due_answers(context);
         self.send_urgency_changes(context);
         self.vote_requests.send_requests(context);
-        self.release_receipts(context);
     }
 
     /// Enforces the timeouts of sessions and the bounds of their send queues.
@@ -185,8 +182,7 @@ impl Gateway {
         self.update_shedding(context);
         self.resume_route_moves(context.now.monotonic);
         self.send_paced_rosters(context);
-        self.repeat_receipt_requests(context);
-        self.receipt_repeats.remove_expired_requests(context.now.monotonic);
+        self.visit_saves(context);
         let (shards, io) = context.io.split_shards();
         shards.check_send_queues(io, context.options.limits.max_send_queue_bytes);
     }

@@ -1,10 +1,9 @@
 //! A device's receipt and mailbox messages, which go to all active relays of their tangle or mailbox.
 
-use std::collections::BTreeMap;
 use std::net::IpAddr;
 
 use bytes::Bytes;
-use tangle_core::{PostId, Receipt, TangleId};
+use tangle_core::{Receipt, TangleId};
 use tangle_sync::limits::{MAX_RECEIPT_REQUEST_IDS, MAX_WATCHED_MAILBOXES};
 use tangle_sync::{
     AnswerLeaseId, ConnectionId, ControlMessage, Features, MailboxId, Reader, Refusal, RefusalCode,
@@ -13,10 +12,11 @@ use tangle_sync::{
 
 use super::Gateway;
 use super::rate_limit::Traffic;
-use super::receipt_repeats::ReceiptRepeats;
 use super::session::{Session, send_request};
 use crate::context::Context;
-use crate::limits::{MAX_MAILBOX_MESSAGE_BYTES, MAX_SESSION_RECEIPTS, POLICY_RETRY_DELAY, REQUEST_COST_BYTES};
+use crate::limits::{
+    MAX_MAILBOX_MESSAGE_BYTES, MAX_SESSION_RECEIPTS, OVERLOAD_RETRY_DELAY, POLICY_RETRY_DELAY, REQUEST_COST_BYTES,
+};
 use crate::mesh::CachedHomes;
 use crate::message::{LeaseRequest, RelayMessage, SessionRequest};
 use crate::placement::RelayId;
@@ -43,11 +43,24 @@ impl Gateway {
             _ => (length as u64 + REQUEST_COST_BYTES, Traffic::Request),
         };
         let result = self.charge_session(context, connection, cost, traffic);
-        let Some(session) = self.sessions.get_mut(&connection) else { return };
-        let result = result.and_then(|()| match message {
+        if let Err(refusal) = result.and_then(|()| self.dispatch_request(context, connection, message)) {
+            send_control_message(context.io, connection, &ControlMessage::Refused(refusal));
+        }
+    }
+
+    fn dispatch_request(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        message: ControlMessage,
+    ) -> Result<(), Refusal> {
+        let Some(session) = self.sessions.get_mut(&connection) else { return Ok(()) };
+        match message {
             ControlMessage::ReceiptRequest(posts) if session.reader.is_some() => {
-                request_receipts(context, (connection, session), &mut self.receipt_repeats, &posts);
-                Ok(())
+                self.request_receipts(context, connection, &posts).then_some(()).ok_or_else(|| {
+                    let reason = "the relay has too many requests for receipts that await an answer";
+                    context.create_refusal(RefusalCode::Overloaded, reason, OVERLOAD_RETRY_DELAY)
+                })
             }
             ControlMessage::HomesRequest(tangles) if session.reader.is_some() => {
                 send_homes(context, connection, &tangles);
@@ -77,7 +90,7 @@ impl Gateway {
             }
             ControlMessage::RelaysUnreachable => {
                 session.relay_probes.iter_mut().for_each(|probes| probes.handle_answer(context.now.monotonic));
-                self.held_receipts.changed_sessions.insert(connection);
+                self.advance_session_saves(context, connection);
                 Ok(())
             }
             ControlMessage::Receipt(receipt) => {
@@ -105,9 +118,6 @@ impl Gateway {
                 Ok(())
             }
             _ => Ok(()),
-        });
-        if let Err(refusal) = result {
-            send_control_message(context.io, connection, &ControlMessage::Refused(refusal));
         }
     }
 
@@ -176,30 +186,6 @@ impl Session {
     }
 }
 
-fn request_receipts(
-    context: &mut Context,
-    (connection, session): (ConnectionId, &mut Session),
-    repeats: &mut ReceiptRepeats,
-    posts: &[(TangleId, PostId)],
-) {
-    let mut requests = BTreeMap::<_, Vec<_>>::new();
-    for &(tangle, post) in posts.iter().take(MAX_RECEIPT_REQUEST_IDS) {
-        let mut is_due = repeats.record_request(context.now.monotonic, (connection, post));
-        let mut homes = CachedHomes::default();
-        for relay in context.mesh.list_active(&tangle.0, &mut homes) {
-            session.receipt_relays.insert(relay);
-            // A substitute that sees no absent home keeps its copy only while the requests go on.
-            let is_substitute = !context.mesh.get_homes(&tangle.0, &mut homes).contains(&relay);
-            if is_substitute || context.mesh.get_connection(relay).is_some_and(|found| is_due(found.id)) {
-                requests.entry(relay).or_default().push((tangle, post));
-            }
-        }
-    }
-    for (relay, posts) in requests {
-        send_request(context, relay, connection, SessionRequest::Receipts(posts));
-    }
-}
-
 /// Only a confirmed key of a device learns its identity's feeds. Any other gets one empty answer.
 fn request_author_feeds(context: &mut Context, connection: ConnectionId, session: &Session) {
     let Some(Reader::Key(principal)) = session.reader.as_ref().filter(|reader| reader.may_revoke()) else {
@@ -243,7 +229,7 @@ fn request_answer_lease(
     relays.into_iter().for_each(|relay| send_request(context, relay, connection, SessionRequest::AnswerLease(request)));
 }
 
-/// Names the relays that [`request_receipts`] asks.
+/// Names the relays that [`Gateway::request_receipts`] asks.
 fn send_homes(context: &mut Context, connection: ConnectionId, tangles: &[TangleId]) {
     let list_homes = |tangle: &TangleId| {
         let relays = context.mesh.list_active(&tangle.0, &mut CachedHomes::default());

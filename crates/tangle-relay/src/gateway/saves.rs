@@ -1,70 +1,80 @@
-//! Holding receipts until their save counts.
+//! One save: the relays that have its request for a receipt, their stamps, and whether its receipts may pass.
 //!
 //! A device calls a post saved by any two receipts. So this relay passes receipts on once two acting stores have signed in
-//! one interval, one of them complete, and repeats the request until then. If the stores that it reaches cannot do so, it
-//! passes them on once the device has failed to reach the other acting relays too.
+//! one interval, one of them complete. If the stores that it reaches cannot do so, it passes them on once the device has
+//! failed to reach the other acting relays too.
+//!
+//! A request is outstanding at most once at each relay, however often the device repeats it.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use tangle_core::{PostId, Receipt, TangleId};
+use tangle_core::TangleId;
 use tangle_fleet::{Intervals, Stamp, is_save_counted};
-use tangle_sync::ConnectionId;
-use tangle_sync::limits::MAX_RECEIPT_REQUEST_IDS;
+use tangle_sync::{ConnectionId, Features};
 
-use super::Gateway;
-use super::session::send_request;
+use super::channels::has_queue_capacity;
+use super::relay_probes::RelayProbes;
 use crate::context::Context;
-use crate::limits::{INCOMPLETE_SAVE_DELAY, MAX_TRACKED_SAVES, QUORUM_COUNT, RECEIPT_REQUEST_TIMEOUT};
-use crate::mesh::Mesh;
-use crate::message::{SessionRequest, SessionResponse};
+use crate::limits::{INCOMPLETE_SAVE_DELAY, MAX_RECEIPT_REPEAT_INTERVAL, OFFER_QUEUE_BYTES, QUORUM_COUNT};
+use crate::mesh::{CachedHomes, Mesh};
 use crate::placement::{RelayId, RelaySet};
 
-struct Save {
-    tangle: TangleId,
-    /// The last stamp of each signer.
-    stamps: SmallVec<[(RelayId, Stamp); 3]>,
-    start_time: Duration,
-    /// Since when all reachable acting stores, and at least two, have signed as incomplete.
-    incomplete_time: Option<Duration>,
-    is_counted: bool,
-    /// Whether its receipts passed at the last evaluation.
-    is_released: bool,
-    /// When its request is repeated next, unless the view is no longer that of the last repetition.
-    repeat_time: Duration,
-    repeat_view: u64,
+/// What a relay is told about a save.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Action {
+    Unwatch,
+    Watch {
+        min_view: u64,
+    },
+    /// The request to a relay without [`Features::RECEIPT_WATCHES`].
+    Poll,
 }
 
-impl Save {
-    fn list_reachable_acting(&self, mesh: &Mesh) -> RelaySet {
-        mesh.list_acting(&self.tangle.0).into_iter().filter(|&relay| mesh.has_included_store(relay)).collect()
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum RequestState {
+    /// The request is sent as soon as the relay is active and its peer connection has room.
+    Due,
+    /// The relay answers the request whenever it has a better receipt.
+    Watched,
+    /// The relay lacks [`Features::RECEIPT_WATCHES`], and may drop the request silently.
+    Polled,
+    /// The relay has given its last answer or has refused. Only the device's repetition makes the request due again.
+    Ended,
+}
+
+struct Signer {
+    relay: RelayId,
+    /// The peer connection to which the other fields refer.
+    connection: ConnectionId,
+    state: RequestState,
+    /// Whether the relay keeps a watch. It may while the request is due again.
+    has_watch: bool,
+    send_time: Duration,
+    /// The `min_view` of the last request.
+    min_view: u64,
+    stamp: Option<Stamp>,
+    /// Whether `stamp` names the views of another fleet log.
+    has_other_log: bool,
+}
+
+impl Signer {
+    fn new(relay: RelayId, connection: ConnectionId) -> Self {
+        let (state, send_time) = (RequestState::Due, Duration::ZERO);
+        Self { relay, connection, state, has_watch: false, send_time, min_view: 0, stamp: None, has_other_log: false }
     }
 
-    fn evaluate_stamps(&mut self, mesh: &Mesh, now: Duration) -> Verdict {
-        let stamps = SmallVec::<[_; 3]>::from_iter(self.stamps.iter().map(|(_, stamp)| *stamp));
-        self.is_counted = self.is_counted || is_save_counted(&stamps);
-        if self.is_counted {
-            return Verdict::Counted;
+    fn has_final_stamp(&self) -> bool {
+        self.stamp.is_some_and(|stamp| stamp.is_acting && stamp.is_complete && stamp.view >= self.min_view)
+    }
+
+    /// Tells whether the relay would sign with a better stamp, but does not know that one is needed.
+    fn is_stamp_outdated(&self, mesh: &Mesh, min_view: u64) -> bool {
+        match self.stamp {
+            Some(_) if self.has_other_log => mesh.fleet.find_position(&mesh.get_key(self.relay)).is_some(),
+            Some(stamp) => stamp.view.max(self.min_view) < min_view,
+            None => false,
         }
-        let acting = mesh.list_acting(&self.tangle.0);
-        // The log is about to replace an acting store that was just lost.
-        let is_awaited = |&relay: &RelayId| {
-            mesh.has_included_store(relay) || mesh.fleet.is_exclusion_expected(&mesh.get_key(relay), now)
-        };
-        let as_complete =
-            SmallVec::<[_; 3]>::from_iter(stamps.iter().map(|stamp| Stamp { is_complete: true, ..*stamp }));
-        let has_signed = |relay| self.stamps.iter().any(|(signer, stamp)| *signer == relay && stamp.is_acting);
-        let have_all_signed =
-            is_save_counted(&as_complete) && self.list_reachable_acting(mesh).into_iter().all(has_signed);
-        self.incomplete_time = self.incomplete_time.or(Some(now)).filter(|_| have_all_signed);
-        let has_gap = || Intervals::new(mesh.fleet.get_history(), &self.tangle.0).has_gap();
-        let is_uncountable = self.incomplete_time.is_some_and(|time| now >= time + INCOMPLETE_SAVE_DELAY || has_gap())
-            || acting.iter().filter(|relay| is_awaited(relay)).count() < QUORUM_COUNT;
-        if !is_uncountable || (mesh.fleet.is_learning() && now < self.start_time + INCOMPLETE_SAVE_DELAY) {
-            return Verdict::Pending;
-        }
-        Verdict::Uncountable(acting.into_iter().filter(|&relay| mesh.get_connection(relay).is_none()).collect())
     }
 }
 
@@ -75,132 +85,203 @@ enum Verdict {
     Uncountable(RelaySet),
 }
 
-#[derive(Default)]
-pub(super) struct HeldReceipts {
-    saves: BTreeMap<PostId, Save>,
-    /// The receipts that name a save that is not released, by their session, their signer and their first post.
-    receipts: BTreeMap<(ConnectionId, RelayId, PostId), Receipt>,
-    /// The sessions that have got a receipt or a probe's answer since the last flush.
-    pub changed_sessions: BTreeSet<ConnectionId>,
+pub(super) struct Save {
+    pub tangle: TangleId,
+    homes: CachedHomes,
+    signers: SmallVec<[Signer; 3]>,
+    start_time: Duration,
+    /// When the device has last named the post.
+    pub request_time: Duration,
+    /// Since when all reachable acting stores, and at least two, have signed as incomplete.
+    incomplete_time: Option<Duration>,
+    is_counted: bool,
+    /// Whether its receipts passed at the last evaluation.
+    pub is_released: bool,
+    /// Whether the device has asked for receipts that name no other tangle.
+    pub is_single_tangle: bool,
 }
 
-impl Gateway {
-    /// `tangles` are those of the receipt's posts.
-    pub(super) fn hold_receipt(
-        &mut self,
-        context: &mut Context,
-        (relay, connection): (RelayId, ConnectionId),
-        (receipt, tangles, mut stamp): (Receipt, Vec<TangleId>, Stamp),
-    ) {
-        let (mesh, held, now) = (&*context.mesh, &mut self.held_receipts, context.now.monotonic);
-        if !mesh.fleet.is_log_known() {
-            return self.handle_response(context, relay, connection, SessionResponse::Receipt(receipt));
-        }
-        if held.saves.len() >= MAX_TRACKED_SAVES {
-            held.saves.retain(|_, save| !save.is_released);
-        }
-        // The device asks again for a dropped receipt.
-        let has_room = held.saves.len() < MAX_TRACKED_SAVES && held.receipts.len() < MAX_TRACKED_SAVES;
-        let Some(&first_post) = receipt.post_ids.first().filter(|_| has_room) else { return };
-        stamp.is_acting &= mesh.fleet.find_position(&mesh.get_key(relay)).is_some();
-        for (post, tangle) in receipt.post_ids.iter().zip(tangles).take(MAX_RECEIPT_REQUEST_IDS) {
-            let create_save = || Save {
-                tangle,
-                stamps: SmallVec::new(),
-                start_time: now,
-                incomplete_time: None,
-                is_counted: false,
-                is_released: false,
-                repeat_time: now,
-                repeat_view: 0,
-            };
-            let save = held.saves.entry(*post).or_insert_with(create_save);
-            if !save.stamps.contains(&(relay, stamp)) {
-                save.repeat_time = now;
-            }
-            save.stamps.retain(|(signer, _)| *signer != relay);
-            save.stamps.push((relay, stamp));
-        }
-        held.receipts.insert((connection, relay, first_post), receipt);
-        held.changed_sessions.insert(connection);
-    }
-
-    /// Passes on the receipts of the changed sessions whose saves are all released.
-    pub(super) fn release_receipts(&mut self, context: &mut Context) {
-        for connection in std::mem::take(&mut self.held_receipts.changed_sessions) {
-            let HeldReceipts { saves, receipts, .. } = &mut self.held_receipts;
-            let Some(probes) = self.sessions.get_mut(&connection).map(|session| &mut session.relay_probes) else {
-                continue;
-            };
-            let now = context.now.monotonic;
-            let mut is_released = |post: &PostId| {
-                let Some(save) = saves.get_mut(post) else { return false };
-                save.is_released = match save.evaluate_stamps(context.mesh, now) {
-                    Verdict::Counted => true,
-                    Verdict::Pending => false,
-                    Verdict::Uncountable(relays) => probes.as_mut().is_none_or(|probes| {
-                        relays.iter().filter(|&&relay| probes.check_unreachable(now, relay)).count() == relays.len()
-                    }),
-                };
-                save.is_released
-            };
-            let range =
-                (connection, RelayId::LOCAL, PostId([0; 32]))..=(connection, RelayId(u16::MAX), PostId([255; 32]));
-            let released = receipts.extract_if(range, |_, receipt| receipt.post_ids.iter().all(&mut is_released));
-            let released = Vec::from_iter(released);
-            probes.iter_mut().for_each(|probes| probes.send_due_request(context, connection));
-            for ((_, relay, _), receipt) in released {
-                self.handle_response(context, relay, connection, SessionResponse::Receipt(receipt));
-            }
+impl Save {
+    pub fn new(tangle: TangleId, now: Duration) -> Self {
+        Self {
+            tangle,
+            homes: CachedHomes::default(),
+            signers: SmallVec::new(),
+            start_time: now,
+            request_time: now,
+            incomplete_time: None,
+            is_counted: false,
+            is_released: false,
+            is_single_tangle: false,
         }
     }
 
-    /// Runs once a tick. Asks the acting stores again for the saves that do not count yet.
-    pub(super) fn repeat_receipt_requests(&mut self, context: &mut Context) {
-        let (HeldReceipts { saves, receipts, changed_sessions }, now) =
-            (&mut self.held_receipts, context.now.monotonic);
-        saves.retain(|_, save| now < save.start_time + RECEIPT_REQUEST_TIMEOUT);
-        receipts.retain(|(connection, ..), receipt| {
-            self.sessions.contains_key(connection) && receipt.post_ids.iter().all(|post| saves.contains_key(post))
-        });
-        let view = context.mesh.fleet.get_history().get_view();
-        let is_due = |save: &Save| !save.is_released && (now >= save.repeat_time || save.repeat_view != view);
-        let mut requests = BTreeMap::<_, BTreeSet<_>>::new();
-        for (&(connection, ..), receipt) in &*receipts {
-            changed_sessions.insert(connection);
-            for (post, save) in
-                receipt.post_ids.iter().map(|post| (post, &saves[post])).filter(|(_, save)| is_due(save))
-            {
-                // A first receipt in the present view awaits a request that its partner has already.
-                let is_usable = |stamp: &Stamp| stamp.view >= view && stamp.is_acting && stamp.is_complete;
-                if save.stamps.len() > 1
-                    || !save.stamps.iter().all(|(_, stamp)| is_usable(stamp))
-                    || now >= save.start_time + INCOMPLETE_SAVE_DELAY
-                {
-                    let has_signed =
-                        |relay| save.stamps.iter().any(|(signer, stamp)| *signer == relay && is_usable(stamp));
-                    for relay in
-                        save.list_reachable_acting(context.mesh).into_iter().filter(|&relay| !has_signed(relay))
-                    {
-                        requests.entry((connection, relay)).or_default().insert((save.tangle, *post));
-                    }
+    fn iterate_stamps(&self) -> impl Iterator<Item = Stamp> {
+        self.signers.iter().filter_map(|signer| signer.stamp)
+    }
+
+    /// Tells whether the device has got enough receipts, or gets them once their other posts are released.
+    pub fn is_answered(&self) -> bool {
+        self.is_released && self.iterate_stamps().count() >= QUORUM_COUNT
+    }
+
+    /// Tells whether the save counts, and no relay will answer again.
+    pub fn is_finished(&self) -> bool {
+        self.is_counted
+            && self.is_answered()
+            && self
+                .signers
+                .iter()
+                .all(|signer| !signer.has_watch && (signer.state != RequestState::Polled || signer.stamp.is_some()))
+    }
+
+    /// Takes a request of the device, and returns whether one to a relay may have become due.
+    pub fn record_request(&mut self, context: &Context, is_single_tangle: bool) -> bool {
+        let now = context.now.monotonic;
+        self.request_time = now;
+        let is_regrouped = is_single_tangle && !std::mem::replace(&mut self.is_single_tangle, true);
+        let is_unanswered = |signer: &Signer| signer.state != RequestState::Due && signer.stamp.is_none();
+        // The device may have ignored the receipts, or may check that the relays still have the post.
+        let is_renewed = self.is_answered() || (self.is_released && !self.signers.iter().any(is_unanswered));
+        let repeat_interval = ((now - self.start_time) / 3).min(MAX_RECEIPT_REPEAT_INTERVAL);
+        for signer in &mut self.signers {
+            signer.stamp.take_if(|_| is_renewed).inspect(|_| signer.state = RequestState::Ended);
+            let is_due = match signer.state {
+                RequestState::Due | RequestState::Watched => false,
+                RequestState::Ended => signer.stamp.is_none(),
+                RequestState::Polled => {
+                    // A substitute of such a release keeps its copy only while the requests go on.
+                    let is_home = context.mesh.get_homes(&self.tangle.0, &mut self.homes).contains(&signer.relay);
+                    (!is_home || now >= signer.send_time + repeat_interval)
+                        && !signer.has_final_stamp()
+                        && context.io.get_queued_bytes(signer.connection) <= OFFER_QUEUE_BYTES
                 }
+            };
+            if is_due || is_regrouped {
+                signer.state = RequestState::Due;
             }
         }
-        // After the loss of a zone, thousands of saves wait for copies, which their repeated requests would slow down.
-        for save in saves.values_mut().filter(|save| is_due(save)) {
-            let delay = (now - save.start_time).saturating_sub(2 * INCOMPLETE_SAVE_DELAY);
-            (save.repeat_time, save.repeat_view) = (now + delay, view);
-        }
-        for ((connection, relay), posts) in requests {
-            for posts in Vec::from_iter(posts).chunks(MAX_RECEIPT_REQUEST_IDS) {
-                send_request(context, relay, connection, SessionRequest::Receipts(posts.to_vec()));
-            }
+        self.signers.is_empty() || self.signers.iter().any(|signer| signer.state == RequestState::Due)
+    }
+
+    /// Takes a receipt of `relay`. `is_watched` tells whether that keeps the request.
+    pub fn record_answer(&mut self, mesh: &Mesh, relay: RelayId, stamp: Stamp, is_watched: bool) {
+        let Some(peer_connection) = mesh.get_connection(relay) else { return };
+        let signer = self.get_or_add_signer(relay, peer_connection.id);
+        signer.has_other_log = mesh.fleet.find_position(&mesh.get_key(relay)).is_none();
+        signer.stamp = Some(Stamp { is_acting: stamp.is_acting && !signer.has_other_log, ..stamp });
+        signer.has_watch = is_watched;
+        signer.state = match peer_connection.features.contains(Features::RECEIPT_WATCHES) {
+            true if is_watched => RequestState::Watched,
+            true => RequestState::Ended,
+            false => RequestState::Polled,
+        };
+    }
+
+    pub fn record_refusal(&mut self, relay: RelayId) {
+        for signer in self.signers.iter_mut().filter(|signer| signer.relay == relay) {
+            (signer.state, signer.has_watch, signer.stamp) = (RequestState::Ended, false, None);
         }
     }
 
     /// Follows a change of the log, whose views the stamps name.
     pub fn discard_stamps(&mut self) {
-        self.held_receipts.saves.values_mut().for_each(|save| save.stamps.clear());
+        for signer in &mut self.signers {
+            (signer.state, signer.stamp) = (RequestState::Due, None);
+        }
+    }
+
+    /// A new peer connection has none of the old one's requests, and may lead to another store.
+    fn get_or_add_signer(&mut self, relay: RelayId, connection: ConnectionId) -> &mut Signer {
+        self.signers.retain(|signer| signer.relay != relay || signer.connection == connection);
+        let index = self.signers.iter().position(|signer| signer.relay == relay).unwrap_or_else(|| {
+            self.signers.push(Signer::new(relay, connection));
+            self.signers.len() - 1
+        });
+        &mut self.signers[index]
+    }
+
+    /// Calls `send` for each request that must start or end now.
+    pub fn update_requests(&mut self, context: &Context, mut send: impl FnMut(RelayId, Action)) {
+        let (mesh, is_answered) = (&*context.mesh, self.is_answered());
+        let active = if is_answered { RelaySet::new() } else { mesh.list_active(&self.tangle.0, &mut self.homes) };
+        let homes = mesh.get_homes(&self.tangle.0, &mut self.homes);
+        // A home's first receipt is still useful after the save, and a home that is unavailable may return at once.
+        for signer in self.signers.iter_mut().filter(|signer| signer.has_watch) {
+            let is_useful =
+                homes.contains(&signer.relay) && (!is_answered || signer.stamp.is_none() || signer.has_final_stamp());
+            if !is_useful && !active.contains(&signer.relay) {
+                (signer.state, signer.has_watch) = (RequestState::Due, false);
+                send(signer.relay, Action::Unwatch);
+            }
+        }
+        let acting_stamps = self.iterate_stamps().filter(|stamp| stamp.is_acting && !self.is_counted);
+        let min_view = acting_stamps.map(|stamp| stamp.first_view).max().unwrap_or(0);
+        for relay in active {
+            let Some(peer_connection) = mesh.get_connection(relay) else { continue };
+            let signer = self.get_or_add_signer(relay, peer_connection.id);
+            if signer.is_stamp_outdated(mesh, min_view) {
+                (signer.state, signer.has_other_log) = (RequestState::Due, false);
+            }
+            if signer.state == RequestState::Due && has_queue_capacity(context, signer.connection) {
+                let (state, action) = match peer_connection.features.contains(Features::RECEIPT_WATCHES) {
+                    true => (RequestState::Watched, Action::Watch { min_view }),
+                    false => (RequestState::Polled, Action::Poll),
+                };
+                (signer.state, signer.send_time, signer.min_view) = (state, context.now.monotonic, min_view);
+                signer.has_watch = state == RequestState::Watched;
+                send(relay, action);
+            }
+        }
+    }
+
+    /// Lists the relays that keep the request.
+    pub fn iterate_watching_relays(&self) -> impl Iterator<Item = RelayId> {
+        self.signers.iter().filter(|signer| signer.has_watch).map(|signer| signer.relay)
+    }
+
+    /// Sets `is_released`. `probes` are those of the session, if its device answers any.
+    pub fn update_release(&mut self, mesh: &Mesh, now: Duration, probes: Option<&mut RelayProbes>) {
+        if self.iterate_stamps().next().is_none() {
+            return self.is_released = self.is_counted;
+        }
+        self.is_released = match self.evaluate_stamps(mesh, now) {
+            Verdict::Counted => true,
+            Verdict::Pending => false,
+            Verdict::Uncountable(relays) => probes.is_none_or(|probes| {
+                relays.iter().filter(|&&relay| probes.check_unreachable(now, relay)).count() == relays.len()
+            }),
+        };
+    }
+
+    fn evaluate_stamps(&mut self, mesh: &Mesh, now: Duration) -> Verdict {
+        let stamps = SmallVec::<[_; 3]>::from_iter(self.iterate_stamps());
+        self.is_counted = self.is_counted || is_save_counted(&stamps);
+        if self.is_counted {
+            return Verdict::Counted;
+        }
+        if !mesh.fleet.is_log_known() {
+            return Verdict::Uncountable(RelaySet::new());
+        }
+        let acting = mesh.list_acting_with_homes(&self.tangle.0, mesh.get_homes(&self.tangle.0, &mut self.homes));
+        // The log is about to replace an acting store that was just lost.
+        let is_awaited = |&relay: &RelayId| {
+            mesh.has_included_store(relay) || mesh.fleet.is_exclusion_expected(&mesh.get_key(relay), now)
+        };
+        let as_complete =
+            SmallVec::<[_; 3]>::from_iter(stamps.iter().map(|stamp| Stamp { is_complete: true, ..*stamp }));
+        let has_signed = |&relay: &RelayId| {
+            self.signers.iter().any(|signer| signer.relay == relay && signer.stamp.is_some_and(|stamp| stamp.is_acting))
+        };
+        let have_all_signed = is_save_counted(&as_complete)
+            && acting.iter().filter(|&&relay| mesh.has_included_store(relay)).all(has_signed);
+        self.incomplete_time = self.incomplete_time.or(Some(now)).filter(|_| have_all_signed);
+        let has_gap = || Intervals::new(mesh.fleet.get_history(), &self.tangle.0).has_gap();
+        let is_uncountable = self.incomplete_time.is_some_and(|time| now >= time + INCOMPLETE_SAVE_DELAY || has_gap())
+            || acting.iter().filter(|relay| is_awaited(relay)).count() < QUORUM_COUNT;
+        if !is_uncountable || (mesh.fleet.is_learning() && now < self.start_time + INCOMPLETE_SAVE_DELAY) {
+            return Verdict::Pending;
+        }
+        Verdict::Uncountable(acting.into_iter().filter(|&relay| mesh.get_connection(relay).is_none()).collect())
     }
 }

@@ -54,6 +54,8 @@ pub(super) struct Session {
     deferred_bytes: usize,
     /// The relays that were asked for receipts since the last `ReceiptsOutdated`.
     pub receipt_relays: BTreeSet<RelayId>,
+    /// Its entries in the table of saves.
+    pub save_count: usize,
     /// `None` if the device answers no `ProbeRelays`.
     pub relay_probes: Option<RelayProbes>,
     /// The watched mailboxes, with the relays that know of the watch.
@@ -105,6 +107,7 @@ impl Gateway {
             held_answers: HeldAnswers::default(),
             deferred_bytes: proof_bytes,
             receipt_relays: BTreeSet::new(),
+            save_count: 0,
             relay_probes: features.contains(Features::RELAY_PROBES).then(RelayProbes::default),
             mailboxes: BTreeMap::new(),
             receipted_posts: Vec::new(),
@@ -270,8 +273,12 @@ impl Gateway {
                 return;
             }
             SessionResponse::StampedReceipt { receipt, tangles, stamp } => {
-                return self.hold_receipt(context, (relay, connection), (receipt, tangles, stamp));
+                return self.hold_receipt(context, (relay, connection), (receipt, tangles, stamp), false);
             }
+            SessionResponse::ProvisionalReceipt { receipt, tangles, stamp } => {
+                return self.hold_receipt(context, (relay, connection), (receipt, tangles, stamp), true);
+            }
+            SessionResponse::ReceiptsRefused(posts) => return self.handle_refused_receipts(relay, connection, &posts),
             SessionResponse::Receipt(receipt) => ControlMessage::Receipt(receipt),
             SessionResponse::MailboxMessage { mailbox, message } => ControlMessage::MailboxMessage { mailbox, message },
             SessionResponse::AuthorFeeds { feeds, relay_count } => ControlMessage::AuthorFeeds { feeds, relay_count },
@@ -406,6 +413,7 @@ impl Gateway {
         self.pending_sessions.remove(&connection);
         self.setups.remove_session(connection);
         self.resyncs.remove_connection(connection);
+        self.remove_session_saves(context, connection);
         self.pending_bytes -= session.deferred_bytes + session.held_answers.byte_count;
         for route in self.routes.list_device_routes(connection).into_iter().rev() {
             self.close_route(context, route, None, true);

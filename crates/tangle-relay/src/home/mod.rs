@@ -19,8 +19,9 @@ mod mailbox_confirmations;
 mod mailbox_repair;
 mod mailbox_usage;
 pub(crate) mod push;
+mod receipt_coverage;
+mod receipt_requests;
 mod receipts;
-mod recent_stamps;
 mod signer_logs;
 mod storage_quota;
 
@@ -113,7 +114,11 @@ impl Home {
                 let hello = (identity, key, key_proof);
                 self.authenticator.add_client(context, replication, client, hello);
             }
-            SessionRequest::Receipts(posts) => self.receipts.add_requests(context, client, posts),
+            SessionRequest::Receipts(posts) => self.receipts.add_requests(context, replication, client, (posts, None)),
+            SessionRequest::WatchReceipts { posts, min_view } => {
+                self.receipts.add_requests(context, replication, client, (posts, Some(min_view)))
+            }
+            SessionRequest::UnwatchReceipts(posts) => self.receipts.remove_requests(client, &posts),
             SessionRequest::AdmitPosts { key, posts } => {
                 self.admission.evidence.add_receipted_posts(context.now.monotonic, key, posts)
             }
@@ -181,6 +186,7 @@ impl Home {
         self.admission.network_policy.handle_disconnected(relay);
         self.authenticator.remove_gateway(replication, peer_connection);
         self.mailboxes.remove_gateway(peer_connection);
+        self.receipts.remove_gateway(peer_connection);
     }
 
     pub fn handle_store_event(&mut self, context: &mut Context, replication: &mut Replication, event: &StoreEvent) {
@@ -190,6 +196,9 @@ impl Home {
                 self.receipts.check_requests(context, tangle, range.clone());
                 self.authenticator.answer_clients(context, replication, tangle);
                 self.control_posts.apply_entries(context, &mut self.admission, *tangle, range.clone());
+            }
+            StoreEvent::BodiesCommitted { tangle, .. } | StoreEvent::PartsCommitted { tangle, .. } => {
+                self.receipts.check_blocked_requests(context, tangle)
             }
             StoreEvent::BarrierReached { barrier } => self.mailboxes.confirmations.handle_barrier(context, *barrier),
             StoreEvent::Loaded { tangle } => {
@@ -223,7 +232,7 @@ impl Home {
         self.mailboxes.send_offers(context);
         self.update_retention(context);
         self.signer_logs.handle_tick(context, replication);
-        self.receipts.remove_expired_requests(context.now.monotonic);
+        self.receipts.handle_tick(context, replication);
         self.admission.handle_tick(context.engine.get_store_mut(), (context.now, &context.options.limits));
     }
 

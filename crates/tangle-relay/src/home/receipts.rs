@@ -1,8 +1,11 @@
 //! Receipts: signed only for posts in the durable prefix of a log, which includes their causal pasts.
+//!
+//! A home keeps a watch until it has signed its best receipt, or its gateway ends it. It looks the post up once, and then
+//! finds it among the posts of a commit.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::task::{Poll, ready};
+use std::task::Poll;
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -10,291 +13,295 @@ use smallvec::SmallVec;
 use tangle_core::{Coverage, Graph, PostId, Receipt, SecretKey, TangleId};
 use tangle_fleet::{Stamp, StoreId};
 use tangle_store::Store;
+use tangle_sync::ConnectionId;
 use tangle_sync::limits::MAX_RECEIPT_REQUEST_IDS;
 
 use super::Client;
-use super::recent_stamps::RecentStamps;
+use super::receipt_coverage::{AbsentBytes, poll_coverage};
+use super::receipt_requests::{Request, RequestKey, RequestTable, Stage};
 use crate::context::Context;
 use crate::limits::{
-    MAX_PENDING_RECEIPT_REQUESTS, RECEIPT_REQUEST_TIMEOUT, RECEIPT_TRANSFER_TIMEOUT, RESTORE_FETCH_TIMEOUT,
+    HANDOFF_DELAY, MAX_PENDING_RECEIPT_REQUESTS, POLLED_RECEIPT_REQUESTS, RECEIPT_REQUEST_TIMEOUT,
+    RESTORE_FETCH_TIMEOUT, VISITED_SAVES_PER_TICK,
 };
 use crate::message::SessionResponse;
 use crate::replication::Replication;
 
-/// The most requests of one client that wait at a time, so that it cannot use up the relay's share.
-const MAX_CLIENT_REQUESTS: usize = 4 * MAX_RECEIPT_REQUEST_IDS;
-
-/// The posts to sign for, by client and tangle. Only the posts of a request that names several tangles may share the group
-/// `None`, so that the answer to any other request can be shown to the readers of its tangle.
-type DuePosts = BTreeMap<(Client, Option<TangleId>), Vec<(TangleId, PostId)>>;
-
-/// The requests that arrived in one period of half the timeout. They expire together.
-#[derive(Default)]
-struct Generation {
-    requests: HashMap<(TangleId, PostId), SmallVec<[Client; 1]>>,
-    client_counts: HashMap<Client, usize>,
-    request_count: usize,
-    /// The requested posts whose lookups wait for the disk, or that wait for a body or for parts.
-    parked_posts: HashMap<TangleId, Vec<PostId>>,
-    /// For each requested restore whose message lacks bytes, when its `RESTORE_FETCH_TIMEOUT` ends.
-    restore_deadlines: HashMap<(TangleId, PostId), Duration>,
+/// What the posts of one receipt have in common.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct DraftKey {
+    client: Client,
+    /// `None` only for a request that names several tangles, so that the answer to any other request can be shown to the
+    /// readers of its tangle.
+    tangle: Option<TangleId>,
+    coverage: Coverage,
+    stamp: Stamp,
+    /// A gateway then holds no receipt for the sake of another tangle's partner.
+    acting_stores: SmallVec<[StoreId; 3]>,
+    /// Whether the home keeps a watch for a better receipt.
+    is_watched: bool,
 }
 
-impl Generation {
-    fn add_request(&mut self, client: Client, (tangle, post): (TangleId, PostId), is_parked: bool) {
-        let client_count = self.client_counts.entry(client).or_default();
-        if *client_count >= MAX_CLIENT_REQUESTS || self.request_count >= MAX_PENDING_RECEIPT_REQUESTS / 2 {
-            return;
-        }
-        let clients = self.requests.entry((tangle, post)).or_default();
-        if let Err(position) = clients.binary_search(&client) {
-            clients.insert(position, client);
-            *client_count += 1;
-            self.request_count += 1;
-            if is_parked {
-                self.parked_posts.entry(tangle).or_default().push(post);
-            }
-        }
-    }
-
-    fn fulfill_request(&mut self, request: &(TangleId, PostId), due_posts: &mut DuePosts) {
-        for client in self.requests.remove(request).into_iter().flatten() {
-            due_posts.entry((client, Some(request.0))).or_default().push(*request);
-            self.client_counts.entry(client).and_modify(|count| *count -= 1);
-            self.request_count -= 1;
-        }
-    }
-}
-
-/// The bytes that a relay lacks of those which a receipt would cover, and that an erasure may have destroyed.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum AbsentBytes {
-    None,
-    /// The message of a restore.
-    RestoredMessage,
-    Other,
-}
-
-/// The posts of a receipt have one acting set, so a gateway holds none for the sake of another tangle's partner.
-type DraftKey = (Coverage, Stamp, SmallVec<[StoreId; 3]>);
-
-#[derive(Default)]
-struct ReceiptDraft {
-    post_ids: Vec<PostId>,
-    tangles: Vec<TangleId>,
-}
-
-impl ReceiptDraft {
-    /// Signs the draft unless it is empty, and empties it.
-    fn send_receipt(
-        &mut self,
-        context: &mut Context,
-        client: Client,
-        &(coverage, stamp, _): &DraftKey,
-        key: &SecretKey,
-    ) {
-        let Self { post_ids, tangles } = std::mem::take(self);
-        if !post_ids.is_empty() {
-            context.counters.receipt_count += 1;
-            let receipt = Receipt::sign_with_coverage(post_ids, coverage, key);
-            let gateway = context.mesh.find_connected_relay(client.peer_connection);
-            let response = match gateway.is_some_and(|relay| context.mesh.has_fleet_log_feature(relay)) {
-                true => SessionResponse::StampedReceipt { receipt, tangles, stamp },
-                false => SessionResponse::Receipt(receipt),
-            };
-            client.send_response(context, response);
-        }
+impl DraftKey {
+    fn send_receipt(&self, context: &mut Context, posts: &[(TangleId, PostId)], key: &SecretKey) {
+        let (tangles, post_ids) = posts.iter().copied().unzip();
+        let (receipt, stamp) = (Receipt::sign_with_coverage(post_ids, self.coverage, key), self.stamp);
+        context.counters.receipt_count += 1;
+        let gateway = context.mesh.find_connected_relay(self.client.peer_connection);
+        let response = match gateway.is_some_and(|relay| context.mesh.has_fleet_log_feature(relay)) {
+            true if self.is_watched => SessionResponse::ProvisionalReceipt { receipt, tangles, stamp },
+            true => SessionResponse::StampedReceipt { receipt, tangles, stamp },
+            false => SessionResponse::Receipt(receipt),
+        };
+        self.client.send_response(context, response);
     }
 }
 
 #[derive(Default)]
 pub(super) struct ReceiptIssuer {
-    /// The present generation, then the previous one.
-    generations: [Generation; 2],
-    rotation_time: Duration,
-    /// The durable posts that the next flush signs for.
-    due_posts: DuePosts,
-    recent_stamps: RecentStamps,
+    requests: RequestTable,
+    expiry_time: Duration,
+    /// For each requested restore whose message lacks bytes, when its `RESTORE_FETCH_TIMEOUT` ends, and its last use.
+    restore_deadlines: HashMap<(TangleId, PostId), (Duration, Duration)>,
+    /// The requested tangles of which this relay is no home, and when it next renews its demand for their copies.
+    substituted_tangles: BTreeSet<TangleId>,
+    renewal_time: Duration,
+    /// The last tangle whose channels a tick has checked.
+    tangle_cursor: Option<TangleId>,
 }
 
 impl ReceiptIssuer {
-    pub fn add_requests(&mut self, context: &mut Context, client: Client, posts: Vec<(TangleId, PostId)>) {
-        let only_tangle = posts.first().map(|post| post.0).filter(|first| posts.iter().all(|post| post.0 == *first));
+    /// Takes a watch if `min_view` is given, and otherwise a request that expires.
+    pub fn add_requests(
+        &mut self,
+        context: &mut Context,
+        replication: &mut Replication,
+        client: Client,
+        (posts, min_view): (Vec<(TangleId, PostId)>, Option<u64>),
+    ) {
+        let is_shared = posts.iter().any(|(tangle, _)| *tangle != posts[0].0);
+        let expiry_time = min_view.is_none().then_some(context.now.monotonic + RECEIPT_REQUEST_TIMEOUT);
+        let mut refused_posts = Vec::new();
         for (tangle, post) in posts {
-            match check_durability(context.engine.get_store_mut(), &tangle, &post) {
-                Poll::Ready(true) => self.due_posts.entry((client, only_tangle)).or_default().push((tangle, post)),
-                durability => self.generations[0].add_request(client, (tangle, post), durability.is_pending()),
+            let key = (tangle, post, client);
+            let previous_stage = self.requests.find_request(&key).map(|request| request.stage);
+            let stage = match previous_stage {
+                None | Some(Stage::Provisional) => find_stage(context.engine.get_store_mut(), &tangle, &post),
+                Some(stage) => stage,
+            };
+            if previous_stage.is_none() && stage != Stage::Due && self.requests.len() >= MAX_PENDING_RECEIPT_REQUESTS {
+                refused_posts.push(post);
+                continue;
             }
+            let min_view = min_view.unwrap_or(0);
+            self.requests.insert_request(key, Request { stage, min_view, expiry_time, is_shared, answer: None });
+            self.prepare_tangle(context, replication, tangle);
         }
+        if !refused_posts.is_empty() && min_view.is_some() {
+            client.send_response(context, SessionResponse::ReceiptsRefused(refused_posts));
+        }
+    }
+
+    fn prepare_tangle(&mut self, context: &mut Context, replication: &mut Replication, tangle: TangleId) {
+        if replication.prepare_receipt(context, &tangle) {
+            self.substituted_tangles.insert(tangle);
+        }
+    }
+
+    pub fn remove_requests(&mut self, client: Client, posts: &[(TangleId, PostId)]) {
+        posts.iter().for_each(|&(tangle, post)| self.requests.remove_request(&(tangle, post, client)));
+    }
+
+    pub fn remove_gateway(&mut self, peer_connection: ConnectionId) {
+        self.requests.remove_matching(|(.., client), _| client.peer_connection == peer_connection);
     }
 
     /// Finds the requests that the commit of the log entries `range` has fulfilled.
     pub fn check_requests(&mut self, context: &mut Context, tangle: &TangleId, range: Range<u32>) {
-        let store = context.engine.get_store_mut();
-        if store.is_damaged(tangle) {
+        if !self.requests.has_tangle(tangle) {
             return;
         }
-        for generation in self.generations.iter_mut().filter(|generation| generation.request_count > 0) {
-            // A repair may have cut the log back since the commit.
-            let list_ids = |graph: &Graph| {
-                Vec::from_iter((range.start..range.end.min(graph.len())).map(|index| graph.get_id(index)))
-            };
-            match store.try_read(|store| store.read_graph(tangle, list_ids)) {
-                Poll::Ready(ids) => {
-                    for post in ids.unwrap_or_default() {
-                        generation.fulfill_request(&(*tangle, post), &mut self.due_posts);
-                    }
-                }
-                Poll::Pending => {
-                    let mut posts =
-                        Vec::from_iter(generation.requests.keys().filter(|key| key.0 == *tangle).map(|key| key.1));
-                    posts.sort_unstable();
-                    generation.parked_posts.insert(*tangle, posts);
-                }
+        self.check_blocked_requests(context, tangle);
+        let store = context.engine.get_store_mut();
+        // A repair may have cut the log back since the commit.
+        let list_ids =
+            |graph: &Graph| Vec::from_iter((range.start..range.end.min(graph.len())).map(|index| graph.get_id(index)));
+        let (stage, posts) = match store.try_read(|store| store.read_graph(tangle, list_ids)) {
+            Poll::Ready(Ok(ids)) if !store.is_damaged(tangle) => (Stage::Due, ids.into_iter().map(Some).collect()),
+            Poll::Ready(_) => (Stage::Blocked, vec![None]),
+            Poll::Pending => (Stage::Loading, vec![None]),
+        };
+        for post in posts {
+            for key in self.requests.list_missing(*tangle, post) {
+                // The posts of one commit reach the other homes at different times.
+                let request = self.requests.find_request(&key).expect("the key was just listed");
+                self.requests.insert_request(key, Request { stage, is_shared: false, ..request });
             }
         }
     }
 
-    /// Checks the parked requests of `tangle` again, after a load or a commit that is not theirs.
+    /// Follows a commit that may have brought the bytes or the epoch that posts of `tangle` lack.
+    pub fn check_blocked_requests(&mut self, context: &mut Context, tangle: &TangleId) {
+        let keys = Vec::from_iter(self.requests.iterate_stage(Stage::Blocked, *tangle).take(POLLED_RECEIPT_REQUESTS));
+        keys.into_iter().for_each(|key| _ = self.update_stage(context, key));
+    }
+
     pub fn check_loaded_tangle(&mut self, context: &mut Context, tangle: &TangleId) {
-        for generation in &mut self.generations {
-            let Some(mut posts) = generation.parked_posts.remove(tangle) else { continue };
-            while let Some(&post) = posts.last()
-                && let Poll::Ready(is_durable) = check_durability(context.engine.get_store_mut(), tangle, &post)
-            {
-                posts.pop();
-                if is_durable {
-                    generation.fulfill_request(&(*tangle, post), &mut self.due_posts);
+        while let Some(key) = { self.requests.iterate_stage(Stage::Loading, *tangle).next() }
+            && self.update_stage(context, key) != Stage::Loading
+        {}
+    }
+
+    fn update_stage(&mut self, context: &mut Context, key: RequestKey) -> Stage {
+        let stage = find_stage(context.engine.get_store_mut(), &key.0, &key.1);
+        self.requests.set_stage(key, stage);
+        stage
+    }
+
+    /// Signs for the requests that are due.
+    pub fn send_receipts(&mut self, context: &mut Context, replication: &mut Replication, secret_key: &SecretKey) {
+        if replication.take_stamp_change() {
+            self.check_provisional_stamps(context, replication);
+        }
+        let mut drafts = BTreeMap::<DraftKey, Vec<_>>::new();
+        for key @ (tangle, post, client) in self.requests.take_batch(Stage::Due, usize::MAX) {
+            let request = self.requests.find_request(&key).expect("the key was just listed");
+            let coverage = match self.poll_signable_coverage(context, (tangle, post)) {
+                Ok(coverage) => coverage,
+                Err(stage) => {
+                    self.requests.insert_request(key, Request { stage, is_shared: false, ..request });
+                    continue;
                 }
-            }
-            generation.parked_posts.extend((!posts.is_empty()).then_some((*tangle, posts)));
-        }
-    }
-
-    /// Signs one receipt for each group of `due_posts`, coverage and acting set.
-    pub fn send_receipts(&mut self, context: &mut Context, replication: &mut Replication, key: &SecretKey) {
-        for (client, request) in self.recent_stamps.take_outdated_requests(context.mesh, replication) {
-            self.add_requests(context, client, vec![request]);
-        }
-        for ((client, _), posts) in std::mem::take(&mut self.due_posts) {
-            let mut drafts = BTreeMap::<DraftKey, ReceiptDraft>::new();
-            for (tangle, post) in posts {
-                let coverage = match poll_coverage(context, &tangle, &post) {
-                    Poll::Ready(Ok(Some((coverage, absent_bytes))))
-                        if absent_bytes != AbsentBytes::RestoredMessage
-                            || self.start_restore_timeout((tangle, post), context.now.monotonic)
-                                <= context.now.monotonic =>
-                    {
-                        coverage
-                    }
-                    // The author asks again.
-                    Poll::Ready(Err(error)) => {
-                        tracing::debug!(%tangle, %error, "cannot find a receipt's coverage");
-                        continue;
-                    }
-                    _ => {
-                        self.generations[0].add_request(client, (tangle, post), true);
-                        continue;
-                    }
-                };
-                if coverage == Coverage::Headers {
-                    // The bytes may still arrive, and then get a receipt of their own.
-                    self.generations[0].add_request(client, (tangle, post), true);
-                }
-                let intervals = replication.get_intervals(context.mesh, &tangle);
-                let stamp = replication.create_receipt_stamp(context.mesh, &tangle, &intervals);
-                self.recent_stamps.add_stamp(context.now.monotonic, (client, (tangle, post)), stamp);
-                let draft_key = (coverage, stamp, SmallVec::from_slice(intervals.get_acting_stores()));
-                let draft = drafts.entry(draft_key.clone()).or_default();
-                if draft.post_ids.len() >= MAX_RECEIPT_REQUEST_IDS {
-                    draft.send_receipt(context, client, &draft_key, key);
-                }
-                draft.post_ids.push(post);
-                draft.tangles.push(tangle);
-            }
-            drafts.iter_mut().for_each(|(draft_key, draft)| draft.send_receipt(context, client, draft_key, key));
-        }
-    }
-
-    /// Starts the `RESTORE_FETCH_TIMEOUT` of `restore` unless that has started, and returns its end.
-    fn start_restore_timeout(&mut self, restore: (TangleId, PostId), now: Duration) -> Duration {
-        let [present, previous] = &mut self.generations;
-        let deadline = previous.restore_deadlines.get(&restore).copied().unwrap_or(now + RESTORE_FETCH_TIMEOUT);
-        match present.restore_deadlines.len() < MAX_PENDING_RECEIPT_REQUESTS / 2 {
-            true => *present.restore_deadlines.entry(restore).or_insert(deadline),
-            false => present.restore_deadlines.get(&restore).copied().unwrap_or(deadline),
-        }
-    }
-
-    pub fn remove_expired_requests(&mut self, now: Duration) {
-        self.recent_stamps.remove_expired_stamps(now);
-        if now >= self.rotation_time {
-            self.rotation_time = now + RECEIPT_REQUEST_TIMEOUT / 2;
-            self.generations[1] = std::mem::take(&mut self.generations[0]);
-        }
-    }
-}
-
-/// Returns what a receipt for the durable `post` may cover, or `None` if it must wait for a body or a part.
-fn poll_coverage(
-    context: &mut Context,
-    tangle: &TangleId,
-    post: &PostId,
-) -> Poll<tangle_store::Result<Option<(Coverage, AbsentBytes)>>> {
-    let min_request_time = context.now.monotonic.saturating_sub(RECEIPT_TRANSFER_TIMEOUT);
-    let found = ready!(context.engine.get_store_mut().try_read(|store| find_coverage(store, tangle, post)))?;
-    let is_final = |&(_, absent_bytes): &(Coverage, AbsentBytes)| {
-        absent_bytes == AbsentBytes::None || !context.engine.is_transferring_bodies_since(tangle, min_request_time)
-    };
-    Poll::Ready(Ok(found.filter(is_final)))
-}
-
-/// Like [`poll_coverage`], but does not wait for transfers.
-fn find_coverage(
-    store: &mut Store,
-    tangle: &TangleId,
-    post: &PostId,
-) -> tangle_store::Result<Option<(Coverage, AbsentBytes)>> {
-    // A restore makes its message missing.
-    store.apply_changes(tangle)?;
-    // Devices take a receipt for the causal pasts of a log's heads as one for the log.
-    let full_coverage = match store.read_graph(tangle, |graph| (graph.do_heads_cover_log(), graph.lacks_epoch(post)))? {
-        (_, true) => return Ok(None),
-        (true, _) => Coverage::CausalPast,
-        (false, _) => Coverage::NamedPosts,
-    };
-    if !store.may_lack_bodies(tangle) || store.load_newest_missing_body(tangle, u32::MAX)?.is_none() {
-        return Ok(Some((full_coverage, AbsentBytes::None)));
-    }
-    let Some(index) = store.read_graph(tangle, |graph| graph.get_index(post))? else { return Ok(None) };
-    if store.load_newest_missing_body(tangle, index + 1)?.is_none() {
-        return Ok(Some((full_coverage, AbsentBytes::None)));
-    }
-    let epoch_position =
-        store.read_payloads(tangle, index..index + 1, 1)?.pop().and_then(|(_, body)| body.get_epoch_position());
-    let epoch_index = store.read_graph(tangle, |graph| graph.get_index(&graph.get_epoch(index, epoch_position?)?))?;
-    let is_complete_message = store.read_graph(tangle, |graph| graph.is_content(index))?
-        && store.load_newest_missing_body(tangle, index + 1)? != Some(index);
-    let erasable_indexes =
-        if is_complete_message { Vec::new() } else { store.list_erasable_coverage(tangle, index)? };
-    for entry_index in epoch_index.into_iter().chain([index]).chain(erasable_indexes.iter().copied()) {
-        if store.load_newest_missing_body(tangle, entry_index + 1)? == Some(entry_index) {
-            // After an erasure, nobody may have the bytes any more.
-            return Ok(match erasable_indexes.iter().position(|&erasable_index| erasable_index == entry_index) {
-                None => None,
-                Some(0) if entry_index != index => Some((Coverage::Headers, AbsentBytes::RestoredMessage)),
-                Some(0) => Some((Coverage::Headers, AbsentBytes::Other)),
-                // A restore needs only its message, and those of the edits that still exist.
-                Some(_) => Some((Coverage::NamedPosts, AbsentBytes::Other)),
+            };
+            let intervals = replication.get_intervals(context.mesh, &tangle);
+            let stamp = replication.create_receipt_stamp(context.mesh, &tangle, &intervals);
+            let is_new = request.answer.is_none_or(|(signed_coverage, signed_stamp)| {
+                signed_coverage != coverage || is_improvement(&signed_stamp, &stamp, request.min_view)
             });
+            // The bytes may still arrive, and then get a receipt of their own.
+            let next_stage = match stamp.is_acting && stamp.is_complete && stamp.view >= request.min_view {
+                _ if coverage == Coverage::Headers => Some(Stage::Blocked),
+                false => Some(Stage::Provisional),
+                true if is_new => None,
+                true => Some(Stage::Provisional),
+            };
+            let answer = if is_new { Some((coverage, stamp)) } else { request.answer };
+            match next_stage {
+                Some(stage) => {
+                    self.requests.insert_request(key, Request { stage, is_shared: false, answer, ..request })
+                }
+                None => self.requests.remove_request(&key),
+            }
+            if is_new {
+                let draft_key = DraftKey {
+                    client,
+                    tangle: (!request.is_shared).then_some(tangle),
+                    coverage,
+                    stamp,
+                    acting_stores: SmallVec::from_slice(intervals.get_acting_stores()),
+                    is_watched: next_stage.is_some() && request.expiry_time.is_none(),
+                };
+                drafts.entry(draft_key).or_default().push((tangle, post));
+            }
+        }
+        for (draft_key, posts) in drafts {
+            posts.chunks(MAX_RECEIPT_REQUEST_IDS).for_each(|posts| draft_key.send_receipt(context, posts, secret_key));
         }
     }
-    Ok(Some((Coverage::NamedPosts, AbsentBytes::None)))
+
+    /// Returns what a receipt for the durable post `key.1` may cover now, or else the stage in which its requests wait.
+    fn poll_signable_coverage(&mut self, context: &mut Context, key: (TangleId, PostId)) -> Result<Coverage, Stage> {
+        let now = context.now.monotonic;
+        match poll_coverage(context, &key.0, &key.1) {
+            Poll::Pending => Err(Stage::Loading),
+            Poll::Ready(Ok(Some((coverage, AbsentBytes::RestoredMessage)))) => {
+                let (deadline, use_time) =
+                    self.restore_deadlines.entry(key).or_insert((now + RESTORE_FETCH_TIMEOUT, now));
+                *use_time = now;
+                if now >= *deadline { Ok(coverage) } else { Err(Stage::Blocked) }
+            }
+            Poll::Ready(Ok(found)) => found.map(|(coverage, _)| coverage).ok_or(Stage::Blocked),
+            Poll::Ready(Err(error)) => {
+                tracing::debug!(tangle = %key.0, %error, "cannot find a receipt's coverage");
+                Err(Stage::Blocked)
+            }
+        }
+    }
+
+    /// Reads a graph only for a request whose stamp has improved.
+    fn check_provisional_stamps(&mut self, context: &mut Context, replication: &Replication) {
+        for key in self.requests.take_batch(Stage::Provisional, VISITED_SAVES_PER_TICK / 4) {
+            let request = self.requests.find_request(&key).expect("the key was just listed");
+            let intervals = replication.get_intervals(context.mesh, &key.0);
+            let stamp = replication.create_receipt_stamp(context.mesh, &key.0, &intervals);
+            if request.answer.is_none_or(|(_, signed_stamp)| is_improvement(&signed_stamp, &stamp, request.min_view)) {
+                self.update_stage(context, key);
+            }
+        }
+    }
+
+    /// Visits a fixed number of requests, and keeps the copies going that a substitute needs for its requests.
+    pub fn handle_tick(&mut self, context: &mut Context, replication: &mut Replication) {
+        let now = context.now.monotonic;
+        if now >= self.expiry_time {
+            self.expiry_time = now + RECEIPT_REQUEST_TIMEOUT / 2;
+            self.requests.remove_matching(|_, request| request.expiry_time.is_some_and(|time| now >= time));
+            self.restore_deadlines.retain(|_, (_, use_time)| now < *use_time + RECEIPT_REQUEST_TIMEOUT);
+        }
+        self.check_provisional_stamps(context, replication);
+        for stage in [Stage::Blocked, Stage::Loading] {
+            for key in self.requests.take_batch(stage, POLLED_RECEIPT_REQUESTS) {
+                self.update_stage(context, key);
+            }
+        }
+        if now >= self.renewal_time {
+            self.renewal_time = now + HANDOFF_DELAY / 2;
+            for tangle in std::mem::take(&mut self.substituted_tangles) {
+                if self.requests.has_watch(&tangle) {
+                    self.prepare_tangle(context, replication, tangle);
+                }
+            }
+        }
+        // A new view can make a save depend on a channel that is in the background, and a roster can end a home's role.
+        for _ in 0..POLLED_RECEIPT_REQUESTS {
+            self.tangle_cursor = self.requests.find_next_tangle(self.tangle_cursor);
+            let Some(tangle) = self.tangle_cursor else { break };
+            if !self.substituted_tangles.contains(&tangle) && self.requests.has_watch(&tangle) {
+                self.prepare_tangle(context, replication, tangle);
+            }
+        }
+    }
 }
 
-/// A post that cannot be looked up counts as not durable. Its author asks again.
-fn check_durability(store: &mut Store, tangle: &TangleId, post: &PostId) -> Poll<bool> {
+/// Tells whether `stamp` may let a save count that `signed_stamp` did not, with a partner from `min_view` on.
+fn is_improvement(signed_stamp: &Stamp, stamp: &Stamp, min_view: u64) -> bool {
+    let is_equivalent = signed_stamp.is_acting
+        && signed_stamp.store == stamp.store
+        && signed_stamp.has_same_interval(stamp)
+        && signed_stamp.is_complete >= stamp.is_complete
+        && (signed_stamp.view >= min_view || stamp.view < min_view);
+    stamp.is_acting && !is_equivalent
+}
+
+/// Looks `post` up in the durable log.
+fn find_stage(store: &mut Store, tangle: &TangleId, post: &PostId) -> Stage {
+    if store.is_damaged(tangle) {
+        return Stage::Blocked;
+    }
+    if store.get_committed_log(tangle).is_empty() {
+        return Stage::Missing;
+    }
+    match check_durability(store, tangle, post) {
+        Poll::Pending => Stage::Loading,
+        Poll::Ready(Some(true)) => Stage::Due,
+        Poll::Ready(Some(false)) => Stage::Missing,
+        Poll::Ready(None) => Stage::Blocked,
+    }
+}
+
+/// Returns `None` if `post` cannot be looked up.
+fn check_durability(store: &mut Store, tangle: &TangleId, post: &PostId) -> Poll<Option<bool>> {
     let has_post = |graph: &Graph| graph.get_index(post).is_some();
     let result = store.try_read(|store| store.read_graph(tangle, has_post));
-    result.map(|has_post| has_post.unwrap_or(false) && !store.is_damaged(tangle))
+    result.map(|has_post| has_post.ok().filter(|_| !store.is_damaged(tangle)))
 }

@@ -54,12 +54,7 @@ impl Mesh {
         self.fleet.get_history().is_store_complete(&self.get_key(RelayId::LOCAL), self.fleet.get_store())
     }
 
-    /// Returns the relays that act for `name`.
-    pub fn list_acting(&self, name: &[u8; 32]) -> RelaySet {
-        self.list_acting_with_homes(name, &self.placement.select_relays(name, |_| true))
-    }
-
-    /// Like [`Self::list_acting`]. It ranks the relays only if fewer than two of `homes` are included.
+    /// Returns the relays that act for `name`. It ranks the relays only if fewer than two of `homes` are included.
     pub fn list_acting_with_homes(&self, name: &[u8; 32], homes: &[RelayId]) -> RelaySet {
         if self.is_roster_logged() {
             let mut acting: RelaySet = homes.iter().copied().filter(|&home| self.is_included(home)).collect();

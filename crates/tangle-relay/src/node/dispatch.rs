@@ -17,7 +17,7 @@ use super::{DialMessage, Roles};
 use crate::clock::FleetClock;
 use crate::context::Context;
 use crate::mesh::MeshEvent;
-use crate::message::{RelayMessage, SessionRequest};
+use crate::message::RelayMessage;
 use crate::placement::RelayId;
 use crate::policy::{OperatorRequest, PolicyMessage};
 
@@ -220,9 +220,6 @@ impl Roles {
         };
         match postcard::from_bytes(&payload)? {
             RelayMessage::Request { session, request } => {
-                if let SessionRequest::Receipts(posts) = &request {
-                    posts.iter().for_each(|(tangle, _)| self.replication.prepare_receipt(context, tangle));
-                }
                 self.home.handle_request(context, &mut self.replication, (peer_connection, session), request);
             }
             RelayMessage::Response { session, response } => {

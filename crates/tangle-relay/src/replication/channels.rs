@@ -48,10 +48,11 @@ impl Replication {
     }
 
     /// A gateway that asks this relay for a receipt sees it as active. The relay that has the post may not.
-    pub fn prepare_receipt(&mut self, context: &mut Context, tangle: &TangleId) {
-        if context.mesh.is_available(RelayId::LOCAL)
-            && !self.tangles.list_homes(context.mesh, tangle).contains(&RelayId::LOCAL)
-        {
+    ///
+    /// Returns whether this relay is a substitute, whose demand for the copy lasts only `HANDOFF_DELAY`.
+    pub fn prepare_receipt(&mut self, context: &mut Context, tangle: &TangleId) -> bool {
+        let is_substitute = !self.tangles.list_homes(context.mesh, tangle).contains(&RelayId::LOCAL);
+        if is_substitute && context.mesh.is_available(RelayId::LOCAL) {
             let state = self.tangles.get_or_add_state(tangle);
             state.demand_time = context.now.monotonic;
             let mut relays = context.mesh.list_active(&tangle.0, &mut state.homes);
@@ -69,6 +70,7 @@ impl Replication {
                 self.set_background(context, (tangle, relay), false);
             }
         }
+        is_substitute
     }
 
     /// Opens the channels by which a served tangle can become current. A substitute cannot make an isolated home

@@ -70,7 +70,7 @@ impl Pacer {
             false => MIN_BACKGROUND_BYTES_PER_SECOND,
         };
         let byte_count = idle_time.as_secs_f64() * self.bytes_per_idle_second
-            + (sample.time - previous.time).as_secs_f64() * min_rate as f64;
+            + (sample.time - previous.time).as_secs_f64() * context.io.get_cpu_share() * min_rate as f64;
         context.engine.grant_background_bytes(Some(byte_count.ceil() as u64));
     }
 

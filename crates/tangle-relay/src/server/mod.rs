@@ -79,6 +79,7 @@ impl RelayServer {
             listen_address: Some(config.get_listen_address()),
             accepts_quic: true,
             limits_wake_ups: true,
+            measures_cpu_share: true,
             max_connections: config.limits.max_connections.saturating_add(CONNECTION_HEADROOM),
             max_connections_per_address: config.limits.max_connections_per_address.saturating_add(CONNECTION_HEADROOM),
             on_exit: Some(Box::new(move || drop(exit_sender))),

@@ -16,7 +16,14 @@ fn start_followed_feed() -> (Fleet, HostId, HostId, TangleId) {
     let (author, feeds) = fleet.start_author(8);
     let feed = *feeds.iter().find(|feed| !fleet.rank_relays(feed)[..3].contains(&0)).unwrap();
     let followers = Vec::from_iter((0..MIN_LIVE_FOLLOWERS).map(|_| fleet.start_follower(&[feed])));
-    let follower = followers[0];
+    // The answers for a follower's own tangles would share the writes of the feed's home only by chance.
+    let server = fleet.rank_relays(&feed)[0];
+    let has_other_homes = |&follower: &HostId| {
+        let device = fleet.get_device(follower);
+        let tangles = [device.get_identity(), device.get_feed_list_id().unwrap()];
+        tangles.iter().all(|tangle| !fleet.rank_relays(tangle)[..3].contains(&server))
+    };
+    let follower = followers.iter().copied().find(has_other_homes).unwrap();
     for device in followers.into_iter().chain([author]) {
         fleet.network.cut_links(fleet.hosts[1..].iter().map(|&relay| (device, relay)));
     }
@@ -61,5 +68,5 @@ fn a_few_missed_posts_share_their_write_with_synced() {
         assert_eq!(fleet.count_shown_posts(follower, &[feed]), missed_count);
         write_counts.push(fleet.network.take_traffic().count_channel_writes(server, fleet.hosts[0]));
     }
-    assert_eq!(write_counts[0], write_counts[1]);
+    assert_eq!(write_counts, [1, 1]);
 }

@@ -20,6 +20,7 @@ mod overload;
 mod policy;
 mod read_cost;
 mod reads;
+mod receipt_watches;
 mod removal;
 mod repair;
 mod repair_cost;

@@ -49,6 +49,8 @@ impl Features {
     pub const BACKGROUND_CHANNELS: Self = Self(1 << 44);
     /// A relay grants leases for the answers to requests for epochs. It is set in `Welcome` and `PeerHello` alone.
     pub const ANSWER_LEASES: Self = Self(1 << 45);
+    /// A relay takes `WatchReceipts`, and answers or refuses each. It is set in `PeerHello` alone.
+    pub const RECEIPT_WATCHES: Self = Self(1 << 47);
     /// The opener, a device, takes a long backlog of post format 2 with the newest page first. A gateway need not have it.
     pub const PAGES: Self = Self(1 << 58);
     /// That page has more messages.
@@ -71,6 +73,7 @@ impl Features {
         .union(Self::NETWORK_POLICY)
         .union(Self::PUSH_NOTICES)
         .union(Self::MAILBOX_CONFIRMATIONS)
+        .union(Self::RECEIPT_WATCHES)
         .union(Self::RETAINED_COPIES)
         .union(Self::FLEET_LOG)
         .union(Self::ROSTER_FORMAT_2)

@@ -1,0 +1,262 @@
+//! The saves that the devices await, and the receipts that are held until those are released.
+//!
+//! An answer visits only the saves that it names, and a device's repetition costs one lookup. Each tick also visits a fixed
+//! number of saves, which notices expiry and changes of the fleet. So the work does not grow with the saves' latency.
+
+use std::collections::BTreeMap;
+use std::ops::{Bound, RangeInclusive};
+
+use tangle_core::{PostId, Receipt, TangleId};
+use tangle_fleet::Stamp;
+use tangle_sync::ConnectionId;
+use tangle_sync::limits::MAX_RECEIPT_REQUEST_IDS;
+
+use super::Gateway;
+use super::saves::{Action, Save};
+use super::session::send_request;
+use crate::context::Context;
+use crate::limits::{
+    GUARANTEED_SESSION_SAVES, MAX_BLOCKED_RECEIPTS, MAX_SESSION_SAVES, MAX_TRACKED_SAVES, RECEIPT_REQUEST_TIMEOUT,
+    VISITED_SAVES_PER_TICK,
+};
+use crate::message::{SessionRequest, SessionResponse};
+use crate::placement::RelayId;
+
+/// A session and a post.
+type SaveKey = (ConnectionId, PostId);
+/// What the posts of one message have in common. The tangle is set if the device has asked for receipts that name no other.
+type BatchKey = (ConnectionId, RelayId, Action, Option<TangleId>);
+
+struct HeldReceipt {
+    relay: RelayId,
+    receipt: Receipt,
+    /// The position in `receipt.post_ids` of the save that blocks it.
+    blocking_index: usize,
+}
+
+struct Entry {
+    save: Save,
+    /// The receipts that wait for the release of `save`, oldest first.
+    blocked_receipts: Vec<HeldReceipt>,
+    /// The number of held receipts that name the post. The entry outlives them.
+    reference_count: u32,
+}
+
+#[derive(Default)]
+pub(super) struct SaveTable {
+    entries: BTreeMap<SaveKey, Box<Entry>>,
+    /// The last key that a tick has visited.
+    cursor: Option<SaveKey>,
+    /// What the relays are told at the end of the present call.
+    requests: BTreeMap<BatchKey, Vec<(TangleId, PostId)>>,
+}
+
+fn get_session_range(connection: ConnectionId) -> RangeInclusive<SaveKey> {
+    (connection, PostId([0; 32]))..=(connection, PostId([255; 32]))
+}
+
+impl Gateway {
+    /// Takes a device's `ReceiptRequest`. Returns false if a post was left out because the table is full.
+    pub(super) fn request_receipts(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        posts: &[(TangleId, PostId)],
+    ) -> bool {
+        let is_single_tangle = posts.iter().all(|(tangle, _)| *tangle == posts[0].0);
+        let mut is_complete = true;
+        for &(tangle, post) in posts.iter().take(MAX_RECEIPT_REQUEST_IDS) {
+            let key = (connection, post);
+            let is_due = match self.saves.entries.get_mut(&key) {
+                Some(entry) if entry.save.tangle != tangle => false,
+                Some(entry) => entry.save.record_request(context, is_single_tangle),
+                None => {
+                    let has_capacity = self.has_save_capacity(connection);
+                    is_complete &= has_capacity;
+                    has_capacity
+                        && self.get_or_add_save(context, key, tangle).save.record_request(context, is_single_tangle)
+                }
+            };
+            if is_due {
+                self.advance_save(context, key);
+            }
+        }
+        self.send_save_requests(context);
+        is_complete
+    }
+
+    fn has_save_capacity(&self, connection: ConnectionId) -> bool {
+        let is_full = self.saves.entries.len() >= MAX_TRACKED_SAVES;
+        let max_count = if is_full { GUARANTEED_SESSION_SAVES } else { MAX_SESSION_SAVES };
+        self.sessions.get(&connection).is_some_and(|session| session.save_count < max_count)
+    }
+
+    fn get_or_add_save(&mut self, context: &Context, key: SaveKey, tangle: TangleId) -> &mut Entry {
+        self.saves.entries.entry(key).or_insert_with(|| {
+            self.sessions.get_mut(&key.0).into_iter().for_each(|session| session.save_count += 1);
+            let save = Save::new(tangle, context.now.monotonic);
+            Box::new(Entry { save, blocked_receipts: Vec::new(), reference_count: 0 })
+        })
+    }
+
+    /// `tangles` are those of the receipt's posts. `is_watched` tells whether `relay` keeps their requests.
+    pub(super) fn hold_receipt(
+        &mut self,
+        context: &mut Context,
+        (relay, connection): (RelayId, ConnectionId),
+        (receipt, tangles, stamp): (Receipt, Vec<TangleId>, Stamp),
+        is_watched: bool,
+    ) {
+        let keys = Vec::from_iter(receipt.post_ids.iter().map(|post| (connection, *post)));
+        // The answer has crossed the end of its requests.
+        if keys.len() != tangles.len() || !keys.iter().any(|key| self.saves.entries.contains_key(key)) {
+            if is_watched {
+                let posts = tangles.into_iter().zip(receipt.post_ids).collect();
+                send_request(context, relay, connection, SessionRequest::UnwatchReceipts(posts));
+            }
+            return;
+        }
+        self.sessions.get_mut(&connection).into_iter().for_each(|session| _ = session.receipt_relays.insert(relay));
+        for (&key, tangle) in keys.iter().zip(tangles) {
+            let entry = self.get_or_add_save(context, key, tangle);
+            entry.reference_count += 1;
+            entry.save.record_answer(context.mesh, relay, stamp, is_watched);
+        }
+        keys.into_iter().for_each(|key| self.advance_save(context, key));
+        self.route_receipt(context, connection, HeldReceipt { relay, receipt, blocking_index: 0 });
+        self.send_save_requests(context);
+    }
+
+    pub(super) fn handle_refused_receipts(&mut self, relay: RelayId, connection: ConnectionId, posts: &[PostId]) {
+        for post in posts {
+            self.saves.entries.get_mut(&(connection, *post)).into_iter().for_each(|entry| {
+                entry.save.record_refusal(relay);
+            });
+        }
+    }
+
+    /// Evaluates a save, passes on the receipts that it no longer blocks, and queues its due requests.
+    fn advance_save(&mut self, context: &mut Context, key: SaveKey) {
+        let SaveTable { entries, requests, .. } = &mut self.saves;
+        let Some((entry, session)) = entries.get_mut(&key).zip(self.sessions.get_mut(&key.0)) else { return };
+        let Entry { save, blocked_receipts, .. } = &mut **entry;
+        save.update_release(context.mesh, context.now.monotonic, session.relay_probes.as_mut());
+        let (tangle, is_single_tangle) = (save.tangle, save.is_single_tangle);
+        save.update_requests(context, |relay, action| {
+            let group = (is_single_tangle && action != Action::Unwatch).then_some(tangle);
+            requests.entry((key.0, relay, action, group)).or_default().push((tangle, key.1));
+            session.receipt_relays.extend((action != Action::Unwatch).then_some(relay));
+        });
+        session.relay_probes.iter_mut().for_each(|probes| probes.send_due_request(context, key.0));
+        if save.is_released {
+            for held in std::mem::take(blocked_receipts) {
+                self.route_receipt(context, key.0, held);
+            }
+        }
+    }
+
+    /// Passes `held` to the device, or stores it with one of its saves that is not released.
+    fn route_receipt(&mut self, context: &mut Context, connection: ConnectionId, mut held: HeldReceipt) {
+        let (entries, posts) = (&mut self.saves.entries, &held.receipt.post_ids);
+        let is_blocking =
+            |&index: &usize| entries.get(&(connection, posts[index])).is_some_and(|entry| !entry.save.is_released);
+        let Some(index) = (held.blocking_index..posts.len()).chain(0..held.blocking_index).find(is_blocking) else {
+            self.remove_references(connection, &held.receipt);
+            return self.handle_response(context, held.relay, connection, SessionResponse::Receipt(held.receipt));
+        };
+        let Some(entry) = entries.get_mut(&(connection, posts[index])) else { return };
+        let blocked = &mut entry.blocked_receipts;
+        let replaced_index = blocked
+            .iter()
+            .position(|other| other.relay == held.relay && other.receipt.post_ids == *posts)
+            .or((blocked.len() >= MAX_BLOCKED_RECEIPTS).then_some(0));
+        let replaced = replaced_index.map(|index| blocked.remove(index));
+        held.blocking_index = index;
+        blocked.reserve_exact(1);
+        blocked.push(held);
+        replaced.iter().for_each(|replaced| self.remove_references(connection, &replaced.receipt));
+    }
+
+    /// Follows the end of a held receipt. If that is dropped, the device's next request after the release replaces it.
+    fn remove_references(&mut self, connection: ConnectionId, receipt: &Receipt) {
+        for key in receipt.post_ids.iter().map(|post| (connection, *post)) {
+            let is_full = self.saves.entries.len() >= MAX_TRACKED_SAVES;
+            let Some(entry) = self.saves.entries.get_mut(&key) else { continue };
+            entry.reference_count -= 1;
+            // A third home that lags must not fill the table with posts that are saved.
+            if entry.reference_count == 0 && (entry.save.is_finished() || (is_full && entry.save.is_answered())) {
+                self.remove_save(key);
+            }
+        }
+    }
+
+    /// Forgets a save and the receipts that it blocks, and ends its requests.
+    fn remove_save(&mut self, key: SaveKey) {
+        let Some(entry) = self.saves.entries.remove(&key) else { return };
+        self.sessions.get_mut(&key.0).into_iter().for_each(|session| session.save_count -= 1);
+        for relay in entry.save.iterate_watching_relays() {
+            let posts = self.saves.requests.entry((key.0, relay, Action::Unwatch, None)).or_default();
+            posts.push((entry.save.tangle, key.1));
+        }
+    }
+
+    fn send_save_requests(&mut self, context: &mut Context) {
+        for ((connection, relay, action, _), posts) in std::mem::take(&mut self.saves.requests) {
+            for posts in posts.chunks(MAX_RECEIPT_REQUEST_IDS).map(<[_]>::to_vec) {
+                let request = match action {
+                    Action::Unwatch => SessionRequest::UnwatchReceipts(posts),
+                    Action::Watch { min_view } => SessionRequest::WatchReceipts { posts, min_view },
+                    Action::Poll => SessionRequest::Receipts(posts),
+                };
+                send_request(context, relay, connection, request);
+            }
+        }
+    }
+
+    /// Follows the device's answer to a probe.
+    pub(super) fn advance_session_saves(&mut self, context: &mut Context, connection: ConnectionId) {
+        let entries = self.saves.entries.range(get_session_range(connection));
+        let blocking = entries.filter(|(_, entry)| entry.reference_count > 0);
+        for key in Vec::from_iter(blocking.map(|(key, _)| *key)) {
+            self.advance_save(context, key);
+        }
+        self.send_save_requests(context);
+    }
+
+    pub(super) fn remove_session_saves(&mut self, context: &mut Context, connection: ConnectionId) {
+        for key in Vec::from_iter(self.saves.entries.range(get_session_range(connection)).map(|(key, _)| *key)) {
+            self.remove_save(key);
+        }
+        self.send_save_requests(context);
+    }
+
+    /// Runs once a tick.
+    pub(super) fn visit_saves(&mut self, context: &mut Context) {
+        let start = self.saves.cursor.map_or(Bound::Unbounded, Bound::Excluded);
+        let keys = self.saves.entries.range((start, Bound::Unbounded)).map(|(key, _)| *key);
+        let keys = Vec::from_iter(keys.take(VISITED_SAVES_PER_TICK));
+        self.saves.cursor = keys.last().copied().filter(|_| keys.len() == VISITED_SAVES_PER_TICK);
+        for key in keys {
+            let Some(entry) = self.saves.entries.get_mut(&key) else { continue };
+            if context.now.monotonic < entry.save.request_time + RECEIPT_REQUEST_TIMEOUT {
+                if entry.reference_count > 0 || !entry.save.is_answered() {
+                    self.advance_save(context, key);
+                }
+                continue;
+            }
+            for held in std::mem::take(&mut entry.blocked_receipts) {
+                self.remove_references(key.0, &held.receipt);
+            }
+            match self.saves.entries.get(&key).is_some_and(|entry| entry.reference_count > 0) {
+                true => self.advance_save(context, key),
+                false => self.remove_save(key),
+            }
+        }
+        self.send_save_requests(context);
+    }
+
+    /// Follows a change of the log, whose views the stamps name.
+    pub fn discard_stamps(&mut self) {
+        self.saves.entries.values_mut().for_each(|entry| entry.save.discard_stamps());
+    }
+}
