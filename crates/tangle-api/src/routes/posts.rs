@@ -77,7 +77,9 @@ pub async fn list_posts(
     let cursor = parse_cursor(&query)?;
     let limit = query.limit.unwrap_or(DEFAULT_PAGE_POST_COUNT) as usize;
     let omits_purged = query.omit_purged.unwrap_or(false);
-    let read_page = move |node: &mut DeviceNode| node.list_feed_posts(feed, cursor, limit, omits_purged);
+    let list_page = move |node: &mut DeviceNode| node.list_feed_posts(feed, cursor, limit, omits_purged);
+    let is_app = caller.app.is_some();
+    let read_page = move |node: &mut DeviceNode| if is_app { node.read_for_app(list_page) } else { list_page(node) };
     if let PageCursor::Before(before) = cursor {
         caller.device.fetch_page(feed, before, limit).await?;
     }

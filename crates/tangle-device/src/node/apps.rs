@@ -33,6 +33,7 @@ impl Apps {
         let records = APPS.list(context.get_store()).into_iter();
         let apps = Self(records.map(|(key, record)| (PublicKey::from_bytes(key), record)).collect());
         context.other_local_keys.extend(apps.0.keys());
+        apps.0.keys().for_each(|key| context.get_store_mut().add_own_app_key(key));
         apps
     }
 
@@ -53,6 +54,7 @@ impl Apps {
         let app = describe_app(context, &key, &record);
         self.0.insert(key, record);
         context.other_local_keys.insert(key);
+        context.get_store_mut().add_own_app_key(&key);
         Ok((app, token))
     }
 

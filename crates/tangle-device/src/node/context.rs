@@ -58,8 +58,9 @@ impl Context {
         // Epochs stay secret, and differ between runs, even if an embedding program always passes the same seed.
         let rng_seed = [&rng_seed[..], &secret_key.to_bytes(), &store.get_last_sequence().to_le_bytes()].concat();
         let rng_seed = blake3::derive_key("tangle v1 device random seed", &rng_seed);
+        let identity = load_identity_state(&mut store, log, &key);
         Ok(Self {
-            identity: IdentityState::new(log, &key),
+            identity,
             keyring: Keyring::default(),
             clock: Clock::load(&store),
             engine: Engine::new(store),
@@ -254,7 +255,8 @@ impl Context {
     }
 
     fn replace_identity_log(&mut self, log: Graph) {
-        let previous = std::mem::replace(&mut self.identity, IdentityState::new(log, &self.key));
+        let identity = load_identity_state(self.engine.get_store_mut(), log, &self.key);
+        let previous = std::mem::replace(&mut self.identity, identity);
         if self.identity.is_revoked() && !previous.is_revoked() {
             tracing::warn!(key = %self.key, "this device's key has been revoked; it signs no more posts");
         }
@@ -266,6 +268,15 @@ impl Context {
         self.identity_change = changes.chain([IdentityChange::Other]).chain(self.identity_change).max();
         self.record_change();
     }
+}
+
+/// Also tells `store` if `key` is an app key, which decides what it retains.
+fn load_identity_state(store: &mut Store, log: Graph, key: &PublicKey) -> IdentityState {
+    let identity = IdentityState::new(log, key);
+    if identity.is_app {
+        store.add_own_app_key(key);
+    }
+    identity
 }
 
 fn is_local_key(

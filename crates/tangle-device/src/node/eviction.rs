@@ -1,7 +1,11 @@
-//! Frees the space of other devices' texts and attachments: in unfollowed feeds, and over the storage budget.
-//! It frees only what the relays have confirmed by receipts.
+//! Frees the space of other people's texts and attachments: in unfollowed feeds, and over the storage budget.
+//! `selection` decides which entries it may free.
 
-use std::collections::BTreeSet;
+mod deletion_checks;
+mod selection;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -10,8 +14,8 @@ use tangle_core::{PostId, TangleId};
 use tangle_store::Store;
 use tangle_sync::Time;
 
-use super::Context;
-use super::audit::Audit;
+pub(super) use self::deletion_checks::DeletionChecks;
+use super::DeviceNode;
 use super::values::{Setting, Table, encode_record};
 use crate::Result;
 use crate::error::log_failure;
@@ -23,8 +27,8 @@ const REFILL_ENDS: Table<u32> = Table::new("refill/1/");
 /// By the ID of one of its posts.
 const FETCHES: Table<Fetch> = Table::new("fetched/1/");
 
-/// The newest entries of a followed feed, whose texts stay over any budget.
-const KEPT_ENTRY_COUNT: u32 = 100;
+/// The newest messages of a followed feed, whose texts stay over any budget.
+const KEPT_MESSAGE_COUNT: u32 = 100;
 const STEP_ENTRY_COUNT: u32 = 256;
 /// What was read within this time stays, so that a file larger than the budget can be read too.
 const MIN_FETCH_AGE_MS: u64 = 60_000;
@@ -48,18 +52,11 @@ struct Fetch {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum FeedState {
+enum FeedState {
     Unfollowed,
     Syncing,
     /// The feed's home has all that this device has.
     Delivered,
-}
-
-/// What a step knows of the relays.
-pub(super) struct Relays<'a> {
-    pub audit: &'a mut Audit,
-    pub relay_count: usize,
-    pub get_state: &'a dyn Fn(&Context, &TangleId) -> FeedState,
 }
 
 #[derive(Default)]
@@ -69,6 +66,8 @@ pub(super) struct Eviction {
     changed_feeds: BTreeSet<TangleId>,
     /// The feed that the last step has removed from `changed_feeds`.
     finished_feed: Option<TangleId>,
+    /// The unswept entries of each feed when they last had only kept messages. It spares a recheck the feed's graph.
+    kept_ranges: BTreeMap<TangleId, Range<u32>>,
     /// While no step is possible: when that was found, and the context's change count then.
     idle_since: Option<(Duration, u64)>,
     check_time: Option<Duration>,
@@ -124,6 +123,7 @@ impl Eviction {
     pub fn handle_deletion(&mut self, store: &mut Store, feed: &TangleId) {
         SWEEPS.delete(store, &feed.0);
         REFILL_ENDS.delete(store, &feed.0);
+        self.kept_ranges.remove(feed);
     }
 
     /// Makes the ascending entries `indexes`, one of which is `post`, the last of the fetched ones to be evicted.
@@ -157,10 +157,10 @@ impl Eviction {
         self.check_time
     }
 
-    /// Takes one step. The next one follows once its bytes have left the disk.
-    pub fn flush(&mut self, context: &mut Context, now: Time, relays: &mut Relays) {
+    /// Takes one step. The next one follows once its bytes have left the disk. `self` is detached from `node` meanwhile.
+    pub fn flush(&mut self, node: &mut DeviceNode, now: Time) {
         if let Some((time, change_count)) = self.idle_since {
-            let recheck_time = (context.change_count != change_count
+            let recheck_time = (node.context.change_count != change_count
                 && (self.budget_bytes.is_some() || !self.changed_feeds.is_empty()))
             .then_some(time + RECHECK_INTERVAL);
             self.check_time = self.check_time.into_iter().chain(recheck_time).min();
@@ -169,44 +169,39 @@ impl Eviction {
             }
         }
         (self.idle_since, self.check_time) = (None, None);
-        let is_erasing = context.get_store().is_erasing();
-        if is_erasing && !context.get_store().can_evict_early() {
+        let is_erasing = node.get_store().is_erasing();
+        if is_erasing && !node.get_store().can_evict_early() {
             return;
         }
-        let Some(result) = Store::try_step(context, |context| self.take_step(context, now, relays)) else { return };
+        let Some(result) = Store::try_step(node, |node| self.take_step(node, now)) else { return };
         let has_work = log_failure("free storage", result) == Some(true);
         if std::mem::replace(&mut self.has_work, has_work) != has_work {
-            context.record_change();
+            node.context.record_change();
         }
         match has_work {
             true => self.check_time = Some(now.monotonic + Duration::from_millis(1)),
-            false => self.idle_since = (!is_erasing).then_some((now.monotonic, context.change_count)),
+            false => self.idle_since = (!is_erasing).then_some((now.monotonic, node.context.change_count)),
         }
     }
 
     /// Returns false if there was none.
-    fn take_step(&mut self, context: &mut Context, now: Time, relays: &mut Relays) -> Result<bool> {
+    fn take_step(&mut self, node: &mut DeviceNode, now: Time) -> Result<bool> {
         for &feed in &self.changed_feeds {
-            let Poll::Ready(has_advanced) = advance_changed_feed(context, feed, relays)? else { continue };
+            let Poll::Ready(has_advanced) = advance_changed_feed(node, feed)? else { continue };
             if !has_advanced {
                 self.finished_feed = self.changed_feeds.take(&feed);
             }
             return Ok(true);
         }
         // The disk use is not known before the erasures have ended.
-        let Some(budget_bytes) = self.budget_bytes.filter(|_| !context.get_store().is_erasing()) else {
+        let Some(budget_bytes) = self.budget_bytes.filter(|_| !node.get_store().is_erasing()) else {
             return Ok(false);
         };
         // Up to a ninth of each file may be garbage that is not worth compacting.
-        let excess_bytes = context.get_store().get_live_bytes().saturating_sub(budget_bytes / 8 * 7);
-        let get_state = |context, feed: &TangleId| match relays.audit.is_unanswered(feed) {
-            true => FeedState::Syncing,
-            false => (relays.get_state)(context, feed),
-        };
-        let is_delivered = |feed: &TangleId| get_state(context, feed) == FeedState::Delivered;
-        let (store, mut fetches) = (context.get_store(), FETCHES.list(context.get_store()));
+        let excess_bytes = node.get_store().get_live_bytes().saturating_sub(budget_bytes / 8 * 7);
+        let mut fetches = FETCHES.list(node.get_store());
         let is_over_limit = excess_bytes > 0 || fetches.len() > MAX_FETCH_COUNT;
-        fetches.retain(|(_, fetch)| is_over_limit && get_state(context, &fetch.feed) != FeedState::Syncing);
+        fetches.retain(|(_, fetch)| is_over_limit && get_feed_state(node, &fetch.feed) != FeedState::Syncing);
         if let Some((name, fetch)) =
             fetches.into_iter().max_by_key(|(_, fetch)| now.unix_ms.abs_diff(fetch.read_time_ms))
         {
@@ -215,31 +210,58 @@ impl Eviction {
                 self.check_time = Some(now.monotonic + Duration::from_millis(delay_ms + 1));
                 return Ok(false);
             }
-            if evict_entries(context, relays, fetch.feed, &fetch.indexes, u64::MAX)?.is_pending() {
+            if evict_entries(node, fetch.feed, &fetch.indexes, u64::MAX)?.is_pending() {
                 return Ok(false);
             }
-            FETCHES.delete(context.get_store_mut(), &name);
+            FETCHES.delete(node.get_store_mut(), &name);
             return Ok(true);
         }
-        let find_range = |feed: TangleId| {
-            let start = SWEEPS.get(store, &feed.0).unwrap_or_default().end_index;
-            let end =
-                store.get_committed_log(&feed).len().saturating_sub(KEPT_ENTRY_COUNT).min(start + STEP_ENTRY_COUNT);
-            (start < end).then_some((feed, start..end))
-        };
-        let feeds = (excess_bytes > 0).then(|| store.list_tangles()).into_iter().flatten().filter(is_delivered);
-        let Some((feed, range)) = feeds.filter_map(find_range).max_by_key(|(feed, _)| store.get_stored_bytes(feed))
-        else {
+        if excess_bytes == 0 {
             return Ok(false);
-        };
-        let Poll::Ready(next_index) =
-            evict_entries(context, relays, feed, &Vec::from_iter(range.clone()), excess_bytes)?
-        else {
+        }
+        let Some((feed, range)) = self.find_oldest_entries(node)? else { return Ok(false) };
+        let Poll::Ready(next_index) = evict_entries(node, feed, &Vec::from_iter(range.clone()), excess_bytes)? else {
             return Ok(false);
         };
         let end_index = next_index.unwrap_or(range.end);
-        SWEEPS.put(context.get_store_mut(), &feed.0, &Sweep { end_index, is_unfollowed: false });
+        SWEEPS.put(node.get_store_mut(), &feed.0, &Sweep { end_index, is_unfollowed: false });
         Ok(true)
+    }
+
+    /// Returns the next entries of the largest feed that has unswept ones before its [`KEPT_MESSAGE_COUNT`] messages.
+    fn find_oldest_entries(&mut self, node: &mut DeviceNode) -> Result<Option<(TangleId, Range<u32>)>> {
+        let mut feeds = node.get_store().list_tangles();
+        feeds.retain(|feed| get_feed_state(node, feed) == FeedState::Delivered);
+        let store = node.get_store_mut();
+        feeds.sort_by_cached_key(|feed| store.get_stored_bytes(feed));
+        for feed in feeds.into_iter().rev() {
+            let unswept =
+                SWEEPS.get(store, &feed.0).unwrap_or_default().end_index..store.get_committed_log(&feed).len();
+            if unswept.len() <= KEPT_MESSAGE_COUNT as usize || self.kept_ranges.get(&feed) == Some(&unswept) {
+                continue;
+            }
+            let end_index = store.read_graph(&feed, |graph| {
+                let is_old = |&index: &u32| graph.count_content(index + 1..unswept.end) >= KEPT_MESSAGE_COUNT;
+                unswept.clone().take(STEP_ENTRY_COUNT as usize).take_while(is_old).last().map(|index| index + 1)
+            })?;
+            match end_index {
+                Some(end_index) => return Ok(Some((feed, unswept.start..end_index))),
+                None => self.kept_ranges.insert(feed, unswept),
+            };
+        }
+        Ok(None)
+    }
+}
+
+fn get_feed_state(node: &DeviceNode, feed: &TangleId) -> FeedState {
+    let DeviceNode { context, subscriptions, .. } = node;
+    match node.feed_list.is_followed(feed) {
+        _ if node.audit.is_unanswered(feed) => FeedState::Syncing,
+        false => FeedState::Unfollowed,
+        true if subscriptions.is_current(feed) && subscriptions.is_delivered(&context.engine, feed) => {
+            FeedState::Delivered
+        }
+        true => FeedState::Syncing,
     }
 }
 
@@ -249,25 +271,25 @@ pub(super) fn may_have_evicted_texts(store: &Store, feed: &TangleId) -> bool {
 }
 
 /// Evicts more of an unfollowed feed, or requests more of one that is followed again. Returns false at the end.
-fn advance_changed_feed(context: &mut Context, feed: TangleId, relays: &mut Relays) -> Result<Poll<bool>> {
-    if (relays.get_state)(context, &feed) != FeedState::Unfollowed {
-        return advance_refill(context.get_store_mut(), feed).map(Poll::Ready);
+fn advance_changed_feed(node: &mut DeviceNode, feed: TangleId) -> Result<Poll<bool>> {
+    if node.feed_list.is_followed(&feed) {
+        return advance_refill(node.get_store_mut(), feed).map(Poll::Ready);
     }
-    let Some(Sweep { end_index, is_unfollowed: true }) = SWEEPS.get(context.get_store(), &feed.0) else {
+    let Some(Sweep { end_index, is_unfollowed: true }) = SWEEPS.get(node.get_store(), &feed.0) else {
         return Ok(Poll::Ready(false));
     };
-    let entry_count = context.get_store().get_committed_log(&feed).len();
+    let entry_count = node.get_store().get_committed_log(&feed).len();
     if end_index >= entry_count {
-        let is_committed = context.get_store().get_uncommitted_count(&feed) <= entry_count;
+        let is_committed = node.get_store().get_uncommitted_count(&feed) <= entry_count;
         return Ok(if is_committed { Poll::Ready(false) } else { Poll::Pending });
     }
     let next_index = entry_count.min(end_index + STEP_ENTRY_COUNT);
-    let Some(indexes) = select_entries(context, relays, feed, &Vec::from_iter(end_index..next_index))? else {
-        return Ok(Poll::Pending);
-    };
+    let step_indexes = Vec::from_iter(end_index..next_index);
+    let Some(indexes) = node.select_evictable_entries(feed, &step_indexes)? else { return Ok(Poll::Pending) };
+    node.schedule_deletion_checks(feed, &step_indexes)?;
     let marker = (&REFILL_ENDS.build_key(&feed.0)[..], &encode_record(&entry_count)[..]);
-    context.get_store_mut().evict_all_content(&feed, &indexes, marker)?;
-    SWEEPS.put(context.get_store_mut(), &feed.0, &Sweep { end_index: next_index, is_unfollowed: true });
+    node.get_store_mut().evict_all_content(&feed, &indexes, marker)?;
+    SWEEPS.put(node.get_store_mut(), &feed.0, &Sweep { end_index: next_index, is_unfollowed: true });
     Ok(Poll::Ready(true))
 }
 
@@ -291,33 +313,16 @@ fn advance_refill(store: &mut Store, feed: TangleId) -> Result<bool> {
     Ok(true)
 }
 
-/// Like [`Store::evict_content`], for the entries that [`select_entries`] returns.
+/// Like [`Store::evict_content`], for the entries that [`DeviceNode::select_evictable_entries`] returns.
 fn evict_entries(
-    context: &mut Context,
-    relays: &mut Relays,
+    node: &mut DeviceNode,
     feed: TangleId,
     indexes: &[u32],
     target_bytes: u64,
 ) -> Result<Poll<Option<u32>>> {
-    let Some(indexes) = select_entries(context, relays, feed, indexes)? else { return Ok(Poll::Pending) };
-    let next_index = context.get_store_mut().evict_content(&feed, &indexes, target_bytes)?;
+    let Some(indexes) = node.select_evictable_entries(feed, indexes)? else { return Ok(Poll::Pending) };
+    let next_index = node.get_store_mut().evict_content(&feed, &indexes, target_bytes)?;
     let range = indexes.first().zip(indexes.last()).map(|(&first, &last)| first..next_index.unwrap_or(last + 1));
-    context.evicted_ranges.extend(range.map(|range| (feed, range)));
+    node.context.evicted_ranges.extend(range.map(|range| (feed, range)));
     Ok(Poll::Ready(next_index))
-}
-
-/// Returns `indexes` without the posts that this device signed and those that the relays lack, once they have answered.
-fn select_entries(
-    context: &mut Context,
-    relays: &mut Relays,
-    feed: TangleId,
-    indexes: &[u32],
-) -> Result<Option<Vec<u32>>> {
-    let Some(mut indexes) = relays.audit.select_confirmed_entries(context, feed, indexes, relays.relay_count)? else {
-        return Ok(None);
-    };
-    context.read_own_posts(&feed, |graph, is_local_key| {
-        indexes.retain(|&index| index < graph.len() && !is_local_key(&graph.get_author(index).1))
-    })?;
-    Ok(Some(indexes))
 }

@@ -17,6 +17,8 @@ pub(crate) struct IdentityState {
     pub id: IdentityId,
     pub log: Graph,
     pub principal: Result<Principal, PrincipalError>,
+    /// Whether the device's key was added as an app key, even if it is revoked.
+    pub is_app: bool,
     pub name: Option<String>,
     /// The feed lists that the recovery key has named. There are several only after a recovery that knew of none.
     pub feed_lists: Vec<TangleId>,
@@ -57,6 +59,9 @@ impl IdentityState {
         records.sort_by_key(|(timestamp, record)| (*timestamp, record.feed_list));
         let is_added_by_recovery =
             recovery_posts().any(|post| matches!(post.kind(), Kind::AddKey { key: added, .. } if added == key));
+        let is_app = posts
+            .iter()
+            .any(|post| matches!(post.kind(), Kind::AddKey { key: added, level: KeyLevel::App, .. } if added == key));
         let revocations = posts.iter().filter(|post| post.kind().is_revocation());
         let encoded_log = encode_excerpt(&log, key);
         // A new device holds its `add_key` until the rest of a long log has arrived.
@@ -67,6 +72,7 @@ impl IdentityState {
         Self {
             id,
             principal: log.get_principal(key),
+            is_app,
             name: get_display_name(&log, &id),
             feed_lists: records.iter().filter_map(|(_, record)| record.feed_list).collect(),
             personal_feed: records.iter().find_map(|(_, record)| record.personal_feed),

@@ -104,6 +104,7 @@ pub struct DeviceNode {
     access: access::Access,
     key_repair: key_repair::KeyRepair,
     eviction: eviction::Eviction,
+    deletion_checks: eviction::DeletionChecks,
     read_state: read_state::ReadState,
     registrar: push::Registrar,
     pub(crate) wakes: push::Wakes,

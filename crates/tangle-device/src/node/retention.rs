@@ -39,6 +39,7 @@ impl DeviceNode {
     pub fn set_retention(&mut self, retention: Duration) {
         RETENTION.put(self.get_store_mut(), &retention);
         self.get_store_mut().set_retention(retention);
+        self.deletion_checks.scan_time = Some(Duration::ZERO);
     }
 
     /// Lists where the text of a deleted or removed post remains, each with the period after which it is erased there.

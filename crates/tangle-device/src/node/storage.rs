@@ -3,8 +3,7 @@
 use tangle_core::{PostId, TangleId};
 use tangle_sync::Time;
 
-use super::eviction::{FeedState, Relays};
-use super::{Context, DeviceNode};
+use super::DeviceNode;
 use crate::Result;
 
 impl DeviceNode {
@@ -12,7 +11,7 @@ impl DeviceNode {
         self.eviction.budget_bytes
     }
 
-    /// Makes the device evict other devices' attachments and old texts while it uses more than `budget_bytes`. It evicts
+    /// Makes the device evict other people's attachments and old texts while it uses more than `budget_bytes`. It evicts
     /// only from feeds that are in sync with their homes.
     pub fn set_storage_budget(&mut self, budget_bytes: Option<u64>) {
         self.eviction.set_budget(self.context.get_store_mut(), budget_bytes);
@@ -79,17 +78,12 @@ impl DeviceNode {
     }
 
     pub(super) fn flush_eviction(&mut self, now: Time) {
-        let Self { eviction, context, feed_list, subscriptions, audit, gateway, .. } = self;
-        let relay_count = gateway.roster.as_ref().map_or(usize::MAX, |signed| signed.roster.relays.len());
-        let get_state = &|Context { engine, .. }: &Context, feed: &TangleId| match feed_list.is_followed(feed) {
-            false => FeedState::Unfollowed,
-            true if subscriptions.is_current(feed) && subscriptions.is_delivered(engine, feed) => FeedState::Delivered,
-            true => FeedState::Syncing,
-        };
-        eviction.flush(context, now, &mut Relays { audit, relay_count, get_state });
-        if let Some(feed) = eviction.take_finished_feed().filter(|feed| feed_list.is_followed(feed)) {
+        let mut eviction = std::mem::take(&mut self.eviction);
+        eviction.flush(self, now);
+        self.eviction = eviction;
+        if let Some(feed) = self.eviction.take_finished_feed().filter(|feed| self.feed_list.is_followed(feed)) {
             // A channel's `Synced` awaits only the texts that were requested before it.
-            subscriptions.reopen_channel(feed);
+            self.subscriptions.reopen_channel(feed);
         }
     }
 }

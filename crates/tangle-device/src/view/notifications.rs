@@ -103,6 +103,28 @@ impl DeviceNode {
         Ok(notifications)
     }
 
+    /// Lists those of the ascending entries `indexes` that are unread messages without files, and concern this person.
+    pub(crate) fn list_notifying_texts(&mut self, feed: TangleId, indexes: &[u32]) -> Result<Vec<u32>> {
+        let (identity, marker) = (self.get_identity(), self.load_read_marker(feed)?);
+        let recipient = self.find_peer(feed)?.map(|_| identity);
+        self.read_feed(feed, |reader| {
+            let is_unread =
+                |graph: &Graph, index| index < graph.len() && graph.is_content(index) && !marker.is_read(index);
+            let indexes = reader
+                .read_graph(|graph| Vec::from_iter(indexes.iter().copied().filter(|&index| is_unread(graph, index))))?;
+            // No post is shown, so a missing body needs no late arrival.
+            reader.waits_for_bodies = true;
+            let mut notifying_indexes = Vec::new();
+            for (post, index) in reader.render_posts(&indexes)?.into_iter().zip(indexes) {
+                let addressees = reader.list_addressees(&post, recipient)?;
+                if post.attachments.is_empty() && addressees.iter().any(|(addressee, _)| *addressee == identity) {
+                    notifying_indexes.push(index);
+                }
+            }
+            Ok(notifying_indexes)
+        })
+    }
+
     /// Tells, without reading the disk, whether a new message with `body` can concern someone.
     pub(crate) fn may_concern_someone(&self, feed: &TangleId, body: &[u8]) -> bool {
         self.get_stored_feed_name(feed).is_some_and(|name| super::contacts::is_conversation_name(&name))

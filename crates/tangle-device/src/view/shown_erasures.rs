@@ -14,6 +14,14 @@ use crate::{DeviceNode, Result};
 pub(crate) struct ShownErasures(BTreeSet<(TangleId, PostId)>);
 
 impl DeviceNode {
+    /// Runs `read` for an app. The erased posts that its pages list do not count as shown to the user.
+    pub fn read_for_app<T>(&mut self, read: impl FnOnce(&mut Self) -> T) -> T {
+        let shown_erasures = std::mem::take(&mut self.shown_erasures);
+        let result = read(self);
+        self.shown_erasures = shown_erasures;
+        result
+    }
+
     pub(super) fn record_shown_erasures(&mut self, posts: &[RenderedPost]) {
         let (identity, shown) = (self.get_identity(), &mut self.shown_erasures.0);
         for post in posts.iter().filter(|post| post.identity == identity) {

@@ -20,6 +20,7 @@ use crate::error::{ErrorKind, ViewError};
 use crate::{DeviceNode, Result};
 
 /// A winning change that a new one is to replace.
+#[derive(Clone, Copy)]
 struct Replacement<'a> {
     target_index: u32,
     winner: Change,
@@ -28,6 +29,8 @@ struct Replacement<'a> {
     selected_ids: &'a [PostId],
     /// Whether a change that is not selected keeps the target deleted or removed.
     stays_erased: bool,
+    /// Whether a selected change of the winner's value is a deletion or a removal.
+    has_selected_erasure: bool,
 }
 
 /// Selects the changes of one feed to list.
@@ -96,7 +99,7 @@ impl DeviceNode {
     pub fn undo_changes(&mut self, now: Time, ids: &[PostId]) -> Result<UndoReport> {
         let mut report = UndoReport::default();
         report.value_count = self.replace_changes(now, ids, |reader, replacement| {
-            let Replacement { target_index, winner, other_changes, selected_ids, stays_erased } = replacement;
+            let Replacement { target_index, winner, other_changes, selected_ids, .. } = replacement;
             let value = winner.kind.get_value();
             let previous = reader.select_previous_change(winner, other_changes)?;
             let kind = previous.map_or(value.get_initial_kind(), |change| change.kind);
@@ -111,7 +114,7 @@ impl DeviceNode {
                 return Ok(None);
             };
             let mut draft = reader.draft_change(target_index, kind, text)?;
-            if winner.kind.is_erasing() && !kind.is_erasing() && !stays_erased {
+            if reader.is_restoring(&replacement)? {
                 if !reader.context.get_store_mut().has_all_bytes(&reader.feed, target_index)? {
                     report.deferred_ids.extend(selected_ids);
                     report.absent_posts.push((reader.feed, draft.target));
@@ -134,8 +137,8 @@ impl DeviceNode {
     /// Starts to fetch the posts that [`undo_changes`](Self::undo_changes) would restore, and returns them with their feeds.
     pub fn prepare_undo(&mut self, now: Time, ids: &[PostId]) -> Result<Vec<(TangleId, PostId)>> {
         let mut targets = BTreeSet::new();
-        self.replace_changes(now, ids, |reader, Replacement { target_index, winner, stays_erased, .. }| {
-            if winner.kind.is_erasing() && !stays_erased {
+        self.replace_changes(now, ids, |reader, replacement @ Replacement { target_index, .. }| {
+            if reader.is_restoring(&replacement)? {
                 targets.insert((reader.feed, reader.read_graph(|graph| graph.get_id(target_index))?, target_index));
             }
             Ok(None)
@@ -231,6 +234,16 @@ impl FeedReader<'_> {
         Ok(Some(description))
     }
 
+    /// Tells whether undoing `replacement` makes its target readable again, so that the device must have its bytes. The
+    /// winner may be a restore that nobody has supplied.
+    fn is_restoring(&mut self, replacement: &Replacement) -> Result<bool> {
+        let Replacement { target_index, winner, other_changes, stays_erased, has_selected_erasure, .. } = *replacement;
+        Ok(has_selected_erasure
+            && !stays_erased
+            && self.select_previous_change(winner, other_changes)?.is_none_or(|change| !change.kind.is_erasing())
+            && (winner.kind.is_erasing() || self.awaits_restored_bytes(target_index)?))
+    }
+
     /// Returns the one of `other_changes` that takes effect when `winner` is undone. Undoing an erasure also undoes the
     /// concurrent ones of revoked signers, since repeating one of those would let the text expire.
     fn select_previous_change(&mut self, winner: Change, other_changes: &[Change]) -> Result<Option<Change>> {
@@ -277,23 +290,27 @@ impl FeedReader<'_> {
                 }
             }
             for (change, id) in changes.into_iter().zip(ids) {
-                if matched_ids.contains(&id) {
-                    selected.push((change.kind.get_value(), id))
-                } else {
-                    other_changes.push(change)
-                }
+                if matched_ids.contains(&id) { selected.push((change.kind, id)) } else { other_changes.push(change) }
             }
             let winners = self.get_outcome(target_index)?.winners.into_iter().flatten();
             let stays_erased =
                 winners.clone().any(|winner| winner.kind.is_erasing() && other_changes.contains(&winner));
             for winner in winners.filter(|winner| !other_changes.contains(winner)) {
                 self.check_change(target_index, winner.kind.get_value(), None)?;
-                let same_value = selected.iter().filter(|(value, _)| *value == winner.kind.get_value());
+                let same_value = selected.iter().filter(|(kind, _)| kind.get_value() == winner.kind.get_value());
+                let has_selected_erasure = same_value.clone().any(|(kind, _)| kind.is_erasing());
                 let selected_ids = Vec::from_iter(same_value.map(|(_, id)| *id));
                 let (other_changes, selected_ids) = (&other_changes[..], &selected_ids[..]);
                 drafts.extend(draft(
                     self,
-                    Replacement { target_index, winner, other_changes, selected_ids, stays_erased },
+                    Replacement {
+                        target_index,
+                        winner,
+                        other_changes,
+                        selected_ids,
+                        stays_erased,
+                        has_selected_erasure,
+                    },
                 )?);
             }
         }

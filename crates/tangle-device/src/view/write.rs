@@ -61,20 +61,25 @@ impl FeedReader<'_> {
     fn is_restore(&mut self, index: u32, kind: ChangeKind) -> Result<bool> {
         let outcome = self.get_outcome(index)?;
         let (is_deleted, visibility) = (outcome.is_deleted(), outcome.get_kind(ChangedValue::Visibility));
-        let target = self.read_graph(|graph| graph.get_id(index))?;
-        let store = self.context.get_store_mut();
         Ok(match kind {
             ChangeKind::Restore if visibility == ChangeKind::Remove => false,
             ChangeKind::Restore if is_deleted => true,
             ChangeKind::Show if is_deleted || visibility == ChangeKind::Hide => false,
             ChangeKind::Show if visibility == ChangeKind::Remove => true,
             ChangeKind::Restore | ChangeKind::Show if outcome.get_winner(kind.get_value()).is_some() => {
-                store.has_retained_request(&self.feed, &target)
-                    || store.lacks_restored_bytes(&self.feed, index)?
-                    || (kind == ChangeKind::Restore && !store.has_all_parts(&self.feed, index)?)
+                self.awaits_restored_bytes(index)?
+                    || (kind == ChangeKind::Restore
+                        && !self.context.get_store_mut().has_all_parts(&self.feed, index)?)
             }
             _ => false,
         })
+    }
+
+    /// Tells whether bytes of the restored message at `index` are withheld or missing here, or were when a fetch began.
+    pub fn awaits_restored_bytes(&mut self, index: u32) -> Result<bool> {
+        let id = self.read_graph(|graph| graph.get_id(index))?;
+        let store = self.context.get_store_mut();
+        Ok(store.has_retained_request(&self.feed, &id) || store.lacks_restored_bytes(&self.feed, index)?)
     }
 
     pub fn draft_change(&mut self, target_index: u32, kind: ChangeKind, text: String) -> Result<ChangeDraft> {

@@ -32,6 +32,7 @@ mod outages;
 mod outbox;
 mod overlay;
 mod overlay_files;
+mod own_copies;
 mod pairing;
 mod peer_limits;
 mod peers;

@@ -43,8 +43,10 @@ fn a_revoked_keys_restore_releases_no_file_that_it_lacks_and_the_authors_own_doe
     world.wait_until_settled(author);
     assert_downloads(&mut world, reader, id);
     world.set_online(reader, false);
-    change_post(&mut world, author, post, PostChange::Delete);
+    // The laptop gets the deletion from a device that has erased the file, so it cannot complete its copy.
     world.set_online(laptop, false);
+    change_post(&mut world, author, post, PostChange::Delete);
+    world.sync_directly(laptop, author).unwrap();
     world.revoke_device(author, laptop);
     sign_unprepared_change(&mut world, laptop, post, ChangeKind::Restore);
     for host in [laptop, reader] {

@@ -36,6 +36,7 @@ pub(crate) const EARLY_DROP_PREFIX: &[u8] = b"\xffearly-drop/";
 pub(crate) const LOST_SEQUENCES_PREFIX: &[u8] = b"\xfflost-sequences/";
 pub(crate) const WATCHED_RANGE_PREFIX: &[u8] = b"\xffwatched/";
 pub(crate) const OWN_KEY_KEY: &[u8] = b"\xffkey";
+pub(crate) const OWN_APP_KEYS_KEY: &[u8] = b"\xffapp-keys";
 pub(crate) const RETENTION_PREFIX: &[u8] = b"\xffretention/";
 pub(crate) const INHERITED_PERIOD_PREFIX: &[u8] = b"\xffinherited-period/";
 pub(crate) const EXPIRED_END_PREFIX: &[u8] = b"\xffexpired-end/";

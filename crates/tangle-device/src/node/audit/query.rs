@@ -18,6 +18,8 @@ struct Tally {
     /// Present if the entry is in question.
     index: Option<u32>,
     is_head: bool,
+    /// Whether only receipts for the whole log confirm the entry.
+    is_restored: bool,
     relays: BTreeMap<PublicKey, Coverage>,
 }
 
@@ -37,6 +39,8 @@ pub(super) struct Query {
     pub deadline: Option<Duration>,
     required_count: usize,
     has_entries: bool,
+    /// Whether a receipt for headers confirms an entry, because the homes have all that the device has of it.
+    pub counts_headers: bool,
     posts: BTreeMap<PostId, Tally>,
 }
 
@@ -54,7 +58,13 @@ impl Query {
         for &index in indexes.iter().filter(|&&index| index < graph.len() && !is_linked(index)) {
             posts.entry(graph.get_id(index)).or_default().index = Some(index);
         }
-        Self { entry_count: graph.len(), deadline: None, required_count, has_entries: !indexes.is_empty(), posts }
+        let has_entries = !indexes.is_empty();
+        Self { entry_count: graph.len(), deadline: None, required_count, has_entries, counts_headers: false, posts }
+    }
+
+    /// Marks the entries of restored messages. A relay that lacks the restore signs for them without their bytes.
+    pub fn mark_restored_entries(&mut self, is_restored: impl Fn(&u32) -> bool) {
+        self.posts.values_mut().for_each(|tally| tally.is_restored = tally.index.as_ref().is_some_and(&is_restored));
     }
 
     /// Starts the timeout, and returns the posts to request receipts for.
@@ -90,7 +100,12 @@ impl Query {
         if self.posts.values().filter(|tally| tally.is_head).all(is_past_confirmed) {
             return Some(Outcome::LogConfirmed);
         }
-        let unconfirmed = || self.posts.values().filter(|tally| tally.relays.len() < self.required_count);
+        let is_confirmed = |tally: &Tally| {
+            let coverages =
+                tally.relays.values().filter(|&&coverage| coverage != Coverage::Headers || self.counts_headers);
+            !tally.is_restored && coverages.count() >= self.required_count
+        };
+        let unconfirmed = || self.posts.values().filter(|tally| !is_confirmed(tally));
         let is_awaited = |tally: &Tally| if self.has_entries { tally.index.is_some() } else { tally.is_head };
         (is_overdue || !unconfirmed().any(is_awaited)).then(|| {
             let mut unconfirmed_indexes = Vec::from_iter(unconfirmed().filter_map(|tally| tally.index));

@@ -41,12 +41,17 @@ impl Audit {
         indexes: &[u32],
         relay_count: usize,
     ) -> Result<Option<Vec<u32>>> {
+        let restore_indexes = context.get_store_mut().list_restored_entries(&tangle, indexes)?;
+        let last_index = indexes.last().into_iter().chain(restore_indexes.values()).max();
         match self.confirmations.get(&tangle) {
-            Some(Confirmation::Log { entry_count }) if indexes.last().is_none_or(|index| index < entry_count) => {
+            Some(Confirmation::Log { entry_count }) if last_index.is_none_or(|index| index < entry_count) => {
                 return Ok(Some(indexes.to_vec()));
             }
             Some(Confirmation::Entries { indexes: queried, unconfirmed_indexes }) if queried == indexes => {
-                let is_confirmed = |index: &u32| unconfirmed_indexes.binary_search(index).is_err();
+                // A restore may have arrived after the query.
+                let is_confirmed = |index: &u32| {
+                    unconfirmed_indexes.binary_search(index).is_err() && !restore_indexes.contains_key(index)
+                };
                 return Ok(Some(indexes.iter().copied().filter(is_confirmed).collect()));
             }
             Some(Confirmation::Unanswered { .. }) => return Ok(None),
@@ -58,9 +63,10 @@ impl Audit {
             && !self.uploading.contains(&tangle)
         {
             let required_count = relay_count.clamp(1, SAVED_RECEIPT_COUNT);
-            let query = context
+            let mut query = context
                 .get_store_mut()
                 .read_graph(&tangle, |graph| Query::new(graph, tangle, indexes, required_count))?;
+            query.mark_restored_entries(|index| restore_indexes.contains_key(index));
             self.queries.insert(tangle, (Purpose::Eviction { indexes: indexes.to_vec() }, query));
         }
         Ok(None)
@@ -90,7 +96,9 @@ impl Audit {
             store.read_graph(&tangle, |graph| graph.list_heads())?.iter().for_each(|head| _ = incomplete.remove(head));
             indexes.retain(|index| !incomplete.contains(index));
         }
-        let query = store.read_graph(&tangle, |graph| Query::new(graph, tangle, &indexes, DELETION_RECEIPT_COUNT))?;
+        let mut query =
+            store.read_graph(&tangle, |graph| Query::new(graph, tangle, &indexes, DELETION_RECEIPT_COUNT))?;
+        query.counts_headers = self.uploaded.contains(&tangle);
         if query.entry_count > 0 {
             self.queries.insert(tangle, (Purpose::Deletion { end_index: range.end }, query));
         }

@@ -72,6 +72,7 @@ impl Node for DeviceNode {
             self.enforce_blocks(now);
             self.rename.link_next_batch(&mut self.context, now, &self.feed_list.followed);
             self.propagate_changes(now);
+            self.flush_deletion_checks(now);
             self.flush_gateway(now, io);
             let change_count = self.context.change_count;
             self.update_temporary_feeds(now);
@@ -117,6 +118,7 @@ impl Node for DeviceNode {
             self.audit.get_next_timeout(),
             self.damage_log.retry_time,
             self.eviction.get_next_timeout(),
+            self.deletion_checks.scan_time,
             self.peers.get_next_timeout(),
             self.invites.get_next_timeout(),
             self.read_state.get_next_timeout(),
@@ -215,6 +217,7 @@ impl DeviceNode {
         } else {
             let is_needed = has_unsaved_posts
                 || self.audit.is_uploading(&tangle)
+                || self.deletion_checks.is_syncing(&tangle)
                 || self.access.needs_tangle(&tangle)
                 || self.invites.joins.leaves.needs_feed(&tangle)
                 || self.invites.lookups.contains(&tangle);

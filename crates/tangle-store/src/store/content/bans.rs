@@ -9,15 +9,15 @@ use std::task::Poll;
 
 use foldhash::HashMap;
 use tangle_core::{
-    Change, ChangeKind, ChangeOutcome, ChangedValue, Graph, IdentityId, KeyLevel, PostId, Principal, PublicKey, Role,
-    TangleId,
+    Change, ChangeKind, ChangeOutcome, ChangedValue, Graph, IdentityId, KeyLevel, PostId, Principal, Role, TangleId,
 };
 
 use super::lifts::Lift;
 use super::markers::Cause;
 use super::orphaned_bans::BanCheck;
+use super::owner::Owner;
 use super::state::EntryState;
-use crate::index::schema::{OWN_KEY_KEY, Table};
+use crate::index::schema::Table;
 use crate::job::Task;
 use crate::log::record::{ChangeProgress, RecordKind, TangleNumber};
 use crate::operation::Operation;
@@ -107,10 +107,10 @@ impl MessageState {
     }
 
     /// Tells whether the bytes of the banned message are kept, on a relay or on the device `owner`.
-    pub fn is_retained_by(&self, graph: &Graph, owner: Option<Owner>) -> bool {
+    pub fn is_retained_by(&self, graph: &Graph, owner: Option<&Owner>) -> bool {
         let mut erasing_winners = self.winners.iter().filter(|winner| winner.kind.is_erasing());
         owner.is_none_or(|owner| {
-            owner.identity == self.author
+            owner.is_author(graph, self.indexes[0])
                 && erasing_winners
                     .any(|winner| winner.kind == ChangeKind::Remove || !owner.has_signed(graph, winner.index))
         })
@@ -119,7 +119,7 @@ impl MessageState {
     /// Tells whether `owner` signed a restore that ended the last ban. One that is concurrent with that ban counts too,
     /// because each signer's log has the other's ban last. With `is_restore_revoked` it does not, since a revoked key's
     /// restore must release only what that key has.
-    pub fn is_restored_by(&self, graph: &Graph, owner: Owner, is_restore_revoked: bool) -> bool {
+    pub fn is_restored_by(&self, graph: &Graph, owner: &Owner, is_restore_revoked: bool) -> bool {
         self.last_erasing_change.is_some_and(|last| {
             let has_lifted = |winner: &&Change| {
                 winner.index > last.index
@@ -136,44 +136,15 @@ impl MessageState {
 pub enum RetainedReader<'a> {
     /// The store's own user.
     Local,
-    /// A live key.
+    /// A live key, for a restore. A relay that lacks the bytes requests them from the other holders.
     Key(&'a Principal),
+    /// A live key that completes its own retained copy. It gets only the stored bytes, so no retention period starts again.
+    Holder(&'a Principal),
     /// A home that is to retain them. Only the author's devices answer it, since relays offer their copies to each other.
     Relay,
 }
 
-/// The device that a store belongs to.
-#[derive(Clone, Copy)]
-pub(super) struct Owner {
-    pub identity: IdentityId,
-    pub key: Option<PublicKey>,
-}
-
-impl Owner {
-    /// Tells whether the device's key signed entry `index`, or an app key that it added.
-    pub fn has_signed(&self, graph: &Graph, index: u32) -> bool {
-        Some(get_device_key(graph, index)) == self.key
-    }
-}
-
-/// Returns the key that signed entry `index` or, for an app key, the one that added it.
-fn get_device_key(graph: &Graph, index: u32) -> PublicKey {
-    match graph.get_proven_rights(index).0 {
-        KeyLevel::App => graph.get_author(graph.get_proof_indexes(index).0).1,
-        _ => graph.get_author(index).1,
-    }
-}
-
 impl Store {
-    /// Names the key of the device that the store belongs to. The setting is stored like a value.
-    pub fn set_own_key(&mut self, key: &PublicKey) {
-        self.put_value(OWN_KEY_KEY, key.0.to_vec());
-    }
-
-    pub fn has_own_key(&self) -> bool {
-        self.get_value(OWN_KEY_KEY).is_some()
-    }
-
     /// Tells whether anything of `tangle` awaits its commit, or a committed change has yet to take effect on its bytes.
     pub fn has_pending_content(&self, tangle: &TangleId) -> bool {
         self.tangles.get(tangle).is_some_and(|state| !self.commits.is_durable(state.last_commit))
@@ -242,7 +213,7 @@ impl Store {
         Ok(())
     }
 
-    /// Tells whether `reader` may fetch the bytes of an entry. A relay that lacks bytes which a key may fetch requests them.
+    /// Tells whether `reader` may fetch the bytes of an entry. See [`RetainedReader::Key`] for its side effect.
     pub(super) fn check_retained_fetch(
         &mut self,
         tangle: &TangleId,
@@ -257,11 +228,12 @@ impl Store {
         };
         self.index_changes(tangle)?;
         let message = self.read_message_state(tangle, message_index)?;
-        let RetainedReader::Key(principal) = reader else {
+        let (RetainedReader::Key(principal) | RetainedReader::Holder(principal)) = reader else {
             return Ok(state.is_banned() && self.own_identity == Some(message.author));
         };
         let may_fetch = self.read_graph(tangle, |graph| message.is_fetchable_by(graph, principal))?;
-        if may_fetch && self.own_identity.is_none() && !state.has_all_bytes() {
+        let is_for_restore = may_fetch && matches!(reader, RetainedReader::Key(_));
+        if is_for_restore && self.own_identity.is_none() && !state.has_all_bytes() {
             self.request_for_device(tangle, &message)?;
         }
         Ok(may_fetch)

@@ -24,7 +24,8 @@ pub struct MissingBody {
     /// Whether the store asks for the copies that others retain.
     pub includes_retained: bool,
     /// For an entry that another device has restored: the last deletion or removal. A peer that lacks that change must not
-    /// supply the bytes, since it has never withheld them.
+    /// supply the bytes, since it has never withheld them. With `includes_retained`, it marks the request of a
+    /// [`RetainedReader::Holder`].
     pub erasure: Option<PostId>,
 }
 
@@ -150,16 +151,36 @@ impl Store {
                     parts: state.root,
                     lacks_only_on_demand_parts: state.root.zip(first_slice).is_some_and(is_on_demand),
                     includes_retained,
-                    erasure: match includes_retained || state.is_banned() {
-                        true => None,
-                        false => self.read_lift(tangle, &state)?.erasure,
-                    },
+                    erasure: self.find_required_erasure(tangle, &state, includes_retained)?,
                 });
             }
             self.delete_blobs(tangle, Table::Demands, complete_indexes);
             end_index = oldest_index;
         }
         Ok(missing)
+    }
+
+    /// Returns [`MissingBody::erasure`].
+    fn find_required_erasure(
+        &mut self,
+        tangle: &TangleId,
+        state: &EntryState,
+        includes_retained: bool,
+    ) -> Result<Option<PostId>> {
+        if !includes_retained && !state.is_banned() {
+            return Ok(self.read_lift(tangle, state)?.erasure);
+        }
+        let is_for_restore =
+            !state.has_retained_demand || self.content.retained_requests.is_pending(tangle, state.index);
+        if self.own_identity.is_none() || is_for_restore {
+            return Ok(None);
+        }
+        let Some(message_index) = self.find_withheld_message(tangle, state.index, state.is_merge)? else {
+            return Ok(None);
+        };
+        self.index_changes(tangle)?;
+        let message = self.read_message_state(tangle, message_index)?;
+        self.read_graph(tangle, |graph| message.get_lift(graph).erasure)
     }
 
     /// Tells whether this relay lacks an edit of a message that live keys have restored. Its signer may have lost its role

@@ -167,6 +167,18 @@ impl Store {
         Ok(absent)
     }
 
+    /// Tells whether this device has the text of an own message among the entries `indexes`, and not all of its files.
+    pub fn lacks_own_files(&mut self, tangle: &TangleId, indexes: &[u32]) -> Result<bool> {
+        let Some(owner) = self.get_owner() else { return Ok(false) };
+        let own_indexes = self.read_graph(tangle, |graph| {
+            Vec::from_iter(
+                indexes.iter().copied().filter(|&index| index < graph.len() && owner.is_author(graph, index)),
+            )
+        })?;
+        let states = self.read_message_states(tangle, &own_indexes)?;
+        Ok(states.iter().any(|state| state.has_erasable_bytes() && state.lacks_on_demand_parts()))
+    }
+
     /// Tells whether the store keeps bytes of a deleted or removed message of `tangle`, for a restore.
     pub fn has_retained_bytes(&mut self, tangle: &TangleId) -> Result<bool> {
         self.apply_changes(tangle)?;

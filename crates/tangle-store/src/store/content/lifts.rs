@@ -9,7 +9,7 @@ use std::io;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tangle_core::{PostId, SliceId, TangleId};
+use tangle_core::{ChangeKind, PostId, SliceId, TangleId};
 
 use super::expiry::Suspension;
 use super::state::EntryState;
@@ -99,9 +99,38 @@ impl TangleReader {
 impl Store {
     /// Tells whether the message at `index` was restored, and its text or a part of its files has not come back to this store.
     pub fn lacks_restored_bytes(&mut self, tangle: &TangleId, index: u32) -> Result<bool> {
-        let Some(state) = self.read_state(tangle, index)? else { return Ok(false) };
-        Ok(state.is_withheld
-            || (state.lift_record.is_some() && !state.list_missing_slices(self.own_identity).is_empty()))
+        let Some(mut state) = self.read_state(tangle, index)? else { return Ok(false) };
+        if state.is_withheld {
+            return Ok(true);
+        } else if state.body.is_detached() && self.read_content(tangle, move |reader| reader.is_missing(index))? {
+            self.load_lift_records(tangle, std::slice::from_mut(&mut state))?;
+            return Ok(state.lift_record.is_some());
+        }
+        Ok(state.lift_record.is_some() && !state.list_missing_slices(self.own_identity).is_empty())
+    }
+
+    /// Lists those of the entries `indexes` that are, or edit, a restored message, each with the index of its last restore.
+    pub fn list_restored_entries(&mut self, tangle: &TangleId, indexes: &[u32]) -> Result<BTreeMap<u32, u32>> {
+        let mut restore_indexes = BTreeMap::new();
+        if !self.may_have_changes(tangle) {
+            return Ok(restore_indexes);
+        }
+        self.index_changes(tangle)?;
+        for &index in indexes {
+            let is_message = self.read_graph(tangle, |graph| index < graph.len() && graph.is_content(index))?;
+            let message_index = if is_message { Some(index) } else { self.find_edited_message(tangle, index)? };
+            if let Some(message_index) = message_index
+                && let Some(restore) = self.read_message_state(tangle, message_index)?.restores.last()
+            {
+                restore_indexes.insert(index, restore.index);
+            }
+        }
+        Ok(restore_indexes)
+    }
+
+    fn find_edited_message(&mut self, tangle: &TangleId, index: u32) -> Result<Option<u32>> {
+        let edit = self.read_changes(tangle, index..index + 1)?.0.pop_if(|(change, _)| change.kind == ChangeKind::Edit);
+        Ok(self.find_messages(tangle, edit.map(|(_, target)| target).as_slice())?.pop_first())
     }
 
     /// Reads the `lift_record` of each of `states`, which `read_states` does only where it decides what is served.
@@ -119,10 +148,11 @@ impl Store {
         if is_lifted && let Some(message_index) = self.find_withheld_message(tangle, state.index, state.is_merge)? {
             self.index_changes(tangle)?;
             let message = self.read_message_state(tangle, message_index)?;
-            let own_identity = self.own_identity;
-            let files = match own_identity {
+            let files = match self.get_owner() {
                 _ if !state.has_stored_files() || state.is_restored_here() => StoredFiles::Serve,
-                Some(identity) if identity != message.author => StoredFiles::Erase,
+                Some(owner) if !self.read_graph(tangle, |graph| owner.is_author(graph, message_index))? => {
+                    StoredFiles::Erase
+                }
                 _ if self.check_suspension(tangle, &message)? == Suspension::None => StoredFiles::Serve,
                 _ => StoredFiles::AwaitSupply,
             };

@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
-use tangle_core::{Change, ChangeKind, IdentityId, PostId, PublicKey, TangleId};
+use tangle_core::{Change, ChangeKind, IdentityId, PostId, TangleId};
 
-use super::bans::{MessageState, Owner};
+use super::bans::MessageState;
 use super::rule::{Action, Restore, StoredCopy, Verdict, decide_action};
 use super::state::{Demand, EntryState};
-use crate::index::schema::{OWN_KEY_KEY, Table};
+use crate::index::schema::Table;
 use crate::serialization::encode_value;
 use crate::{Result, Source, Store, StoreEvent};
 
@@ -109,8 +109,9 @@ impl Store {
                     // The demand for an evicted body outlasts its arrival, and would count as a lifted ban.
                     update.fulfilled.extend((!state.is_banned() || state.has_retained_demand).then_some(index));
                     (state.is_withheld, state.demand) = (true, None);
-                    state.has_retained_demand = matches!(decision.verdict, Verdict::Banned { is_demanded: true, .. })
-                        && (!state.is_merge || state.root.is_some());
+                    state.has_retained_demand =
+                        decision.verdict.demands_banned_bytes(copy, self.own_identity.is_some())
+                            && (!state.is_merge || state.root.is_some());
                     if state.awaits_retained_bytes() {
                         update.demands.push((index, Demand::for_retained_copy()));
                         retaining_changes.extend(&decision.retaining_changes);
@@ -147,11 +148,6 @@ impl Store {
         Ok(())
     }
 
-    pub(super) fn get_owner(&self) -> Option<Owner> {
-        let key = self.get_value(OWN_KEY_KEY).and_then(|key| key.try_into().ok()).map(PublicKey);
-        self.own_identity.map(|identity| Owner { identity, key })
-    }
-
     /// Returns the decision for each of the entries `indexes` of `message`.
     fn decide_entries(
         &mut self,
@@ -164,6 +160,7 @@ impl Store {
         for restore in &message.restores {
             is_restore_revoked |= self.is_signer_revoked(tangle, restore)?;
         }
+        let owner = owner.as_ref();
         let is_pending = |change: &Change| change.index >= cause.range.start;
         let is_new = |change: &Change| is_pending(change) && change.index >= cause.reapplied_end_index;
         // An earlier release left no record of what it lifted, so only a revocation withholds that again.
@@ -189,8 +186,11 @@ impl Store {
                     None if message.has_legacy_deletion => Verdict::Void,
                     restore => {
                         let precedes_restore = restore.is_some_and(|restore| index < restore.index);
-                        let is_signed_here = owner
-                            .is_some_and(|owner| owner.identity == message.author && owner.has_signed(graph, index));
+                        // An app of release 5e1c89f8 with its own data directory supplies nothing, so its approver does.
+                        let is_signed_here = owner.is_some_and(|owner| {
+                            owner.identity == message.author
+                                && (owner.has_signed(graph, index) || owner.has_approved_signer(graph, index))
+                        });
                         Verdict::Restored(Restore {
                             is_uploader: is_restored_here || (is_signed_here && !is_restore_revoked),
                             has_skipped_ban: has_new_erasure && precedes_restore,

@@ -25,6 +25,7 @@ mod late_arrivals;
 mod lifts;
 mod markers;
 mod orphaned_bans;
+mod owner;
 mod part_check;
 mod parts;
 mod periods;

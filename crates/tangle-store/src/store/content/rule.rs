@@ -56,6 +56,15 @@ impl Verdict {
             Self::Void => false,
         }
     }
+
+    /// Tells whether the store fetches what `copy` lacks, and keeps it banned. A device that retains a text also fetches
+    /// its files, because a restore needs them and the homes' copies expire first.
+    pub fn demands_banned_bytes(self, copy: StoredCopy, is_device: bool) -> bool {
+        match self {
+            Self::Banned { is_retained, is_demanded } => is_demanded || (is_device && is_retained && copy.has_bytes),
+            Self::Restored(_) | Self::Void => false,
+        }
+    }
 }
 
 pub(super) fn decide_action(verdict: Verdict, copy: StoredCopy) -> Action {

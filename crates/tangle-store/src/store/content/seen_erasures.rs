@@ -54,25 +54,27 @@ impl Store {
         self.index_changes(tangle)?;
         let message = self.read_message_state(tangle, index)?;
         let Some(number) = self.tangles[tangle].number else { return Ok(()) };
-        if self.is_erasure_unseen(tangle, &message)?
-            && self.read_states(tangle, message.indexes.clone(), usize::MAX)?.iter().any(|it| it.has_withheld_bytes())
-        {
+        if self.is_erasure_unseen(tangle, &message)? {
             self.periods().record_seen_erasure(number, &message);
         }
         Ok(())
     }
 
-    /// Tells whether this is a device that retains `message`, and whose user has neither made nor seen its erasure.
-    /// A former member's device no longer waits for that, since it may never show the feed again.
+    /// Tells whether this is a device that retains bytes of `message`, and whose user has neither made nor seen its
+    /// erasure. That outlasts a restore until a peer supplies the bytes, since a thief may sign one without them.
+    /// An app has no user, and a former member's device may never show the feed again, so neither waits.
     pub(super) fn is_erasure_unseen(&mut self, tangle: &TangleId, message: &MessageState) -> Result<bool> {
         let Some((owner, number)) = self.get_owner().zip(self.tangles[tangle].number) else { return Ok(false) };
-        if self.periods().is_erasure_seen(number, message) {
+        if owner.is_app() || self.periods().is_erasure_seen(number, message) {
             return Ok(false);
         }
-        self.read_graph(tangle, |graph| {
-            message.is_retained_by(graph, Some(owner))
+        let awaits_user = self.read_graph(tangle, |graph| {
+            let mut erasures = message.winners.iter().filter(|winner| winner.kind.is_erasing());
+            owner.is_author(graph, message.indexes[0])
                 && graph.get_role(&owner.identity).is_some()
-                && !message.iterate_deciding_changes().any(|change| owner.has_signed(graph, change.index))
-        })
+                && !erasures.any(|erasure| owner.has_signed(graph, erasure.index))
+        })?;
+        Ok(awaits_user
+            && self.read_states(tangle, message.indexes.clone(), usize::MAX)?.iter().any(|it| it.has_withheld_bytes()))
     }
 }

@@ -88,10 +88,10 @@ impl Channel {
             None => 0,
             Some((PeerRequest::Bodies { posts, includes_retained }, erasures)) => {
                 let entries = self.find_readable_entries(context, posts, erasures)?;
-                self.send_bodies(context, entries, self.get_retained_reader().filter(|_| *includes_retained))?
+                self.send_bodies(context, entries, self.get_retained_reader(erasures).filter(|_| *includes_retained))?
             }
             Some((PeerRequest::Slices { post, slices, includes_retained }, erasures)) => {
-                let reader = (self.get_audience(), self.get_retained_reader().filter(|_| *includes_retained));
+                let reader = (self.get_audience(), self.get_retained_reader(erasures).filter(|_| *includes_retained));
                 let SliceAnswer { slices, next_available } =
                     match self.find_readable_entries(context, &[*post], erasures)?[0] {
                         Some(index) => context.store.read_slices(
@@ -161,9 +161,11 @@ impl Channel {
         Ok(answer.iter().map(|body| body.len()).sum())
     }
 
-    fn get_retained_reader(&self) -> Option<RetainedReader<'_>> {
+    /// The request for a restore names no `erasures`.
+    fn get_retained_reader(&self, erasures: &[IdPrefix]) -> Option<RetainedReader<'_>> {
         match &self.reader {
-            Reader::Key(principal) => Some(RetainedReader::Key(principal)),
+            Reader::Key(principal) if erasures.is_empty() => Some(RetainedReader::Key(principal)),
+            Reader::Key(principal) => Some(RetainedReader::Holder(principal)),
             Reader::Relay => Some(RetainedReader::Relay),
             Reader::UnconfirmedKey(_) | Reader::RevokedKey { .. } => None,
         }

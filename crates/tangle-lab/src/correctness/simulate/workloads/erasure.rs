@@ -176,7 +176,7 @@ fn mark_erasures_seen(world: &mut World, seen_bans: &mut BTreeSet<(HostId, PostI
     }
 }
 
-fn set_retention(world: &mut World, retention: Duration) {
+pub fn set_retention(world: &mut World, retention: Duration) {
     let mut options = world.relay_options.clone();
     options.limits.retention_seconds = retention.as_secs();
     for host in world.list_hosts(Machine::is_awake_relay) {

@@ -1,4 +1,4 @@
-//! Storage budgets and unfollows evict texts. A device evicts only what two relays have stored and it has not signed,
+//! Storage budgets and unfollows evict texts. A device evicts only what two relays have stored and others have written,
 //! and gets it back on request.
 
 use std::time::Duration;
@@ -85,14 +85,14 @@ fn check_evictions(world: &mut World, host: HostId, _: &[Entry]) -> Result<()> {
     if world.machines[host.0].is_relay() || world.machines[host.0].is_damaged {
         return Ok(());
     }
-    let keys = world.list_local_keys(host);
+    let identity = world.machines[host.0].person.map(|person| world.people[person].identity);
     for (feed, _) in world.feeds.clone() {
         for post in
             world.ledger.observe_removed_bodies(host, &feed, world.machines[host.0].get_store(&mut world.network))
         {
             let (id, count) = (post.id(), world.ledger.count_body_holders(feed, post.id()));
             if !world.ledger.has_erasing_change(&feed, &id) {
-                ensure!(!keys.contains(&post.header().key), "promise 1: the body of own post {id} was evicted");
+                ensure!(Some(post.identity()) != identity, "promise 1: the body of own post {id} was evicted");
                 ensure!(count >= RECEIPT_COUNT, "the body of post {id} was evicted when {count} relays had stored it");
                 *world.outcome.counts.entry("checked_evictions").or_default() += 1;
             }

@@ -26,6 +26,7 @@ mod long_history;
 mod maintenance;
 mod moderation;
 mod names;
+mod own_copies;
 mod pages;
 mod pairing;
 mod policy;
@@ -115,6 +116,7 @@ pub const FEATURE_WORKLOADS: &[&Workload] = &[
     &reachability::FIREWALLS,
     &reachability::CUT_GATEWAYS,
     &key_requests::WORKLOAD,
+    &own_copies::WORKLOAD,
 ];
 const FEATURE_PROBABILITY: f64 = 0.1;
 
