@@ -1,6 +1,8 @@
+# Requires: TANGLE_RELEASED_BINARY
 """`tangle undo --json --yes` reports success while a thief's edit stays in effect.
 
-Steps: a stolen laptop edits a long saved post. The phone unfollows the feed, which evicts the texts, and revokes the laptop.
+Steps: a stolen laptop edits a long saved post. The phone runs 5e1c89f8, which evicts its person's texts too. It unfollows the
+feed, is upgraded, and revokes the laptop.
 It runs `undo --json --yes` offline, and then online.
 Expected: offline it fails, and its JSON names the edit and the feed. Online it fetches the text and sets the edit back.
 """
@@ -10,6 +12,7 @@ import os
 import subprocess
 
 from harness import Network, find_binary, require, wait_for_convergence, wait_until
+from releases import use_released_binary
 
 os.environ.update(TANGLE_NO_DISCOVERY="true", TANGLE_LISTEN="127.0.0.1:0")
 
@@ -23,7 +26,9 @@ def run_undo() -> tuple[int, dict]:
 
 
 with Network(3) as network:
-    owner, phone = network.create_person("Owner"), network.create_person("Author")
+    owner = network.create_person("Owner")
+    with use_released_binary():
+        phone = network.create_person("Author")
     laptop = network.link_device(phone)
     feed = owner.create_feed("Garden")
     owner.add_members(feed, [phone])
@@ -34,6 +39,8 @@ with Network(3) as network:
     wait_for_convergence(feed, network.devices)
     phone.call("DELETE", f"/feeds/{feed}/subscription")
     wait_until(lambda: not phone.call("GET", "/storage")["is_evicting"], "the eviction ends", 30)
+    phone.kill()
+    phone.start()
     phone.call("DELETE", f"/devices/{laptop.key}")
 
     phone.set_online(False)
