@@ -35,6 +35,8 @@ test("a member writes from the member list, and the recipient accepts, answers a
   await clickButton(ownerPage, "屏蔽");
   await ownerPage.locator("dialog form button.primary").click();
   await ownerPage.getByRole("link", { name: "Garden" }).waitFor();
+  await appPage.getByText("has ended this conversation").waitFor();
+  await takeScreenshot(appPage, "ended-conversation");
   await callPageApi(appPage, "POST", "/follow-requests", { identity: "Wu Lin" });
   await callPageApi(appPage, "POST", `${feedPath}/posts`, { text: "after the request" });
   await waitUntil("the request has arrived", async () => (await owner.callApi("GET", feedPath)).post_count === 2);
@@ -44,6 +46,9 @@ test("a member writes from the member list, and the recipient accepts, answers a
   await clickButton(ownerPage, "关闭");
   await ownerPage.getByRole("button", { name: "1 个新请求" }).waitFor();
   await takeScreenshot(ownerPage, "request-count");
+  await ownerPage.locator("a", { has: ownerPage.locator(".badge", { hasText: "私信" }) }).click();
+  await findPost(ownerPage, "May I borrow your ladder?").waitFor();
+  await ownerPage.locator("a.back").click();
   await ownerPage.getByRole("link", { name: "Garden" }).click();
   await clickButton(ownerPage, "成员");
   await ownerPage.getByRole("button", { name: "联系" }).waitFor();

@@ -181,6 +181,7 @@ fn describe_feed(node: &mut DeviceNode, feed: TangleId, has_preview: bool) -> ta
         id: feed.to_string(),
         name: node.get_feed_title(feed)?.unwrap_or_default(),
         peer: node.find_peer(feed)?.map(|peer| peer.to_string()),
+        has_ended: node.has_conversation_ended(feed)?,
         description: overview.profile.description,
         pinned_posts: format_ids(&overview.profile.pinned_posts),
         role: overview.role.map(Into::into),

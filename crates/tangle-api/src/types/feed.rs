@@ -34,6 +34,9 @@ pub struct Feed {
     /// The other person's identity, if the feed is a private conversation.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub peer: Option<String>,
+    /// Whether `peer` has left, unfollowed or blocked the conversation, and has not written since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_ended: bool,
     #[serde(default)]
     pub description: String,
     /// The IDs of up to 20 posts, the latest pin first, without those that are deleted, removed or hidden.

@@ -1,6 +1,6 @@
 // Writing to a person, following them, their requests, and blocking.
 
-/** @import { IncomingRequest, Person } from "./types.js" */
+/** @import { Feed, IncomingRequest, Person } from "./types.js" */
 import { callApi } from "./api.js";
 import { confirmAction, openDialog, renderLiveSection, runAction } from "./dialog.js";
 import { html, renderButton } from "./dom.js";
@@ -39,6 +39,15 @@ export function renderContactButton(feedId, person) {
       renderBlockButton(person),
     );
   return renderButton(messages.contact, openChoices, "quiet");
+}
+
+/** @param {Feed} conversation */
+export function renderEndNotice({ peer, name }) {
+  const restart = () => showFeed(callApi("POST", "/conversations", { identity: peer }));
+  return [
+    html("span", { class: "grow" }, messages.conversationEnded(isolateText(name))),
+    renderButton(messages.sendMessage, () => runAction(restart)),
+  ];
 }
 
 /** @type {() => Promise<IncomingRequest[]>} */

@@ -162,6 +162,7 @@ export const chineseErrors = {
   member_not_removed: () => "此人没有被管理员移除。请刷新页面。",
   no_shared_feed: () => "你和此人没有共同的频道。请先加入同一个频道。",
   own_identity: () => "这是你自己。请选择其他人。",
+  conversation_ended: () => "对方已不在此私信中，消息无法送达。请重新发起私信。",
   person_blocked: () => "你已屏蔽此人。请先取消屏蔽。",
   no_personal_feed: () => "找不到此人的个人频道。请同步后重试。",
   unknown_request: () => "这个请求已被处理。请刷新页面。",

@@ -3,7 +3,7 @@
 /** @import { Feed, Status } from "./types.js" */
 import { callApi } from "./api.js";
 import { Composer } from "./composer.js";
-import { renderBlockButton } from "./contacts.js";
+import { renderBlockButton, renderEndNotice } from "./contacts.js";
 import { runAction } from "./dialog.js";
 import { html, renderButton, renderIfChanged } from "./dom.js";
 import { openFeedProfile, refreshPinBar } from "./feed-profile.js";
@@ -19,6 +19,7 @@ export class FeedPane {
   #header = html("header", { class: "row" });
   #moderationBar = html("div", { class: "row bar", hidden: true });
   #pinBar = html("div", { class: "row bar", hidden: true });
+  #endBar = html("div", { class: "row bar", role: "status", hidden: true });
   #composer;
   #timeline;
   #readMarker;
@@ -46,6 +47,7 @@ export class FeedPane {
       this.#readMarker.element,
       this.#timeline.element,
       html("div", { class: "newest-anchor" }, this.#timeline.newestButton),
+      this.#endBar,
       this.#composer.element,
     ];
   }
@@ -106,6 +108,8 @@ export class FeedPane {
       rights.canHide && renderButton(messages.invite, () => openInvites(feed)),
     ]);
     this.#composer.setEnabled(rights.canWrite);
+    this.#endBar.hidden = !feed.has_ended;
+    renderIfChanged(this.#endBar, [feed.has_ended, feed.name], () => (feed.has_ended ? renderEndNotice(feed) : []));
     await refreshPinBar(this.#pinBar, feed, openProfile, showPost);
     await refreshModerationBar(this.#moderationBar, feed.id, rights.canHide && status.level !== "app");
     this.#timeline.predecessorId = feed.predecessor;

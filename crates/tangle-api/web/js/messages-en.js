@@ -348,6 +348,8 @@ export const english = {
   sendMessage: "Write privately",
   followPerson: "Follow their personal feed",
   conversation: "Private",
+  /** @type {(name: string) => string} */
+  conversationEnded: (name) => `${name} has ended this conversation. They get a new message only if they accept it.`,
   requests: "Requests",
   /** @type {(count: number) => string} */
   requestCount: (count) => `Requests: ${count}`,

@@ -292,6 +292,7 @@ export const chinese = {
   sendMessage: "发私信",
   followPerson: "关注其个人频道",
   conversation: "私信",
+  conversationEnded: (name) => `${name} 已结束这段私信。对方接受请求后才会收到新消息。`,
   requests: "请求",
   requestCount: (count) => `${count} 个新请求`,
   requestKinds: {

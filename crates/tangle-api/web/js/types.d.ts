@@ -45,6 +45,7 @@ export interface Feed {
   id: string;
   name: string;
   peer?: string;
+  has_ended?: boolean;
   description: string;
   pinned_posts: string[];
   role: Role | null;

@@ -9,6 +9,8 @@ define_error! {
         OwnIdentity => (InvalidInput, "own_identity"),
         #[error("you have blocked {identity}; unblock them first")]
         Blocked { identity: IdentityId } => (Conflict, "person_blocked"),
+        #[error("{identity} is no longer in this conversation, so a post would not reach them; start a new conversation")]
+        Ended { identity: IdentityId } => (Conflict, "conversation_ended"),
         #[error("this device knows no personal feed of {identity}")]
         NoPersonalFeed { identity: IdentityId } => (NotFound, "no_personal_feed"),
         #[error("post {id} is not an open request to you")]

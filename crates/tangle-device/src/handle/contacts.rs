@@ -4,12 +4,21 @@ use tangle_core::{IdentityId, PostId, Role, TangleId};
 
 use super::Device;
 use crate::error::ConversationError;
-use crate::view::{BlockAction, RequestKind};
+use crate::view::BlockAction;
 use crate::{AccessChange, DeviceNode, Result};
 
 impl Device {
     /// Returns the conversation with `peer`. A new one is a request to them, in `shared_feed` or another feed of both.
     pub async fn start_conversation(&self, peer: IdentityId, shared_feed: Option<TangleId>) -> Result<TangleId> {
+        for feed in self.call(move |node, _| node.list_conversations_to_follow(peer)).await? {
+            self.call_and_commit(move |node, now| node.follow_feed(now, feed)).await?;
+        }
+        // A third person may have a role by now.
+        let list_feeds = move |node: &mut DeviceNode, _| {
+            Ok([node.list_conversations(peer)?, node.list_unloaded_conversations(peer)?].concat())
+        };
+        let feeds = self.call(list_feeds).await?;
+        self.catch_up(move |node| feeds.iter().all(|feed| node.is_tangle_synced(feed))).await?;
         let feed = self.call_and_commit(move |node, now| node.open_conversation(now, peer, shared_feed)).await?;
         self.call_and_commit(move |node, now| node.grant_conversation(now, feed, peer)).await?;
         self.call_and_commit(move |node, now| node.request_conversation(now, feed, shared_feed)).await?;
@@ -22,11 +31,16 @@ impl Device {
         self.call_and_commit(move |node, now| node.follow_feed(now, feed).map(|()| feed)).await
     }
 
-    /// Follows the conversation of the request `id`, or lets its sender read the personal feed. Returns that feed.
+    /// Follows the conversations that the sender of the request `id` has asked for, or lets its sender read the personal feed. Returns that feed.
     pub async fn accept_request(&self, id: PostId) -> Result<TangleId> {
-        let request = self.call(move |node, _| node.find_request(id)).await?;
-        if let RequestKind::Conversation(feed) = request.kind {
-            return self.follow_feed(feed).await.map(|()| feed);
+        let requests = self.call(move |node, _| node.find_requests(id)).await?;
+        let request = requests[0].clone();
+        if let Some(feed) = request.kind.get_conversation() {
+            // The named one comes last, so that an interrupted call can be repeated.
+            for other_feed in requests.iter().rev().filter_map(|request| request.kind.get_conversation()) {
+                self.follow_feed(other_feed).await?;
+            }
+            return Ok(feed);
         }
         let (shared_feed, sender, identity) = (request.feed, request.sender, self.get_identity());
         let read = move |node: &mut DeviceNode, _| {
@@ -36,12 +50,12 @@ impl Device {
         let feed = feed.ok_or(ConversationError::NoPersonalFeed { identity })?;
         self.change_access(AccessChange::Grant { feed, contacts: vec![contact], role: Role::Reader }).await?;
         // Without this, the request would return after a removal.
-        self.call_and_commit(move |node, now| node.dismiss_request(now, &request).map(|()| feed)).await
+        self.call_and_commit(move |node, now| node.dismiss_requests(now, &requests).map(|()| feed)).await
     }
 
     pub async fn decline_request(&self, id: PostId) -> Result<()> {
         self.call_and_commit(move |node, now| {
-            node.find_request(id).and_then(|request| node.dismiss_request(now, &request))
+            node.find_requests(id).and_then(|requests| node.dismiss_requests(now, &requests))
         })
         .await
     }
@@ -56,11 +70,8 @@ impl Device {
             }
             return Ok(());
         }
-        let unloaded_feeds = self.call(move |node, _| node.list_unloaded_conversations(peer)).await?;
+        // The enforcement closes an accepted conversation that is yet to arrive.
         self.call_and_commit(move |node, now| node.set_blocked(now, peer, true)).await?;
-        for feed in unloaded_feeds {
-            self.unfollow_feed(feed).await?;
-        }
         let list_feeds = move |node: &mut DeviceNode, _| {
             Ok(Vec::from_iter(node.list_conversations(peer)?.into_iter().chain(node.context.identity.personal_feed)))
         };
@@ -86,16 +97,7 @@ impl Device {
                 let change = AccessChange::Remove { feed, identities: vec![person], is_cascading: false };
                 self.change_access(change).await.map(drop)
             }
-            BlockAction::Leave => self.leave_or_unfollow(feed).await,
             BlockAction::Unfollow => self.unfollow_feed(feed).await,
-        }
-    }
-
-    /// A `standard` key may not give up a role.
-    async fn leave_or_unfollow(&self, feed: TangleId) -> Result<()> {
-        match self.leave_feed(feed).await {
-            Err(error) if error.get_kind() == crate::ErrorKind::Forbidden => self.unfollow_feed(feed).await,
-            result => result.map(drop),
         }
     }
 }

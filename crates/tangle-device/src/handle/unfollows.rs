@@ -17,6 +17,9 @@ const MARKER_PREFIX: &str = "unfollow-";
 impl Device {
     /// Stops following `feed` on all of the person's devices, and keeps the role. It works on a full disk too.
     pub async fn unfollow_feed(&self, feed: TangleId) -> Result<()> {
+        if let Err(error) = self.call(move |node, now| node.dismiss_resumptions(now, feed)).await {
+            tracing::warn!(%error, %feed, "cannot dismiss the earlier requests for the conversation");
+        }
         match self.continue_and_commit(move |node, now| node.unfollow_feed(now, feed)).await {
             Err(error @ Error::Disk(DiskError::CommitPending { .. })) => {
                 let directory = self.get_data_directory().to_owned();

@@ -10,6 +10,7 @@ use super::values::Table;
 use super::{Context, DeviceNode};
 use crate::Result;
 use crate::body::{decode_feed_name, encode_feed_name};
+use crate::view::unescape_feed_name;
 
 /// The first byte of a root's body that has a commitment.
 const COMMITMENT_TAG: u8 = 0x12;
@@ -97,30 +98,31 @@ impl DeviceNode {
 
     /// Returns the name with which `feed` was created.
     pub(crate) fn get_first_feed_name(&mut self, feed: TangleId) -> Result<Option<String>> {
-        if let Some(name) = NAMES.get(self.get_store(), &feed.0) {
-            return Ok(name);
+        if self.get_stored_feed_name(&feed).is_none() {
+            self.check_followed(&feed)?;
         }
-        self.check_followed(&feed)?;
-        let name = self.find_first_feed_name(feed)?;
-        if name.is_some() {
-            NAMES.put(self.get_store_mut(), &feed.0, &name);
-        }
-        Ok(name.or_else(|| self.invites.get_invited_feed_name(&feed)))
+        Ok(self.read_escaped_name(feed)?.map(unescape_feed_name).or_else(|| self.invites.get_invited_feed_name(&feed)))
     }
 
     /// Like [`get_feed_name`](Self::get_feed_name), also for a feed that is not followed.
     pub fn find_feed_name(&mut self, feed: TangleId) -> Result<Option<String>> {
         PRESENT_NAMES
             .get(self.get_store(), &feed.0)
-            .map_or_else(|| self.find_first_feed_name(feed), |name| Ok(Some(name)))
+            .map_or_else(|| Ok(self.read_escaped_name(feed)?.map(unescape_feed_name)), |name| Ok(Some(name)))
     }
 
-    fn find_first_feed_name(&mut self, feed: TangleId) -> Result<Option<String>> {
+    /// Returns the first name as the root commits to it, and stores that of a followed feed.
+    pub(crate) fn read_escaped_name(&mut self, feed: TangleId) -> Result<Option<String>> {
         if let Some(name) = NAMES.get(self.get_store(), &feed.0) {
             return Ok(name);
         }
         let Some((root_body, salted_name)) = self.read_name_posts(feed)? else { return Ok(None) };
-        Ok(decode_feed_name(salted_name.as_ref().and_then(|bytes| bytes.get(SALT_BYTES..)).unwrap_or(&root_body)))
+        let name =
+            decode_feed_name(salted_name.as_ref().and_then(|bytes| bytes.get(SALT_BYTES..)).unwrap_or(&root_body));
+        if name.is_some() && self.is_feed_followed(&feed) {
+            NAMES.put(self.get_store_mut(), &feed.0, &name);
+        }
+        Ok(name)
     }
 
     /// Returns the first name of `feed` if it is stored.

@@ -119,6 +119,7 @@ pub struct DeviceNode {
     pub(crate) search: crate::view::SearchIndex,
     pub(crate) purges: crate::view::Purges,
     pub(crate) blocks: crate::view::BlockEnforcement,
+    pub(crate) resumptions: crate::view::Resumptions,
     pub(crate) inbox: crate::view::Inbox,
     pub(crate) report_targets: crate::view::ReportTargets,
     pub(crate) shown_erasures: crate::view::ShownErasures,

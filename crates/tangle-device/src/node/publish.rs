@@ -5,7 +5,7 @@ use tangle_core::encryption::ENCRYPTION_OVERHEAD_BYTES;
 use tangle_core::limits::MAX_BODY_BYTES;
 use tangle_core::{
     ChangeBody, ChangeKind, ClearBody, ComposeError, Composer, Composition, Graph, Kind, PostFormat, PostId, PublicKey,
-    RequiredAncestors, SecretKey, TangleId, encode_edit, encode_with_attachments,
+    RequiredAncestors, RootTerms, SecretKey, TangleId, encode_edit, encode_with_attachments,
 };
 use tangle_sync::{KeyStatus, Time};
 
@@ -35,6 +35,7 @@ impl DeviceNode {
         let app_key = request.app_key.map(|key| self.apps.get_secret_key(&key)).transpose()?;
         let (PublishRequest { mut bodies, is_merge, attachments, .. }, signer) = (request, app_key.as_ref());
         self.check_key_status()?;
+        let lifts_closure = !is_merge && self.check_conversation_writable(feed)?;
         let concerns = |body: &Bytes| !is_merge && self.may_concern_someone(&feed, body);
         let addressed_positions = Vec::from_iter((0..bodies.len()).filter(|&position| concerns(&bodies[position])));
         let result = match is_merge {
@@ -52,6 +53,9 @@ impl DeviceNode {
         };
         self.propagate_changes(now);
         let ids = result?;
+        if lifts_closure {
+            self.follow_feed(now, feed)?;
+        }
         for position in addressed_positions {
             self.wakes.add_post(&mut self.context, now, (feed, ids[position]), None);
         }
@@ -172,10 +176,14 @@ impl DeviceNode {
         is_public: bool,
         format: PostFormat,
     ) -> Result<TangleId> {
-        let name = check_name("feed name", name)?;
+        let name = crate::view::escape_feed_name(check_name("feed name", name)?);
+        self.create_followed_feed(now, &name, RootTerms { is_public, format, predecessor: None })
+    }
+
+    /// `name` is the first name as it is stored.
+    pub(crate) fn create_followed_feed(&mut self, now: Time, name: &str, terms: RootTerms) -> Result<TangleId> {
         self.feed_list.check_capacity(&mut self.context, 1)?;
         self.check_key_status()?;
-        let terms = tangle_core::RootTerms { is_public, format, predecessor: None };
         let feed = super::feed_names::create_named_feed(&mut self.context, now, name, terms)?;
         self.follow_feed(now, feed)?;
         Ok(feed)

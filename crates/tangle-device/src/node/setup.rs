@@ -183,6 +183,7 @@ impl DeviceNode {
             purges: crate::view::Purges::load(context.get_store()),
             report_targets: Default::default(),
             blocks: Default::default(),
+            resumptions: Default::default(),
             inbox: Default::default(),
             shown_erasures: Default::default(),
             view: Default::default(),
@@ -271,8 +272,11 @@ impl DeviceNode {
     /// Creates the feed list, and with `name` the personal feed. A recovery has no `name`: the identity has its own.
     pub(super) fn create_first_feeds(&mut self, now: Time, recovery_key: &SecretKey, name: Option<&str>) -> Result<()> {
         let feed_list = super::feed_list::create_feed_list(&mut self.context, now)?;
-        let unnamed_feed =
-            name.map(|name| UnnamedFeed::create(&mut self.context, now, name, Default::default())).transpose()?;
+        let unnamed_feed = name
+            .map(|name| {
+                UnnamedFeed::create(&mut self.context, now, &crate::view::escape_feed_name(name), Default::default())
+            })
+            .transpose()?;
         let personal_feed = unnamed_feed.as_ref().map(|feed| feed.root.tangle);
         let record = ProfileRecord {
             feed_list: Some(feed_list.id()),

@@ -57,6 +57,8 @@ pub const PURGE_LIFETIME: std::time::Duration = std::time::Duration::from_hours(
 pub const MAX_SKIPPED_POST_COUNT: usize = 50_000;
 /// The requests for a conversation or to follow that a list has.
 pub const MAX_LISTED_REQUESTS: usize = 200;
+/// The conversations of one sender that one answer covers. Further ones stay a request.
+pub(super) const MAX_ANSWERED_REQUESTS: usize = 16;
 /// The keys of one person to which a request is sealed, and with which a reader tries it.
 pub(super) const MAX_REQUEST_ENVELOPES: usize = 8;
 /// The mentions of one post that count, and the people whom it notifies.

@@ -51,7 +51,9 @@ pub use types::*;
 pub use write::encode_message;
 
 pub(crate) use self::announced::AnnouncedMessages;
-pub(crate) use self::contacts::{BlockAction, BlockEnforcement, Inbox};
+pub(crate) use self::contacts::{
+    BlockAction, BlockEnforcement, Inbox, Resumptions, escape_feed_name, unescape_feed_name,
+};
 pub(crate) use self::deferred::DeferredEvents;
 pub(crate) use self::index::OutcomeCache;
 pub(crate) use self::moderation::{Purges, ReportTargets};

@@ -127,7 +127,7 @@ impl DeviceNode {
 
     /// Tells, without reading the disk, whether a new message with `body` can concern someone.
     pub(crate) fn may_concern_someone(&self, feed: &TangleId, body: &[u8]) -> bool {
-        self.get_stored_feed_name(feed).is_some_and(|name| super::contacts::is_conversation_name(&name))
+        self.has_conversation_name(feed)
             || decode_message(body)
                 .is_some_and(|(text, reply_to, _)| reply_to.is_some() || text.contains(MENTION_MARKS))
     }

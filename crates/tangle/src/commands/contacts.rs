@@ -1,7 +1,7 @@
 //! `tangle message`, `follow`, `requests` and `block`.
 
 use axum::http::Method;
-use tangle_api::types::{BlockList, ContactRequest, CreatePostRequest, IdResponse, IncomingRequestList, Post};
+use tangle_api::types::{BlockList, ContactRequest, CreatePostRequest, Feed, IdResponse, IncomingRequestList, Post};
 
 use crate::context::Context;
 use crate::output::escape_line;
@@ -67,28 +67,25 @@ impl From<PersonArgs> for ContactRequest {
 
 pub async fn run_message(args: MessageArgs, context: &Context) -> anyhow::Result<()> {
     let (request, has_text) = (ContactRequest::from(args.person), args.text.is_some());
-    let feed = run_synced(context, async |session| {
+    let (feed, has_ended) = run_synced(context, async |session| {
         let feed: IdResponse = session.client.post("/v1/conversations", &request).await?;
+        let path = format!("/v1/feeds/{}", feed.id);
+        let Feed { peer, has_ended, .. } = session.client.get(&path).await?;
+        anyhow::ensure!(
+            peer.is_some(),
+            "a third person has just joined the conversation; repeat the command to start a new one"
+        );
         if let Some(text) = args.text {
-            // A conversation that this call has accepted is yet to arrive.
-            let is_current = async |_: &_| {
-                Ok(session
-                    .client
-                    .get::<tangle_api::types::Feed>(&format!("/v1/feeds/{}", feed.id))
-                    .await?
-                    .role
-                    .is_some())
-            };
-            session.get_relay_wait().wait_until(crate::session::BRIEF_TIMEOUT, is_current).await?;
             let post = CreatePostRequest { text, ..CreatePostRequest::default() };
-            session.client.post::<Post>(&format!("/v1/feeds/{}/posts", feed.id), &post).await?;
+            session.client.post::<Post>(&format!("{path}/posts"), &post).await?;
         }
-        Ok(feed)
+        Ok((feed, has_ended))
     })
     .await?;
     context.output.print_result(&feed, || {
         let verb = if has_text { "Posted in" } else { "Opened" };
-        format!("{verb} the conversation with {} ({}).", escape_line(&request.identity), shorten_id(&feed.id))
+        let notice = if has_ended { " They have ended it, and get a new message only if they accept it." } else { "" };
+        format!("{verb} the conversation with {} ({}).{notice}", escape_line(&request.identity), shorten_id(&feed.id))
     })
 }
 

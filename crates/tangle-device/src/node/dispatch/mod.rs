@@ -70,6 +70,7 @@ impl Node for DeviceNode {
             self.flush_access(now);
             crate::view::Purges::flush(self, now);
             self.enforce_blocks(now);
+            self.request_resumptions(now);
             self.rename.link_next_batch(&mut self.context, now, &self.feed_list.followed);
             self.propagate_changes(now);
             self.flush_deletion_checks(now);
@@ -126,6 +127,7 @@ impl Node for DeviceNode {
             self.search.get_next_timeout(),
             self.purges.get_next_timeout(),
             self.blocks.get_next_timeout(),
+            self.resumptions.get_next_timeout(),
             self.first_sync.map(|first_sync| first_sync.deadline),
         ];
         timeouts.into_iter().flatten().min()

@@ -22,6 +22,7 @@ impl DeviceNode {
         }
         if let StoreEvent::Committed { tangle, .. } | StoreEvent::BodiesCommitted { tangle, .. } = event {
             self.schedule_block_check(now, tangle);
+            self.schedule_resumption(tangle);
         }
         match event {
             StoreEvent::Committed { tangle, range, source, first_sequence } => {

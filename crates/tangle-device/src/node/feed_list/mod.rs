@@ -358,6 +358,14 @@ impl DeviceNode {
         self.context.identity.feed_lists.contains(tangle)
     }
 
+    pub(crate) fn is_feed_list_read(&self) -> bool {
+        self.feed_list.is_read()
+    }
+
+    pub(crate) fn is_feed_left(&self, feed: &TangleId) -> bool {
+        self.feed_list.is_left(feed)
+    }
+
     pub fn is_feed_followed(&self, feed: &TangleId) -> bool {
         self.feed_list.is_followed(feed)
     }
@@ -371,6 +379,10 @@ impl DeviceNode {
 
     /// Stops following `feed` on all of the person's devices. Its posts stay on disk, and own ones are still sent.
     pub fn unfollow_feed(&mut self, now: Time, feed: TangleId) -> Result<()> {
+        match self.close_conversation(now, feed) {
+            Err(error) if error.is_loading() => return Err(error),
+            result => _ = log_failure("close the conversation", result),
+        }
         let result = self.feed_list.unfollow(&mut self.context, now, feed);
         if result.is_ok() {
             self.invites.joins.record_leave(&mut self.context, now, &mut self.feed_list, feed, false);

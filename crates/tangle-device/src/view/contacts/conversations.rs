@@ -1,8 +1,10 @@
 //! A conversation is a members-only feed whose first name starts with [`NAME_PREFIX`], and in which only two people have ever had a role.
+//! A name that a user has chosen is escaped, so that it never starts so.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 
-use tangle_core::{Graph, IdentityId, Kind, Role, TangleId};
+use tangle_core::{Graph, IdentityId, Kind, Role, RootTerms, TangleId};
 use tangle_sync::Time;
 
 use super::{PURPOSE, RequestKind};
@@ -10,19 +12,37 @@ use crate::error::ConversationError;
 use crate::limits::MAX_NAME_BYTES;
 use crate::node::values::{Table, encode_record};
 use crate::view::annotations::{Annotation, SealedValue, list_person_keys};
-use crate::view::limits::MAX_REQUEST_ENVELOPES;
+use crate::view::limits::{MAX_ANSWERED_REQUESTS, MAX_REQUEST_ENVELOPES};
 use crate::view::select_unique_match;
 use crate::{Contact, DeviceNode, Result};
 
 /// The names of both people follow it, which is what earlier releases show.
 const NAME_PREFIX: &str = "✉ ";
-/// The requests for conversations that this device has sent, by the hash of the conversation and the shared feed.
+const NAME_SEPARATOR: &str = ", ";
+/// A word joiner, which earlier releases show as nothing.
+const NAME_ESCAPE: char = '\u{2060}';
+/// The requests that this device has sent, by the hash of the conversation or closure, the shared feed and the key.
+/// The request of a key that a recovery has revoked may not count.
 const SENT_REQUESTS: Table<()> = Table::new("conversation-request/1/");
 /// The owners of the personal feeds that this device has asked for. They name those feeds until a grant arrives.
 const REQUESTED_FEED_NAMES: Table<String> = Table::new("requested-feed-name/1/");
 
-pub(in crate::view) fn is_conversation_name(name: &str) -> bool {
-    name.starts_with(NAME_PREFIX)
+/// Earlier releases did not escape names, so the separator counts too, unless the name may have been cut before it.
+fn is_conversation_name(name: &str) -> bool {
+    name.starts_with(NAME_PREFIX) && (name.contains(NAME_SEPARATOR) || name.len() + char::MAX_LEN_UTF8 > MAX_NAME_BYTES)
+}
+
+fn needs_escape(name: &str) -> bool {
+    name.trim_start_matches(NAME_ESCAPE).starts_with(NAME_PREFIX)
+}
+
+/// Returns the first name to store for a feed that a user has called `name`.
+pub(crate) fn escape_feed_name(name: &str) -> Cow<'_, str> {
+    if needs_escape(name) { format!("{NAME_ESCAPE}{name}").into() } else { name.into() }
+}
+
+pub(crate) fn unescape_feed_name(name: String) -> String {
+    name.strip_prefix(NAME_ESCAPE).filter(|rest| needs_escape(rest)).map(str::to_owned).unwrap_or(name)
 }
 
 fn find_other_member(graph: &Graph, own_identity: IdentityId) -> Option<IdentityId> {
@@ -35,13 +55,29 @@ fn find_other_member(graph: &Graph, own_identity: IdentityId) -> Option<Identity
 }
 
 impl DeviceNode {
-    /// Returns the other person if `feed` is a conversation. It opens no other feed's graph.
+    /// Returns the other person if `feed` is a conversation, followed or not.
     pub fn find_peer(&mut self, feed: TangleId) -> Result<Option<IdentityId>> {
-        if !self.get_first_feed_name(feed)?.is_some_and(|name| is_conversation_name(&name)) {
+        if !self.read_escaped_name(self.get_first_tangle(feed))?.is_some_and(|name| is_conversation_name(&name)) {
             return Ok(None);
         }
         let identity = self.get_identity();
         Ok(self.get_store_mut().read_uncommitted_graph(&feed, |graph| find_other_member(graph, identity))?)
+    }
+
+    /// Tells, without reading the disk, whether `feed` is known to have the name of a conversation.
+    pub(crate) fn has_conversation_name(&self, feed: &TangleId) -> bool {
+        self.get_stored_feed_name(&self.get_first_tangle(*feed)).is_some_and(|name| is_conversation_name(&name))
+    }
+
+    /// A conversion takes the present name, so only its predecessor tells whether a feed is a conversation.
+    fn get_first_tangle(&self, feed: TangleId) -> TangleId {
+        self.get_successors().find_predecessor(&feed).unwrap_or(feed)
+    }
+
+    pub(super) fn has_both_members(&mut self, feed: TangleId, peer: IdentityId) -> Result<bool> {
+        let members = [self.get_identity(), peer];
+        let has_both = |graph: &Graph| members.iter().all(|member| graph.get_role(member).is_some());
+        Ok(self.get_store_mut().read_uncommitted_graph(&feed, has_both)?)
     }
 
     /// Returns the name that users see: for a conversation, the other person's.
@@ -63,27 +99,44 @@ impl DeviceNode {
 
     /// Lists the conversations with `peer` that have been accepted, and of which no post has arrived.
     pub fn list_unloaded_conversations(&mut self, peer: IdentityId) -> Result<Vec<TangleId>> {
-        let requests = self.list_latest_requests()?.into_iter().filter(|request| request.sender == peer);
-        let feeds = requests.filter_map(|request| match request.kind {
-            RequestKind::Conversation(feed) => Some(feed),
-            RequestKind::Follow => None,
-        });
-        Ok(feeds
-            .filter(|feed| self.is_feed_followed(feed) && self.get_store().get_committed_log(feed).is_empty())
-            .collect())
+        let mut feeds = self.list_requested_conversations(peer)?;
+        feeds.retain(|feed| self.is_feed_followed(feed) && self.get_store().get_committed_log(feed).is_empty());
+        Ok(feeds)
     }
 
-    /// Lists the unfollowed conversations of `peer` in which this person still has a role. `peer` keeps writing there.
+    /// Lists the conversations with `peer` that this person has unfollowed, and not left. Those that this device lacks are
+    /// known by their requests.
     pub fn list_suspended_conversations(&mut self, peer: IdentityId) -> Result<Vec<TangleId>> {
-        let (identity, mut feeds) = (self.get_identity(), Vec::new());
+        let (requested_feeds, mut feeds) = (self.list_requested_conversations(peer)?, Vec::new());
         for feed in self.list_unfollowed_feeds() {
-            let is_open =
-                |graph: &Graph| graph.get_role(&peer) == Some(Role::Owner) && graph.get_role(&identity).is_some();
-            if self.find_peer(feed)? == Some(peer) && self.get_store_mut().read_graph(&feed, is_open)? {
-                feeds.push(feed);
-            }
+            let is_suspended = match self.get_store().contains_tangle(&feed) {
+                _ if self.is_feed_left(&feed) => false,
+                true => match self.read_escaped_name(feed)? {
+                    Some(_) => self.find_peer(feed)? == Some(peer),
+                    None => requested_feeds.contains(&feed),
+                },
+                false => requested_feeds.contains(&feed),
+            };
+            feeds.extend(is_suspended.then_some(feed));
         }
         Ok(feeds)
+    }
+
+    /// Lists the feeds that writing to `peer` follows: the suspended conversations, and those requested, declined or not.
+    pub fn list_conversations_to_follow(&mut self, peer: IdentityId) -> Result<Vec<TangleId>> {
+        self.check_reachable(peer)?;
+        let (mut feeds, unfollowed_feeds) = (self.list_requested_conversations(peer)?, self.list_unfollowed_feeds());
+        feeds.retain(|feed| !self.is_feed_followed(feed) && !unfollowed_feeds.contains(feed));
+        feeds.truncate(MAX_ANSWERED_REQUESTS);
+        Ok([feeds, self.list_suspended_conversations(peer)?].concat())
+    }
+
+    /// Lists the feeds that the requests of `peer` name, the latest first.
+    fn list_requested_conversations(&mut self, peer: IdentityId) -> Result<Vec<TangleId>> {
+        let (requests, mut listed_feeds) = (self.list_distinct_requests()?.into_iter(), BTreeSet::new());
+        let feeds =
+            requests.filter(|request| request.sender == peer).filter_map(|request| request.kind.get_conversation());
+        Ok(feeds.filter(|feed| listed_feeds.insert(*feed)).collect())
     }
 
     /// Returns the person whom `query` names in the followed feeds or among the blocked people.
@@ -104,9 +157,10 @@ impl DeviceNode {
         select_unique_match("person", query, matches.into_iter().collect())
     }
 
-    /// Returns the conversation with `peer`. It accepts that person's request, or else creates the feed, which needs
-    /// `shared_feed` or any other feed of both. [`grant_conversation`](Self::grant_conversation) and
-    /// [`request_conversation`](Self::request_conversation) must follow, each in a step of its own.
+    /// Returns a followed conversation with `peer`. A requested feed counts only once its posts show who can read it.
+    /// Without one it creates the feed, which needs `shared_feed` or any other feed of both.
+    /// [`grant_conversation`](Self::grant_conversation) and [`request_conversation`](Self::request_conversation) must follow,
+    /// each in a step of its own.
     pub fn open_conversation(
         &mut self,
         now: Time,
@@ -114,26 +168,20 @@ impl DeviceNode {
         shared_feed: Option<TangleId>,
     ) -> Result<TangleId> {
         self.check_reachable(peer)?;
-        let identity = self.get_identity();
-        for feed in self.list_conversations(peer)? {
-            if self.get_store_mut().read_uncommitted_graph(&feed, |graph| {
-                [identity, peer].iter().all(|member| graph.get_role(member).is_some())
-            })? {
-                return Ok(feed);
+        let mut candidates = Vec::new();
+        for tangle in self.list_conversations(peer)? {
+            let feed = self.get_successors().resolve_feed(tangle);
+            if self.find_peer(feed)? == Some(peer) && self.has_both_members(feed, peer)? {
+                candidates.push((self.has_conversation_ended(feed)?, self.get_first_tangle(feed), feed));
             }
         }
-        for request in self.list_latest_requests()?.into_iter().filter(|request| request.sender == peer) {
-            if let RequestKind::Conversation(feed) = request.kind
-                && self.get_store().get_committed_log(&feed).is_empty()
-                && !self.list_unfollowed_feeds().contains(&feed)
-            {
-                return self.follow_feed(now, feed).map(|()| feed);
-            }
+        if let Some((.., feed)) = candidates.into_iter().min() {
+            return Ok(feed);
         }
         let shared_feed = self.select_shared_feed(peer, shared_feed)?;
         let peer_name = self.list_names(shared_feed, &[peer])?.remove(0);
-        let name = format!("{NAME_PREFIX}{}, {peer_name}", self.get_display_name().unwrap_or_default());
-        self.create_feed(now, &name[..name.floor_char_boundary(MAX_NAME_BYTES)], false)
+        let name = format!("{NAME_PREFIX}{}{NAME_SEPARATOR}{peer_name}", self.get_display_name().unwrap_or_default());
+        self.create_followed_feed(now, &name[..name.floor_char_boundary(MAX_NAME_BYTES)], RootTerms::default())
     }
 
     /// Grants `peer` the role `writer` in `conversation`, if this person owns it and nobody else has had a role.
@@ -159,16 +207,30 @@ impl DeviceNode {
         let Some(peer) = self.find_peer(conversation)? else { return Ok(()) };
         let is_known =
             |graph: &Graph| graph.get_role(&peer) == Some(Role::Owner) || !graph.list_content_by(&peer, 0).is_empty();
-        if self.get_store_mut().read_uncommitted_graph(&conversation, is_known)? {
-            return Ok(());
+        for tangle in self.get_successors().list_tangles(conversation) {
+            if self.get_store_mut().read_uncommitted_graph(&tangle, is_known)? {
+                return Ok(());
+            }
         }
+        self.send_request_once(now, peer, RequestKind::Conversation(self.get_first_tangle(conversation)), shared_feed)
+    }
+
+    /// Does nothing without a shared feed, or if this device has sent the request in that feed.
+    pub(super) fn send_request_once(
+        &mut self,
+        now: Time,
+        peer: IdentityId,
+        kind: RequestKind,
+        shared_feed: Option<TangleId>,
+    ) -> Result<()> {
+        let (RequestKind::Conversation(id) | RequestKind::Resumption { closure: id, .. }) = kind else { return Ok(()) };
         let shared_feed = match self.select_shared_feed(peer, shared_feed) {
             Err(crate::Error::Conversation(_)) => return Ok(()),
             result => result?,
         };
-        let name = blake3::hash(&encode_record(&(conversation, shared_feed))).into();
+        let name = blake3::hash(&encode_record(&(id, shared_feed, self.get_key()))).into();
         if SENT_REQUESTS.get(self.get_store(), &name).is_none() {
-            self.send_request(now, shared_feed, peer, RequestKind::Conversation(conversation))?;
+            self.send_request(now, shared_feed, peer, kind)?;
             SENT_REQUESTS.put(self.get_store_mut(), &name, &());
         }
         Ok(())

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tangle_core::{IdentityId, Role, TangleId};
+use tangle_core::{Graph, IdentityId, TangleId};
 use tangle_store::Store;
 use tangle_sync::Time;
 
@@ -18,7 +18,7 @@ const ENFORCEMENT_DELAY: Duration = Duration::from_secs(2);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum BlockAction {
     Remove(IdentityId),
-    Leave,
+    /// The role stays, so that an unblock brings the history back.
     Unfollow,
 }
 
@@ -90,20 +90,12 @@ impl DeviceNode {
         feed: TangleId,
         people: &BTreeSet<IdentityId>,
     ) -> Result<Option<BlockAction>> {
-        let (identity, is_personal) = (self.get_identity(), self.context.identity.personal_feed == Some(feed));
-        if !self.is_feed_followed(&feed)
-            || !is_personal && !self.find_peer(feed)?.is_some_and(|peer| people.contains(&peer))
-        {
-            return Ok(None);
+        if self.context.identity.personal_feed != Some(feed) {
+            let peer = if self.is_feed_followed(&feed) { self.find_peer(feed)? } else { None };
+            return Ok(peer.filter(|peer| people.contains(peer)).map(|_| BlockAction::Unfollow));
         }
-        Ok(self.get_store_mut().read_uncommitted_graph(&feed, |graph| {
-            let is_owner = graph.get_role(&identity) == Some(Role::Owner);
-            match people.iter().find(|person| is_owner && graph.get_role(person).is_some()) {
-                Some(person) => Some(BlockAction::Remove(*person)),
-                None if is_personal => None,
-                None => Some(if is_owner { BlockAction::Unfollow } else { BlockAction::Leave }),
-            }
-        })?)
+        let find_member = |graph: &Graph| people.iter().copied().find(|person| graph.get_role(person).is_some());
+        Ok(self.get_store_mut().read_uncommitted_graph(&feed, find_member)?.map(BlockAction::Remove))
     }
 
     /// Returns false if `step` must be repeated. The flush after the load repeats a parked one.
@@ -124,23 +116,19 @@ impl DeviceNode {
         Ok(())
     }
 
-    /// A `standard` key may neither remove nor leave. It leaves a removal to the person's other devices.
+    /// A `standard` key may not remove a member. It leaves that to the person's other devices.
     fn apply_block_action(&mut self, now: Time, feed: TangleId) -> Result<()> {
         let Some(action) = self.find_block_action(feed, &self.blocks.blocked_people.clone())? else { return Ok(()) };
-        // The arrival of the unblock schedules the feed again.
-        if self.is_unblock_missing(feed)? {
+        // A follow, and the arrival of the unblock, schedule the feed again.
+        if !self.is_feed_followed(&feed) || self.is_unblock_missing(feed)? {
             return Ok(());
         }
         let result = match action {
             BlockAction::Remove(person) => self.revoke_members(now, feed, vec![person]).map(drop),
-            BlockAction::Leave => self.leave_feed(now, feed).map(drop),
             BlockAction::Unfollow => self.unfollow_feed(now, feed),
         };
         match result {
-            Err(error) if error.get_kind() == ErrorKind::Forbidden => match action {
-                BlockAction::Leave => self.unfollow_feed(now, feed),
-                _ => Ok(()),
-            },
+            Err(error) if error.get_kind() == ErrorKind::Forbidden => Ok(()),
             result => result,
         }
     }

@@ -1,6 +1,6 @@
 //! The requests to this person. A request names no recipient, so every member's device tries to open each one, once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tangle_core::{PostId, Role, SecretKey, TangleId};
 use tangle_sync::Time;
@@ -9,7 +9,7 @@ use super::{ContactRequest, PURPOSE, RequestKind};
 use crate::error::ConversationError;
 use crate::view::annotations::{Annotation, Subject, Summary};
 use crate::view::index::Table;
-use crate::view::limits::{MAX_LISTED_REQUESTS, MAX_REQUEST_ENVELOPES};
+use crate::view::limits::{MAX_ANSWERED_REQUESTS, MAX_LISTED_REQUESTS, MAX_REQUEST_ENVELOPES};
 use crate::view::reader::FeedReader;
 use crate::{DeviceNode, Result};
 
@@ -69,48 +69,58 @@ impl FeedReader<'_> {
 }
 
 impl DeviceNode {
-    /// Lists the requests that wait for this person's answer, the latest first.
+    /// Lists the requests that wait for this person's answer, the latest first, with one of each kind for each sender.
     pub fn list_requests(&mut self) -> Result<Vec<ContactRequest>> {
-        let mut requests = Vec::new();
-        for request in self.list_latest_requests()? {
-            if !self.is_request_answered(&request)? {
-                requests.push(request);
-            }
-        }
-        requests.sort_by_key(|request| std::cmp::Reverse((request.timestamp, request.id)));
+        let (mut requests, mut groups) = (self.list_open_requests()?, BTreeSet::new());
+        requests.retain(|request| groups.insert(request.get_group()));
         requests.truncate(MAX_LISTED_REQUESTS);
         Ok(requests)
     }
 
-    pub fn find_request(&mut self, id: PostId) -> Result<ContactRequest> {
-        let request = self.list_requests()?.into_iter().find(|request| request.id == id);
-        Ok(request.ok_or(ConversationError::UnknownRequest { id })?)
+    /// Returns the open request `id`, and after it the sender's other ones of that kind, which its answer covers too.
+    pub fn find_requests(&mut self, id: PostId) -> Result<Vec<ContactRequest>> {
+        let mut requests = self.list_open_requests()?;
+        let request = requests.iter().find(|request| request.id == id);
+        let group = request.ok_or(ConversationError::UnknownRequest { id })?.get_group();
+        requests.retain(|request| request.get_group() == group);
+        requests.sort_by_key(|request| request.id != id);
+        requests.truncate(MAX_ANSWERED_REQUESTS);
+        Ok(requests)
     }
 
-    /// Closes `request` on all of the person's devices. Its sender is not told.
-    pub fn dismiss_request(&mut self, now: Time, request: &ContactRequest) -> Result<()> {
-        let annotation = Annotation::Dismissal(request.get_dismissed_id());
-        self.publish_annotations(now, self.select_feed_list()?, (&[annotation], &[]), None).map(drop)
+    /// Closes `requests` on all of the person's devices. Their sender is not told.
+    pub fn dismiss_requests(&mut self, now: Time, requests: &[ContactRequest]) -> Result<()> {
+        let dismissals =
+            Vec::from_iter(requests.iter().map(|request| Annotation::Dismissal(request.get_dismissed_id())));
+        self.publish_annotations(now, self.select_feed_list()?, (&dismissals, &[]), None).map(drop)
     }
 
-    /// Lists the latest request of each kind by each person who is not blocked, answered or not.
-    pub(super) fn list_latest_requests(&mut self) -> Result<Vec<ContactRequest>> {
-        let mut latest = BTreeMap::<_, ContactRequest>::new();
+    fn list_open_requests(&mut self) -> Result<Vec<ContactRequest>> {
+        let mut requests = Vec::new();
+        for request in self.list_distinct_requests()? {
+            if !self.is_request_answered(&request)? {
+                requests.push(request);
+            }
+        }
+        Ok(requests)
+    }
+
+    /// Lists the requests of the people who are not blocked, answered or not, the latest first and without repetitions.
+    pub(super) fn list_distinct_requests(&mut self) -> Result<Vec<ContactRequest>> {
+        let (mut requests, mut subjects) = (Vec::new(), BTreeSet::new());
         let feeds = if self.context.identity.is_live_device() { self.list_followed_feeds() } else { Vec::new() };
         let keys = self.context.list_decryption_keys();
         for feed in feeds {
             for (index, kind) in self.refresh_inbox(feed, &keys)? {
-                let Some(request) = self.read_feed(feed, |reader| reader.describe_request(index, kind))? else {
-                    continue;
-                };
-                let key = (request.sender, kind == RequestKind::Follow);
-                if latest.get(&key).is_none_or(|other| (other.timestamp, other.id) < (request.timestamp, request.id)) {
-                    latest.insert(key, request);
-                }
+                requests.extend(self.read_feed(feed, |reader| reader.describe_request(index, kind))?);
             }
         }
-        let blocked = if latest.is_empty() { BTreeMap::new() } else { self.list_blocked_people()? };
-        Ok(latest.into_values().filter(|request| !blocked.contains_key(&request.sender)).collect())
+        let blocked = if requests.is_empty() { BTreeMap::new() } else { self.list_blocked_people()? };
+        requests.sort_by_key(|request| std::cmp::Reverse((request.timestamp, request.id)));
+        requests.retain(|request| {
+            !blocked.contains_key(&request.sender) && subjects.insert((request.sender, request.kind))
+        });
+        Ok(requests)
     }
 
     fn refresh_inbox(&mut self, feed: TangleId, keys: &[SecretKey]) -> Result<Vec<(u32, RequestKind)>> {
@@ -145,18 +155,21 @@ impl DeviceNode {
             (RequestKind::Conversation(feed), _) => {
                 self.is_feed_followed(&feed) || self.list_unfollowed_feeds().contains(&feed)
             }
+            (RequestKind::Resumption { feed, .. }, _) => self.is_feed_followed(&feed) || self.is_feed_left(&feed),
             (RequestKind::Follow, None) => true,
             (RequestKind::Follow, Some(feed)) => {
                 self.get_store_mut().read_graph(&feed, |graph| graph.get_role(&request.sender).is_some())?
             }
         };
-        for list in self.list_stored_feed_lists().into_iter().filter(|_| !is_granted) {
-            let dismissals = self
-                .read_feed(list, |reader| reader.list_annotations(Subject::Dismissals(request.get_dismissed_id())))?;
-            if !dismissals.is_empty() {
+        Ok(is_granted || self.is_dismissed(request.get_dismissed_id())?)
+    }
+
+    pub(super) fn is_dismissed(&mut self, id: PostId) -> Result<bool> {
+        for list in self.list_stored_feed_lists() {
+            if !self.read_feed(list, |reader| reader.list_annotations(Subject::Dismissals(id)))?.is_empty() {
                 return Ok(true);
             }
         }
-        Ok(is_granted)
+        Ok(false)
     }
 }

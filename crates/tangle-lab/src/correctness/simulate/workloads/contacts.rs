@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Result, ensure};
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use tangle_core::{IdentityId, KeyLevel, Kind, Role};
+use tangle_core::{IdentityId, Kind};
 use tangle_device::DeviceNode;
 use tangle_device::view::RequestKind;
 use tangle_virtual::HostId;
@@ -54,6 +54,10 @@ impl State {
 
 fn start_conversation(world: &mut World) -> Result<()> {
     let Some((host, identity, peer)) = choose_device_and_person(world) else { return Ok(()) };
+    let list = |node: &mut DeviceNode, _| node.list_conversations_to_follow(peer);
+    for feed in world.call_device("list_conversations_to_follow", host, list).unwrap_or_default() {
+        world.call_device("follow_conversation", host, |node, now| node.follow_feed(now, feed));
+    }
     let open = |node: &mut DeviceNode, now| node.open_conversation(now, peer, None);
     let Some(feed) = world.call_device("open_conversation", host, open) else { return Ok(()) };
     world.state.contacts.conversations.insert(feed);
@@ -95,8 +99,10 @@ fn answer_request(world: &mut World) -> Result<()> {
     };
     world.call_device("answer_request", host, |node, now| match node.list_requests()?.pop() {
         Some(request) => match request.kind {
-            RequestKind::Conversation(feed) if is_accepted => node.follow_feed(now, feed),
-            _ => node.dismiss_request(now, &request),
+            RequestKind::Conversation(feed) | RequestKind::Resumption { feed, .. } if is_accepted => {
+                node.follow_feed(now, feed)
+            }
+            _ => node.dismiss_requests(now, &[request]),
         },
         None => Ok(()),
     });
@@ -116,12 +122,12 @@ fn toggle_block(world: &mut World) -> Result<()> {
     Ok(())
 }
 
-/// A block makes the recipient of a conversation leave it, and its sender unfollow it.
+/// A block makes either person unfollow their conversation.
 fn record_ended_conversations(world: &mut World) {
     let State { requests, blocks, .. } = &world.state.contacts;
     for &(sender, recipient, kind) in requests {
         let RequestKind::Conversation(feed) = kind else { continue };
-        world.ledger.left_feeds.extend(blocks.contains(&(recipient, sender)).then_some((recipient, feed)));
+        world.ledger.unfollowed_feeds.extend(blocks.contains(&(recipient, sender)).then_some((recipient, feed)));
         world.ledger.unfollowed_feeds.extend(blocks.contains(&(sender, recipient)).then_some((sender, feed)));
     }
 }
@@ -136,18 +142,19 @@ fn check_requests(world: &mut World) -> Result<()> {
         let (node, address) = (world.network.get_node::<DeviceNode>(host), &world.machines[host.0].address);
         let (requests, blocked) = (node.list_requests()?, BTreeSet::from_iter(node.list_blocked_people()?.into_keys()));
         for request in &requests {
-            let is_sent = world.state.contacts.requests.contains(&(request.sender, identity, request.kind));
+            let sent_requests = &world.state.contacts.requests;
+            let is_sent = match request.kind {
+                RequestKind::Resumption { feed, .. } => [(request.sender, identity), (identity, request.sender)]
+                    .into_iter()
+                    .any(|(owner, guest)| sent_requests.contains(&(owner, guest, RequestKind::Conversation(feed)))),
+                kind => sent_requests.contains(&(request.sender, identity, kind)),
+            };
             ensure!(is_sent && !blocked.contains(&request.sender), "{address} lists {request:?}");
             *world.outcome.counts.entry("checked_contacts").or_default() += 1;
         }
-        let is_standard =
-            node.list_keys().iter().any(|info| info.key == node.get_key() && info.level <= KeyLevel::Standard);
         for &peer in &blocked {
-            for feed in node.list_conversations(peer)? {
-                // A `standard` key cannot remove the other person.
-                let is_exempt = is_standard && node.get_role(feed)? == Some(Role::Owner);
-                ensure!(is_exempt, "{address} follows the conversation {feed} with the blocked {peer}");
-            }
+            let feeds = node.list_conversations(peer)?;
+            ensure!(feeds.is_empty(), "{address} follows the conversations {feeds:?} with the blocked {peer}");
         }
         // A key revocation can leave a gap in any feed, and the devices of a removed member have different parts of that feed.
         let revocations = world.ledger.model.list_revocations();

@@ -1,0 +1,168 @@
+//! A person who stops following a conversation says so in it, by a dismissal of the conversation's ID: a closure.
+//!
+//! The other person's device then sends a request for the messages that the closure has not seen. So no unfollow or block,
+//! on whichever device and however concurrent, leaves a message without a way to its recipient.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tangle_core::{Graph, IdentityId, KeyLevel, PostFormat, PostId, TangleId};
+use tangle_store::Store;
+use tangle_sync::Time;
+
+use super::RequestKind;
+use crate::error::{ConversationError, log_failure};
+use crate::limits::READ_RETRY_INTERVAL;
+use crate::view::annotations::{Annotation, Subject};
+use crate::view::limits::MAX_ANSWERED_REQUESTS;
+use crate::{DeviceNode, Error, Result};
+
+/// The conversations that may need a [`RequestKind::Resumption`].
+#[derive(Default)]
+pub(crate) struct Resumptions {
+    due_feeds: BTreeSet<TangleId>,
+    has_started: bool,
+    retry_time: Option<Duration>,
+}
+
+impl Resumptions {
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        self.retry_time
+    }
+}
+
+/// Tells whether the signer of the annotation `closure` had the message `message`.
+fn has_seen(graph: &Graph, closure: u32, message: u32) -> bool {
+    // An annotation of format 2 has no messages in its past.
+    if graph.format() == PostFormat::V2 { message < closure } else { graph.is_in_past(message, closure) }
+}
+
+fn has_written_after(graph: &Graph, identity: &IdentityId, closure: u32) -> bool {
+    graph.list_content_by(identity, closure).into_iter().rev().any(|message| graph.is_in_past(closure, message))
+}
+
+fn has_unseen_message(graph: &Graph, identity: &IdentityId, closure: u32) -> bool {
+    let mut keys = BTreeSet::new();
+    let messages = graph.list_content_by(identity, 0).into_iter().rev();
+    messages.filter(|&message| keys.insert(graph.get_author(message).1)).any(|last| !has_seen(graph, closure, last))
+}
+
+impl DeviceNode {
+    /// Tells whether `feed` is a conversation whose other person has left it, or has closed it and not written since.
+    pub fn has_conversation_ended(&mut self, feed: TangleId) -> Result<bool> {
+        let Some(peer) = self.find_peer(feed)? else { return Ok(false) };
+        Ok(!self.has_both_members(feed, peer)? || self.find_last_closure(feed, peer)?.is_some())
+    }
+
+    /// Answers the requests for the earlier closures of `feed`, which would otherwise be listed after an unfollow.
+    pub fn dismiss_resumptions(&mut self, now: Time, feed: TangleId) -> Result<()> {
+        if !self.can_close_conversation(feed)? {
+            return Ok(());
+        }
+        let mut dismissals = Vec::new();
+        for (_, id) in self.list_closures(feed, self.get_identity())?.into_iter().rev().take(MAX_ANSWERED_REQUESTS) {
+            dismissals.extend((!self.is_dismissed(id)?).then_some(Annotation::Dismissal(id)));
+        }
+        match self.list_stored_feed_lists().pop().filter(|_| !dismissals.is_empty()) {
+            Some(list) => self.publish_annotations(now, list, (&dismissals, &[]), None).map(drop),
+            None => Ok(()),
+        }
+    }
+
+    /// Signs a closure if `feed` is a conversation. The unfollow must follow in the same step.
+    pub(crate) fn close_conversation(&mut self, now: Time, feed: TangleId) -> Result<()> {
+        if self.can_close_conversation(feed)? {
+            self.publish_annotations(now, feed, (&[Annotation::Dismissal(feed)], &[]), None)?;
+        }
+        Ok(())
+    }
+
+    /// Fails if no message in `feed` can reach the other person. Returns whether this person's closure is in force, in which
+    /// case a message must come with a follow: it lifts the closure, whose unfollow may not have arrived yet.
+    pub(crate) fn check_conversation_writable(&mut self, feed: TangleId) -> Result<bool> {
+        let peer = match self.find_peer(feed) {
+            Ok(Some(peer)) => peer,
+            Err(error) if error.is_loading() => return Err(error),
+            // An unreadable name must not stop a feed's posts.
+            Ok(None) | Err(_) => return Ok(false),
+        };
+        if self.get_store_mut().read_uncommitted_graph(&feed, |graph| graph.get_role(&peer).is_none())? {
+            return Err(ConversationError::Ended { identity: peer }.into());
+        }
+        Ok(self.find_last_closure(feed, self.get_identity())?.is_some())
+    }
+
+    /// Takes a `tangle` that has new posts or bodies.
+    pub(crate) fn schedule_resumption(&mut self, tangle: TangleId) {
+        if self.has_conversation_name(&tangle) {
+            self.resumptions.due_feeds.insert(tangle);
+        }
+    }
+
+    pub(crate) fn request_resumptions(&mut self, now: Time) {
+        self.resumptions.retry_time.take_if(|time| *time <= now.monotonic);
+        if self.resumptions.retry_time.is_some() || !self.context.identity.is_live_device() {
+            return;
+        }
+        if !self.resumptions.has_started && self.is_feed_list_read() {
+            self.resumptions.has_started = true;
+            self.list_followed_feeds().into_iter().for_each(|feed| self.schedule_resumption(feed));
+        }
+        for feed in self.resumptions.due_feeds.clone() {
+            if self.is_feed_followed(&feed) && self.is_downloading(&feed) {
+                continue;
+            }
+            let Some(result) = Store::try_step(self, |node| node.request_resumption(now, feed)) else { continue };
+            if matches!(result, Err(Error::Disk(_))) {
+                self.resumptions.retry_time = Some(now.monotonic + READ_RETRY_INTERVAL);
+            } else {
+                self.resumptions.due_feeds.remove(&feed);
+            }
+            log_failure("ask to resume a conversation", result);
+        }
+    }
+
+    fn request_resumption(&mut self, now: Time, feed: TangleId) -> Result<()> {
+        let is_open = self.is_feed_followed(&feed) && self.get_successors().resolve_feed(feed) == feed;
+        let Some(peer) = (if is_open { self.find_peer(feed)? } else { None }) else { return Ok(()) };
+        let Some((index, closure)) = self.find_last_closure(feed, peer)? else { return Ok(()) };
+        let identity = self.get_identity();
+        if self.has_both_members(feed, peer)?
+            && self.get_store_mut().read_graph(&feed, |graph| has_unseen_message(graph, &identity, index))?
+        {
+            self.send_request_once(now, peer, RequestKind::Resumption { feed, closure }, None)?;
+        }
+        Ok(())
+    }
+
+    fn can_close_conversation(&mut self, feed: TangleId) -> Result<bool> {
+        if !self.context.identity.is_live_device() || !self.is_feed_followed(&feed) {
+            return Ok(false);
+        }
+        self.find_peer(feed)?.map_or(Ok(false), |peer| self.has_both_members(feed, peer))
+    }
+
+    /// Returns the log index and the ID of the last closure by `identity`, unless a message of theirs follows it.
+    fn find_last_closure(&mut self, feed: TangleId, identity: IdentityId) -> Result<Option<(u32, PostId)>> {
+        let Some((index, id)) = self.list_closures(feed, identity)?.pop() else { return Ok(None) };
+        let is_lifted = self.get_store_mut().read_graph(&feed, |graph| has_written_after(graph, &identity, index))?;
+        Ok((!is_lifted).then_some((index, id)))
+    }
+
+    fn list_closures(&mut self, feed: TangleId, identity: IdentityId) -> Result<Vec<(u32, PostId)>> {
+        self.read_feed(feed, |reader| {
+            let entries = reader.list_annotations(Subject::Dismissals(feed))?;
+            reader.read_graph(|graph| {
+                let is_closure = |&index: &u32| {
+                    graph.get_author(index).0 == identity && graph.get_proven_rights(index).0 > KeyLevel::App
+                };
+                entries
+                    .iter()
+                    .map(|entry| entry.index)
+                    .filter(is_closure)
+                    .map(|index| (index, graph.get_id(index)))
+                    .collect()
+            })
+        })
+    }
+}
