@@ -43,10 +43,23 @@ async function* parseEvents(response) {
   }
 }
 
-/** @param {string} cursor The file is replaced atomically, so that a crash leaves the old cursor or the new one. */
-function saveCursor(cursor) {
-  writeFileSync(`${cursorFile}.tmp`, cursor);
+/** @type {(cursor: string, pendingIds?: Iterable<string>) => void} A crash leaves the old file or the new one. */
+function saveCursor(cursor, pendingIds = []) {
+  writeFileSync(`${cursorFile}.tmp`, [cursor, ...pendingIds].join(" "));
   renameSync(`${cursorFile}.tmp`, cursorFile);
+}
+
+/**
+ * Answers a ping. A post whose text is yet to arrive stays in `pendingIds`.
+ * @type {(post: {id: string, state: string, text: string}, pendingIds: Set<string>) => Promise<void>}
+ */
+async function handlePost({ id, state, text }, pendingIds) {
+  if (state === "missing" || state === "awaiting_key") return void pendingIds.add(id);
+  if (text.trim() === "ping") {
+    // After a crash before saveCursor the event comes again, and the key prevents a second reply.
+    await (await callApi(`/v1/feeds/${feed}/posts`, { text: "pong", reply_to: id }, { "Idempotency-Key": id })).json();
+  }
+  pendingIds.delete(id);
 }
 
 /** Waits until the feed's earlier posts have been downloaded, since they arrive as events too. */
@@ -60,21 +73,22 @@ async function waitForHistory() {
 
 /** Handles events until the connection ends. The first run starts with the next post. */
 async function followFeed() {
-  const postsPath = `/v1/feeds/${feed}/posts`;
   if (!existsSync(cursorFile)) {
     await waitForHistory();
-    saveCursor((await (await callApi(`${postsPath}?limit=1`)).json()).event_cursor);
+    saveCursor((await (await callApi(`/v1/feeds/${feed}/posts?limit=1`)).json()).event_cursor);
   }
-  const stream = await callApi(`/v1/events?feed=${feed}&after=${readFileSync(cursorFile, "utf8")}`);
+  const [cursor, ...storedIds] = readFileSync(cursorFile, "utf8").trim().split(" ");
+  const pendingIds = new Set(storedIds);
+  const stream = await callApi(`/v1/events?feed=${feed}&after=${cursor}`);
   console.log("following");
   for await (const event of parseEvents(stream)) {
-    if (event.event !== "post") continue;
+    if (!event.event) continue;
     const post = JSON.parse(event.data);
-    if (post.text.trim() === "ping") {
-      // After a crash before saveCursor the event comes again, and the key prevents a second reply.
-      await (await callApi(postsPath, { text: "pong", reply_to: post.id }, { "Idempotency-Key": post.id })).json();
+    if (event.event === "post" || pendingIds.has(post.id)) await handlePost(post, pendingIds);
+    else if (event.event === "key") {
+      for (const id of pendingIds) await handlePost(await (await callApi(`/v1/posts/${id}`)).json(), pendingIds);
     }
-    saveCursor(event.id);
+    saveCursor(event.id, pendingIds);
   }
 }
 

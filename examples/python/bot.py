@@ -43,11 +43,22 @@ def parse_events(lines: Iterable[bytes]) -> Iterator[dict[str, str]]:
             fields[name] = value.strip()
 
 
-def save_cursor(cursor_file: Path, cursor: str) -> None:
-    """Replace the file atomically, so that a crash leaves the old cursor or the new one."""
+def save_cursor(cursor_file: Path, cursor: str, pending_ids: Iterable[str] = ()) -> None:
+    """Replace the file atomically, so that a crash leaves the old state or the new one."""
     temporary_file = cursor_file.with_name(cursor_file.name + ".tmp")
-    temporary_file.write_text(cursor)
+    temporary_file.write_text(" ".join([cursor, *pending_ids]))
     temporary_file.replace(cursor_file)
+
+
+def handle_post(api_file: Path, feed: str, post: dict[str, str], pending_ids: set[str]) -> None:
+    """Answer a ping. A post whose text is yet to arrive stays in `pending_ids`."""
+    if post["state"] in ("missing", "awaiting_key"):
+        pending_ids.add(post["id"])
+        return
+    if post["text"].strip() == "ping":
+        # After a crash before save_cursor the event comes again, and the key prevents a second reply.
+        call_api(api_file, f"/v1/feeds/{feed}/posts", {"text": "pong", "reply_to": post["id"]}, post["id"]).close()
+    pending_ids.discard(post["id"])
 
 
 def wait_for_history(api_file: Path, feed: str) -> None:
@@ -62,21 +73,25 @@ def wait_for_history(api_file: Path, feed: str) -> None:
 
 def follow_feed(api_file: Path, feed: str, cursor_file: Path) -> None:
     """Handle events until the connection ends. The first run starts with the next post."""
-    posts_path = f"/v1/feeds/{feed}/posts"
     if not cursor_file.exists():
         wait_for_history(api_file, feed)
-        with call_api(api_file, f"{posts_path}?limit=1") as response:
+        with call_api(api_file, f"/v1/feeds/{feed}/posts?limit=1") as response:
             save_cursor(cursor_file, json.load(response)["event_cursor"])
-    with call_api(api_file, f"/v1/events?feed={feed}&after={cursor_file.read_text()}") as stream:
+    cursor, *stored_ids = cursor_file.read_text().split()
+    pending_ids = set(stored_ids)
+    with call_api(api_file, f"/v1/events?feed={feed}&after={cursor}") as stream:
         print("following", flush=True)
         for event in parse_events(stream):
-            if event.get("event") != "post":
+            if "event" not in event:
                 continue
             post = json.loads(event["data"])
-            if post["text"].strip() == "ping":
-                # After a crash before save_cursor the event comes again, and the key prevents a second reply.
-                call_api(api_file, posts_path, {"text": "pong", "reply_to": post["id"]}, post["id"]).close()
-            save_cursor(cursor_file, event["id"])
+            if event["event"] == "post" or post["id"] in pending_ids:
+                handle_post(api_file, feed, post, pending_ids)
+            elif event["event"] == "key":
+                for post_id in sorted(pending_ids):
+                    with call_api(api_file, f"/v1/posts/{post_id}") as response:
+                        handle_post(api_file, feed, json.load(response), pending_ids)
+            save_cursor(cursor_file, event["id"], pending_ids)
 
 
 def main() -> None:

@@ -2,7 +2,9 @@
 
 import assert from "node:assert/strict";
 import { readFileSync, writeFileSync } from "node:fs";
+import { createServer } from "node:http";
 import { join } from "node:path";
+import { json } from "node:stream/consumers";
 import { test } from "node:test";
 import { Harness, REPOSITORY, stopProcess, waitUntil } from "./support.js";
 
@@ -67,5 +69,45 @@ for (const [interpreter, script] of BOTS) {
 
     await device.callApi("DELETE", `/apps/${app.key}`);
     await waitUntil("the revoked bot exits with an error", () => bot.exitCode === 1);
+  });
+
+  test(`${script} answers a ping whose text arrives late, and no earlier one`, async (context) => {
+    /** @type {(id: string, state?: string) => object} */
+    const createPost = (id, state = "original") => ({ id, state, text: state === "original" ? "ping" : "" });
+    const events = [
+      ["post", createPost("late-text", "missing")],
+      ["post", createPost("late-key", "awaiting_key")],
+      ["post_update", createPost("earlier")],
+      ["post_update", createPost("late-text")],
+      ["key", { id: "key", state: "original", text: "" }],
+    ];
+    /** @type {unknown[]} */
+    const replies = [];
+    // Each stream ends after two events, so the bot must have stored what it waits for.
+    const server = createServer(async (request, response) => {
+      const url = new URL(request.url ?? "", "http://localhost");
+      if (request.method === "POST") replies.push(await json(request));
+      if (url.pathname !== "/v1/events") return void response.end(JSON.stringify(createPost("late-key")));
+      const start = Number(url.searchParams.get("after"));
+      for (const [offset, [name, post]] of events.slice(start, start + 2).entries()) {
+        response.write(`id: ${start + offset + 1}\nevent: ${name}\ndata: ${JSON.stringify(post)}\n\n`);
+      }
+      response.end();
+    });
+    await new Promise((resolve) => server.listen(0, "127.0.0.1", () => resolve(undefined)));
+    const harness = new Harness(context);
+    context.after(() => server.close());
+    const [apiFile, cursorFile] = ["api.json", "cursor"].map((name) => join(harness.directory, name));
+    const { port } = /** @type {import("node:net").AddressInfo} */ (server.address());
+    writeFileSync(apiFile, JSON.stringify({ url: `http://127.0.0.1:${port}` }));
+    writeFileSync(cursorFile, "0");
+    await harness.startProcess(interpreter, [join(REPOSITORY, script), apiFile, "Garden", cursorFile], {
+      TANGLE_TOKEN: "token",
+    });
+    await waitUntil("the bot has handled all events", () => readFileSync(cursorFile, "utf8") === "5");
+    assert.deepEqual(
+      replies,
+      ["late-text", "late-key"].map((id) => ({ text: "pong", reply_to: id })),
+    );
   });
 }

@@ -113,6 +113,7 @@ pub struct DeviceNode {
     peers: peer::Peers,
     first_sync: Option<enrollment::FirstSync>,
     invites: invite::Invites,
+    pub(crate) text_waits: crate::view::TextWaits,
     pub(crate) deferred_events: crate::view::DeferredEvents,
     pub(crate) announced: crate::view::AnnouncedMessages,
     pub(crate) concealed_counts: crate::view::ConcealedCounts,

@@ -176,6 +176,7 @@ impl DeviceNode {
             peers: peer::Peers::load(&context, options.listen_addresses),
             invites: invite::Invites::load(&mut context, &mut feed_list),
             feed_list,
+            text_waits: Default::default(),
             deferred_events: crate::view::DeferredEvents::load(context.get_store_mut()),
             concealed_counts: Default::default(),
             announced: crate::view::AnnouncedMessages::load(context.get_store_mut()),

@@ -67,7 +67,7 @@ impl DeviceNode {
                 arrival.range.end = arrival.range.end.min(arrival.range.start + read_count as u32);
                 remaining_count -= arrival.range.len();
                 let mut events = Vec::new();
-                let expects_bodies = self.expects_bodies(&arrival.tangle);
+                let expects_bodies = self.may_wait_for_texts(&arrival.tangle, batch.sequence, feeds);
                 let signature_prefixes = self.read_feed(arrival.tangle, |reader| {
                     reader.waits_for_bodies = expects_bodies;
                     reader.append_events(&arrival, is_body_arrival, &mut events)
@@ -85,6 +85,7 @@ impl DeviceNode {
                 self.convert_repeated_events(&arrival.tangle, cursor, &signature_prefixes, &mut events);
                 batch.events.append(&mut events);
                 if let Some(sequence) = awaited_sequence.map(|sequence| sequence - 1) {
+                    self.text_waits.start_wait(arrival.tangle);
                     return Ok(EventBatch { sequence, has_more: false, awaited_feed: Some(arrival.tangle), ..batch });
                 }
             } else {
@@ -105,14 +106,6 @@ impl DeviceNode {
         let max_sequence =
             next.as_ref().map_or(self.get_store().get_last_sequence(), |(next, _)| next.first_sequence - 1);
         Ok(self.find_released_arrival(after_sequence, max_sequence)?.map(|arrival| (arrival, true)).or(next))
-    }
-
-    /// Tells whether the missing bodies of `feed` are yet to be asked for at a home, or its keys are on their way.
-    pub(super) fn expects_bodies(&self, feed: &TangleId) -> bool {
-        let has_missing_body = || matches!(self.get_store().find_newest_missing_body(feed, u32::MAX), Ok(Some(_)));
-        self.is_relay_expected()
-            && self.is_feed_followed(feed)
-            && (self.expects_keys(feed) || !self.is_tangle_synced(feed) && has_missing_body())
     }
 
     fn has_messages(&mut self, tangle: &TangleId) -> Result<bool> {

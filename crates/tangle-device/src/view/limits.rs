@@ -18,6 +18,8 @@ pub const CHANGE_REVIEW_PERIOD: std::time::Duration = std::time::Duration::from_
 pub(super) const MAX_EVENT_BATCH_TEXT_BYTES: usize = 128 << 10;
 /// Many streams get smaller batches, which share this size. Each still gets one event at a time.
 pub(super) const MAX_STREAM_TEXT_BYTES: usize = 2 << 20;
+/// How long a stream waits for the texts of one download.
+pub(super) const MAX_TEXT_WAIT: std::time::Duration = std::time::Duration::from_secs(2);
 /// How long the event of a message waits for its key, and how many of a feed's events may wait.
 pub(super) const MAX_EVENT_DEFERRAL: std::time::Duration = std::time::Duration::from_secs(7);
 pub(super) const MAX_DEFERRED_EVENTS: usize = 256;

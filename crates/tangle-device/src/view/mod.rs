@@ -30,6 +30,7 @@ mod shown_erasures;
 mod stream;
 #[cfg(test)]
 mod tests;
+mod text_waits;
 mod types;
 mod undo;
 mod unread;
@@ -60,6 +61,7 @@ pub(crate) use self::moderation::{Purges, ReportTargets};
 use self::reader::FeedReader;
 pub(crate) use self::search::SearchIndex;
 pub(crate) use self::shown_erasures::ShownErasures;
+pub(crate) use self::text_waits::TextWaits;
 pub(crate) use self::undo::store_shared_repetition;
 pub(crate) use self::unread::ConcealedCounts;
 pub(crate) use self::write::ChangeDraft;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tangle_core::{Post, Role, TangleId};
 use tangle_device::PublishRequest;
 use tangle_device::body::Body;
-use tangle_device::view::{PageCursor, TextState};
+use tangle_device::view::{EventKind, PageCursor, TextState};
 use tangle_relay::RelayNode;
 use tangle_virtual::HostId;
 
@@ -51,6 +51,44 @@ fn a_new_device_shows_the_newest_page_after_the_headers_and_fetches_an_opened_pa
     world.restart_device(laptop, true);
     world.wait_until_settled(laptop);
     assert_eq!(world.get_node(laptop).get_store().count_missing_bodies(&feed).unwrap(), 0);
+}
+
+#[test]
+fn a_download_delays_its_own_events_briefly_and_no_event_of_another_feed() {
+    for has_other_post in [false, true] {
+        let mut world = World::start();
+        let phone = world.add_person();
+        let (feed, other_feed) = (world.create_feed(phone), world.create_feed(phone));
+        (0..10).for_each(|_| publish_texts(&mut world, phone, feed, 1000));
+        world.wait_until_settled(phone);
+        let laptop = world.link_device(phone);
+        world.network.set_bandwidth(laptop, 200_000);
+        world.wait_for_post_count(laptop, feed, 10_000);
+        let (mut cursor, mut events) = (tangle_device::view::EventCursor::default(), Vec::new());
+        let mut read_events = |world: &mut World, feeds: &[TangleId]| loop {
+            let batch = world.call(laptop, |node, _| node.list_events(cursor.clone(), Some(feeds))).unwrap();
+            cursor = batch.cursor;
+            events.extend(batch.events);
+            if !batch.has_more {
+                return events.iter().filter(|event| event.kind == EventKind::Post).count();
+            }
+        };
+        // The stream passes the posts that arrived before those of `other_feed`.
+        assert!(read_events(&mut world, &[feed, other_feed]) < 5_000);
+        match has_other_post {
+            true => publish_texts(&mut world, laptop, other_feed, 1),
+            false => world.network.run_for(Duration::from_millis(2100)),
+        }
+        assert!(!world.get_node(laptop).is_current());
+        let post_count = 10_000 + usize::from(has_other_post);
+        assert_eq!(read_events(&mut world, &[feed, other_feed]), post_count);
+        world.network.set_bandwidth(laptop, 10_000_000);
+        world.wait_until_settled(laptop);
+        assert_eq!(read_events(&mut world, &[feed, other_feed]), post_count);
+        let states =
+            std::collections::BTreeMap::from_iter(events.iter().map(|event| (event.post.id, event.post.state)));
+        assert!(states.values().all(|state| *state == TextState::Original));
+    }
 }
 
 #[test]

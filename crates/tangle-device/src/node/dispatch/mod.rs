@@ -66,6 +66,7 @@ impl Node for DeviceNode {
             self.repeat_failed_steps(now);
             self.damage_log.flush(&mut self.context, now);
             self.flush_keys(now, io);
+            self.update_text_waits(now);
             self.feed_list.flush(&mut self.context, now);
             self.flush_access(now);
             crate::view::Purges::flush(self, now);
@@ -113,6 +114,7 @@ impl Node for DeviceNode {
             self.access.get_next_timeout(),
             self.key_repair.get_next_timeout(),
             self.deferred_events.get_next_timeout(),
+            self.text_waits.get_next_timeout(),
             self.gateway.get_next_timeout(),
             self.subscriptions.get_next_timeout(),
             self.outbox.get_next_timeout(),
