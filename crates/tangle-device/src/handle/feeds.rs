@@ -6,7 +6,8 @@ use tangle_core::{PostId, TangleId};
 
 use super::Device;
 use crate::{
-    DeviceNode, Error, ErrorKind, FeedInvite, FeedStatus, InviteOptions, JoinState, JoinStatus, PublishRequest, Result,
+    AccessChange, DeviceNode, Error, ErrorKind, FeedInvite, FeedStatus, InviteOptions, JoinState, JoinStatus,
+    PublishRequest, Result,
 };
 
 /// How long a follow waits for the root post, which shows whether the ID is a feed's.
@@ -59,7 +60,20 @@ impl Device {
         if request.attachments.is_some() {
             self.wait_for_capacity().await?;
         }
-        self.call_and_commit(move |node, now| node.publish(now, feed, request)).await
+        let first_request = request.clone();
+        let try_publish = move |node: &mut DeviceNode, now| match node.list_blocked_followers(feed)? {
+            people if people.is_empty() => node.publish(now, feed, first_request).map(Ok),
+            people => Ok(Err(people)),
+        };
+        let identities = match self.call_and_commit(try_publish).await? {
+            Ok(ids) => return Ok(ids),
+            Err(people) => people,
+        };
+        // A `standard` key leaves the removal to the person's other devices.
+        match self.change_access(AccessChange::Remove { feed, identities, is_cascading: false }).await {
+            Err(error) if error.get_kind() != ErrorKind::Forbidden => Err(error),
+            _ => self.call_and_commit(move |node, now| node.publish(now, feed, request)).await,
+        }
     }
 
     /// Issues an invite to `feed`. Any admin's device signs the grants, when it is online and sees the requests.

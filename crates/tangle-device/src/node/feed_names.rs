@@ -108,7 +108,7 @@ impl DeviceNode {
     pub fn find_feed_name(&mut self, feed: TangleId) -> Result<Option<String>> {
         PRESENT_NAMES
             .get(self.get_store(), &feed.0)
-            .map_or_else(|| Ok(self.read_escaped_name(feed)?.map(unescape_feed_name)), |name| Ok(Some(name)))
+            .map_or_else(|| Ok(self.find_first_feed_name(feed)?.map(unescape_feed_name)), |name| Ok(Some(name)))
     }
 
     /// Returns the first name as the root commits to it, and stores that of a followed feed.
@@ -116,13 +116,19 @@ impl DeviceNode {
         if let Some(name) = NAMES.get(self.get_store(), &feed.0) {
             return Ok(name);
         }
-        let Some((root_body, salted_name)) = self.read_name_posts(feed)? else { return Ok(None) };
-        let name =
-            decode_feed_name(salted_name.as_ref().and_then(|bytes| bytes.get(SALT_BYTES..)).unwrap_or(&root_body));
+        let name = self.find_first_feed_name(feed)?;
         if name.is_some() && self.is_feed_followed(&feed) {
             NAMES.put(self.get_store_mut(), &feed.0, &name);
         }
         Ok(name)
+    }
+
+    fn find_first_feed_name(&mut self, feed: TangleId) -> Result<Option<String>> {
+        if let Some(name) = NAMES.get(self.get_store(), &feed.0) {
+            return Ok(name);
+        }
+        let Some((root_body, salted_name)) = self.read_name_posts(feed)? else { return Ok(None) };
+        Ok(decode_feed_name(salted_name.as_ref().and_then(|bytes| bytes.get(SALT_BYTES..)).unwrap_or(&root_body)))
     }
 
     /// Returns the first name of `feed` if it is stored.

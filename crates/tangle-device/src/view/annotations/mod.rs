@@ -87,6 +87,17 @@ impl FeedReader<'_> {
         Ok(entries)
     }
 
+    /// Lists the annotations of `subject` that are not concurrent with the revocation of their key.
+    pub(super) fn list_unlabelled_annotations(&mut self, subject: Subject) -> Result<Vec<Entry>> {
+        let mut entries = self.list_annotations(subject)?;
+        if !entries.is_empty() {
+            self.read_graph(|graph| {
+                entries.retain(|entry| !graph.is_concurrent_with_loss_of_role(entry.index, Role::Reader))
+            })?;
+        }
+        Ok(entries)
+    }
+
     /// Returns the annotation of the `merge` post at `index`, if it has one and is readable.
     pub(super) fn read_annotation(&mut self, index: u32) -> Result<Option<Annotation>> {
         let post = self.read_posts(&[index])?.remove(0);

@@ -72,7 +72,10 @@ impl FeedReader<'_> {
 
     /// Lists the registers of `subject` that have been set.
     pub(in crate::view) fn list_registers(&mut self, subject: Subject) -> Result<Vec<Register>> {
-        let entries = self.list_annotations(subject)?;
+        let entries = match subject {
+            Subject::Blocks => self.list_unlabelled_annotations(subject)?,
+            _ => self.list_annotations(subject)?,
+        };
         if entries.is_empty() {
             return Ok(Vec::new());
         }

@@ -98,6 +98,18 @@ impl DeviceNode {
         Ok(self.get_store_mut().read_uncommitted_graph(&feed, find_member)?.map(BlockAction::Remove))
     }
 
+    /// Lists the blocked people who would read a new post of `feed`, because the enforcement has yet to remove them.
+    pub(crate) fn list_blocked_followers(&mut self, feed: TangleId) -> Result<Vec<IdentityId>> {
+        let personal_feed = self.context.identity.personal_feed.map(|feed| self.get_successors().resolve_feed(feed));
+        if personal_feed != Some(feed) || !self.context.identity.is_live_device() {
+            return Ok(Vec::new());
+        }
+        let mut people = Vec::from_iter(self.list_blocked_people()?.into_keys());
+        self.get_store_mut()
+            .read_uncommitted_graph(&feed, |graph| people.retain(|person| graph.get_role(person).is_some()))?;
+        Ok(if people.is_empty() || self.is_unblock_missing(feed)? { Vec::new() } else { people })
+    }
+
     /// Returns false if `step` must be repeated. The flush after the load repeats a parked one.
     fn try_block_step(&mut self, now: Time, step: impl FnOnce(&mut Self) -> Result<()>) -> bool {
         let Some(result) = Store::try_step(self, step) else { return false };

@@ -166,7 +166,7 @@ impl DeviceNode {
 
     pub(super) fn is_dismissed(&mut self, id: PostId) -> Result<bool> {
         for list in self.list_stored_feed_lists() {
-            if !self.read_feed(list, |reader| reader.list_annotations(Subject::Dismissals(id)))?.is_empty() {
+            if !self.read_feed(list, |reader| reader.list_unlabelled_annotations(Subject::Dismissals(id)))?.is_empty() {
                 return Ok(true);
             }
         }
