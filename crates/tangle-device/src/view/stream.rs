@@ -40,9 +40,10 @@ struct Cursor {
 impl Cursor {
     /// Reads the next batch unless one is waiting or nothing has arrived. Returns whether a batch became available.
     fn read_batch(&mut self, node: &mut DeviceNode) -> bool {
-        let list_tangles =
-            |node: &DeviceNode| self.feeds.as_ref().map(|feeds| node.get_successors().expand_feeds(feeds));
-        let is_waiting = |feed| node.may_wait_for_texts(&feed, self.position.sequence, list_tangles(node).as_deref());
+        let is_waiting = |feed| {
+            let tangles = self.feeds.as_ref().map(|feeds| node.get_successors().expand_feeds(feeds));
+            node.may_wait_for_texts(&feed, self.position.sequence, tangles.as_deref())
+        };
         let has_arrivals =
             node.get_store().get_last_sequence() > self.position.sequence && !self.awaited_feed.is_some_and(is_waiting);
         self.is_behind = has_arrivals;
@@ -52,7 +53,7 @@ impl Cursor {
         let max_text_bytes =
             (MAX_STREAM_TEXT_BYTES / Arc::strong_count(&self.stream_counter)).clamp(1, MAX_EVENT_BATCH_TEXT_BYTES);
         let read = |node: &mut DeviceNode| {
-            let tangles = list_tangles(node);
+            let tangles = self.feeds.as_ref().map(|feeds| node.list_stream_tangles(feeds)).transpose()?;
             node.list_limited_events(self.position.clone(), tangles.as_deref(), max_text_bytes)
         };
         let Some(result) = tangle_store::Store::try_step(node, |node| node.read_with_barrier(read)) else {

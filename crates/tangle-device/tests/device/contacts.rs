@@ -249,11 +249,11 @@ fn every_message_reaches_a_recipient_who_accepts_all_requests() {
         hosts.iter().for_each(|&host| world.set_online(host, true));
         for _ in 0..3 {
             world.network.run_for(TIMEOUT);
-            for index in 0..2 {
-                if !world.get_node(hosts[index]).list_blocked_people().unwrap().is_empty() {
+            for (index, host) in [first, second].into_iter().enumerate() {
+                if !world.get_node(host).list_blocked_people().unwrap().is_empty() {
                     set_blocked(&mut world, index, false);
                 }
-                accept_requests(&mut world, hosts[index]);
+                accept_requests(&mut world, host);
             }
         }
         world.network.run_for(TIMEOUT);

@@ -207,7 +207,7 @@ impl DeviceNode {
         let Some(peer) = self.find_peer(conversation)? else { return Ok(()) };
         let is_known =
             |graph: &Graph| graph.get_role(&peer) == Some(Role::Owner) || !graph.list_content_by(&peer, 0).is_empty();
-        for tangle in self.get_successors().list_tangles(conversation) {
+        for tangle in self.get_successors().resolve_tangles(conversation) {
             if self.get_store_mut().read_uncommitted_graph(&tangle, is_known)? {
                 return Ok(());
             }

@@ -206,6 +206,29 @@ impl DeviceNode {
         Ok(())
     }
 
+    /// Lists the tangles whose events a stream of `feeds` has. A download shows that two tangles are one feed only after many of
+    /// their posts, which the stream must not have passed by then. So their roots decide until a notice says otherwise.
+    pub(crate) fn list_stream_tangles(&mut self, feeds: &[TangleId]) -> Result<Vec<TangleId>> {
+        let conversions = &self.access.conversions;
+        let mut tangles = conversions.successors.expand_feeds(feeds);
+        for &feed in feeds {
+            let named = conversions.links.get(&feed).and_then(|link| Some([feed, link.successor?]));
+            let is_unrefuted =
+                |[old, _]: &[TangleId; 2]| conversions.links.get(old).is_none_or(|link| link.successor == Some(feed));
+            let claimed = conversions.claims.get(&feed).map(|claim| [claim.predecessor, feed]).filter(is_unrefuted);
+            for [old, new] in named.into_iter().chain(claimed) {
+                let partner = if old == feed { new } else { old };
+                if !tangles.contains(&partner)
+                    && let Some(new_root) = Root::read_feed(&mut self.context, &new)?
+                    && Root::read_feed(&mut self.context, &old)?.is_some_and(|root| new_root.can_succeed(old, &root))
+                {
+                    tangles.push(partner);
+                }
+            }
+        }
+        Ok(tangles)
+    }
+
     fn is_feed_unfollowed(&self, feed: &TangleId) -> bool {
         !self.is_feed_followed(feed) && self.check_managed(feed).is_ok()
     }
