@@ -60,21 +60,20 @@ pub async fn revoke_members(
 ) -> ApiResult<Json<RoleChangeResponse>> {
     let feed = caller.resolve_feed(&feed).await?;
     let identities = resolve_identities(&caller, feed, Some(request.identities)).await?;
-    if request.remove_posts {
-        caller.device.call(move |node, _| node.check_admin(feed)).await?;
-    }
-    let change = AccessChange::Remove { feed, identities: identities.clone(), is_cascading: request.cascade };
+    let is_cascading = request.cascade;
+    let change = match request.remove_posts {
+        true if identities.contains(&caller.device.call(|node, _| Ok(node.get_identity())).await?) => {
+            return Err(ApiError::invalid_input("with `remove_posts`, `identities` must not include yourself"));
+        }
+        true => AccessChange::Purge { feed, identities: identities.clone(), is_cascading },
+        false => AccessChange::Remove { feed, identities: identities.clone(), is_cascading },
+    };
     let report = change_access(&caller, change).await?;
-    let tangles = caller.resolve_tangles(&feed.to_string()).await?;
     let mut response = describe_change(&caller, feed, &report).await?;
     if request.remove_posts {
-        // A cascade only demotes a member who has another role.
-        let members = BTreeSet::from_iter(caller.device.list_members(feed).await?.iter().map(|member| member.identity));
         let subjects = identities.into_iter().chain(report.removed_members.iter().map(|member| member.identity));
-        let subjects = Vec::from_iter(&BTreeSet::from_iter(subjects) - &members);
-        for tangle in tangles {
-            response.removed_post_count += caller.device.purge_posts(tangle, subjects.clone()).await?;
-        }
+        let subjects = Vec::from_iter(BTreeSet::from_iter(subjects));
+        response.removed_post_count = caller.device.wait_for_purge(feed, subjects).await?;
     }
     Ok(response)
 }

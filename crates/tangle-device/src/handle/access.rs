@@ -11,8 +11,10 @@ impl Device {
     /// Runs `change` as [`DeviceNode::start_access_change`](crate::DeviceNode::start_access_change) describes, in all
     /// tangles of its feed. Returns `None` if there was nothing to sign.
     pub async fn change_access(&self, mut change: AccessChange) -> Result<Option<AccessReport>> {
-        use AccessChange::{Grant, Leave, Remove, Restore};
-        if let Grant { feed, .. } | Remove { feed, .. } | Leave { feed } | Restore { feed, .. } = &mut change {
+        use AccessChange::{Grant, Leave, Purge, Remove, Restore};
+        if let Grant { feed, .. } | Remove { feed, .. } | Purge { feed, .. } | Leave { feed } | Restore { feed, .. } =
+            &mut change
+        {
             *feed = self.get_successors().resolve_feed(*feed);
         }
         let id =

@@ -93,7 +93,7 @@ impl Device {
 
     /// Runs `sign` once the requested `posts`, which ascend, have arrived or no more of them does. It then erases what was
     /// fetched of those that `sign` has not restored.
-    async fn run_after_fetch<T>(
+    pub(super) async fn run_after_fetch<T>(
         &self,
         posts: Vec<(TangleId, PostId)>,
         sign: impl Future<Output = Result<T>>,

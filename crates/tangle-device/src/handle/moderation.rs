@@ -1,23 +1,23 @@
 //! Purges, their reversal, and decisions on requests to join.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tangle_core::{IdentityId, TangleId};
 
-use super::{Device, check_writes};
-use crate::error::{ModerationError, ViewError};
+use super::{Device, check_writes, mark_pending};
+use crate::error::ModerationError;
+use crate::limits::CATCH_UP_TIMEOUT;
 use crate::view::UndoReport;
-use crate::{AccessChange, Contact, DeviceNode, Error, JoinApplication, Result};
+use crate::{DeviceNode, Error, JoinApplication, Result};
 
 /// How long a call waits for the requests to join that the device has received. It covers the lookup of an identity log.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(6);
 
 impl Device {
-    /// Removes all posts of `identities`, who must have lost their roles, and returns the number once that is on disk.
-    /// The device goes on to remove those that arrive later.
-    pub async fn purge_posts(&self, feed: TangleId, identities: Vec<IdentityId>) -> Result<u64> {
-        let subjects = identities.clone();
-        self.call_and_commit(move |node, now| node.start_purge(now, feed, &subjects)).await?;
+    /// Waits until an [`AccessChange::Purge`](crate::AccessChange::Purge) of `identities` has removed the posts that the device
+    /// has, and returns their number once that is on disk. The device goes on to remove those that arrive later.
+    pub async fn wait_for_purge(&self, feed: TangleId, identities: Vec<IdentityId>) -> Result<u64> {
         let count_removals = move |node: &mut DeviceNode| {
             let progress = node.get_purge_progress(feed, &identities);
             check_writes(node).map(|()| progress.is_complete.then_some(progress.removed_count))
@@ -29,37 +29,35 @@ impl Device {
     /// Undoes the removal of `identity`: restores the posts that were removed with it or later, and grants its role again.
     /// A repetition restores the posts whose copies were unreachable before.
     ///
-    /// If posts are missing while the relays are unreachable, it grants nothing and fails, so that the person stays listed.
+    /// If posts are missing while the relays are unreachable, it changes nothing and fails, so that the person stays listed.
     pub async fn reinstate_member(&self, feed: TangleId, identity: IdentityId) -> Result<UndoReport> {
-        let prepare = move |node: &mut DeviceNode, _| {
-            let result = node.prepare_reinstatement(feed, identity);
-            let [predecessor, _] = node.list_feed_tangles(feed)[..] else { return result };
-            let is_not_removed = |error: &Error| matches!(error, Error::Moderation(ModerationError::NotRemoved { .. }));
-            if result.as_ref().is_err_and(|error| !is_not_removed(error)) {
-                return result;
-            }
-            // The person may have had a role in only one of the tangles.
-            match (result, node.prepare_reinstatement(predecessor, identity)) {
-                (Ok((role, removals)), Ok((_, earlier_removals))) => Ok((role, [earlier_removals, removals].concat())),
-                (result, Err(error)) if is_not_removed(&error) => result,
-                (_, earlier) => earlier,
-            }
+        self.call(move |node, now| node.check_admin(feed).map(|()| node.look_up_identity_log(now, identity))).await?;
+        let check_logs = move |node: &mut DeviceNode| {
+            let is_synced = [feed, identity].iter().all(|tangle| node.is_tangle_synced(tangle));
+            Ok((is_synced || !node.is_catch_up_expected()).then_some(()))
         };
-        let (role, removals) = self.call_and_commit(prepare).await?;
-        let report = if removals.is_empty() { UndoReport::default() } else { self.undo_changes(removals).await? };
-        let absent_post = report.absent_posts.first().copied();
-        let check_role = move |node: &mut DeviceNode, _| {
-            let has_role = node.list_members(feed)?.iter().any(|member| member.identity == identity);
-            match absent_post {
-                Some((tangle, id)) if !has_role && node.has_network() && !node.is_tangle_current(&tangle) => {
-                    Err(ViewError::NoRetainedCopy { id }.into())
-                }
-                _ => Ok(has_role),
-            }
+        self.wait_until(CATCH_UP_TIMEOUT, check_logs).await?;
+        let request_copies = move |node: &mut DeviceNode, now| {
+            let (_, removals) = node.prepare_reinstatement(feed, identity)?;
+            Ok((node.prepare_undo(now, &removals)?, BTreeSet::from_iter(removals)))
         };
-        if !self.call(check_role).await? {
-            let contacts = vec![Contact { identity, posts: Vec::new() }];
-            self.change_access(AccessChange::Grant { feed, contacts, role }).await?;
+        let (erased_posts, fetched_removals) = self.call(request_copies).await?;
+        let sign = self.call_and_commit(move |node, now| node.reinstate_member(now, feed, identity));
+        let mut report = self.run_after_fetch(erased_posts, sign).await?;
+
+        // The purge may have removed further posts during the fetch.
+        let mut removals = match self.call(move |node, _| node.prepare_reinstatement(feed, identity)).await {
+            Err(Error::Moderation(ModerationError::NotRemoved { .. })) => Vec::new(),
+            result => result.map_err(mark_pending)?.1,
+        };
+        removals.retain(|id| !fetched_removals.contains(id));
+        if !removals.is_empty() {
+            let repetition = self.undo_changes(removals).await.map_err(mark_pending)?;
+            let repeated = BTreeSet::from_iter(repetition.restored_posts.iter().chain(&repetition.absent_posts));
+            report.absent_posts.retain(|post| !repeated.contains(post));
+            report.value_count += repetition.value_count;
+            report.restored_posts.extend(repetition.restored_posts);
+            report.absent_posts.extend(repetition.absent_posts);
         }
         Ok(report)
     }

@@ -37,6 +37,7 @@ mod pairing;
 mod peer_limits;
 mod peers;
 mod progress;
+mod purges;
 mod push;
 mod reactions;
 mod read_state;

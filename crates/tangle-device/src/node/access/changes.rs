@@ -116,7 +116,8 @@ impl DeviceNode {
     pub fn start_access_change(&mut self, now: Time, change: AccessChange) -> Result<AccessChangeId> {
         self.check_access_change(&change)?;
         let (mut unsynced, mut lookups) = (Vec::from_iter(self.get_changed_tangles(&change)), Vec::new());
-        if let AccessChange::Remove { feed, .. } | AccessChange::Restore { feed, .. } = &change
+        if let AccessChange::Remove { feed, .. } | AccessChange::Purge { feed, .. } | AccessChange::Restore { feed, .. } =
+            &change
             && self.is_relay_expected()
             && !self.is_feed_followed(feed)
         {

@@ -40,6 +40,12 @@ impl DeviceNode {
         Ok(feeds)
     }
 
+    /// Syncs the log of `identity` for a minute, so that a grant links its latest key revocations.
+    pub(crate) fn look_up_identity_log(&mut self, now: Time, identity: TangleId) {
+        self.access.feed_lookups.end_times.insert(identity, now.monotonic + LOOKUP_DURATION);
+        self.update_subscription(identity);
+    }
+
     /// Syncs both unfollowed tangles of a converted feed, until the lookup of `tangle` ends, or else for a minute.
     pub(super) fn look_up_partner(&mut self, now: Time, tangle: TangleId, partner: TangleId) {
         let end_times = &mut self.access.feed_lookups.end_times;

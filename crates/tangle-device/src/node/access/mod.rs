@@ -1,7 +1,7 @@
-//! Roles and keys: signing their changes (`members`, `removals`, `keys`, `recovery`) in the right sequence (`changes`), carrying
-//! revocations into every feed (`notices`) and to every home (`delivery`), finding their side effects (`reviews`,
-//! `feed_lookups`, `feed_discovery`), recording and carrying out cascades (`cascade_records`, `cascades`), and converted feeds
-//! (`conversion`).
+//! Roles and keys: signing their changes (`members`, `removals`, `moderation`, `keys`, `recovery`) in the right sequence
+//! (`changes`), carrying revocations into every feed (`notices`) and to every home (`delivery`), finding their side effects
+//! (`reviews`, `feed_lookups`, `feed_discovery`), recording and carrying out cascades (`cascade_records`, `cascades`), and converted
+//! feeds (`conversion`).
 
 mod cascade_records;
 mod cascades;
@@ -13,6 +13,7 @@ mod feed_lookups;
 mod keys;
 mod members;
 mod migration;
+mod moderation;
 mod notices;
 mod recovery;
 mod removals;
@@ -281,7 +282,7 @@ impl DeviceNode {
             AccessChange::Grant { feed, contacts, role } => check_grantable(*role)
                 .and(check_identity_count(contacts.len()))
                 .and_then(|()| self.feed_list.check_followed(feed)),
-            AccessChange::Remove { feed, identities, .. } => {
+            AccessChange::Remove { feed, identities, .. } | AccessChange::Purge { feed, identities, .. } => {
                 check_identity_count(identities.len()).and_then(|()| self.check_managed(feed))
             }
             AccessChange::Restore { feed, identities, .. } => {
@@ -300,7 +301,7 @@ impl DeviceNode {
     fn get_changed_tangles(&self, change: &AccessChange) -> FeedTangles {
         use AccessChange::*;
         match change {
-            Grant { feed, .. } | Remove { feed, .. } | Leave { feed } | Restore { feed, .. } => {
+            Grant { feed, .. } | Remove { feed, .. } | Purge { feed, .. } | Leave { feed } | Restore { feed, .. } => {
                 self.get_named_tangles(*feed)
             }
             RevokeKeys { .. } => FeedTangles { id: self.get_identity(), predecessor: None },
@@ -321,6 +322,9 @@ impl DeviceNode {
             }
             AccessChange::Remove { identities, is_cascading, .. } => {
                 removals::remove_members(context, now, (subscriptions, tangles), &identities, is_cascading).map(Some)
+            }
+            AccessChange::Purge { identities, is_cascading, .. } => {
+                self.sign_purge(now, tangles, identities, is_cascading).map(Some)
             }
             AccessChange::Leave { .. } => {
                 let identities = [context.identity.id];

@@ -15,6 +15,8 @@ pub enum AccessChange {
     Grant { feed: TangleId, contacts: Vec<Contact>, role: Role },
     /// With `is_cascading`, also removes the members that `identities` added.
     Remove { feed: TangleId, identities: Vec<IdentityId>, is_cascading: bool },
+    /// Like `Remove`, and also removes all posts of those who lose their roles, including posts that arrive later.
+    Purge { feed: TangleId, identities: Vec<IdentityId>, is_cascading: bool },
     /// Gives up the person's role, if any, and stops following.
     Leave { feed: TangleId },
     /// Grants lapsed members their former roles, lowered to `max_role`. Without `max_role`, nobody becomes an admin.

@@ -189,6 +189,9 @@ impl DeviceNode {
         {
             self.update_subscription(tangle);
         }
+        while let Some(feed) = self.purges.poll_changed_feed() {
+            self.update_subscription(feed);
+        }
         while let Some(tangle) = self.outbox.poll_changed_tangle() {
             self.update_subscription(tangle);
             self.context.record_change();
@@ -223,6 +226,7 @@ impl DeviceNode {
                 || self.audit.is_uploading(&tangle)
                 || self.deletion_checks.is_syncing(&tangle)
                 || self.access.needs_tangle(&tangle)
+                || self.purges.contains_feed(&tangle) && !is_deletable && self.get_store().contains_tangle(&tangle)
                 || self.invites.joins.leaves.needs_feed(&tangle)
                 || self.invites.lookups.contains(&tangle);
             is_needed

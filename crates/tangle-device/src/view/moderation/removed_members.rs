@@ -7,7 +7,7 @@ use tangle_core::{Change, ChangeKind, ChangedValue, Graph, IdentityId, Kind, Pos
 use super::purges::{find_removal, list_removals, partition_role_changes, select_latest_revocations};
 use crate::error::ModerationError;
 use crate::view::reader::FeedReader;
-use crate::{DeviceNode, Result};
+use crate::{DeviceNode, Error, Result};
 
 /// Someone without a role, whom an admin has removed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -18,6 +18,14 @@ pub struct RemovedMember {
     pub role: Role,
     /// The timestamp of the removal.
     pub removed_ms: u64,
+}
+
+pub(crate) struct ReinstatementPlan {
+    pub role: Role,
+    /// The removals of the person's posts that a reinstatement undoes.
+    pub removals: Vec<PostId>,
+    /// One of those posts whose retained copy this device lacks, with its tangle.
+    pub absent_post: Option<(TangleId, PostId)>,
 }
 
 /// Returns the role of a reinstatement and the time of the removal, if an admin has removed `identity` since its last grant.
@@ -101,12 +109,36 @@ impl DeviceNode {
         })
     }
 
-    /// Ends this device's purge of the removed `identity`. Returns the role to grant again, and the removals of its posts
-    /// that follow its own, for [`undo_changes`](Self::undo_changes). If it has a role again, those are the removals from before
-    /// that grant that are still in effect.
+    /// Returns the role to grant `identity` again, and the removals of its posts that follow its own, for
+    /// [`undo_changes`](Self::undo_changes). If it has a role again, those are the removals from before that grant that are
+    /// still in effect.
     pub fn prepare_reinstatement(&mut self, feed: TangleId, identity: IdentityId) -> Result<(Role, Vec<PostId>)> {
+        self.plan_reinstatement(feed, identity).map(|plan| (plan.role, plan.removals))
+    }
+
+    /// Covers both tangles of a converted feed.
+    pub(crate) fn plan_reinstatement(&mut self, feed: TangleId, identity: IdentityId) -> Result<ReinstatementPlan> {
+        let is_not_removed = |error: &Error| matches!(error, Error::Moderation(ModerationError::NotRemoved { .. }));
+        let result = self.plan_tangle_reinstatement(feed, identity);
+        let [predecessor, _] = self.list_feed_tangles(feed)[..] else { return result };
+        if result.as_ref().is_err_and(|error| !is_not_removed(error)) {
+            return result;
+        }
+        // The person may have had a role in only one of the tangles.
+        match (result, self.plan_tangle_reinstatement(predecessor, identity)) {
+            (Ok(plan), Ok(earlier)) => Ok(ReinstatementPlan {
+                role: plan.role,
+                removals: [earlier.removals, plan.removals].concat(),
+                absent_post: earlier.absent_post.or(plan.absent_post),
+            }),
+            (result, Err(error)) if is_not_removed(&error) => result,
+            (_, earlier) => earlier,
+        }
+    }
+
+    fn plan_tangle_reinstatement(&mut self, feed: TangleId, identity: IdentityId) -> Result<ReinstatementPlan> {
         self.check_admin(feed)?;
-        let result = self.read_feed(feed, |reader| {
+        self.read_feed(feed, |reader| {
             let absence = reader.read_graph(|graph| find_absence(graph, &identity))?;
             let Absence { role, revocation_index, grant_index } =
                 absence.ok_or(ModerationError::NotRemoved { identity })?;
@@ -115,22 +147,25 @@ impl DeviceNode {
                     && graph.compare_display_order(change.index, revocation_index).is_gt()
                     && grant_index.is_none_or(|grant| graph.compare_display_order(change.index, grant).is_lt())
             };
-            let mut ids = Vec::new();
+            let (mut ids, mut absent_post) = (Vec::new(), None);
             for index in reader.read_graph(|graph| graph.list_content_by(&identity, 0))? {
-                let winner = reader.get_outcome(index)?.get_winner(ChangedValue::Visibility);
-                let changes = reader.list_changes(index)?;
-                ids.extend(reader.read_graph(|graph| {
+                let outcome = reader.get_outcome(index)?;
+                let (winner, changes) = (outcome.get_winner(ChangedValue::Visibility), reader.list_changes(index)?);
+                let removals = reader.read_graph(|graph| {
                     let is_in_effect = winner.is_some_and(|winner| is_selected(graph, &winner));
                     let removals = changes.iter().filter(|change| is_in_effect && is_selected(graph, change));
                     Vec::from_iter(removals.map(|change| graph.get_id(change.index)))
-                })?);
+                })?;
+                let needs_copy = !removals.is_empty() && !outcome.is_deleted();
+                if needs_copy && absent_post.is_none() && !reader.context.get_store_mut().has_all_bytes(&feed, index)? {
+                    absent_post = Some((feed, reader.read_graph(|graph| graph.get_id(index))?));
+                }
+                ids.extend(removals);
             }
             if grant_index.is_some() && ids.is_empty() {
                 return Err(ModerationError::NotRemoved { identity }.into());
             }
-            Ok((role, ids))
-        })?;
-        self.purges.end_purge(self.context.get_store_mut(), feed, identity);
-        Ok(result)
+            Ok(ReinstatementPlan { role, removals: ids, absent_post })
+        })
     }
 }

@@ -255,7 +255,8 @@ impl DeviceNode {
         }
         let is_unknown = !self.is_feed_followed(&partner) && !self.feed_list.unfollowed.contains(&partner);
         self.feed_list.add_unlisted_feed(&mut self.context, partner);
-        if root.has_been_admin && self.access.needs_tangle(&tangle) && self.is_feed_unfollowed(&partner) {
+        let is_synced = self.access.needs_tangle(&tangle) || self.purges.contains_feed(&tangle);
+        if root.has_been_admin && is_synced && self.is_feed_unfollowed(&partner) {
             self.look_up_partner(now, tangle, partner);
         }
         is_unknown

@@ -140,11 +140,9 @@ fn purge_member(world: &mut World) -> Result<()> {
     let Some(identity) = world.people.choose(&mut world.rng).map(|person| person.identity) else { return Ok(()) };
     let known_posts = world.ledger.get_ids(host, &feed).clone();
     let grants = &list_grants(world, feed, identity) & &known_posts;
-    let revoke = |node: &mut DeviceNode, now| node.revoke_members(now, feed, vec![identity]).map(|report| report.id);
-    if world.call_device("revoke_member", host, revoke).is_some()
-        && world.call_device("purge_member", host, |node, now| node.start_purge(now, feed, &[identity])).is_some()
-        && world.wait_for_commit(host)?
-    {
+    let change = tangle_device::AccessChange::Purge { feed, identities: vec![identity], is_cascading: false };
+    let purge = |node: &mut DeviceNode, now| Ok(node.apply_access_change(now, change.clone())?.map(|report| report.id));
+    if world.call_device("purge_member", host, purge).is_some() && world.wait_for_commit(host)? {
         let is_complete = world.network.get_node::<DeviceNode>(host).get_purge_progress(feed, &[identity]).is_complete;
         let purge = Purge {
             host,
