@@ -76,6 +76,8 @@ code of its time; [docs/](../docs/README.md) describes the present. [bugs/](bugs
 - [10,000 devices lose their gateway](gateway-failover.md)
 - [Repair that costs what was lost](repair-cost.md)
 - [A relay that is added during an outage](provisional-relays.md)
+- [Purges and reinstatements in one commit](moderation-commits.md)
+- [Which copies a device must keep](own-copies.md)
 
 ## Devices
 
@@ -94,6 +96,9 @@ code of its time; [docs/](../docs/README.md) describes the present. [bugs/](bugs
 - [Who decides on a push notification](push.md)
 - [One identity across apps](app-sign-in.md)
 - [Search](search.md)
+- [Getting every private message to its recipient](conversations.md)
+- [The roles of a converted feed](converted-feed-roles.md)
+- [Requests for receipts that do not repeat](receipt-watches.md)
 
 ## Testing
 
