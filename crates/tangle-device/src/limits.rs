@@ -129,6 +129,8 @@ pub const MAX_DATA_BYTES: usize = 32 << 10;
 pub const MAX_DATA_DEPTH: usize = 32;
 /// The epochs of one feed that are opened ahead of its control posts. Posts under further ones await their keys.
 pub(crate) const MAX_EARLY_EPOCHS: usize = 256;
+/// The members to whom the escrow of a private epoch is sealed.
+pub(crate) const MAX_ESCROW_MEMBERS: usize = 16;
 /// The own posts whose recipients are notified once they are saved. Further ones notify nobody.
 pub const MAX_PENDING_WAKES: usize = 256;
 /// A post that is saved later than this notifies nobody.

@@ -16,7 +16,8 @@ const PRIVATE_EPOCH_TYPE: u8 = 36;
 pub enum KeyPost {
     /// Announces an epoch. Link `n` of the common part opens parent `n`, and the addressed parts have the envelopes.
     Epoch { commitment: [u8; 32], parts: PartsRoot },
-    /// In format 2, announces an epoch without links that is sealed only to the signing key and to the recovery key.
+    /// In format 2, announces an epoch without links that is sealed only to the signing key and to the recovery key. The
+    /// common part is empty or an [`EpochEscrow`](super::EpochEscrow).
     PrivateEpoch { commitment: [u8; 32], parts: PartsRoot },
     /// Seals the epoch of its first parent to the [`Audience`](super::Audience) of `target`.
     Share { target: Option<PostId>, parts: PartsRoot },

@@ -2,6 +2,7 @@
 //! on none.
 
 mod body;
+mod escrow;
 mod feed_post;
 mod identity_record;
 mod page_keys;
@@ -10,6 +11,7 @@ mod secret;
 
 pub(crate) use body::get_epoch_reference;
 pub use body::{BodyKey, ENCRYPTION_OVERHEAD_BYTES, EncryptedBody};
+pub use escrow::EpochEscrow;
 pub use feed_post::{KeyPost, build_key_parts};
 pub use identity_record::{IdentityEpoch, KeyRecord};
 pub use past::{Audience, CausalPast};

@@ -54,6 +54,11 @@ impl EpochSecret {
         SecretKey::from_bytes(*self.derive_key("tangle v1 identity epoch key", &[]))
     }
 
+    /// Returns a secret that only a holder of both `self` and `other` can derive.
+    pub(super) fn combine_with(&self, other: &Self) -> Self {
+        Self(*self.derive_key("tangle v1 epoch escrow key", std::slice::from_ref(&other.0)))
+    }
+
     /// Each `context` has a fixed number of `fields`, so the hashed bytes are unambiguous.
     pub(super) fn derive_key(&self, context: &str, fields: &[[u8; 32]]) -> Zeroizing<[u8; 32]> {
         let mut hasher = Zeroizing::new(blake3::Hasher::new_derive_key(context));

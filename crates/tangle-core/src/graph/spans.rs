@@ -5,7 +5,10 @@ use foldhash::HashMap;
 use super::Graph;
 use crate::authorization::ControlSet;
 use crate::limits::MAX_SPANS;
-use crate::{ContentExtension, ContentReferences, IdentityId, PostId, PublicKey, Span};
+use crate::{ContentExtension, ContentReferences, IdentityId, PostId, PublicKey, Span, VerifiedPost};
+
+/// The most posts that [`Graph::list_final_posts`] returns. An honest key needs a message, a dense post and a few sparse ones.
+const MAX_FINAL_POSTS: usize = 16;
 
 /// Consecutive posts of one key whose references agree.
 #[derive(Clone, Default)]
@@ -120,11 +123,20 @@ impl Graph {
 
     /// Lists the posts of an honest key from which ancestors and `previous` references lead to all of its others.
     pub fn list_final_posts(&self, identity: &IdentityId, key: &PublicKey) -> Vec<u32> {
-        let latest = self.get_latest_post(identity, key);
-        latest
-            .into_iter()
-            .chain(self.find_last_chain_post(identity, key).filter(|&last| Some(last) != latest))
-            .collect()
+        let last_chain_post = self.find_last_chain_post(identity, key);
+        let mut indexes = Vec::from_iter(last_chain_post.or_else(|| self.get_latest_post(identity, key)));
+        // In format 2 neither a message nor a sparse control post has the key's other control posts in its past.
+        let controls = self.iterate_non_content_indexes(0..self.len()).rev();
+        for index in controls.take_while(|_| self.log.content_index.is_some()) {
+            let is_own = |post: &VerifiedPost| post.header().key == *key && post.tangle() == self.tangle;
+            if indexes.len() < MAX_FINAL_POSTS
+                && self.get_control_post(index).is_some_and(is_own)
+                && indexes.iter().all(|&later| later != index && !self.is_in_past(index, later))
+            {
+                indexes.push(index);
+            }
+        }
+        indexes
     }
 
     /// Returns the run that ends with the key's last `content` or `merge` post, as far as the next post needs it.

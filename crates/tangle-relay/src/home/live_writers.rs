@@ -14,10 +14,12 @@ pub(super) fn get_author(post: &Post) -> Author {
     (post.identity(), post.header().key)
 }
 
-/// In post format 2 it includes the key's previous post, so that a final head stands for its chain.
+/// In post format 2 it includes the key's previous post and the announcement of the post's epoch, so that a final head stands
+/// for its chain and for what decrypts that.
 pub(super) fn iterate_ancestors(post: &Post) -> impl Iterator<Item = &PostId> {
-    let previous = post.header().get_references().and_then(|references| references.previous.as_ref());
-    post.header().parents.iter().chain(&post.header().links).chain(previous)
+    let references = post.header().get_references().into_iter();
+    let references = references.flat_map(|references| references.previous.iter().chain(&references.epoch));
+    post.header().parents.iter().chain(&post.header().links).chain(references)
 }
 
 /// Returns each live writer's last post in `posts` that descends from a post of `revoked_authors`, or from one for which

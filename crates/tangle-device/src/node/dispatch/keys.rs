@@ -11,6 +11,9 @@ impl DeviceNode {
         let (is_relay_expected, subscriptions) = (self.is_relay_expected(), &self.subscriptions);
         let has_caught_up = |tangle: &TangleId| !is_relay_expected || subscriptions.is_synced(tangle);
         let may_have_new_keys = self.key_repair.flush(&mut self.context, now, io, &self.gateway, &has_caught_up);
+        while let Some(feed) = self.key_repair.released_feeds.pop_first() {
+            self.update_subscription(feed);
+        }
         for (feed, is_timed_out) in self.list_releasable_feeds(now, may_have_new_keys) {
             self.run_step(now, feed, "release deferred events", move |node, _| node.release_events(feed, is_timed_out));
         }

@@ -227,6 +227,7 @@ impl DeviceNode {
                 || self.deletion_checks.is_syncing(&tangle)
                 || self.access.needs_tangle(&tangle)
                 || self.purges.contains_feed(&tangle) && !is_deletable && self.get_store().contains_tangle(&tangle)
+                || self.context.has_unlinked_epoch(&tangle) && !self.context.identity.is_revoked()
                 || self.invites.joins.leaves.needs_feed(&tangle)
                 || self.invites.lookups.contains(&tangle);
             is_needed

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tangle_core::encryption::Audience;
+use tangle_core::encryption::{Audience, EpochOrigin};
 use tangle_core::{Graph, Kind, PostId, TangleId};
 use tangle_sync::Time;
 
@@ -22,7 +22,7 @@ struct Target {
 
 /// Shares each held epoch that no other opens: with the subjects of the grants and app keys that are not in its past, if
 /// this device signed either post, and with the person's identity epoch, if it was sealed to single keys. A new epoch links
-/// the person's private ones.
+/// the private ones of this device and of the person's revoked keys.
 ///
 /// Returns `None` unless this device may post in the members-only `feed`. It posts only with [`SealingRight::Members`].
 pub(super) fn share_due_epochs(context: &mut Context, now: Time, feed: TangleId) -> Result<Option<SealingRight>> {
@@ -37,15 +37,17 @@ pub(super) fn share_due_epochs(context: &mut Context, now: Time, feed: TangleId)
         return Ok(None);
     }
     context.scan_key_posts(feed)?;
+    context.open_private_epochs(feed)?;
     let right = context.get_sealing_right(feed)?;
     if right != SealingRight::Members {
         return Ok(Some(right));
     }
     let heads = context.get_key_rows(feed).list_heads()?;
-    let has_private_epoch = |graph: &Graph| {
-        heads.iter().any(|row| row.epoch.origin.identity == identity && graph.is_private_epoch(row.index))
+    let is_own = |EpochOrigin { identity: author, key, .. }: &EpochOrigin| {
+        *key == own_key || *author == identity && context.identity.log.get_principal(key).is_err()
     };
-    if context.get_store_mut().read_uncommitted_graph(&feed, has_private_epoch)? {
+    let own_heads = Vec::from_iter(heads.iter().filter(|row| is_own(&row.epoch.origin)).cloned());
+    if has_private_epoch(context, feed, &own_heads)? {
         context.announce_feed_epoch(now, feed, None)?;
         return share_due_epochs(context, now, feed);
     }
@@ -71,6 +73,12 @@ pub(super) fn share_due_epochs(context: &mut Context, now: Time, feed: TangleId)
         }
     }
     Ok(Some(right))
+}
+
+/// Tells whether one of the epochs `rows` is private.
+pub(super) fn has_private_epoch(context: &mut Context, feed: TangleId, rows: &[EpochRow]) -> Result<bool> {
+    let has_epoch = |graph: &Graph| rows.iter().any(|row| graph.is_private_epoch(row.index));
+    Ok(context.get_store_mut().read_uncommitted_graph(&feed, has_epoch)?)
 }
 
 /// Keeps the targets with a member for whom the epoch `row` has no envelope yet. Racing grants often name the same people.

@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
+use rand::Rng;
 use tangle_core::{Graph, Kind, PrincipalError, TangleId};
 use tangle_store::Store;
 use tangle_sync::{AnswerLeaseId, Features, Io, Time};
@@ -30,6 +31,9 @@ use crate::limits::{MAX_KEY_ANSWER_DELAY, READ_RETRY_INTERVAL};
 /// The feeds to check at the next start, each with whether it has a gap that needs the recovery phrase.
 const UNSETTLED_FEEDS: Table<bool> = Table::new("key-repair/1/");
 
+/// A device that has opened another's private epoch leaves the link to its author for a random time in this range.
+const LINK_DELAYS: Range<Duration> = MAX_KEY_ANSWER_DELAY..MAX_KEY_ANSWER_DELAY.saturating_mul(2);
+
 #[derive(Default)]
 pub(super) struct KeyRepair {
     identity: IdentityRepair,
@@ -46,6 +50,8 @@ pub(super) struct KeyRepair {
     offline_feeds: BTreeSet<TangleId>,
     /// The feeds with a gap that only the recovery phrase may open.
     feeds_needing_phrase: BTreeSet<TangleId>,
+    /// The feeds that the device has stopped needing for the link of a private epoch.
+    pub released_feeds: BTreeSet<TangleId>,
 }
 
 #[derive(Default)]
@@ -54,6 +60,25 @@ struct FeedState {
     is_settled: bool,
     requests: Requests,
     answers: Answers,
+    /// When this device links the private epochs of other devices that it holds.
+    link_time: Option<Duration>,
+}
+
+impl FeedState {
+    /// Links the private epochs of other devices once `link_time` has passed, which it updates.
+    fn link_private_epochs(&mut self, context: &mut Context, now: Time, feed: TangleId, may_link: bool) -> Result<()> {
+        let heads = context.get_key_rows(feed).list_heads()?;
+        if !duties::has_private_epoch(context, feed, &heads)? {
+            self.link_time = None;
+            return Ok(());
+        }
+        let link_time = *self.link_time.get_or_insert_with(|| now.monotonic + context.rng.random_range(LINK_DELAYS));
+        if may_link && link_time <= now.monotonic {
+            context.announce_feed_epoch(now, feed, None)?;
+            self.link_time = None;
+        }
+        Ok(())
+    }
 }
 
 impl KeyRepair {
@@ -204,7 +229,15 @@ impl KeyRepair {
         has_caught_up: bool,
     ) -> Result<()> {
         let state = self.feeds.entry(feed).or_default();
-        let (mut gaps, requests) = match duties::share_due_epochs(context, now, feed)? {
+        let right = duties::share_due_epochs(context, now, feed)?;
+        if right.is_none_or(|right| right == SealingRight::Members) && context.forget_unlinked_epoch(&feed) {
+            self.released_feeds.insert(feed);
+        }
+        match right {
+            Some(SealingRight::Members) => state.link_private_epochs(context, now, feed, has_caught_up)?,
+            _ => state.link_time = None,
+        }
+        let (mut gaps, requests) = match right {
             None => Default::default(),
             Some(SealingRight::Members) => {
                 (context.get_key_rows(feed).list_gaps()?, context.get_key_rows(feed).list_requests()?)
@@ -212,7 +245,7 @@ impl KeyRepair {
             Some(_) => (context.get_key_rows(feed).list_gaps()?, Vec::new()),
         };
         let has_orphaned_epoch = remove_private_gaps(context, feed, &mut gaps)?;
-        state.is_settled = gaps.is_empty() && requests.is_empty() && !has_orphaned_epoch;
+        state.is_settled = gaps.is_empty() && requests.is_empty() && !has_orphaned_epoch && state.link_time.is_none();
         let needs_phrase = has_orphaned_epoch || gaps.iter().any(|gap| gap.needs_phrase == Some(true));
         if if needs_phrase { self.feeds_needing_phrase.insert(feed) } else { self.feeds_needing_phrase.remove(&feed) } {
             UNSETTLED_FEEDS.put(context.get_store_mut(), &feed.0, &needs_phrase);
@@ -222,6 +255,7 @@ impl KeyRepair {
             let times = [
                 state.requests.request_gaps(context, now, gaps)?,
                 state.answers.answer_requests(context, now, io, (feed, route), requests)?,
+                state.link_time,
             ];
             self.offline_feeds
                 .extend((route == AnswerRoute::Offline && state.answers.has_pending_answers()).then_some(feed));
@@ -242,7 +276,7 @@ fn get_route(context: &Context, gateway: &Gateway, feed: &TangleId) -> AnswerRou
     }
 }
 
-/// Nobody requests a private epoch, since its signer links it when it can. Returns whether a revoked key of the person has
+/// Nobody requests a private epoch, since its signer or a recipient of its escrow links it. Returns whether a revoked key of the person has
 /// left one that only the recovery phrase opens.
 fn remove_private_gaps(context: &mut Context, feed: TangleId, gaps: &mut Vec<EpochRow>) -> Result<bool> {
     if gaps.is_empty() {

@@ -112,10 +112,17 @@ impl Context {
         let secret = epoch.secret.clone();
         if epoch.first_author.is_none() {
             epoch.first_author = Some(author);
+            self.close_private_epoch(&feed);
             self.store_early_epochs(feed, epochs);
         }
         self.has_uncommitted_read |= EARLY_EPOCHS.is_uncommitted(self.get_store(), &feed.0);
         Some(secret)
+    }
+
+    /// Lists the early epochs of `feed` under which this device has read a post, each with its announcement.
+    pub(super) fn list_read_early_epochs(&self, feed: &TangleId) -> Vec<(PostId, EpochSecret)> {
+        let epochs = EARLY_EPOCHS.get(self.get_store(), &feed.0).unwrap_or_default().into_iter();
+        epochs.filter(|epoch| epoch.first_author.is_some()).map(|epoch| (epoch.id, epoch.secret)).collect()
     }
 
     /// Forgets the early epochs that valid key posts have given since.

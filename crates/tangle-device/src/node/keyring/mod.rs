@@ -6,6 +6,7 @@ mod bodies;
 mod early;
 mod identity;
 mod log_selection;
+mod private;
 mod rebuild;
 mod rows;
 mod scan;

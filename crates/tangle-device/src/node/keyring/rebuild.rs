@@ -3,10 +3,11 @@
 use std::ops::Range;
 
 use tangle_core::encryption::{Audience, KeyPost, LINK_BYTES, build_key_parts};
-use tangle_core::{Graph, TangleId};
+use tangle_core::{COMMON_PART, Graph, TangleId};
 
+use super::private::list_private_recipients;
 use super::rows::EpochRow;
-use super::sealing::{list_private_recipients, seal_links};
+use super::sealing::seal_links;
 use crate::Result;
 use crate::node::{Context, LOCAL_SOURCE};
 
@@ -100,7 +101,13 @@ impl Context {
         for parent in parents.into_iter().take(root.common_bytes as usize / LINK_BYTES) {
             earlier.extend(self.get_key_rows(feed).get_epoch(parent)?);
         }
-        let parts = build_key_parts((&row.epoch, secret), seal_links(&earlier, secret), recipients);
+        let common_part = match post {
+            KeyPost::PrivateEpoch { .. } => {
+                self.get_store_mut().read_part(&feed, index, COMMON_PART)?.unwrap_or_default()
+            }
+            _ => seal_links(&earlier, secret),
+        };
+        let parts = build_key_parts((&row.epoch, secret), common_part, recipients);
         let Some(parts) = parts.ok().filter(|parts| parts.root == root) else { return Ok(false) };
         self.get_store_mut().put_parts(&feed, index, &parts.slices, LOCAL_SOURCE)?;
         Ok(true)

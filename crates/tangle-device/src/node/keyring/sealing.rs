@@ -36,11 +36,11 @@ pub(super) struct WritingEpoch {
 }
 
 /// The signer, unless that is the device's key, and the kind of the post that an epoch is announced for.
-type PlannedPost<'a> = (Option<&'a SecretKey>, &'a Kind);
+pub(super) type PlannedPost<'a> = (Option<&'a SecretKey>, &'a Kind);
 
 /// The recipients of a key post, and the identity logs that it must link for them to follow from its past.
-struct Recipients {
-    keys: Vec<(IdentityId, PublicKey)>,
+pub(super) struct Recipients {
+    pub keys: Vec<(IdentityId, PublicKey)>,
     identity_logs: Vec<Graph>,
 }
 
@@ -68,12 +68,15 @@ impl Context {
         self.keyring.writing_epochs.remove(&feed);
         self.scan_key_posts(feed)?;
         let right = self.get_sealing_right(feed)?;
+        let private_epoch = self.find_writable_private_epoch(&feed);
         let mut heads = self.get_key_rows(feed).list_heads()?.into_iter();
         let epoch = self.engine.get_store_mut().read_uncommitted_graph(&feed, |graph| {
             // The next post links the whole identity log.
             self.identity.revocations.keys().all(|id| graph.get_index(id).is_some()).then_some(())?;
             let is_permitted = |row: &EpochRow| match graph.is_private_epoch(row.index) {
-                true => right != SealingRight::Members && row.epoch.origin.key == self.key,
+                true => {
+                    right != SealingRight::Members && row.epoch.origin.key == self.key && Some(row.id) == private_epoch
+                }
                 false => right != SealingRight::OwnKeys,
             };
             let EpochRow { index, id, secret, .. } = heads.rfind(|row| {
@@ -120,23 +123,6 @@ impl Context {
         Ok(())
     }
 
-    /// Announces an epoch that only this device and the recovery phrase open, until a later one links it.
-    pub(super) fn announce_private_epoch(
-        &mut self,
-        now: Time,
-        feed: TangleId,
-        planned_post: PlannedPost,
-    ) -> Result<()> {
-        let (identity, secret) = (self.identity.id, EpochSecret::generate(&mut self.rng));
-        let epoch = Epoch::from_secret(EpochOrigin { tangle: feed, identity, key: self.key }, &secret);
-        let recipients = list_private_recipients(&self.identity.log, &epoch.origin);
-        let parts = build_key_parts((&epoch, &secret), Bytes::new(), recipients).map_err(ComposeError::from)?;
-        let post = KeyPost::PrivateEpoch { commitment: epoch.commitment, parts: parts.root };
-        let (index, id) = self.sign_key_post(now, feed, (post, Some(parts)), &[], &[], Some(planned_post))?;
-        self.hold_own_epoch(EpochRow::new(index, id, epoch), &secret);
-        Ok(())
-    }
-
     /// Stores the new feed of `root` together with its first epoch, and a `merge` that has `body` encrypted.
     pub fn start_encrypted_feed(&mut self, now: Time, mut root: Composition, body: &[u8]) -> Result<TangleId> {
         let (feed, identity, secret) = (root.tangle, self.identity.id, EpochSecret::generate(&mut self.rng));
@@ -171,7 +157,7 @@ impl Context {
         Ok(ids[0])
     }
 
-    fn hold_own_epoch(&mut self, row: EpochRow, secret: &EpochSecret) {
+    pub(super) fn hold_own_epoch(&mut self, row: EpochRow, secret: &EpochSecret) {
         let feed = row.epoch.origin.tangle;
         let mut own_epochs = OWN_EPOCHS.get(self.get_store(), &feed.0).unwrap_or_default();
         own_epochs.insert(0, (row.id, secret.clone()));
@@ -237,7 +223,7 @@ impl Context {
         Ok(())
     }
 
-    fn list_recipients(&mut self, feed: TangleId, audience: &Audience) -> Result<Recipients> {
+    pub(super) fn list_recipients(&mut self, feed: TangleId, audience: &Audience) -> Result<Recipients> {
         let (store, own_log) = (self.engine.get_store_mut(), &self.identity.log);
         let members =
             store.read_uncommitted_graph(&feed, |graph| graph.get_next_past().list_audience_members(audience))?;
@@ -282,7 +268,7 @@ impl Context {
     }
 
     /// Returns the log index and the ID of the post.
-    fn sign_key_post(
+    pub(super) fn sign_key_post(
         &mut self,
         now: Time,
         feed: TangleId,
@@ -304,12 +290,6 @@ impl Context {
         let index = self.get_store_mut().read_uncommitted_graph(&feed, |graph| graph.get_index(&ids[0]))?;
         Ok((index.ok_or(crate::error::DiskError::Repairing { tangle: feed })?, ids[0]))
     }
-}
-
-/// Returns the signing key of a private epoch and the recovery key, whose `identity_root` is in `graph`.
-pub(super) fn list_private_recipients(graph: &Graph, origin: &EpochOrigin) -> Vec<(IdentityId, PublicKey)> {
-    let recovery_key = graph.iterate_identity_posts(&origin.identity).next().map(|root| root.header().key);
-    [origin.key].into_iter().chain(recovery_key).map(|key| (origin.identity, key)).collect()
 }
 
 /// Returns the common part of the epoch with `secret` whose first parents are the held epochs `earlier`.

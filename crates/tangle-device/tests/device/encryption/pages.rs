@@ -153,6 +153,42 @@ fn a_reply_to_a_page_is_closed_to_a_member_whose_removal_the_writer_lacks() {
 }
 
 #[test]
+fn other_members_link_the_private_epoch_of_a_removed_writer() {
+    let mut world = World::start();
+    let ([owner, writer, removed], feed) = world.read_ahead_of_removal();
+    let reply = world.publish_text(writer, feed, "reply");
+    world.revoke_role(owner, feed, writer);
+    let newcomer = world.add_person();
+    world.add_member(owner, feed, newcomer, Role::Reader);
+    world.wait_until_settled(owner);
+    world.set_online(writer, true);
+    for host in [owner, newcomer] {
+        world.wait_until(host, |node| node.is_feed_followed(&feed) && list_newest_texts(node, feed, 1) == ["reply"]);
+    }
+    let posts = world.read_feed(owner, feed);
+    let reply = posts.iter().find(|post| post.id() == reply).unwrap().clone();
+    world.get_node(removed).get_store_mut().submit(feed, posts, tangle_store::Source(1)).unwrap();
+    world.network.request_flush(removed);
+    world.wait_for_post_count(removed, feed, 302);
+    world.network.run_for(TIMEOUT);
+    assert_eq!(world.get_node(removed).decrypt_body(&reply), Ok(Plaintext::AwaitingKey));
+}
+
+#[test]
+fn a_writer_links_its_private_epoch_in_a_feed_that_it_has_unfollowed() {
+    let mut world = World::start();
+    let ([owner, writer, _], feed) = world.read_ahead_of_removal();
+    world.publish_text(writer, feed, "reply");
+    world.call(writer, |node, now| node.unfollow_feed(now, feed)).unwrap();
+    world.set_online(owner, false);
+    world.network.set_bandwidth(writer, 5_000);
+    world.set_online(writer, true);
+    world.network.run_for(6 * TIMEOUT);
+    assert_eq!(world.count_key_posts(writer, feed)[0], 4);
+    assert_eq!(world.get_status(writer).unsaved_count, 0);
+}
+
+#[test]
 fn an_epoch_that_the_relays_lose_is_reported_until_the_user_dismisses_it() {
     let mut world = World::start();
     let ([owner, writer, removed], feed) = world.read_ahead_of_removal();
