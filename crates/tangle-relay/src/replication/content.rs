@@ -25,6 +25,8 @@ pub(super) struct ContentFetch {
     pub kind: OfferKind,
     /// Whether the other relay awaits a confirmation.
     pub is_offered: bool,
+    /// Whether it has offered the tangle outside an inventory or a listing too, because this relay should copy it now.
+    pub is_copy_requested: bool,
     pub start_time: Duration,
     /// Whether the present channel has been told to report the end of its fetch.
     pub is_awaited: bool,
@@ -78,10 +80,16 @@ impl Replication {
     ) {
         let kind = offer_kind.unwrap_or(OfferKind::Update);
         let replica = self.tangles.get_or_add_state(tangle).get_or_add_replica(relay);
-        let content =
-            replica.content.get_or_insert(ContentFetch { kind, is_offered: false, start_time: now, is_awaited: false });
+        let content = replica.content.get_or_insert(ContentFetch {
+            kind,
+            is_offered: false,
+            is_copy_requested: false,
+            start_time: now,
+            is_awaited: false,
+        });
         (content.kind, content.is_awaited) = (content.kind.min(kind), false);
         content.is_offered |= offer_kind.is_some();
+        content.is_copy_requested |= matches!(offer_kind, Some(OfferKind::Copy(_)));
         let peer = &mut self.peers[relay.to_index()];
         peer.content_tangles.insert(*tangle);
         peer.inventory_content_tangles.extend((kind == OfferKind::Inventory).then_some(*tangle));

@@ -46,8 +46,9 @@ impl Replication {
             peer.inventory_tangles.insert(tangle);
             replica.late_offer_time = replica.channel.and(replica.late_offer_time.or(Some(context.now.monotonic)));
         }
-        offer.kind = replica.offer.as_ref().map_or(offer.kind, |earlier| earlier.kind.min(offer.kind));
-        let kind = replica.offer.insert(offer).kind;
+        let kind = offer.kind;
+        offer.kind = replica.offer.as_ref().map_or(kind, |earlier| earlier.kind.min(kind));
+        replica.offer = Some(offer);
         self.add_content_fetch(context.now.monotonic, (relay, &tangle), Some(kind));
         self.resolve_offers(context, &tangle);
         self.schedule.mark_due(&tangle);

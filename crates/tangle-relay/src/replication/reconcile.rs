@@ -221,7 +221,9 @@ impl TangleState {
     /// Tells whether only listings offer the tangle to this substitute, and the homes' absence justifies no copy yet.
     fn is_copy_deferred(&mut self, mesh: &Mesh, tangle: &TangleId, now: Duration) -> bool {
         let is_recent_listing = |content: &ContentFetch| {
-            content.kind == OfferKind::Inventory && now < content.start_time + SMALL_COPY_DELAY
+            content.kind == OfferKind::Inventory
+                && !content.is_copy_requested
+                && now < content.start_time + SMALL_COPY_DELAY
         };
         self.copy == LocalCopy::Empty
             && self.peers.iter().filter_map(|peer| peer.content.as_ref()).all(is_recent_listing)
