@@ -10,6 +10,10 @@ pub(crate) const TICKS_PER_PEER_TIMEOUT: u32 = 8;
 /// The ticks without a leader after which a voter grants votes. In each further tick, the next in rank starts an election.
 /// It then ends before the connections to a silent leader time out, so the leader's loss delays no exclusion.
 pub(crate) const ELECTION_TICKS: usize = 4;
+/// The factor to which repeated elections stretch that timeout.
+pub(crate) const MAX_TIMEOUT_FACTOR: usize = 64;
+/// The election timeouts under one leader after which the factor halves.
+pub(crate) const STABLE_TIMEOUT_COUNT: usize = 4;
 /// The delay of the next tick after the connection to the leader has ended, in which the other voters notice that too.
 pub(crate) const LEADER_LOSS_DELAY: Duration = Duration::from_millis(50);
 /// How long a relay stays included that cannot write or has yet to join the log. A disconnected one is excluded at once.

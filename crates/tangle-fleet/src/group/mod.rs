@@ -1,7 +1,9 @@
 //! One member of the Raft group that orders the views.
 //!
-//! It treats its storage as durable at once. Its owner must therefore send no message before it has written that.
+//! It treats its storage as durable at once. Its owner must therefore send a message only once it has written that, unless
+//! [`RaftMessage::is_stateless`].
 
+mod backoff;
 mod storage;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -12,6 +14,7 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 use tangle_core::PublicKey;
 
+use self::backoff::ElectionBackoff;
 pub(crate) use self::storage::{RaftMessage, RaftStorage};
 use crate::Change;
 use crate::limits::{ELECTION_TICKS, MAX_VOTERS};
@@ -58,6 +61,9 @@ pub(crate) struct Output {
 
 pub(crate) struct Group {
     node: RawNode<RaftStorage>,
+    backoff: ElectionBackoff,
+    /// The ticks until the next one that the library counts toward its election and quorum timeouts.
+    skipped_tick_count: usize,
 }
 
 impl Group {
@@ -74,7 +80,7 @@ impl Group {
         };
         let logger = slog::Logger::root(slog::Discard, slog::o!());
         let node = RawNode::new(&config, storage, &logger).expect("the configuration is constant, and the ID is not 0");
-        Self { node }
+        Self { backoff: ElectionBackoff::new(node.raft.term), skipped_tick_count: 0, node }
     }
 
     pub fn get_storage(&self) -> &RaftStorage {
@@ -95,17 +101,39 @@ impl Group {
         self.is_leader() && raft.raft_log.applied == raft.raft_log.last_index() && raft.lead_transferee.is_none()
     }
 
-    /// `rank` is the number of reachable voters that start an election before this one.
-    pub fn handle_tick(&mut self, rank: usize) {
+    pub fn get_timeout_ticks(&self) -> usize {
+        self.backoff.get_timeout_ticks()
+    }
+
+    /// `rank` is the number of reachable voters that start an election before this one, and `has_quorum` tells whether most
+    /// are reachable. The running write, if any, has lasted for `write_tick_count` ticks.
+    pub fn handle_tick(&mut self, rank: usize, has_quorum: bool, write_tick_count: usize) {
+        let (term, was_leader) = (self.node.raft.term, self.is_leader());
+        let is_stable = self.node.raft.leader_id != raft::INVALID_ID && 2 * write_tick_count < self.get_timeout_ticks();
+        self.backoff.record_tick(term, has_quorum, is_stable);
+        // No answer is late while the request or the vote waits for the local disk.
+        if write_tick_count > 0 && self.node.raft.leader_id == raft::INVALID_ID {
+            return;
+        }
+        if let Some(count) = self.skipped_tick_count.checked_sub(1) {
+            self.skipped_tick_count = count;
+            return self.node.ping();
+        }
         // The library draws its timeouts from an unseeded generator, and reads them only in `tick`.
         self.node.raft.set_randomized_election_timeout(ELECTION_TICKS + 1 + rank.min(MAX_VOTERS - 1));
-        self.node.tick();
+        let has_output = self.node.tick();
+        let has_timed_out = if was_leader { !self.is_leader() } else { has_output };
+        if has_timed_out {
+            self.backoff.record_timeout(term, has_quorum);
+        }
+        self.skipped_tick_count = self.backoff.get_factor() - 1;
     }
 
     /// Ends the wait for the leader's heartbeats. A majority must do so for an election to start.
     pub fn expire_leader(&mut self) {
         if self.node.raft.state != StateRole::Leader {
             self.node.raft.election_elapsed = self.node.raft.election_elapsed.max(ELECTION_TICKS);
+            self.skipped_tick_count = 0;
         }
     }
 
@@ -236,7 +264,7 @@ mod tests {
         groups[0].propose_command(&Command::RemoveVoter(voters[0]));
         for _ in 0..2 * ELECTION_TICKS {
             exchange_messages(&mut groups);
-            groups.iter_mut().enumerate().for_each(|(rank, group)| group.handle_tick(rank));
+            groups.iter_mut().enumerate().for_each(|(rank, group)| group.handle_tick(rank, true, 0));
         }
         assert_eq!(groups[1].get_voters(), &voters[1..]);
         assert_eq!(Vec::from_iter(groups.iter().map(Group::is_leader)), [false, true, false]);

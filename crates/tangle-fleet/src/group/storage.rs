@@ -176,6 +176,13 @@ impl RaftMessage {
         })
     }
 
+    /// Tells whether the message promises nothing about its sender's storage, so that it need not wait for a write.
+    pub fn is_stateless(&self) -> bool {
+        use MessageType::{MsgHeartbeat, MsgHeartbeatResponse, MsgRequestPreVote, MsgRequestPreVoteResponse};
+        let types = [MsgHeartbeat, MsgHeartbeatResponse, MsgRequestPreVote, MsgRequestPreVoteResponse];
+        !self.is_rejection && MESSAGE_TYPES.get(self.type_index).is_some_and(|found| types.contains(found))
+    }
+
     /// Returns `None` for a message that no member sends.
     pub(super) fn to_message(&self, sender: MemberId) -> Option<Message> {
         let [term, index, log_term, commit, commit_term, reject_hint] = self.numbers;

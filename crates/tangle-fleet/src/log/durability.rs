@@ -79,7 +79,7 @@ impl FleetLog {
 
     pub fn finish_write(&mut self) {
         let Some((position, messages)) = self.running_write.take() else { return };
-        (self.durable_position, self.has_input) = (Some(position), true);
+        (self.durable_position, self.write_tick_count, self.has_input) = (Some(position), 0, true);
         self.update_announcement();
         if (position.log, position.member) == (self.get_log_id(), self.member) {
             self.send_raft_messages(messages);
@@ -100,13 +100,21 @@ impl FleetLog {
         let was_leader = self.announcement.as_ref().is_some_and(Announcement::is_leader);
         self.has_input |= output.has_storage_changed || log.group.is_leader() != was_leader;
         self.is_write_due |= output.has_storage_changed;
+        // A member whose disk hangs falls silent, so that the others replace it as their leader.
+        let is_disk_responsive = self.write_tick_count <= log.group.get_timeout_ticks();
         output.views.into_iter().for_each(|(view, change)| self.apply_change(now, view, change));
+        let identity = (self.get_log_id(), self.member);
+        let is_announced = self.durable_position.is_some_and(|found| (found.log, found.member) == identity);
         let queue = match &mut self.running_write {
             _ if self.is_write_due => &mut self.held_messages,
             Some((_, messages)) => messages,
             None => return self.send_raft_messages(output.messages),
         };
-        queue.extend(output.messages);
+        let (stateless, held): (Vec<_>, Vec<_>) = output.messages.into_iter().partition(RaftMessage::is_stateless);
+        queue.extend(held);
         queue.truncate(MAX_HELD_MESSAGES);
+        if is_disk_responsive && is_announced {
+            self.send_raft_messages(stateless);
+        }
     }
 }

@@ -10,9 +10,7 @@ use rand::Rng;
 use tangle_core::{PROVISIONAL_ROSTER_VERSION, PublicKey};
 
 use super::FleetLog;
-use crate::limits::{
-    FOUNDING_DELAY, LEADERLESS_TIMEOUT, MAX_ANCESTOR_LOGS, OPERATOR_REQUEST_TIMEOUT, PARTIAL_FOUNDING_DELAY,
-};
+use crate::limits::{FOUNDING_DELAY, MAX_ANCESTOR_LOGS, OPERATOR_REQUEST_TIMEOUT, PARTIAL_FOUNDING_DELAY};
 use crate::membership::PAIR_SIZE;
 use crate::message::{Adoption, Announcement, LogHeader, LogId, Origin, Role};
 use crate::{Change, History, StoreId};
@@ -196,7 +194,7 @@ impl FleetLog {
             let is_dead = !announcements.iter().any(|(_, found)| has_quorum(&found.role));
             match relay_count - announcements.len() {
                 // This relay has the last view that any store has adopted, of those that still exist.
-                0 => Some(if is_dead { FOUNDING_DELAY } else { LEADERLESS_TIMEOUT }),
+                0 => Some(if is_dead { FOUNDING_DELAY } else { self.get_leaderless_timeout() }),
                 // No save counts in a view that only the unreachable store has adopted.
                 1 => (is_dead
                     && relay_count > PAIR_SIZE

@@ -22,6 +22,10 @@ pub(super) struct InclusionState {
     exclusion_times: BTreeMap<PublicKey, VecDeque<Duration>>,
     /// Since when the leader has known the first of two included relays to lack a connection to the second.
     cut_times: BTreeMap<(PublicKey, PublicKey), Duration>,
+    /// Whether a tick has passed since the update of `cut_times`, which takes time in the square of the relays.
+    pub is_cut_check_due: bool,
+    /// The relay that the last update chose to exclude, and the first view of the membership at that time.
+    cut_relay: Option<(PublicKey, u64)>,
     /// The earliest time of the next transfer of the leadership.
     transfer_time: Duration,
     /// When a view last included a store.
@@ -99,18 +103,21 @@ impl FleetLog {
 
     pub(super) fn lead_group(&mut self, now: Duration) {
         if !self.log.as_ref().is_some_and(|log| log.group.is_leader()) {
-            self.rosters.proposal = None;
+            (self.rosters.proposal, self.inclusion.cut_relay) = (None, None);
             return self.inclusion.cut_times.clear();
         }
         let local_report = self.create_report();
         let reports = self.peers.iter().filter(|(_, peer)| peer.absence.is_none());
         let reports = reports.filter_map(|(key, peer)| Some((*key, peer.report.as_ref()?)));
         let reports: BTreeMap<_, _> = reports.chain([(self.key, &local_report)]).collect();
-        let cut_times = self.list_cut_links(now, &reports);
-        let cut_relay =
-            choose_cut_relay(&cut_times, now.saturating_sub(self.inclusion.extra_link_timeout), &self.key, |key| {
-                self.is_behind(key)
-            });
+        let first_view = self.history.get_membership().first_view;
+        if std::mem::take(&mut self.inclusion.is_cut_check_due) {
+            let cut_times = self.list_cut_links(now, &reports);
+            let time = now.saturating_sub(self.inclusion.extra_link_timeout);
+            let cut_relay = choose_cut_relay(&cut_times, time, &self.key, |key| self.is_behind(key));
+            (self.inclusion.cut_times, self.inclusion.cut_relay) = (cut_times, cut_relay.map(|key| (key, first_view)));
+        }
+        let cut_relay = self.inclusion.cut_relay.filter(|(_, view)| *view == first_view).map(|(key, _)| key);
         let can_propose = self.log.as_ref().is_some_and(|log| log.group.can_propose())
             && self.durable_position == Some(self.get_position());
         // A leader with cut links first excludes itself, since a successor would start the delay again.
@@ -130,7 +137,6 @@ impl FleetLog {
             Some(change) => Some(Command::View(self.history.get_view() + 1, change)),
             None => self.choose_voter_change(now),
         });
-        self.inclusion.cut_times = cut_times;
         successor.inspect(|_| self.inclusion.transfer_time = now + LEADERSHIP_TRANSFER_INTERVAL);
         let Some(log) = &mut self.log else { return };
         successor.into_iter().for_each(|voter| log.group.transfer_leadership(voter));
@@ -164,12 +170,15 @@ impl FleetLog {
         if let Some(change) = self.choose_roster_change() {
             return Some(change);
         }
+        let voters = self.log.as_ref().map_or(&[][..], |log| log.group.get_voters());
+        let voter_reports = voters.iter().filter_map(|&voter| reports.get(&self.find_voter_key(voter)?).copied());
+        let voter_reports = Vec::from_iter(voter_reports);
         let mut choices = Vec::new();
         for (relay, member) in membership.iterate_members() {
             let key = &relay.key;
             let store = self.find_position(key).map_or(member.store, |position| position.store);
             let is_included = match member.is_included && store == member.store {
-                true => cut_relay != Some(*key) && !self.is_exclusion_due(now, key, reports),
+                true => cut_relay != Some(*key) && !self.is_exclusion_due(now, key, &voter_reports, voters.len()),
                 false => self.is_inclusion_due(now, key, reports),
             };
             choices.push(Choice { relay, store, is_available: self.find_available(key).is_some(), is_included });
@@ -199,12 +208,10 @@ impl FleetLog {
 
     /// Most voters must report, and most of those must miss the relay too. So a leader with bad connections excludes nobody,
     /// also by an entry that is committed once its connections are back.
-    fn is_exclusion_due(&self, now: Duration, key: &PublicKey, reports: &BTreeMap<PublicKey, &Report>) -> bool {
+    fn is_exclusion_due(&self, now: Duration, key: &PublicKey, voter_reports: &[&Report], voter_count: usize) -> bool {
         let Some((time, is_disconnected)) = self.peers.get(key).and_then(|peer| peer.absence) else { return false };
-        let voters = self.log.iter().flat_map(|log| log.group.get_voters());
-        let voter_count = voters.clone().count();
-        let voter_reports = Vec::from_iter(voters.filter_map(|&voter| reports.get(&self.find_voter_key(voter)?)));
-        let missing_count = voter_reports.iter().filter(|report| report.unavailable_relays.contains(key)).count();
+        let missing_count =
+            voter_reports.iter().filter(|report| report.unavailable_relays.binary_search(key).is_ok()).count();
         // After a start or a pause, the leader misses every relay until it has dialled that.
         self.local.is_store_checked
             && (is_disconnected || now >= time + EXCLUSION_DELAY)
@@ -221,8 +228,8 @@ impl FleetLog {
         let is_stalled = self.history.count_pending_memberships() >= STALLED_MEMBERSHIP_COUNT;
         self.find_available(key).is_some_and(|found| found.is_caught_up)
             && (!is_stalled || now >= self.inclusion.inclusion_time + STALLED_INCLUSION_INTERVAL)
-            && reports.get(key).is_some_and(|report| !report.unavailable_relays.iter().any(is_needed))
             && !self.is_damped(key, now)
+            && reports.get(key).is_some_and(|report| !report.unavailable_relays.iter().any(is_needed))
             && self.history.count_pending_memberships() < MAX_PENDING_MEMBERSHIPS
     }
 }

@@ -113,6 +113,8 @@ pub struct FleetLog {
     is_write_due: bool,
     /// The position in the running write, and the messages that wait for it.
     running_write: Option<(Position, Vec<RaftMessage>)>,
+    /// The ticks since the start of the running write, or 0.
+    write_tick_count: usize,
     /// The messages that wait for the next write.
     held_messages: Vec<RaftMessage>,
     outbox: Vec<(PublicKey, FleetMessage)>,
@@ -150,6 +152,7 @@ impl FleetLog {
             announcement: None,
             is_write_due: stored.is_none(),
             running_write: None,
+            write_tick_count: 0,
             held_messages: Vec::new(),
             outbox: Vec::new(),
             view_source: None,
@@ -324,11 +327,13 @@ impl FleetLog {
         if now >= self.tick_time {
             (self.tick_time, self.view_source) = (now + peer_timeout / TICKS_PER_PEER_TIMEOUT, None);
             let (is_active, rank) = (self.local.is_store_checked && self.local.is_writable, self.get_election_rank());
+            let has_quorum = self.has_reachable_quorum();
+            self.write_tick_count += usize::from(self.running_write.is_some());
             if let Some(log) = self.log.as_mut().filter(|log| (is_active && !log.is_demoted) || log.group.is_leader()) {
-                log.group.handle_tick(rank);
+                log.group.handle_tick(rank, has_quorum, self.write_tick_count);
                 self.process_group_output(now);
             }
-            self.has_input = true;
+            (self.inclusion.is_cut_check_due, self.has_input) = (true, true);
         }
         while std::mem::take(&mut self.has_input) {
             self.update_announcement();

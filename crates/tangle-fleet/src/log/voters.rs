@@ -7,7 +7,7 @@ use tangle_core::{PublicKey, RelayInfo};
 
 use super::FleetLog;
 use crate::group::{Command, MemberId};
-use crate::limits::{MAX_VOTERS, MIN_REDUCED_VOTERS, VOTER_REPLACEMENT_DELAY};
+use crate::limits::{LEADERLESS_TIMEOUT, MAX_TIMEOUT_FACTOR, MAX_VOTERS, MIN_REDUCED_VOTERS, VOTER_REPLACEMENT_DELAY};
 use crate::message::{Announcement, Report, Role};
 
 /// Why a voter should be replaced, least urgent first.
@@ -92,6 +92,17 @@ impl FleetLog {
         } else {
             Role::Learner
         }
+    }
+
+    /// Returns how long all relays may be connected without a leader. While as many voters as the roster calls for are
+    /// available and none has lost its quorum, their election is only slow, and a new log would start it again.
+    pub(super) fn get_leaderless_timeout(&self) -> Duration {
+        let count_voters = |has_lost_quorum| {
+            let available = self.roster.relays.iter().filter_map(|relay| self.find_available(&relay.key));
+            available.filter(|found| found.role == Role::Voter { has_lost_quorum }).count()
+        };
+        let is_electing = count_voters(false) >= self.get_target_voter_count() && count_voters(true) == 0;
+        LEADERLESS_TIMEOUT * if is_electing { MAX_TIMEOUT_FACTOR as u32 } else { 1 }
     }
 
     fn get_target_voter_count(&self) -> usize {

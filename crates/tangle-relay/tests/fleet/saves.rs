@@ -76,7 +76,10 @@ fn a_substitute_that_reaches_the_homes_finishes_a_long_copy_for_a_save() {
     fleet.publish_post(author, feed, 100);
     fleet.network.run_for(Duration::from_secs(15));
     assert_eq!(fleet.get_device(author).get_unsaved_count(), 1, "the copy must outlast the unthinned requests");
-    fleet.network.run_for(Duration::from_secs(15));
-    fleet.wait_until_saved(author);
+    // The substitutes hand off their copies 2 s after the save. None may do so before it.
+    let deadline = fleet.network.get_elapsed() + Duration::from_secs(15) + CONVERGENCE_TIMEOUT;
+    while fleet.get_device(author).get_unsaved_count() > 0 {
+        assert!(fleet.network.run_step(deadline).is_some(), "the post is unsaved after 40 s");
+    }
     assert_eq!(fleet.sum_statuses(|status| status.counters.handoff_count), 0);
 }
