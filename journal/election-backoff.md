@@ -41,3 +41,8 @@ be available, and none may have lost its quorum.
 Three tests of the relay failed only because their traces shifted. Of six seeds of the network, they failed for one, one and five with the change switched off.
 One was [a bug](bugs/listing-defers-requested-copy.md). `a_substitute_that_reaches_the_homes_finishes_a_long_copy_for_a_save` counted the rightful
 handoffs 2 s after the save, and now counts them at the save. In `a_save_that_needs_a_copy_overtakes_the_other_copies`, the substitute's pacer gave the awaited copy 1 MB/s.
+
+## Messages ahead of posts
+
+Raft's messages, the reports and the views overtake a link's queued posts. An announcement must not, since it tells that the posts of the earlier views have arrived. And nothing may
+overtake the announcement of a new member or log, because a Raft message does not name its sender: it would count for the previous member. The kernel's buffer is still ahead of them: in `the_leader_stays_while_posts_fill_the_queues_of_its_links`, the leader now stays at 300 kB/s, but not yet at 150.

@@ -29,7 +29,7 @@ pub use message::{
     FrameError, Hello, HelloError, KeyStatus, LinkOffer, MailboxId, MailboxRemoval, Open, Reader, Refusal, RefusalCode,
     SyncStatus, Violation, blind_tangle_id, decode_key_proof, hash_mailbox_message, send_batched_channel_message,
     send_batched_relay_message, send_channel_body, send_channel_message, send_control_message, send_relay_message,
-    send_urgent_message,
+    send_urgent_message, send_urgent_relay_message,
 };
 pub use node::{
     ConnectionId, ConnectionInfo, DeferringIo, DetachedConnection, DisconnectReason, Event, Io, Keepalive, LinkOffsets,

@@ -28,6 +28,7 @@ impl FleetLog {
         if let Some(peer) = self.peers.get_mut(&key) {
             (peer.is_connected, peer.is_silent, peer.absence) = (false, false, peer.absence.or(Some((now, true))));
             (peer.announcement, peer.report, peer.sent_report) = (None, None, None);
+            peer.sent_identity = Default::default();
             self.outbox.retain(|(recipient, _)| *recipient != key);
             self.view_source.take_if(|source| *source == key);
             self.has_input = true;

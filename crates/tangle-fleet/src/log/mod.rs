@@ -11,6 +11,7 @@ mod inclusion;
 mod input;
 mod learning;
 mod observation;
+mod priority;
 mod rosters;
 mod status;
 mod voters;
@@ -26,6 +27,7 @@ use tangle_core::{PublicKey, Roster};
 
 use self::founding::Founding;
 use self::inclusion::InclusionState;
+use self::priority::SentIdentity;
 use self::rosters::RosterChanges;
 pub use self::status::FleetStatus;
 use crate::group::{Group, MemberId, RaftMessage, RaftStorage};
@@ -87,6 +89,7 @@ struct Peer {
     is_silent: bool,
     /// Whether that store reached an excluded relay that this one does not.
     has_hidden_peer: bool,
+    sent_identity: SentIdentity,
 }
 
 pub struct FleetLog {

@@ -2,6 +2,7 @@
 
 use tangle_fleet::{Adoption, FleetLog, History, LogId, Origin, StoreId};
 use tangle_store::{BarrierId, StoreEvent};
+use tangle_sync::send_urgent_relay_message;
 
 use super::Roles;
 use crate::context::Context;
@@ -47,10 +48,12 @@ impl FleetDriver {
 
 pub(super) fn send_fleet_messages(context: &mut Context) {
     for (key, message) in context.mesh.fleet.take_messages() {
-        if let Some(relay) =
-            context.mesh.find_listed_relay(&key).filter(|&relay| context.mesh.has_fleet_log_feature(relay))
-        {
-            context.send_to_relay(relay, &RelayMessage::Fleet(message));
+        let relay = context.mesh.find_listed_relay(&key).filter(|&relay| context.mesh.has_fleet_log_feature(relay));
+        let Some(connection) = relay.and_then(|relay| Some(context.mesh.get_connection(relay)?.id)) else { continue };
+        let is_queue_empty = context.io.get_queued_bytes(connection) == 0;
+        match context.mesh.fleet.record_send(&key, &message, is_queue_empty) {
+            true => send_urgent_relay_message(context.io, connection, &RelayMessage::Fleet(message)),
+            false => RelayMessage::Fleet(message).send_on(context.io, connection),
         }
     }
 }

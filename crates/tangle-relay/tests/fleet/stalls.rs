@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tangle_virtual::{DutyCycle, NetworkOptions};
 
-use crate::fleet::Fleet;
+use crate::fleet::{Fleet, create_posts, get_tangle};
 
 /// It exceeds the timeout of a peer connection.
 const STALL_TIME: Duration = Duration::from_millis(2500);
@@ -123,4 +123,19 @@ fn channels_leave_a_slow_home_only_for_the_foreground_and_only_once() {
         assert_eq!(keeps_channels(&mut fleet, first_home), is_background);
         assert!(is_background || keeps_channels(&mut fleet, second_home));
     }
+}
+
+#[test]
+fn the_leader_stays_while_posts_fill_the_queues_of_its_links() {
+    let mut fleet = Fleet::start(3);
+    let leader_key = fleet.get_status(0).fleet.unwrap().leader;
+    let leader = fleet.keys.iter().position(|key| Some(*key) == leader_key).unwrap();
+    fleet.network.set_bandwidth(fleet.hosts[leader], 300_000);
+    for index in 0..8 {
+        fleet.insert_posts(leader, create_posts(index, &Vec::from_iter(0..2000)));
+    }
+    fleet.assert_during(Duration::from_secs(5), |fleet| {
+        (0..3).all(|index| fleet.get_node(index).get_fleet_log().get_status(Duration::ZERO).leader == leader_key)
+    });
+    assert!(fleet.get_post_count((leader + 1) % 3, &get_tangle(7)) < 2000, "the links are idle again");
 }

@@ -119,6 +119,11 @@ fn encode_channel_header(channel: ChannelId, buffer: &mut [u8; 11]) -> &[u8] {
     postcard::to_slice(&(tag, channel.number), buffer).expect("a tag and a varint take 11 bytes")
 }
 
+/// See [`Io::send_urgent`].
+pub fn send_urgent_relay_message(io: &mut dyn Io, connection: ConnectionId, message: &impl Serialize) {
+    io.send_urgent(connection, &[&[RELAY_TAG], &encode_value(message)]);
+}
+
 /// See [`Io::send_batched`].
 pub fn send_batched_relay_message(io: &mut dyn Io, connection: ConnectionId, message: &impl Serialize) {
     io.send_batched(connection, &[&[RELAY_TAG], &encode_value(message)]);

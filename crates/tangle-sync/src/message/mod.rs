@@ -21,7 +21,7 @@ pub use control::{AnswerLeaseId, ControlMessage, Hello, HelloError, KeyStatus, d
 pub use features::Features;
 pub use frame::{
     ChannelId, Frame, FrameError, send_batched_channel_message, send_batched_relay_message, send_channel_body,
-    send_channel_message, send_control_message, send_relay_message, send_urgent_message,
+    send_channel_message, send_control_message, send_relay_message, send_urgent_message, send_urgent_relay_message,
 };
 pub(crate) use frame::{encode_value, send_broadcast};
 pub use mailbox::{MailboxId, MailboxRemoval, hash_mailbox_message};
