@@ -82,7 +82,12 @@ impl Gateway {
         let is_due = |id: &&ConnectionId| !probed_sessions.contains(*id) && !self.pending_sessions.contains_key(*id);
         let mut connections = Vec::from_iter(self.sessions.keys().filter(is_due).copied());
         connections.sort_unstable();
-        for connection in connections.into_iter().take(MAX_PROBED_SESSIONS_PER_TICK) {
+        // An isolated relay knows nothing of the fleet's load, and can serve none of its devices.
+        let max_count = match cut {
+            Cut::Isolated => MAX_PROBED_SESSIONS_PER_TICK,
+            Cut::Excluded => context.mesh.get_shedding_limit(now),
+        };
+        for connection in connections.into_iter().take(max_count) {
             probed_sessions.insert(connection);
             let Some(session) = self.sessions.get_mut(&connection) else { continue };
             request_probes(context, connection, session, cut);

@@ -76,7 +76,7 @@ impl Mesh {
         for &relay in due.iter().take(free_count) {
             let peer = &mut self.peers[relay.to_index()];
             let Some(connection) = peer.dial_address(io, options) else { continue };
-            peer.attempt = Some(Attempt::Connecting(connection));
+            (peer.attempt, peer.attempt_time) = (Some(Attempt::Connecting(connection)), now);
             peer.dial_time = now + get_attempt_timeout(options);
             self.connections.insert(connection, relay);
         }
@@ -87,10 +87,13 @@ impl Mesh {
         self.next_timeout = times.filter(|time| *time > now).min();
     }
 
-    /// Tells whether a relay that probably runs has no connection. One end suffices, and this is the one that was away.
+    /// Tells whether this relay was away, and lacks a connection that it needs. One open listener suffices for each pair.
+    ///
+    /// An included relay expects none: the absent ones stay included while the log has no leader, and it would then lose
+    /// its listener's protection when it is needed most.
     pub fn are_relays_expected(&self) -> bool {
         let is_expected =
-            |relay| self.is_included(relay) || !self.is_included(RelayId::LOCAL) || !self.is_resolved(relay);
+            |relay| !self.is_resolved(relay) || (self.is_included(relay) && !self.is_included(RelayId::LOCAL));
         self.list_peers().any(|relay| self.get_connection(relay).is_none() && is_expected(relay))
     }
 
@@ -219,7 +222,7 @@ impl Mesh {
         }
         peer.peer_connection =
             Some(PeerConnection::new(connection, info.salt, (incarnation, features), info.is_outbound));
-        (peer.health, peer.failure_count) = (health, 0);
+        (peer.health, peer.failure_count, peer.connect_time) = (health, 0, now);
         if peer.is_silent {
             peer.rejoin_time = Some(now + get_attempt_timeout(options));
             peer.late_expiry_time = now + LATE_RELAY_MEMORY;
@@ -272,7 +275,7 @@ impl Mesh {
             if peer.failure_count == 0 {
                 tracing::info!(relay = %peer.key, address = peer.address, %reason, "relay is unreachable");
             }
-            peer.failure_count += 1;
+            (peer.failure_count, peer.failure_time) = (peer.failure_count + 1, peer.attempt_time);
             // A relay that closes after the handshake runs. It refuses this one until the previous connection has ended.
             let is_unreachable = is_timeout || matches!(attempt, Attempt::Connecting(_));
             if is_unreachable && (!std::mem::replace(&mut peer.is_resolved, true) || (is_timeout && !peer.is_silent)) {
@@ -280,7 +283,7 @@ impl Mesh {
             }
         } else {
             tracing::info!(relay = %peer.key, address = peer.address, %reason, "peer connection lost");
-            peer.peer_connection = None;
+            (peer.peer_connection, peer.failure_time) = (None, now);
             // A relay that is short of CPU loses connections, and is back within seconds.
             let is_peer_late = peer.health.slow_resource == Some(SlowResource::Cpu)
                 || now < peer.late_expiry_time

@@ -60,13 +60,25 @@ impl Mesh {
         (!self.is_included(RelayId::LOCAL) && self.has_cut_link(now)).then_some(Cut::Excluded)
     }
 
+    /// After a partition the links return one by one. So a link is cut only if it has failed since the oldest of the
+    /// present connections to the included relays began. A relay that was included again may have been on this side.
     fn has_cut_link(&self, now: Duration) -> bool {
-        self.list_peers().any(|relay| {
-            self.is_included(relay)
-                && self.get_connection(relay).is_none()
+        let membership = self.fleet.get_history().get_membership();
+        let find_change_view = |relay| membership.find_member(&self.get_key(relay)).map(|member| member.change_view);
+        let local_view = find_change_view(RelayId::LOCAL);
+        let included = || self.list_peers().filter(|&relay| self.is_included(relay));
+        let find_contact_time = || {
+            let is_earlier =
+                |&relay: &RelayId| self.get_connection(relay).is_some() && find_change_view(relay) <= local_view;
+            included().filter(is_earlier).map(|relay| self.get_peer(relay).connect_time).min()
+        };
+        let missing = included().filter(|&relay| {
+            self.get_connection(relay).is_none()
                 && self.get_absence(relay) != AbsenceStage::None
                 && !self.fleet.is_exclusion_expected(&self.get_key(relay), now)
-        })
+        });
+        let failure_time = missing.map(|relay| self.get_peer(relay).failure_time).max();
+        failure_time.is_some() && failure_time >= find_contact_time()
     }
 
     /// Returns the relays that the device with `key` should try. All gateways name it the same few, and a device moves to

@@ -97,9 +97,15 @@ struct Peer {
     /// The ticks for which the relay has been connected and excluded.
     excluded_tick_count: u32,
     attempt: Option<Attempt>,
+    /// When the last attempt began.
+    attempt_time: Duration,
     /// The timeout of `attempt` or, without one, the time of the next.
     dial_time: Duration,
     failure_count: u32,
+    /// When `peer_connection` was established.
+    connect_time: Duration,
+    /// When the last failed attempt began, or the last peer connection ended.
+    failure_time: Duration,
     /// Whether an attempt has ended, either way, since this relay started or was paused.
     is_resolved: bool,
     /// Whether the relay was lost by a timeout, so that it may be running behind a partition.
@@ -159,6 +165,9 @@ impl Peer {
             failure_count: 0,
             is_resolved: false,
             is_silent: false,
+            connect_time: Duration::ZERO,
+            failure_time: Duration::ZERO,
+            attempt_time: Duration::ZERO,
             absence,
             latency: PeerLatency::default(),
             duplicates: DuplicateDetector::default(),

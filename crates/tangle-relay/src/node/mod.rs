@@ -260,6 +260,11 @@ impl RelayNode {
         self.mesh.get_connected_count()
     }
 
+    /// Tells whether the listener admits the connections of other relays first, and therefore drops no SYN.
+    pub fn are_relays_expected(&self) -> bool {
+        self.mesh.are_relays_expected()
+    }
+
     /// Returns the relay's gauges and counters. It visits every stored tangle.
     pub fn get_status(&mut self) -> RelayStatus {
         self.roles.get_status((&self.mesh, &self.engine, &self.shards), &self.options.limits, self.counters)

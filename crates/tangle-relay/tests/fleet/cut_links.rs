@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tangle_core::TangleId;
-use tangle_virtual::HostId;
+use tangle_virtual::{HostId, NetworkOptions};
 
 use crate::fleet::Fleet;
 
@@ -81,4 +81,59 @@ fn a_device_stops_moving_if_every_relay_is_isolated() {
     fleet.network.run_for(Duration::from_secs(30));
     let new_count = fleet.sum_statuses(|status| status.counters.session_count) - session_count;
     assert!(new_count <= 16, "{new_count} sessions");
+}
+
+#[test]
+fn healing_a_partition_moves_no_device() {
+    let latency = Duration::from_millis(4)..=Duration::from_millis(6);
+    let mut fleet = Fleet::create_with(40, 5, NetworkOptions { latency, ..NetworkOptions::default() });
+    fleet.start_relays();
+    let (_, feeds) = fleet.start_author(4);
+    let readers = Vec::from_iter((0..32).map(|_| fleet.start_follower(&feeds)));
+    for (index, &reader) in readers.iter().enumerate() {
+        fleet.wait_until_device_is_current(reader);
+        let others = fleet.hosts.iter().enumerate().filter(|(other, _)| *other != 32 + index % 8);
+        fleet.network.cut_links(others.map(|(_, &relay)| (reader, relay)));
+        [false, true].into_iter().for_each(|is_online| fleet.set_online(reader, is_online));
+    }
+    fleet.network.run_for(Duration::from_secs(45));
+    assert_eq!((32..40).map(|index| fleet.get_status(index).connection_count).min(), Some(4));
+    fleet.network.heal_links();
+    let side = Vec::from_iter(fleet.hosts[32..].iter().chain(&readers).copied());
+    for partition_ms in [20_000, 2_100, 20_700] {
+        let list_gateways = |fleet: &mut Fleet| {
+            Vec::from_iter(readers.iter().map(|&reader| fleet.get_device(reader).get_status().relay_address))
+        };
+        let gateways = list_gateways(&mut fleet);
+        fleet.network.partition_hosts(&side);
+        fleet.network.run_for(Duration::from_millis(partition_ms));
+        fleet.network.heal_links();
+        fleet.network.run_for(Duration::from_secs(15));
+        assert_eq!(list_gateways(&mut fleet), gateways, "after a partition of {partition_ms} ms");
+        assert!(readers.iter().all(|&reader| fleet.get_device(reader).is_current()));
+    }
+}
+
+#[test]
+fn listeners_stay_protected_while_dead_relays_are_included() {
+    let mut fleet = Fleet::start(5);
+    (0..3).for_each(|index| fleet.kill_relay(index));
+    fleet.assert_during(Duration::from_secs(10), |fleet| {
+        (3..5).all(|index| !fleet.get_node(index).are_relays_expected())
+    });
+    assert_eq!(fleet.get_status(3).fleet.map(|log| (log.leader, log.view)), Some((None, 0)));
+    fleet.start_relay(0);
+    assert!(fleet.get_node(0).are_relays_expected(), "a relay that starts must admit the others");
+}
+
+#[test]
+fn only_the_excluded_end_of_a_cut_link_expects_relays() {
+    let mut fleet = Fleet::start(5);
+    cut_link(&mut fleet, 0, 1);
+    fleet.network.run_for(Duration::from_secs(10));
+    for index in 0..5 {
+        let is_included = fleet.get_status(index).fleet.unwrap().is_included;
+        assert_eq!(fleet.get_node(index).are_relays_expected(), !is_included, "relay {index}");
+    }
+    assert!((0..2).any(|index| fleet.get_node(index).are_relays_expected()));
 }
