@@ -42,7 +42,8 @@ pub use types::*;
 pub mod gateway_policy {
     pub use crate::limits::RECEIPT_RETRY_INTERVAL;
     pub use crate::node::gateway::{
-        Dialer, MAX_STALL_DOUBLINGS, MIN_MOVE_INTERVAL, PROBE_TIMEOUT, STALL_TIMEOUT, StallAdvice, Timeouts,
-        WELCOME_TIMEOUT,
+        AttemptFailure, BACKGROUND_ATTEMPT_INTERVAL, Backoff, BackoffRule, Dialer, MAX_QUEUED_TIME, MAX_REFUSAL_DELAY,
+        MAX_STALL_DOUBLINGS, MIN_MOVE_INTERVAL, MIN_RETURN_INTERVAL, PROBE_TIMEOUT, STALL_TIMEOUT, StallAdvice,
+        Timeouts, WELCOME_TIMEOUT,
     };
 }

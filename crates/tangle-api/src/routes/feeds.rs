@@ -41,6 +41,7 @@ pub async fn list_feeds(caller: Caller) -> ApiResult<Json<FeedList>> {
         let feeds = feeds.into_iter().enumerate();
         feeds.map(|(index, feed)| describe_feed(node, feed, index < MAX_PREVIEWED_FEED_COUNT)).collect()
     };
+    caller.device.confirm_gateway().await?;
     let feeds: Vec<Feed> = caller.device.read_committed(describe_feeds).await?;
     let mut feeds = Vec::from_iter(feeds.into_iter().map(|feed| redact_read_state(&caller, feed)));
     feeds.sort_by_cached_key(|feed| (feed.name.to_lowercase(), feed.id.clone()));
@@ -52,6 +53,7 @@ pub async fn list_feeds(caller: Caller) -> ApiResult<Json<FeedList>> {
 pub async fn get_feed(caller: Caller, Path(feed): Path<String>) -> ApiResult<Json<Feed>> {
     let feed = caller.resolve_feed(&feed).await?;
     let describe = move |node: &mut DeviceNode| describe_feed(node, feed, true);
+    caller.device.confirm_gateway().await?;
     Ok(Json(redact_read_state(&caller, caller.device.read_committed(describe).await?)))
 }
 

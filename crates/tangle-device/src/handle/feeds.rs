@@ -32,10 +32,12 @@ impl Device {
     }
 
     pub async fn list_feeds(&self) -> Result<Vec<FeedStatus>> {
+        self.confirm_gateway().await?;
         self.read_committed(|node| node.list_feeds()).await
     }
 
     pub async fn get_feed(&self, feed: TangleId) -> Result<FeedStatus> {
+        self.confirm_gateway().await?;
         self.read_committed(move |node| node.get_feed(feed)).await
     }
 

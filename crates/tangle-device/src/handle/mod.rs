@@ -207,7 +207,9 @@ impl Device {
 
     /// Returns whether the device became current within `timeout`. Returns at once if it is offline or has no network.
     pub async fn wait_until_current(&self, timeout: Duration) -> Result<bool> {
-        self.wait_while(timeout, DeviceNode::uses_relays, |node| node.is_current()).await
+        self.call(|node, now| Ok(node.request_gateway_confirmation(now))).await?;
+        self.wait_while(timeout, DeviceNode::uses_relays, |node| node.is_current() && !node.is_confirming_gateway())
+            .await
     }
 
     /// Returns whether the own `post` of `feed` became saved within `timeout`.
@@ -254,7 +256,17 @@ impl Device {
         self.wait_while(CATCH_UP_TIMEOUT, DeviceNode::is_catch_up_expected, condition).await
     }
 
+    /// Makes `is_current` as reliable in the background as in the foreground. If the gateway has not answered for 5 s,
+    /// this takes a round trip, or until the connection has timed out. The methods that return `is_current` call it.
+    pub async fn confirm_gateway(&self) -> Result<()> {
+        if let Some(timeout) = self.call(|node, now| Ok(node.request_gateway_confirmation(now))).await? {
+            self.wait_while(timeout, |_| true, |node| !node.is_confirming_gateway()).await?;
+        }
+        Ok(())
+    }
+
     pub async fn get_status(&self) -> Result<Status> {
+        self.confirm_gateway().await?;
         let addresses = self.list_listen_addresses();
         let status = self.call(|node, _| {
             node.set_listen_addresses(addresses);
@@ -274,7 +286,7 @@ impl Device {
     }
 
     /// In the background the device sends few packets, gets live posts within 5 s, and may take 120 s to notice
-    /// a dead relay. After the return to the foreground it is current again in one round trip.
+    /// a dead relay, unless its status is read. After the return to the foreground it is current again in one round trip.
     pub async fn set_background(&self, is_background: bool) -> Result<()> {
         self.call(move |node, now| {
             node.set_background(now, is_background);

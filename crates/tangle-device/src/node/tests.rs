@@ -66,24 +66,45 @@ impl Io for AttemptCounter {
     fn spawn_job(&mut self, _: tangle_store::Job) {}
 }
 
-#[test]
-fn gateway_backs_off_from_unreachable_relays_only_in_the_background() {
-    let count_attempts_in_a_minute = |is_background| {
-        let (mut context, mut io) = (Context::create_for_test(1), AttemptCounter(0));
-        let mut gateway = Gateway::load(&mut context, true);
-        let operator_key = SecretKey::from_bytes([2; 32]).public_key();
-        gateway.set_network(&mut context, NetworkTicket { operator_key, addresses: vec!["relay:1".into()] }).unwrap();
-        gateway.set_background(is_background);
-        for step in 0..600 {
-            let now = Time { monotonic: Duration::from_millis(100) * step, unix_ms: 0 };
-            gateway.flush(&mut context, now, &mut io, true);
-            gateway.handle_closed(&mut context, now, ConnectionId(io.0), &DisconnectReason::ClosedByPeer);
-        }
-        io.0
+/// Returns the times in a minute at which a device dials one of `relay_count` relays, if each attempt ends with `reason`.
+fn list_attempt_times(seed: u8, relay_count: usize, is_background: bool, reason: &DisconnectReason) -> Vec<Duration> {
+    let (mut context, mut io) = (Context::create_for_test(seed), AttemptCounter(0));
+    let mut gateway = Gateway::load(&mut context, true);
+    let operator_key = SecretKey::from_bytes([2; 32]).public_key();
+    let addresses = (0..relay_count).map(|index| format!("relay:{index}")).collect();
+    gateway.set_network(&mut context, NetworkTicket { operator_key, addresses }).unwrap();
+    gateway.set_background(is_background);
+    let is_attempt_time = |&monotonic: &Duration| {
+        let now = Time { monotonic, unix_ms: 0 };
+        gateway.flush(&mut context, now, &mut io, true);
+        gateway.handle_closed(&mut context, now, ConnectionId(io.0), reason)
     };
-    assert!(count_attempts_in_a_minute(false) > 100);
-    // The first attempt, and one every 2 s from the first retry on.
-    assert_eq!(count_attempts_in_a_minute(true), 1 + 30);
+    (0..6000).map(|step| Duration::from_millis(10) * step).filter(is_attempt_time).collect()
+}
+
+#[test]
+fn gateway_backs_off_with_jitter_after_every_kind_of_failed_attempt() {
+    let [refused, full] = ["Connection refused", "the peer is at its connection limit; retry in a few seconds"]
+        .map(|text| DisconnectReason::Failed(text.into()));
+    // Each case has the bounds of the time between two attempts, in milliseconds.
+    let cases = [
+        (false, &refused, 500..=1010),
+        (false, &DisconnectReason::TimedOut, 500..=1010),
+        (true, &refused, 1800..=2210),
+        (false, &full, 2000..=4010),
+        (false, &DisconnectReason::Reset, 2000..=4010),
+        (true, &DisconnectReason::ClosedByPeer, 2000..=4010),
+    ];
+    for ((is_background, reason, expected), relay_count) in cases.iter().flat_map(|case| [(case, 1), (case, 40)]) {
+        let [times, other_times] = [1, 2].map(|seed| list_attempt_times(seed, relay_count, *is_background, reason));
+        let intervals = Vec::from_iter(times.windows(2).map(|pair| (pair[1] - pair[0]).as_millis()));
+        assert!(
+            intervals.len() > 14 && intervals[8..].iter().all(|ms| expected.contains(ms)),
+            "{reason}: {intervals:?}"
+        );
+        assert!(relay_count == 1 || intervals[0] <= 20, "the second relay was dialled after {} ms", intervals[0]);
+        assert_ne!(times[10..14], other_times[10..14], "two devices dial in step");
+    }
 }
 
 #[test]

@@ -122,3 +122,34 @@ fn the_wait_at_a_home_counts_towards_the_5_s() {
         assert!(durations.iter().sum::<Duration>() < 5 * SECOND + 3 * ROUND_TRIP, "{durations:?}");
     }
 }
+
+/// Does what the methods of `Device` that return `is_current` do first, and returns how long that took.
+fn confirm_gateway(world: &mut World, device: HostId) -> Option<Duration> {
+    world.call(device, |node, now| node.request_gateway_confirmation(now))?;
+    Some(world.wait_until(device, |node| !node.is_confirming_gateway()))
+}
+
+#[test]
+fn a_status_request_confirms_a_live_gateway_at_most_once_in_5_s() {
+    let (mut world, _, reader, _) = start_world();
+    let gateway = world.find_gateway(reader);
+    for _ in 0..2 {
+        assert!(confirm_gateway(&mut world, reader).is_some_and(|duration| duration < 2 * ROUND_TRIP));
+        world.network.run_for(4 * SECOND);
+        assert_eq!(confirm_gateway(&mut world, reader), None);
+        world.network.run_for(60 * SECOND);
+        assert!(world.get_status(reader).is_current && world.find_gateway(reader) == gateway);
+    }
+}
+
+#[test]
+fn a_status_request_ends_is_current_behind_a_dead_gateway() {
+    let (mut world, writer, reader, feed) = start_world();
+    let gateway = world.find_gateway(reader);
+    world.network.set_paused(gateway, true);
+    world.publish(writer, feed, 1).unwrap();
+    world.network.run_for(10 * SECOND);
+    assert!(confirm_gateway(&mut world, reader).is_some_and(|duration| duration <= 3 * SECOND));
+    assert!(!world.get_status(reader).is_current);
+    assert!(world.wait_for_post_count(reader, feed, 1) < SECOND);
+}

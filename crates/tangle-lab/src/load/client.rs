@@ -64,6 +64,11 @@ impl Context<'_> {
         self.options.keeps_gateway || self.recorder.start_time.is_none()
     }
 
+    /// Tells whether the session follows the rules of 5e1c89f8 where those differ from the shipped ones.
+    pub fn has_released_rules(&self) -> bool {
+        self.signer.0 % 100 < self.options.released_percent
+    }
+
     pub fn forget_connection(&mut self, connection: ConnectionId) {
         self.shared.session_indexes.remove(&connection);
     }

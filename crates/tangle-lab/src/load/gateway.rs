@@ -6,14 +6,15 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 use tangle_core::PublicKey;
 use tangle_device::gateway_policy::{
-    Dialer, MAX_STALL_DOUBLINGS, MIN_MOVE_INTERVAL, PROBE_TIMEOUT, STALL_TIMEOUT, StallAdvice, Timeouts,
-    WELCOME_TIMEOUT,
+    AttemptFailure, Dialer, MAX_QUEUED_TIME, MAX_REFUSAL_DELAY, MAX_STALL_DOUBLINGS, MIN_MOVE_INTERVAL,
+    MIN_RETURN_INTERVAL, PROBE_TIMEOUT, STALL_TIMEOUT, StallAdvice, Timeouts, WELCOME_TIMEOUT,
 };
 use tangle_sync::{
     ConnectionId, ConnectionInfo, ControlMessage, DisconnectReason, Features, Refusal, RefusalCode, Salt,
     send_control_message,
 };
 
+use super::backoff::EmulatedBackoff;
 use super::client::Context;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,6 +31,7 @@ struct Link {
     /// False while its frames are the early data of an attempt.
     is_established: bool,
     is_welcomed: bool,
+    start_time: Duration,
     /// When the device leaves, if the relay has said that it is slow.
     move_time: Option<Duration>,
     refusal: Option<Refusal>,
@@ -61,13 +63,15 @@ pub(super) struct Gateway {
     pub sends_early_data: bool,
     link: Option<Link>,
     /// Present from the first attempt until a `Welcome`, since it holds every relay's address.
-    dialer: Option<Box<Dialer>>,
+    dialer: Option<Box<Dialer<EmulatedBackoff>>>,
     /// The attempts of the dialer with their relays, including those that it has closed.
     attempts: Vec<(ConnectionId, usize)>,
     round_trip: Option<Duration>,
     /// The relays that each new dialer avoids, and until when.
     slow_relays: Vec<(usize, Duration)>,
     next_move_time: Duration,
+    /// The relays to which a probe has moved the device, and when.
+    probe_moves: Vec<(usize, Duration)>,
     /// The gateways in a row that were replaced for lack of progress after their `Welcome`, and before it.
     replacement_count: u32,
     unanswered_count: u32,
@@ -86,6 +90,7 @@ impl Gateway {
             round_trip,
             slow_relays,
             next_move_time,
+            probe_moves: Vec::new(),
             replacement_count,
             unanswered_count: 0,
         }
@@ -142,9 +147,10 @@ impl Gateway {
         LinkChange::None
     }
 
-    fn get_dialer(&mut self, context: &mut Context) -> &mut Dialer {
+    fn get_dialer(&mut self, context: &mut Context) -> &mut Dialer<EmulatedBackoff> {
         self.dialer.get_or_insert_with(|| {
-            let (relays, mut dialer) = (&context.options.relays, Box::<Dialer>::default());
+            let backoff = EmulatedBackoff::new(context.has_released_rules());
+            let (relays, mut dialer) = (&context.options.relays, Box::new(Dialer::new(backoff)));
             dialer.set_addresses(relays.iter().map(|relay| relay.address.clone()).collect(), &[], context.rng);
             dialer.prefer_address(context.now, &relays[self.relay_index].address, Duration::from_secs(1));
             for (index, end_time) in &self.slow_relays {
@@ -196,6 +202,7 @@ impl Gateway {
     pub fn handle_connected(&mut self, context: &mut Context, id: ConnectionId, info: &ConnectionInfo) -> LinkChange {
         if let Some(&(_, index)) = self.link.iter().flat_map(|link| &link.probes).find(|(probe, _)| *probe == id) {
             self.relay_index = index;
+            self.probe_moves.push((index, context.now.monotonic));
             self.disconnect(context, false);
             return LinkChange::Replaced;
         }
@@ -250,8 +257,14 @@ impl Gateway {
             && let Some(link) = &link
         {
             let address = &context.options.relays[link.relay_index].address;
-            dialer.record_failure(now, address, &reason.to_string(), Duration::ZERO, context.rng);
-            link.refusal.iter().for_each(|refusal| dialer.record_refusal(now, address, refusal, context.rng));
+            let refusal = link.refusal.as_ref().filter(|_| !link.is_welcomed);
+            let delay = refusal.map_or(Duration::ZERO, |refusal| refusal.retry_after.min(MAX_REFUSAL_DELAY));
+            dialer.record_failure(now, address, &reason.to_string(), delay, context.rng);
+            match &link.refusal {
+                Some(refusal) => dialer.record_refusal(now, address, refusal, context.rng),
+                None if link.is_welcomed => {}
+                None => dialer.back_off(now, AttemptFailure::from_reason(reason), context.rng),
+            }
         }
         if link.is_some() { LinkChange::Replaced } else { LinkChange::None }
     }
@@ -267,8 +280,10 @@ impl Gateway {
     pub fn start_probes(&mut self, context: &mut Context, keys: &[PublicKey]) {
         let (Some(link), relays) = (&mut self.link, &context.options.relays) else { return };
         link.cancel_probes(context);
-        link.probe_deadline = Some(context.now.monotonic + PROBE_TIMEOUT);
+        link.probe_deadline = Some(context.now.monotonic + PROBE_TIMEOUT + link.timeouts.get_stall_extension());
+        self.probe_moves.retain(|(_, time)| context.now.monotonic < *time + MIN_RETURN_INTERVAL);
         let indexes = (0..relays.len()).filter(|index| keys.contains(&relays[*index].key) && !context.keeps_gateway());
+        let indexes = indexes.filter(|index| self.probe_moves.iter().all(|(moved, _)| moved != index));
         for index in Vec::from_iter(indexes) {
             link.probes.push((context.connect(&relays[index], false), index));
         }
@@ -281,8 +296,10 @@ impl Gateway {
         }
     }
 
-    pub fn handle_queued(&mut self) {
-        if let Some(link) = self.link.as_mut().filter(|link| !link.is_welcomed) {
+    pub fn handle_queued(&mut self, now: Duration) {
+        if let Some(link) =
+            self.link.as_mut().filter(|link| !link.is_welcomed && now < link.start_time + MAX_QUEUED_TIME)
+        {
             (self.unanswered_count, link.stall_time) = (MAX_STALL_DOUBLINGS, None);
         }
     }
@@ -326,6 +343,7 @@ impl Link {
             salt,
             is_established,
             is_welcomed,
+            start_time: context.now.monotonic,
             move_time,
             refusal,
             stall_time,

@@ -4,6 +4,7 @@
 //! of a process share one graph for each feed, and each has only the set of that graph's entries that it has received.
 //! A post is checked against the one that was signed, in place of its signature. So the generator measures relays.
 
+mod backoff;
 pub mod bare_server;
 mod channel;
 mod client;

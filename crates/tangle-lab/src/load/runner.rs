@@ -23,6 +23,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const LOG_INTERVAL: Duration = Duration::from_secs(10);
 const WAIT_TIMEOUT: Duration = Duration::from_secs(300);
+/// It sets [`LoadOptions::released_percent`], also in the processes that a benchmark starts.
+const RELEASED_PERCENT_VARIABLE: &str = "TANGLE_RELEASED_DEVICE_PERCENT";
 
 #[derive(Clone)]
 pub struct LoadOptions {
@@ -41,6 +43,8 @@ pub struct LoadOptions {
     /// Whether a session leaves its relay only if that is silent or closes, so that a benchmark decides each relay's
     /// load. Otherwise it also leaves a slow one, as a device does.
     pub keeps_gateway: bool,
+    /// The share of the people whose devices back off as in 5e1c89f8.
+    pub released_percent: usize,
     /// If present, the empty timeline that each thread fills.
     pub timeline: Option<Timeline>,
     /// The limit of [`Load::wait_until`].
@@ -69,6 +73,10 @@ impl LoadOptions {
             max_unsaved_count,
             is_setup,
             skips_third_receipt: false,
+            released_percent: std::env::var(RELEASED_PERCENT_VARIABLE).map_or(0, |text| {
+                text.parse()
+                    .unwrap_or_else(|_| panic!("{RELEASED_PERCENT_VARIABLE} is {text:?}, not a number from 0 to 100"))
+            }),
             keeps_gateway,
             timeline,
             timeout,

@@ -57,7 +57,8 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
 /// Returns the memory of each large sync to the operating system, until the device stops.
 async fn release_memory_when_idle(device: &Device) {
     let (mut changes, mut released_post_count) = (device.watch_changes(), 0);
-    let get_post_count = async || device.get_status().await.map_or(0, |status| status.received_post_count);
+    // `Device::get_status` would wake the radio of a device in the background.
+    let get_post_count = async || device.call(|node, _| Ok(node.get_status().received_post_count)).await.unwrap_or(0);
     let release = async {
         while changes.changed().await.is_ok() {
             let previous_count = get_post_count().await;

@@ -1,4 +1,4 @@
-//! Connects to one of several addresses, with staggered parallel attempts and a long backoff only from other versions.
+//! Connects to one of several addresses, with staggered parallel attempts and a backoff after each failure.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -6,6 +6,8 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::SliceRandom;
 use tangle_sync::{ConnectionId, DisconnectReason, Io, Refusal, RefusalCode, Time};
+
+use super::backoff::{AttemptFailure, BACKGROUND_ATTEMPT_INTERVAL, Backoff, BackoffRule};
 
 /// The next attempt starts this long after the first, twice this long after the second, and so on up to
 /// `MAX_STAGGER_STEPS`. It is what a frozen relay costs, and exceeds a handshake over a 100 ms round trip.
@@ -15,9 +17,6 @@ const MIN_STAGGER: Duration = Duration::from_millis(60);
 const MAX_STAGGER_STEPS: u32 = 3;
 /// An address gets no second attempt for this long, so that a busy relay is not given more handshakes.
 const PARALLEL_ATTEMPT_INTERVAL: Duration = Duration::from_millis(1500);
-/// After a failure, the next address is tried after this long times the number of earlier failures.
-const FAILURE_DELAY_STEP: Duration = Duration::from_millis(20);
-const MAX_FAILURE_DELAY: Duration = Duration::from_millis(300);
 /// An address that failed or disconnected is tried again after one to two times this long.
 const ADDRESS_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// Fallback addresses are tried, and the network counts as unreachable, after this many attempts at most.
@@ -25,11 +24,6 @@ const ROUND_LENGTH: usize = 4;
 /// From then on one in this many attempts goes to a fallback, which would otherwise wait behind a long roster.
 const FALLBACK_PERIOD: u32 = 3;
 const MIN_VERSION_BACKOFF: Duration = Duration::from_secs(2);
-/// With backoff, the time between attempts once the network counts as unreachable. A round takes under 10 s.
-const BACKOFF_DELAY: Duration = Duration::from_secs(2);
-/// After the second refusal for overload in a row, no relay is dialled for half to all of the first. Each further one doubles that.
-const MIN_OVERLOAD_PAUSE: Duration = Duration::from_millis(250);
-const MAX_OVERLOAD_PAUSE: Duration = Duration::from_secs(4);
 const MAX_AVOIDANCE: Duration = Duration::from_secs(300);
 
 struct Candidate {
@@ -40,8 +34,7 @@ struct Candidate {
     backoff: Duration,
 }
 
-#[derive(Default)]
-pub struct Dialer {
+pub struct Dialer<Rule = Backoff> {
     /// In random order, which spreads the devices of a failed relay over all others.
     candidates: Vec<Candidate>,
     next_index: usize,
@@ -49,6 +42,8 @@ pub struct Dialer {
     attempts: BTreeMap<ConnectionId, String>,
     attempt_count: u32,
     failure_count: u32,
+    backoff: Rule,
+    last_attempt_time: Duration,
     has_backoff: bool,
     pub skips_fallbacks: bool,
     pub next_attempt_time: Option<Duration>,
@@ -68,7 +63,35 @@ pub struct Dialer {
     pub round_trip: Option<Duration>,
 }
 
-impl Dialer {
+impl Default for Dialer {
+    fn default() -> Self {
+        Self::new(Backoff::default())
+    }
+}
+
+impl<Rule: BackoffRule> Dialer<Rule> {
+    pub fn new(backoff: Rule) -> Self {
+        Self {
+            candidates: Vec::new(),
+            next_index: 0,
+            attempts: BTreeMap::new(),
+            attempt_count: 0,
+            failure_count: 0,
+            backoff,
+            last_attempt_time: Duration::ZERO,
+            has_backoff: false,
+            skips_fallbacks: false,
+            next_attempt_time: None,
+            last_error: None,
+            avoided: BTreeMap::new(),
+            refusal_count: 0,
+            pause_end_time: Duration::ZERO,
+            failed_addresses: BTreeSet::new(),
+            preference: None,
+            round_trip: None,
+        }
+    }
+
     /// Replaces the addresses. Those in `fallbacks` are tried only after others have failed.
     pub fn set_addresses(&mut self, addresses: Vec<String>, fallbacks: &[String], rng: &mut impl Rng) {
         let next_candidate = self.candidates.get(self.next_index).filter(|candidate| !candidate.is_fallback);
@@ -109,10 +132,8 @@ impl Dialer {
     }
 
     pub fn record_refusal(&mut self, now: Time, address: &str, refusal: &Refusal, rng: &mut impl Rng) {
-        if self.refusal_count > 0 && matches!(refusal.code, RefusalCode::Overloaded | RefusalCode::ConnectionLimit) {
-            let pause = (MIN_OVERLOAD_PAUSE * (1 << (self.refusal_count - 1).min(8))).min(MAX_OVERLOAD_PAUSE);
-            self.pause_end_time = now.monotonic + pause.mul_f64(rng.random_range(0.5..1.0));
-        }
+        let is_overloaded = matches!(refusal.code, RefusalCode::Overloaded | RefusalCode::ConnectionLimit);
+        self.back_off(now, if is_overloaded { AttemptFailure::Refused } else { AttemptFailure::Unreachable }, rng);
         self.refusal_count += 1;
         self.failed_addresses.clear();
         self.avoid_address(now, address, refusal.retry_after);
@@ -125,6 +146,20 @@ impl Dialer {
 
     pub fn record_success(&mut self) {
         (self.last_error, self.refusal_count) = (None, 0);
+        self.reset_backoff();
+    }
+
+    /// Follows each proof that a gateway works, so that its loss finds no backoff from earlier failures.
+    pub fn reset_backoff(&mut self) {
+        self.backoff.reset();
+        self.pause_end_time = Duration::ZERO;
+    }
+
+    /// Delays the next attempt. While others run, the delay counts from the start of the last, so their failures do not add up.
+    pub fn back_off(&mut self, now: Time, failure: AttemptFailure, rng: &mut impl Rng) {
+        let start_time = if self.attempts.is_empty() { now.monotonic } else { self.last_attempt_time };
+        self.pause_end_time = start_time + self.backoff.record_failure(failure, self.is_backing_off(), rng);
+        self.next_attempt_time = Some(self.pause_end_time.max(now.monotonic));
     }
 
     /// Makes the next round start at `address`, which has just worked, unless it has been preferred for `max_duration`.
@@ -139,15 +174,15 @@ impl Dialer {
 
     /// Chooses whether to try rarely while the network is unreachable. Turning that off allows an attempt at once.
     pub fn set_backoff(&mut self, has_backoff: bool) {
-        self.has_backoff = has_backoff;
-        if !has_backoff && self.attempts.is_empty() {
-            self.next_attempt_time = None;
+        if std::mem::replace(&mut self.has_backoff, has_backoff) && !has_backoff && self.attempts.is_empty() {
+            (self.next_attempt_time, self.pause_end_time) = (None, Duration::ZERO);
         }
     }
 
     /// Lets every address be tried at once.
     pub fn clear_delays(&mut self) {
-        (self.refusal_count, self.pause_end_time) = (0, Duration::ZERO);
+        self.refusal_count = 0;
+        self.reset_backoff();
         self.candidates.iter_mut().for_each(|candidate| candidate.ready_time = Duration::ZERO);
     }
 
@@ -194,14 +229,14 @@ impl Dialer {
         candidate.ready_time = now.monotonic + PARALLEL_ATTEMPT_INTERVAL;
         self.attempts.insert(connect(&candidate.address), candidate.address.clone());
         self.next_index = if fallback.is_some() { self.next_index } else { index + 1 };
-        self.attempt_count += 1;
+        (self.attempt_count, self.last_attempt_time) = (self.attempt_count + 1, now.monotonic);
         let is_preferred = self.preference.as_ref().is_some_and(|(address, _)| *address == candidate.address);
         let delay = match self.round_trip.filter(|_| is_preferred && self.attempt_count == 1) {
-            _ if self.is_backing_off() => BACKOFF_DELAY,
+            _ if self.is_backing_off() => BACKGROUND_ATTEMPT_INTERVAL,
             Some(round_trip) => (2 * round_trip).clamp(MIN_STAGGER, STAGGER),
             None => STAGGER * self.attempt_count.min(MAX_STAGGER_STEPS),
         };
-        self.next_attempt_time = Some(now.monotonic + delay);
+        self.next_attempt_time = Some(now.monotonic + delay.max(self.backoff.get_attempt_interval()));
     }
 
     /// Abandons all attempts.
@@ -236,11 +271,9 @@ impl Dialer {
             candidate.backoff = backoff;
         }
         self.record_failure(now, &address, &reason.to_string(), backoff, rng);
-        let retry_time = now.monotonic + (FAILURE_DELAY_STEP * self.failure_count).min(MAX_FAILURE_DELAY);
         self.failure_count += 1;
         self.failed_addresses.extend((self.failed_addresses.len() < ROUND_LENGTH).then_some(address));
-        let retry_time = if self.is_backing_off() { now.monotonic + BACKOFF_DELAY } else { retry_time };
-        self.next_attempt_time = Some(self.next_attempt_time.map_or(retry_time, |time| time.min(retry_time)));
+        self.back_off(now, AttemptFailure::from_reason(reason), rng);
         true
     }
 

@@ -117,6 +117,7 @@ impl Gateway {
             timeouts: Timeouts::from_round_trip(Duration::ZERO),
             expiry_time: None,
             probe: Probe::Due(now.monotonic),
+            confirmation_time: now.monotonic,
         });
         self.progress.handle_new_session();
         self.trust_session_if_listed();

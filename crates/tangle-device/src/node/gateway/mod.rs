@@ -1,5 +1,6 @@
 //! The device's one relay connection: choosing it, authenticating it against the roster, and replacing it.
 
+mod backoff;
 mod dialer;
 mod disk_stall;
 mod establish;
@@ -22,12 +23,13 @@ use tangle_sync::{
     send_control_message,
 };
 
+pub use self::backoff::{AttemptFailure, BACKGROUND_ATTEMPT_INTERVAL, Backoff, BackoffRule};
 pub use self::dialer::Dialer;
 use self::disk_stall::DiskStallTimer;
 use self::probe::Probe;
 use self::progress::ProgressTracker;
-pub use self::relay_probes::PROBE_TIMEOUT;
 use self::relay_probes::RelayProbes;
+pub use self::relay_probes::{MIN_RETURN_INTERVAL, PROBE_TIMEOUT};
 use self::roster_check::RosterCheck;
 pub use self::stall_advice::StallAdvice;
 pub use self::timeouts::Timeouts;
@@ -39,11 +41,11 @@ pub const STALL_TIMEOUT: Duration = Duration::from_secs(4);
 /// The same for the `Welcome`, which takes one round trip between relays.
 pub const WELCOME_TIMEOUT: Duration = Duration::from_millis(750);
 /// For this long after `Hello`, each `Queued` restarts that wait.
-const MAX_QUEUED_TIME: Duration = Duration::from_secs(10);
+pub const MAX_QUEUED_TIME: Duration = Duration::from_secs(10);
 /// Each timeout doubles with each replacement that does not help, up to this many times.
 pub const MAX_STALL_DOUBLINGS: u32 = 3;
 /// A relay that refused the connection is not tried for its retry time, up to this long, even if all others fail.
-const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(5);
+pub const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(5);
 /// A gateway is replaced after one to two times this long, if another relay answers. One that was removed from the
 /// roster would otherwise keep its devices for good, by not telling them.
 const SESSION_LIFETIME: Duration = Duration::from_secs(6 * 3600);
@@ -120,6 +122,8 @@ struct Session {
     is_background: bool,
     timeouts: Timeouts,
     probe: Probe,
+    /// When the last answered probe left, or the session went into the background.
+    confirmation_time: Duration,
     /// `None` once the session's lifetime is over, or its relay is slow.
     expiry_time: Option<Duration>,
 }
@@ -253,7 +257,8 @@ impl Gateway {
         };
         if std::mem::replace(&mut session.is_background, self.is_background) != self.is_background {
             send_control_message(io, session.connection, &ControlMessage::Background(self.is_background));
-            session.timeouts.apply_to_transport(io, session.connection, self.is_background);
+            session.confirmation_time = now.monotonic;
+            session.apply_timeouts(io);
         }
         take_due_timer(&mut session.expiry_time, now);
         if session.expiry_time.is_none() && self.dialer.has_failed() {
@@ -290,6 +295,9 @@ impl Gateway {
         if !is_waiting {
             (self.replacement_count, session.stall_advice) = Default::default();
         }
+        if session.key_status.is_some() {
+            self.dialer.reset_backoff();
+        }
         self.dialer.stop(io);
     }
 
@@ -316,6 +324,9 @@ impl Gateway {
             (Some(session), DisconnectReason::TimedOut) => session.timeouts.get_keepalive_timeout(),
             _ => Duration::ZERO,
         };
+        if self.session.as_ref().is_some_and(|session| session.key_status.is_none() && session.refusal.is_none()) {
+            self.dialer.back_off(now, AttemptFailure::from_reason(reason), &mut context.rng);
+        }
         self.end_session(context, now, &reason.to_string(), silence);
         true
     }
@@ -331,7 +342,10 @@ impl Gateway {
         let session = self.session.as_mut()?;
         session.refusal = None;
         match message {
-            ControlMessage::Homes(homes) if homes.is_empty() => session.handle_probe_answer(now, io),
+            ControlMessage::Homes(homes) if homes.is_empty() => {
+                session.handle_probe_answer(now, io);
+                context.record_change();
+            }
             ControlMessage::Welcome { status, features } => {
                 session.features = features;
                 if session.key_status.replace(status).is_none() {

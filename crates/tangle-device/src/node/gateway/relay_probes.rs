@@ -15,7 +15,7 @@ use crate::node::Context;
 /// How long a handshake may take on a fast link.
 pub const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A device moves to a relay at most once in this time. That relay may refuse it, or lack its own partner.
-const MIN_RETURN_INTERVAL: Duration = Duration::from_secs(10);
+pub const MIN_RETURN_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct RelayProbes {

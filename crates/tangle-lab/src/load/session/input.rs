@@ -55,7 +55,7 @@ impl Session {
                 self.gateway.handle_stall_advice(context.now.monotonic, should_stay)
             }
             ControlMessage::ProbeRelays(keys) => self.gateway.start_probes(context, &keys),
-            ControlMessage::Queued => self.gateway.handle_queued(),
+            ControlMessage::Queued => self.gateway.handle_queued(context.now.monotonic),
             ControlMessage::Refused(refusal) => {
                 tracing::debug!(%refusal, "the relay refused a request");
                 context.recorder.progress.counts.refusal_count += 1;
