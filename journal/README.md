@@ -78,6 +78,7 @@ code of its time; [docs/](../docs/README.md) describes the present. [bugs/](bugs
 - [A relay that is added during an outage](provisional-relays.md)
 - [Purges and reinstatements in one commit](moderation-commits.md)
 - [Which copies a device must keep](own-copies.md)
+- [Elections under delay](election-backoff.md)
 
 ## Devices
 
@@ -100,6 +101,7 @@ code of its time; [docs/](../docs/README.md) describes the present. [bugs/](bugs
 - [The roles of a converted feed](converted-feed-roles.md)
 - [Requests for receipts that do not repeat](receipt-watches.md)
 - [An escrow for private epochs](private-epoch-escrow.md)
+- [Loops that add reconnects](reconnect-loops.md)
 
 ## Testing
 
