@@ -99,6 +99,7 @@ code of its time; [docs/](../docs/README.md) describes the present. [bugs/](bugs
 - [Search](search.md)
 - [Getting every private message to its recipient](conversations.md)
 - [The roles of a converted feed](converted-feed-roles.md)
+- [The post format of a recovered key](recovery-key-format.md)
 - [Requests for receipts that do not repeat](receipt-watches.md)
 - [An escrow for private epochs](private-epoch-escrow.md)
 - [Loops that add reconnects](reconnect-loops.md)

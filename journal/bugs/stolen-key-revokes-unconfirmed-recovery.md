@@ -14,13 +14,15 @@ device gets the new key together with its own revocation, and signs no more.
 **Tests.** `tests/cases/keys/stolen_key_revokes_unconfirmed_recovery.py`, and
 `a_stolen_device_gets_the_key_of_a_deferred_recovery_only_with_its_own_revocation`.
 
-## A limit: stolen_key_backdates_revocation_of_recovery
+## A limit of format 1: stolen_key_backdates_revocation_of_recovery
 
-A thief who changes the program, or who gets the key in a direct sync, can still revoke it on old parents. The Rust test of that
-name is an expected failure. Repeating the recovery ends it, also on the revoked device.
+The default [no longer has it](../recovery-key-format.md). This section describes `--format 1`.
+
+A thief who changes the program, or who gets the key in a direct sync, can still revoke it on old parents.
+Repeating the recovery ends it, also on the revoked device.
 
 **Format 2 ends it,** by the rule of generations: `a_stolen_key_cannot_revoke_a_recovery_of_format_2`. Earlier releases cannot read that `add_key`, so it
-needs `init --recover --format 2`, and the default keeps the limit.
+needs `init --recover --format 2`, or no relay.
 
 **Why format 1 has no fix without the phrase.** A `revoke_key` is valid unless its past cancels its signer, and that past need hold only the
 two `add_key` posts. So the new key is safe only if its `add_key` has the stolen key's revocation in its past, which needs the stolen

@@ -39,7 +39,7 @@ async function openPhone(context) {
   const revokeLaptop = async () => {
     for (const label of ["Devices", "This device was stolen", "Revoke"]) await clickButton(page, label);
   };
-  return { openPage, phone, laptop, writer, identities, path, postPath: `/posts/${id}`, page, revokeLaptop };
+  return { harness, openPage, phone, laptop, writer, identities, path, postPath: `/posts/${id}`, page, revokeLaptop };
 }
 
 test("the report of an offline revocation waits for the relays, and can be opened again", async (context) => {
@@ -186,4 +186,67 @@ test("a closed network's refusal is shown in the page's language", async (contex
   await (await openPage(device, DESKTOP)).getByText("The relays refuse this device: the network is closed").waitFor();
   await (await openPage(device, { ...DESKTOP, locale: "zh-CN" })).getByText("此网络不对外开放").waitFor();
   checkNoFaults();
+});
+
+test("a stolen manage device leads to the 24 words, and so does a revoked one", async (context) => {
+  const { harness, phone, page } = await openPhone(context);
+  const { ticket } = await phone.callApi("POST", "/devices/invites", { level: "manage", name: "tablet" });
+  const tablet = await harness.startDevice("--link", ticket);
+  const { key, network } = await phone.callApi("GET", "/status");
+  await clickButton(page, "Devices");
+  await page.locator(".entry", { hasText: "tablet" }).getByText("This device was stolen").click();
+  await page.getByText("a thief can revoke this device in return").waitFor();
+  await page.getByText(`tangle init --recover --network ${network}`).waitFor();
+  await closeDialogs(page);
+  await tablet.callApi("DELETE", `/devices/${key}`);
+  await clickButton(page, "Regain access");
+  await page.getByText(`tangle init --recover --network ${network}`).waitFor();
+});
+
+test("a revocation's report offers only that device's changes", async (context) => {
+  const { harness, phone, laptop, path, postPath, page } = await openPhone(context);
+  await laptop.callApi("PATCH", postPath, { text: "Kept" });
+  await findPost(page, "Kept").waitFor();
+  await phone.callApi("DELETE", `/devices/${(await laptop.callApi("GET", "/status")).key}`);
+  await clickButton(page, "Keep");
+  const { id } = await phone.callApi("POST", `${path}/posts?wait=saved`, { text: "Second" });
+  const { ticket } = await phone.callApi("POST", "/devices/invites", { name: "tablet" });
+  const tablet = await harness.startDevice("--link", ticket);
+  await tablet.callApi("GET", "/status?wait=current");
+  await tablet.callApi("PATCH", `/posts/${id}`, { text: "Forged" });
+  await findPost(page, "Forged").waitFor();
+  for (const label of ["Devices", "This device was stolen", "Revoke"]) await clickButton(page, label);
+  const report = page.getByRole("dialog", { name: "Device revoked" });
+  await report.locator(".entry", { hasText: "tablet" }).getByRole("button", { name: "Undo them" }).waitFor();
+  assert.equal(await report.getByRole("button", { name: "Undo them" }).count(), 1);
+});
+
+test("an undo is not offered for undoing once its own device is revoked", async (context) => {
+  const { harness, phone, laptop, path, postPath, page } = await openPhone(context);
+  const { id } = await phone.callApi("POST", `${path}/posts?wait=saved`, { text: "Second" });
+  const tablet = await harness.startDevice("--link", (await phone.callApi("POST", "/devices/invites", {})).ticket);
+  await laptop.callApi("PATCH", postPath, { text: "Forged" });
+  await findPost(page, "Forged").waitFor();
+  await phone.callApi("DELETE", `/devices/${(await laptop.callApi("GET", "/status")).key}`);
+  const listChanges = async () => (await tablet.callApi("GET", "/revoked-changes")).changes;
+  await waitUntil("the tablet lists the edit", async () => (await listChanges()).length > 0);
+  await tablet.callApi("POST", "/reversals", { ids: [(await listChanges())[0].id] });
+  await tablet.callApi("PATCH", `/posts/${id}`, { text: "Edited on the tablet" });
+  await findPost(page, "Edited on the tablet").waitFor();
+  await phone.callApi("DELETE", `/devices/${(await tablet.callApi("GET", "/status")).key}`);
+  await page.reload();
+  await page.locator(".banners").getByRole("button", { name: "Undo them" }).last().click();
+  await clickButton(page, "Undo them");
+  await findPost(page, "Second").waitFor();
+  assert.equal((await phone.callApi("GET", postPath)).text, "Original");
+});
+
+test("an admin is not offered their own removal for a report", async (context) => {
+  const { phone, writer, path, postPath, page } = await openPhone(context);
+  await writer.callApi("GET", "/status?wait=current");
+  await writer.callApi("POST", `${postPath}/reports`, { reason: "Rude" });
+  await waitUntil("the report arrives", async () => (await phone.callApi("GET", `${path}/reports`)).reports.length > 0);
+  await clickButton(page, "Review");
+  await page.getByText("Rude").waitFor();
+  assert.equal(await page.getByRole("button", { name: "Remove author" }).count(), 0);
 });

@@ -3,10 +3,10 @@
 /** @import { DeviceKey, Status } from "./types.js" */
 import { callApi } from "./api.js";
 import { backend } from "./backend.js";
-import { confirmAction, openDialog, openForm, renderLiveSection, runAction } from "./dialog.js";
+import { openDialog, openForm, renderLiveSection, runAction } from "./dialog.js";
 import { html, renderButton, renderField } from "./dom.js";
 import { formatTime, messages } from "./i18n.js";
-import { confirmErasure, openRecoveryForm } from "./recovery.js";
+import { confirmErasure, openRecoveryForm, renderRecoveryStep } from "./recovery.js";
 import { openRevocationReport } from "./revocations.js";
 import { openTicket } from "./ticket.js";
 
@@ -22,7 +22,7 @@ export function openDevices(status) {
   /** @param {DeviceKey} device */
   const selectLockout = (device) => {
     if (device.is_this_device || device.is_revoked) return undefined;
-    if (canManage) return () => confirmRevocation(device);
+    if (canManage) return () => confirmRevocation(device, status);
     return backend.isBrowserDevice ? recoverIdentity : undefined;
   };
   openDialog(
@@ -73,11 +73,19 @@ export function getDeviceName(device) {
   return device.name ? `${device.name} (${abbreviateKey(device.key)})` : messages.deviceName(abbreviateKey(device.key));
 }
 
-/** @param {DeviceKey} device */
-function confirmRevocation(device) {
-  confirmAction(messages.revoke, messages.stolenWarning(getDeviceName(device)), async () =>
-    openRevocationReport(device, await callApi("DELETE", `/devices/${device.key}`)),
-  );
+/** @type {(device: DeviceKey, status: Status) => void} */
+function confirmRevocation(device, status) {
+  const revokeDevice = async () => openRevocationReport(device, await callApi("DELETE", `/devices/${device.key}`));
+  const name = getDeviceName(device);
+  const children =
+    device.level === "manage"
+      ? [
+          html("p", {}, messages.stolenManagerWarning(name)),
+          renderRecoveryStep(status),
+          html("p", {}, messages.revokeMeanwhile),
+        ]
+      : [html("p", {}, messages.stolenWarning(name))];
+  openForm(messages.revoke, messages.revoke, revokeDevice, ...children);
 }
 
 /** @type {(device: DeviceKey, lockOut: (() => void) | undefined, canManage: boolean) => HTMLElement} */

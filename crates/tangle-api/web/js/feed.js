@@ -111,7 +111,7 @@ export class FeedPane {
     this.#endBar.hidden = !feed.has_ended;
     renderIfChanged(this.#endBar, [feed.has_ended, feed.name], () => (feed.has_ended ? renderEndNotice(feed) : []));
     await refreshPinBar(this.#pinBar, feed, openProfile, showPost);
-    await refreshModerationBar(this.#moderationBar, feed.id, rights.canHide && status.level !== "app");
+    await refreshModerationBar(this.#moderationBar, feed.id, rights.canHide && status.level !== "app", status.identity);
     this.#timeline.predecessorId = feed.predecessor;
     await this.#timeline.refresh(rights);
 

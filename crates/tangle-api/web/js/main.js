@@ -29,7 +29,7 @@ import {
   sidebar,
 } from "./sidebar.js";
 import { findLinkedTicket, removeLinkedTicket } from "./ticket.js";
-import { isRecoveryUnconfirmed, renderAccessWarning, renderRecoveryBanner } from "./warnings.js";
+import { isRecoveryUnconfirmed, renderAccessWarning, renderRecoveryBanner, renderRevokedBanner } from "./warnings.js";
 
 /** A delivery problem can begin by the passing of time alone, with no `change` event. */
 const POLL_INTERVAL_MS = 5000;
@@ -116,8 +116,9 @@ async function refreshPage() {
   const accessWarnings = status.access_warnings.filter(({ code }) => !offersRecovery || code !== "incomplete_recovery");
   renderIfChanged(
     statusBanners,
-    [warnings, shownJoins, accessWarnings, offersRecovery && [status.key, status.unsaved_count]],
+    [status.is_revoked, warnings, shownJoins, accessWarnings, offersRecovery && [status.key, status.unsaved_count]],
     () => [
+      status.is_revoked && renderRevokedBanner(status),
       ...warnings.map((warning) => html("p", { class: "banner" }, warning)),
       ...shownJoins.map(renderJoinBanner),
       offersRecovery && renderRecoveryBanner(status),
@@ -151,7 +152,6 @@ function showUnsentPosts() {
 function listWarnings(status, feed) {
   const problem = status.delivery_problem;
   return [
-    status.is_revoked && messages.deviceRevoked,
     status.relay_refusal && messages.relayRefusal(status.relay_refusal),
     feed?.is_removed && messages.removedFromFeed,
     problem &&

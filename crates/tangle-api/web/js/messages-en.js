@@ -283,6 +283,14 @@ export const english = {
   revoke: "Revoke",
   /** @type {(name: string) => string} */
   stolenWarning: (name) => `${name} will lose access to all of your feeds for good. Its earlier posts stay.`,
+  /** @type {(name: string) => string} */
+  stolenManagerWarning: (name) =>
+    `${name} can manage devices, so a thief can revoke this device in return, also after you have revoked it. Only your 24 words end that.`,
+  revokeMeanwhile: "If it was not stolen, or you do not have the words here, revoke it now. Its earlier posts stay.",
+  recoveryCommand: "Stop the daemon, and run this command, which asks for the 24 words:",
+  regainAccess: "Regain access",
+  revokedNextSteps:
+    "If you did not revoke this device, a thief may have. Recover with your 24 words, which locks all other devices out.",
   manageNeeded: "To link or revoke a device, use one that can manage devices, or your recovery phrase.",
   revokedDevice: "Device revoked",
   addedNothing: "It had added no device and no member.",

@@ -239,6 +239,12 @@ export const chinese = {
   stolen: "此设备已被盗",
   revoke: "撤销",
   stolenWarning: (name) => `${name} 将永久失去对你所有频道的访问权限，之前的帖子会保留。`,
+  stolenManagerWarning: (name) =>
+    `${name} 可以管理设备，即使你撤销了它，窃贼仍能反过来撤销此设备。只有你的 24 个单词才能终止这种情况。`,
+  revokeMeanwhile: "如果它没有被盗，或单词不在手边，请先撤销它。它之前的帖子会保留。",
+  recoveryCommand: "请停止后台服务并运行以下命令，它会要求输入 24 个单词：",
+  regainAccess: "恢复访问",
+  revokedNextSteps: "如果不是你撤销了此设备，可能是窃贼所为。请用 24 个单词恢复，其他所有设备都将失去访问权限。",
   manageNeeded: "关联或撤销设备需要使用可管理设备的设备，或使用恢复短语。",
   revokedDevice: "设备已撤销",
   addedNothing: "它没有添加过任何设备或成员。",

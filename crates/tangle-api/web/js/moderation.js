@@ -16,20 +16,20 @@ async function fetchQueue(path) {
   return Object.assign({}, ...responses);
 }
 
-/** @type {(bar: HTMLElement, feedId: string, isAdmin: boolean) => Promise<void>} Shows what waits for an admin. */
-export async function refreshModerationBar(bar, feedId, isAdmin) {
+/** @type {(bar: HTMLElement, feedId: string, isAdmin: boolean, ownIdentity: string) => Promise<void>} Shows what waits for an admin. */
+export async function refreshModerationBar(bar, feedId, isAdmin, ownIdentity) {
   const path = `/feeds/${feedId}`;
   const { requests, reports } = isAdmin ? await fetchQueue(path) : { requests: [], reports: [] };
   bar.hidden = requests.length + reports.length === 0;
   const summary = messages.moderationSummary(requests.length, reports.length);
   renderIfChanged(bar, summary, () => [
     html("span", { class: "grow muted" }, summary),
-    renderButton(messages.openModeration, () => openQueue(path), "quiet"),
+    renderButton(messages.openModeration, () => openQueue(path, ownIdentity), "quiet"),
   ]);
 }
 
-/** @param {string} path */
-function openQueue(path) {
+/** @type {(path: string, ownIdentity: string) => void} */
+function openQueue(path, ownIdentity) {
   /** @type {(identities: string[], isApproved: boolean, role?: string) => Promise<unknown>} */
   const decide = (identities, isApproved, role) =>
     callApi("POST", `${path}/join-decisions`, { identities, is_approved: isApproved, role });
@@ -56,7 +56,7 @@ function openQueue(path) {
         ...requests.slice(0, MAX_SHOWN_ROWS).map(renderRequest),
         requests.length > 1 && renderButton(messages.declineAll, () => confirmDeclineAll(requests), "danger"),
         reports.length > 0 && html("h3", {}, messages.reports),
-        ...reports.slice(0, MAX_SHOWN_ROWS).map((report) => renderReport(path, report)),
+        ...reports.slice(0, MAX_SHOWN_ROWS).map((report) => renderReport(path, report, ownIdentity)),
         requests.length + reports.length === 0 && html("p", { class: "muted" }, messages.nothingToReview),
       ],
     ),
@@ -73,8 +73,8 @@ export function renderPerson(identity, name, details) {
   );
 }
 
-/** @type {(path: string, report: Report) => HTMLElement} */
-function renderReport(path, { id, reporter, reason, post }) {
+/** @type {(path: string, report: Report, ownIdentity: string) => HTMLElement} */
+function renderReport(path, { id, reporter, reason, post }, ownIdentity) {
   const isShown = post.state === "original" || post.state === "edited";
   const text = isShown ? post.text.slice(0, QUOTE_LENGTH) : Reflect.get(messages.absentTexts, post.state);
   const removePost = () => callApi("POST", `/posts/${post.id}/removals`);
@@ -90,11 +90,12 @@ function renderReport(path, { id, reporter, reason, post }) {
       renderButton(messages.removePost, () =>
         confirmAction(messages.removePost, messages.removePostWarning, removePost),
       ),
-      renderButton(
-        messages.removeAuthor,
-        () => openRemovalForm(path, { identity: post.identity, name: post.author_name }, true),
-        "danger",
-      ),
+      post.identity !== ownIdentity &&
+        renderButton(
+          messages.removeAuthor,
+          () => openRemovalForm(path, { identity: post.identity, name: post.author_name }, true),
+          "danger",
+        ),
     ),
   );
 }

@@ -5,7 +5,7 @@ import { ApiError, callApi } from "./api.js";
 import { backend } from "./backend.js";
 import { getDeviceName } from "./devices.js";
 import { openDialog, openForm, renderForm, renderLiveSection } from "./dialog.js";
-import { html, renderField } from "./dom.js";
+import { html, renderButton, renderField } from "./dom.js";
 import { messages } from "./i18n.js";
 import { findLinkedTicket, removeLinkedTicket, renderTicketInput } from "./ticket.js";
 import { hasWarning, isRecoveryUnconfirmed } from "./warnings.js";
@@ -31,6 +31,13 @@ export function openRecoveryForm(network = backend.network) {
     renderField(messages.levels.recovery, phrase),
     !network && !invite.value && renderField(messages.anyInvite, invite),
   );
+}
+
+/** @param {Status} status A daemon's page cannot recover, so it shows the command. */
+export function renderRecoveryStep({ network }) {
+  if (backend.isBrowserDevice) return renderButton(messages.hasPhrase, () => openRecoveryForm(network), "primary");
+  const command = `tangle init --recover${network ? ` --network ${network}` : ""}`;
+  return html("div", {}, html("p", {}, messages.recoveryCommand), html("p", { class: "ticket" }, command));
 }
 
 /** @param {DeviceKey[]} revokedKeys */

@@ -9,7 +9,7 @@ import { html, renderButton, renderIfChanged } from "./dom.js";
 import { messages } from "./i18n.js";
 import { hasWarning, isolateText, renderAccessWarning } from "./warnings.js";
 
-/** @typedef {{text: string, ids: string[], isOwn: boolean, hasErasures: boolean}} KeyChanges */
+/** @typedef {{key: string, text: string, ids: string[], isOwn: boolean, hasErasures: boolean}} KeyChanges */
 
 const KEPT_CHANGES_KEY = "tangle.keptChanges";
 
@@ -39,6 +39,7 @@ export async function refreshChangeBanners(status, feeds) {
       revokedKeys.find((device) => device.key === key),
     ];
     return {
+      key,
       text: device
         ? messages.recentChanges(isolateText(getDeviceName(device)), keyChanges.length)
         : messages.recentChangesByPerson(isolateText(author_name), keyChanges.length),
@@ -101,7 +102,8 @@ export function openRevocationReport(device, report) {
     const warnings = status.access_warnings.filter(({ code }) => ["suspect_members", "lapsed_members"].includes(code));
     const isComplete = isFinal && !pending && !hasWarning(status, "suspect_members", "lapsed_members");
     latest = { status, feeds };
-    const groups = changeGroups.filter(({ isOwn }) => isOwn);
+    const keys = [device.key, ...revokedIds];
+    const groups = changeGroups.filter(({ key }) => keys.includes(key));
     return { report, pending, warnings, isComplete, groups, revokedIds: [...revokedIds] };
   };
   /** @type {{status: Status, feeds: Feed[]}} They change often, and the section need not be redrawn for that. */

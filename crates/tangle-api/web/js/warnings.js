@@ -4,11 +4,11 @@
 import { callApi } from "./api.js";
 import { backend } from "./backend.js";
 import { getDeviceName } from "./devices.js";
-import { confirmAction, runAction } from "./dialog.js";
+import { confirmAction, openDialog, runAction } from "./dialog.js";
 import { html, renderButton } from "./dom.js";
 import { messages } from "./i18n.js";
 import { openMembers } from "./members.js";
-import { confirmErasure, openRecoveryForm } from "./recovery.js";
+import { confirmErasure, openRecoveryForm, renderRecoveryStep } from "./recovery.js";
 
 /** @type {(status: Status, ...codes: AccessWarning["code"][]) => boolean} */
 export function hasWarning(status, ...codes) {
@@ -28,6 +28,18 @@ export function renderRecoveryBanner(status) {
     html("span", { class: "grow" }, messages.recoveryUnconfirmed),
     renderButton(messages.recoverAgain, () => openRecoveryForm(status.network)),
     renderButton(messages.eraseDevice, () => confirmErasure(status), "danger"),
+  );
+}
+
+/** @param {Status} status */
+export function renderRevokedBanner(status) {
+  const openNextSteps = () =>
+    openDialog(messages.regainAccess, html("p", {}, messages.revokedNextSteps), renderRecoveryStep(status));
+  return html(
+    "div",
+    { class: "banner row wrap" },
+    html("span", { class: "grow" }, messages.deviceRevoked),
+    renderButton(messages.regainAccess, openNextSteps),
   );
 }
 

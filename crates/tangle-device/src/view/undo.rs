@@ -2,6 +2,7 @@
 
 mod late_changes;
 mod repetitions;
+mod reversals;
 
 use std::collections::BTreeSet;
 
@@ -192,9 +193,12 @@ impl FeedReader<'_> {
         review: &Review,
     ) -> Result<Vec<RevokedChange>> {
         let Some(winner) = self.get_outcome(target_index)?.get_winner(value) else { return Ok(Vec::new()) };
-        let mut candidates = [Some(winner), self.find_original(target_index, winner)?].into_iter().flatten();
+        let mut candidates = Vec::new();
+        for change in [Some(winner), self.find_original(target_index, winner)?].into_iter().flatten() {
+            candidates.extend(self.resolve_reversals(target_index, change)?);
+        }
         let describe = |change| self.describe_revoked_change(target_index, change, review).transpose();
-        if candidates.find_map(describe).transpose()?.is_none() {
+        if candidates.into_iter().find_map(describe).transpose()?.is_none() {
             return Ok(Vec::new());
         }
         match self.check_change(target_index, value, None) {
@@ -281,6 +285,9 @@ impl FeedReader<'_> {
                 self.read_graph(|graph| Vec::from_iter(changes.iter().map(|change| graph.get_id(change.index))))?;
             let mut matched_ids = BTreeSet::from_iter(ids.iter().copied().filter(|id| unmatched_ids.remove(id)));
             let is_selected = !matched_ids.is_empty();
+            if is_selected {
+                self.select_reversals(target_index, &mut matched_ids)?;
+            }
             for (change, id) in changes.iter().zip(&ids).filter(|_| is_selected) {
                 if let Some(repetition) = self.find_repetition(*change)?
                     && matched_ids.contains(&repetition.original_id)

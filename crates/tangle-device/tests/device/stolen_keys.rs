@@ -160,7 +160,7 @@ fn a_device_with_a_long_identity_log_removes_members_by_its_first_posts_in_a_fee
 }
 
 /// Returns a stolen `manage` device, and one that was recovered without a network and is about to connect.
-fn start_deferred_recovery(world: &mut World, key_format: PostFormat) -> (HostId, HostId) {
+fn start_deferred_recovery(world: &mut World, key_format: Option<PostFormat>) -> (HostId, HostId) {
     let (stolen, phrase) = world.add_person_with(Some(world.ticket.clone()));
     world.wait_until_settled(stolen);
     let request = RecoveryRequest { key_format, ..RecoveryRequest::new(phrase, None) };
@@ -173,14 +173,14 @@ fn start_deferred_recovery(world: &mut World, key_format: PostFormat) -> (HostId
 #[test]
 fn a_stolen_device_gets_the_key_of_a_deferred_recovery_only_with_its_own_revocation() {
     let mut world = World::start();
-    let (stolen, recovered) = start_deferred_recovery(&mut world, PostFormat::V1);
+    let (stolen, recovered) = start_deferred_recovery(&mut world, Some(PostFormat::V1));
     world.network.set_disk_delay(recovered, Duration::from_millis(400));
     world.wait_until(stolen, |node| node.list_keys().len() > 1);
     assert!(world.get_status(stolen).is_revoked);
     world.wait_until_settled(recovered);
 }
 
-fn check_backdated_revocation_of_recovery(key_format: PostFormat) {
+fn check_backdated_revocation_of_recovery(key_format: Option<PostFormat>) {
     // root <- add(stolen) <------- revoke(stolen)
     //     \<- add(recovered) <---/
     // The thief's revoke(recovered) has both `add_key` posts as parents, and not revoke(stolen).
@@ -214,16 +214,14 @@ fn check_backdated_revocation_of_recovery(key_format: PostFormat) {
     world.wait_for_post_count(reader, feed, 1);
 }
 
-/// A limit that post format 1 forces. `docs/specification/authorization.md` has the argument.
 #[test]
-#[should_panic(expected = "the recovered key is revoked")]
 fn stolen_key_backdates_revocation_of_recovery() {
-    check_backdated_revocation_of_recovery(PostFormat::V1);
+    check_backdated_revocation_of_recovery(None);
 }
 
 #[test]
 fn a_stolen_key_cannot_revoke_a_recovery_of_format_2() {
-    check_backdated_revocation_of_recovery(PostFormat::V2);
+    check_backdated_revocation_of_recovery(Some(PostFormat::V2));
 }
 
 #[test]
@@ -232,7 +230,7 @@ fn the_later_of_two_offline_recoveries_of_format_2_needs_the_phrase_again() {
     let (stolen, phrase) = world.add_person_with(Some(world.ticket.clone()));
     world.wait_until_settled(stolen);
     let create_request =
-        |network| RecoveryRequest { key_format: PostFormat::V2, ..RecoveryRequest::new(phrase.clone(), network) };
+        |network| RecoveryRequest { key_format: Some(PostFormat::V2), ..RecoveryRequest::new(phrase.clone(), network) };
     let hosts = [(); 2].map(|()| {
         let (host, ticket) = (world.recover_with_request(create_request(None)), world.ticket.clone());
         world.restart_device(host, true);

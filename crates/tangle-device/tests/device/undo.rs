@@ -107,3 +107,44 @@ fn undoing_each_keys_concurrent_deletion_restores_the_post_in_either_order() {
         fixture.assert_state(&[admin, phone], TextState::Edited);
     }
 }
+
+/// ```text
+/// post ── stolen: change ── revoke(stolen) ── laptop: undo ── revoke(laptop)
+/// ```
+#[test]
+fn an_undo_is_not_undone_after_the_revocation_of_its_own_device() {
+    for (change, is_offline) in [create_edits(&[0]).remove(0).1, PostChange::Delete]
+        .into_iter()
+        .flat_map(|change| [(change.clone(), false), (change, true)])
+    {
+        let mut fixture @ Fixture { admin, phone, .. } = Fixture::start();
+        let laptop = fixture.world.link_device_with(phone, tangle_core::KeyLevel::Manage);
+        let stolen = fixture.world.link_device(phone);
+        fixture.world.network.run_for(TIMEOUT);
+        fixture.change_post(stolen, change);
+        fixture.world.set_online(laptop, !is_offline);
+        fixture.world.revoke_device(laptop, stolen);
+        assert_eq!(undo_changes(&mut fixture, laptop, stolen), 1);
+        fixture.world.set_online(laptop, true);
+        fixture.world.network.run_for(TIMEOUT);
+        fixture.world.revoke_device(phone, laptop);
+        assert_eq!(undo_changes(&mut fixture, phone, laptop), 0);
+
+        // A later thief's edit lists the earlier changes too. Undoing the laptop's must not uncover the first thief's.
+        let second_stolen = fixture.world.link_device(phone);
+        fixture.world.network.run_for(TIMEOUT);
+        fixture.change_post(second_stolen, create_edits(&[1]).remove(0).1);
+        fixture.world.revoke_device(phone, second_stolen);
+        let stolen_key = fixture.world.get_node(stolen).get_key();
+        let undo_other_changes = |node: &mut tangle_device::DeviceNode, now| {
+            let changes = node.list_revoked_changes(now, &ChangeFilter::default())?;
+            node.undo_changes(
+                now,
+                &Vec::from_iter(changes.iter().filter(|change| change.key != stolen_key).map(|change| change.id)),
+            )
+        };
+        fixture.world.call(phone, undo_other_changes).unwrap();
+        fixture.world.network.run_for(TIMEOUT);
+        fixture.assert_state(&[admin, phone], TextState::Edited);
+    }
+}

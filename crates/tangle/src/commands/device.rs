@@ -15,8 +15,8 @@ use super::ticket::print_ticket;
 use super::warnings::{check_cascade, format_unreachable_homes, print_access_warnings, print_revoked_changes};
 use crate::context::Context;
 use crate::error::create_error;
-use crate::output::escape_line;
 use crate::output::format::{format_count, format_table, format_time, format_variant, shorten_id};
+use crate::output::{escape_line, print_to_stderr};
 use crate::session::{ServerOptions, Session, encode_component, run_synced};
 use crate::signal::ShutdownSignal;
 
@@ -25,7 +25,9 @@ Examples:
   tangle device invite                 then, on the new device: tangle init --link TICKET
   tangle device list
   tangle device revoke k3f9x           a lost device
-  tangle device revoke k3f9x --cascade a stolen one: also remove the keys and members that it added";
+  tangle device revoke k3f9x --cascade a stolen one: also remove the keys and members that it added
+  tangle init --recover --network TICKET
+                                       a stolen `manage` device, which can revoke this one in return";
 
 /// The new device's first sync counts as over once this device sends at most `IDLE_BYTES`, which covers heartbeats, in
 /// `IDLE_INTERVAL`.
@@ -211,12 +213,28 @@ async fn revoke_device(session: &Session, key: &str, is_cascading: bool) -> anyh
         }
         text
     })?;
+    print_recovery_advice(session, &revocation).await?;
     // A cascade also revokes other keys and admins.
     print_revoked_changes(session, (!is_cascading).then_some(("key", &revocation.key))).await?;
     print_access_warnings(session).await?;
     let remaining_counts =
         revocation.added_members.iter().map(|feed| feed.members.len() - feed.removed_identities.len());
     check_cascade(is_cascading, remaining_counts.sum())
+}
+
+/// A revocation is not final against another device that could manage devices.
+async fn print_recovery_advice(session: &Session, revocation: &KeyRevocationResponse) -> anyhow::Result<()> {
+    let DeviceList { devices } = session.client.get("/v1/devices").await?;
+    let is_other_manager = |device: &DeviceKey| device.level == KeyLevel::Manage && !device.is_this_device;
+    if devices.iter().any(|device| device.key == revocation.key && is_other_manager(device)) {
+        let network = session.get_status().await?.network.map(|ticket| format!(" --network {ticket}"));
+        print_to_stderr(&format!(
+            "warning: that device could manage devices, so a thief who has it can revoke this one in return. If it was \
+             stolen, only your 24 words end that. Stop any daemon, and run:\n  tangle init --recover{}",
+            network.unwrap_or_default()
+        ));
+    }
+    Ok(())
 }
 
 /// Reports success only if the homes have the revocation.

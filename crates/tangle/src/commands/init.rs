@@ -30,7 +30,7 @@ Examples:
 
 const DEFERRED_REVOCATION_NOTE: &str = "\
 warning: no earlier key is revoked yet, because without a relay this device does not know them. It revokes each one \
-when a relay or a direct sync brings it. If a `manage` device was stolen, the thief can revoke this key in turn, so \
+when a relay or a direct sync brings it. To complete the recovery, \
 repeat this command with --network and the ticket from a neighbour's `tangle status` as soon as a relay is reachable. \
 Until then, `tangle sync PEER_TICKET` with a member finds the feeds that you share, and asks for the 24 words again.";
 
@@ -51,7 +51,8 @@ pub struct Args {
     link: Vec<String>,
     /// Recover an identity from its 24 words, read from stdin; revokes its other keys
     ///
-    /// It also works in the data directory of a revoked device, or of an incomplete recovery, and keeps the posts there.
+    /// It also works in the data directory of a device that is revoked or that another one can revoke, or of an incomplete
+    /// recovery, and keeps the posts there.
     #[arg(long)]
     recover: bool,
     /// The ticket of the relay network
@@ -68,7 +69,9 @@ pub struct Args {
     /// With --network, in the data directory of such a recovery: join although the network has never had the identity.
     #[arg(long, conflicts_with_all = ["name", "link"])]
     defer_revocation: bool,
-    /// With --recover: 2 is experimental; no earlier key can then revoke the new one, and earlier releases show none of its posts
+    /// With --recover: the post format of the new key; the default is 1, or 2 if no relay is reached
+    ///
+    /// No earlier key can revoke a key of format 2, and releases without that format show none of its posts.
     #[arg(long, conflicts_with_all = ["name", "link"], value_parser = clap::value_parser!(u8).range(1..=2))]
     format: Option<u8>,
     #[command(flatten, next_help_heading = "Options of --link, which takes the history from a device nearby")]
@@ -90,7 +93,7 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     let device = if args.recover {
         let phrase = read_phrase_text()?.parse()?;
         let (kept_keys, is_first_network) = (args.keep, args.defer_revocation);
-        let key_format = if args.format == Some(2) { PostFormat::V2 } else { PostFormat::V1 };
+        let key_format = args.format.map(PostFormat::try_from).transpose()?;
         let request =
             RecoveryRequest { kept_keys, is_first_network, key_format, ..RecoveryRequest::new(phrase, network) };
         let device = Device::recover_with_request(&directory, request, options).await?;
@@ -106,7 +109,31 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
             () = show_pairing_progress(context) => unreachable!("the progress loop never ends"),
         }
     };
-    Session::from_device(context, device, None).await?.run(report_new_device).await
+    let report_device = async |session: &Session| {
+        session.flush_outbox().await?;
+        if args.recover {
+            check_recovery_accepted(session).await?;
+        }
+        report_new_device(session).await
+    };
+    Session::from_device(context, device, None).await?.run(report_device).await
+}
+
+/// Fails if the relays answer, but have not taken the recovery's posts in the identity log.
+async fn check_recovery_accepted(session: &Session) -> anyhow::Result<()> {
+    let (Some(device), status) = (&session.device, session.get_status().await?) else { return Ok(()) };
+    let unsaved_count = device.call(|node, _| Ok(node.count_unsaved_posts(&node.get_identity()))).await?;
+    let cause = match status.relay_refusal {
+        _ if unsaved_count == 0 || status.is_revoked => return Ok(()),
+        Some(refusal) => format!("the relays refuse the new key: {}", escape_line(&refusal)),
+        None if status.is_connected && status.is_current => "the relays have not saved the new key".to_owned(),
+        None => return Ok(()),
+    };
+    Err(create_error(
+        format!("the recovery is not in effect, and the earlier keys still work, because {cause}"),
+        "`tangle sync` sends it again. If the relays run a release without post format 2, have them upgraded, or run \
+         `tangle init --recover --format 1 --network TICKET` in a new data directory",
+    ))
 }
 
 /// Pairing includes the first seconds of the transfer, during which there is no device to ask for counts.
@@ -187,7 +214,6 @@ fn format_phrase(phrase: &str) -> String {
 }
 
 async fn report_new_device(session: &Session) -> anyhow::Result<()> {
-    session.flush_outbox().await?;
     let status = session.get_status().await?;
     if status.is_revoked {
         let hint = "pair with a device that is not revoked, or run `tangle init --recover`, in a new data directory";

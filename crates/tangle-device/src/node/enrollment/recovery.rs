@@ -27,20 +27,14 @@ pub struct RecoveryRequest {
     pub replaced_key: Option<SecretKey>,
     /// Whether a device that is replaced in place may join a network that has never had the identity.
     pub is_first_network: bool,
-    /// The version of the new key's `add_key`. With 2, no earlier key can revoke it, and earlier releases hold all of its posts.
-    pub key_format: PostFormat,
+    /// The version of the new key's `add_key`. With 2, no earlier key can revoke it, and releases without that format hold
+    /// all of its posts. The default is 2 unless the recovery gets the homes' identity log, which protects the key in 1 too.
+    pub key_format: Option<PostFormat>,
 }
 
 impl RecoveryRequest {
     pub fn new(phrase: RecoveryPhrase, network: Option<NetworkTicket>) -> Self {
-        Self {
-            phrase,
-            network,
-            kept_keys: Vec::new(),
-            replaced_key: None,
-            is_first_network: false,
-            key_format: PostFormat::V1,
-        }
+        Self { phrase, network, kept_keys: Vec::new(), replaced_key: None, is_first_network: false, key_format: None }
     }
 
     /// Returns `store` if it is empty, or if it belongs to a device of the identity that needs a recovery.
@@ -52,6 +46,7 @@ impl RecoveryRequest {
         // A browser has no other data directory to recover into.
         let needs_recovery = cfg!(not(unix))
             || node.context.identity.get_level() < Some(KeyLevel::Manage)
+            || is_revocable_by_other_key(&node)
             || node.access.recovery.is_incomplete()
             || node.key_repair.needs_phrase();
         if !needs_recovery || node.get_identity() != derive_identity_id(&self.phrase.derive_recovery_key().public_key())
@@ -63,6 +58,19 @@ impl RecoveryRequest {
         store.run_until_idle()?;
         Ok(store)
     }
+}
+
+/// Tells whether another `manage` key was live when this device's key was added, or came later. Even once that is revoked,
+/// it can backdate a revocation.
+fn is_revocable_by_other_key(node: &DeviceNode) -> bool {
+    let log = &node.context.identity.log;
+    let (own_keys, other_keys): (Vec<_>, Vec<_>) =
+        log.list_keys(&node.get_identity()).into_iter().partition(|info| info.key == node.get_key());
+    let own_grants = Vec::from_iter(own_keys.iter().filter_map(|info| log.get_index(&info.grant)));
+    other_keys.iter().filter(|info| info.level == KeyLevel::Manage).any(|info| {
+        let revocation = info.revoked_by.and_then(|id| log.get_index(&id));
+        revocation.is_none_or(|index| !log.is_in_past_of_any(index, &own_grants))
+    })
 }
 
 /// Runs a temporary device in memory, which has the recovery key and syncs only the identity log.
@@ -110,7 +118,8 @@ impl LogFetch {
             check_kept_keys(&log.list_keys(&identity), &kept_keys)?;
         }
         let (phrase, posts) = (request.phrase.clone(), log.list_identity_posts(&identity));
-        Ok(RecoveryPlan { phrase, posts, is_log_current, network, roster, kept_keys, key_format: request.key_format })
+        let key_format = request.key_format.unwrap_or(if is_log_current { PostFormat::V1 } else { PostFormat::V2 });
+        Ok(RecoveryPlan { phrase, posts, is_log_current, network, roster, kept_keys, key_format })
     }
 }
 

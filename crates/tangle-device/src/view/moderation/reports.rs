@@ -29,21 +29,41 @@ pub struct Report {
 #[derive(Default)]
 pub(crate) struct ReportTargets(BTreeMap<PostId, PostId>);
 
+#[derive(Clone, Copy, PartialEq)]
+enum ReportState {
+    Open,
+    /// One other admin has dismissed it. That closes it, unless the reported message is theirs.
+    DismissedBy(IdentityId),
+    Closed,
+}
+
 impl FeedReader<'_> {
     /// A dismissal counts unless it is concurrent with the revocation of its key or its admin role.
-    fn is_report_dismissed(&mut self, id: PostId) -> Result<bool> {
-        let dismissals = self.list_annotations(Subject::Dismissals(id))?;
+    fn get_report_state(&mut self, id: PostId) -> Result<ReportState> {
+        let (dismissals, own_identity) = (self.list_annotations(Subject::Dismissals(id))?, self.context.identity.id);
         self.read_graph(|graph| {
-            dismissals.iter().any(|entry| {
-                graph.get_proven_rights(entry.index).1 >= Role::Admin
-                    && !graph.is_concurrent_with_loss_of_role(entry.index, Role::Admin)
-            })
+            let mut state = ReportState::Open;
+            for entry in &dismissals {
+                let (identity, role) = (graph.get_author(entry.index).0, graph.get_proven_rights(entry.index).1);
+                if role < Role::Admin || graph.is_concurrent_with_loss_of_role(entry.index, Role::Admin) {
+                    continue;
+                }
+                let is_second_admin = matches!(state, ReportState::DismissedBy(other) if other != identity);
+                if is_second_admin || identity == own_identity || graph.get_role(&identity) == Some(Role::Owner) {
+                    return ReportState::Closed;
+                }
+                state = ReportState::DismissedBy(identity);
+            }
+            state
         })
     }
 
-    /// Returns the message `id` unless it is absent, deleted or removed.
-    fn render_reported_post(&mut self, id: &PostId) -> Result<Option<RenderedPost>> {
-        let index = self.read_graph(|graph| graph.get_index(id).filter(|&index| graph.is_content(index)))?;
+    /// Returns the message `id` unless it is absent, deleted or removed, or `state` closes a report about it.
+    fn render_reported_post(&mut self, id: &PostId, state: ReportState) -> Result<Option<RenderedPost>> {
+        let index = self.read_graph(|graph| {
+            let index = graph.get_index(id).filter(|&index| graph.is_content(index))?;
+            [ReportState::Open, ReportState::DismissedBy(graph.get_author(index).0)].contains(&state).then_some(index)
+        })?;
         let post = self.render_posts(index.as_slice())?.pop();
         Ok(post.filter(|post| !matches!(post.state, TextState::Deleted | TextState::Removed)))
     }
@@ -59,11 +79,15 @@ impl FeedReader<'_> {
             })?;
             let Some((id, reporter, timestamp)) = header else { continue };
             let count: &mut usize = counts.entry(reporter).or_default();
-            if *count == MAX_LISTED_REPORTS_PER_PERSON || self.is_report_dismissed(id)? {
+            if *count == MAX_LISTED_REPORTS_PER_PERSON {
+                continue;
+            }
+            let state = self.get_report_state(id)?;
+            if state == ReportState::Closed {
                 continue;
             }
             if let Some(target) = targets.0.get(&id)
-                && self.render_reported_post(target)?.is_none()
+                && self.render_reported_post(target, state)?.is_none()
             {
                 continue;
             }
@@ -71,14 +95,15 @@ impl FeedReader<'_> {
             let Some((target, reason)) = sealed.open::<(PostId, String)>((PURPOSE, self.feed, reporter), &keys, 2)
             else {
                 // It counts, so that one person's unreadable reports cost a bounded time.
-                *count += 1;
+                *count += usize::from(state == ReportState::Open);
                 continue;
             };
             if targets.0.len() == MAX_CACHED_REPORT_COUNT {
                 targets.0.clear();
             }
             targets.0.insert(id, target);
-            if let Some(post) = self.render_reported_post(&target)?.filter(|_| reason.len() <= MAX_REASON_BYTES) {
+            if let Some(post) = self.render_reported_post(&target, state)?.filter(|_| reason.len() <= MAX_REASON_BYTES)
+            {
                 *count += 1;
                 reports.push(Report {
                     id,
@@ -123,13 +148,13 @@ impl DeviceNode {
         result
     }
 
-    /// Closes the report `id` for all admins.
+    /// Closes the report `id` for all admins. If it is about this admin's own message, only an owner closes it for the others.
     pub fn dismiss_report(&mut self, now: Time, feed: TangleId, id: PostId) -> Result<()> {
         self.check_admin(feed)?;
         let is_dismissed = self.read_feed(feed, |reader| {
             let index = reader.read_graph(|graph| graph.get_index(&id))?;
             match reader.list_annotations(Subject::Reports)?.iter().any(|entry| Some(entry.index) == index) {
-                true => reader.is_report_dismissed(id),
+                true => Ok(reader.get_report_state(id)? == ReportState::Closed),
                 false => Err(ModerationError::NotReport { id }.into()),
             }
         })?;
