@@ -18,6 +18,7 @@ from devices import wait_until_saved
 from harness import Device, Network, require, wait_for_convergence, wait_until
 
 EMOJI, APP_EMOJI = map(urllib.parse.quote, "👍🌱")
+QUERIES = {"/v1/search": "?q=diary", "/v1/feeds": "?include_unfollowed=true"}
 # These create the app's own posts, or never end. Only the feed outside the scope gets them.
 PUBLISHING_ROUTES = {"/v1/feeds/{feed}/posts", "/v1/feeds/{feed}/posts/batch", "/v1/feeds/{feed}/posts/upload"}
 # These take their subject from a body that an app cannot have, or concern only the process that is called.
@@ -88,7 +89,7 @@ def call_every_route(app: Device) -> None:
                 continue
             subject = {"invites": invite, "reports": report}.get(template.split("/")[-2], post)
             values = {"feed": feed, "id": subject, "index": 0, "emoji": EMOJI, "key": owner.key}
-            path = template.format(identity=member.identity, **values) + "?q=diary" * (template == "/v1/search")
+            path = template.format(identity=member.identity, **values) + QUERIES.get(template, "")
             body = create_bodies(feed, post)[template] if has_body else None
             _, text = send_request(app, method, path, body)
             require("diary" not in text.lower(), f"{method} {template} tells an app of another feed: {text[:200]}")
@@ -111,6 +112,7 @@ with Network(3) as network:
     shared_feed, private_feed = owner.create_feed("Garden"), owner.create_feed("Diary")
     owner.add_members(shared_feed, [member])
     private_post = owner.publish_post(private_feed, "dear diary", wait_saved=True)
+    owner.call("DELETE", f"/feeds/{owner.create_feed('Old diary')}/subscription")
     shared_post = owner.publish_post(shared_feed, "hello", wait_saved=True)
     owner.call("PUT", f"/posts/{shared_post}/reactions/{EMOJI}")
     wait_until(lambda: shared_post in member.read_post_ids(shared_feed), "the post arrives", 30)

@@ -31,8 +31,8 @@ pub async fn create_feed(
 }
 
 /// Lists the followed feeds by name.
-#[utoipa::path(get, path = "/v1/feeds", responses((status = 200, body = FeedList)))]
-pub async fn list_feeds(caller: Caller) -> ApiResult<Json<FeedList>> {
+#[utoipa::path(get, path = "/v1/feeds", params(FeedListQuery), responses((status = 200, body = FeedList)))]
+pub async fn list_feeds(caller: Caller, Query(query): Query<FeedListQuery>) -> ApiResult<Json<FeedList>> {
     let scope = caller.get_scope();
     let describe_feeds = move |node: &mut DeviceNode| {
         let mut feeds = list_visible_feeds(node, scope.as_deref());
@@ -45,7 +45,13 @@ pub async fn list_feeds(caller: Caller) -> ApiResult<Json<FeedList>> {
     let feeds: Vec<Feed> = caller.device.read_committed(describe_feeds).await?;
     let mut feeds = Vec::from_iter(feeds.into_iter().map(|feed| redact_read_state(&caller, feed)));
     feeds.sort_by_cached_key(|feed| (feed.name.to_lowercase(), feed.id.clone()));
-    Ok(Json(FeedList { feeds }))
+    let unfollowed_feeds = match query.include_unfollowed {
+        Some(true) if caller.app.is_none() => caller.device.call(|node, _| node.describe_unfollowed_feeds()).await?,
+        _ => Vec::new(),
+    };
+    let unfollowed_feeds =
+        unfollowed_feeds.into_iter().map(|(id, name)| UnfollowedFeed { id: id.to_string(), name }).collect();
+    Ok(Json(FeedList { feeds, unfollowed_feeds }))
 }
 
 /// Returns a feed's state.

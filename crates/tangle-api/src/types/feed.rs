@@ -22,6 +22,25 @@ pub struct CreateFeedRequest {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct FeedList {
     pub feeds: Vec<Feed>,
+    /// Present for `include_unfollowed`, if there are any.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unfollowed_feeds: Vec<UnfollowedFeed>,
+}
+
+/// A feed that one of the person's devices has unfollowed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct UnfollowedFeed {
+    pub id: String,
+    /// Null if this device has never had the feed.
+    pub name: Option<String>,
+}
+
+/// The query of `GET /v1/feeds`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct FeedListQuery {
+    /// Adds `unfollowed_feeds`, except for an app's token.
+    pub include_unfollowed: Option<bool>,
 }
 
 /// The response of `GET /v1/feeds/{feed}` and `PUT /v1/feeds/{feed}/subscription`.

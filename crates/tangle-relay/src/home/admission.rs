@@ -134,7 +134,8 @@ impl Admission {
             (grants, has_key_revocation)
         })?;
         if has_key_revocation {
-            self.storage_quota.release_revoked_keys(store, policy.1.identity_storage_bytes, tangle)?;
+            let byte_count = self.storage_quota.release_revoked_keys(store, policy.1.identity_storage_bytes, tangle)?;
+            self.network_policy.release_revoked_bytes(store, policy.1, tangle, byte_count);
         }
         for grant in &grants {
             let Kind::Grant { identities, .. } = grant.kind() else { continue };
@@ -280,11 +281,11 @@ impl Admission {
         store: &mut Store,
         limits: &RelayLimits,
         (uploader, upload): (&Uploader, &Upload),
-        byte_counts @ (own_bytes, carried_bytes): (u64, u64),
+        byte_counts: (u64, u64),
         is_revocation_upload: bool,
     ) -> Result<(), Refusal> {
         let payer = (&uploader.identity, is_revocation_upload.then_some(&uploader.key));
-        let charge = self.network_policy.prepare_charge(store, limits, upload, payer, own_bytes + carried_bytes)?;
+        let charge = self.network_policy.prepare_charge(store, limits, upload, payer, byte_counts)?;
         if !is_revocation_upload {
             let limit = limits.identity_storage_bytes;
             self.storage_quota.charge_upload(store, limit, (upload.tangle, uploader), byte_counts)?;

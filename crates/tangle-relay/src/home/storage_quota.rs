@@ -109,16 +109,16 @@ impl StorageQuota {
     }
 
     /// Takes the bytes of the keys that are not live in this relay's log of `identity` out of its quotas. That includes
-    /// keys which the log lacks, since a thief need not upload their `add_key` there.
+    /// keys which the log lacks, since a thief need not upload their `add_key` there. Returns the size of their own posts.
     pub fn release_revoked_keys(
         &mut self,
         store: &mut Store,
         limit: u64,
         identity: &IdentityId,
-    ) -> Result<(), StoreError> {
-        self.own.release_revoked_keys(store, limit, identity)?;
+    ) -> Result<u64, StoreError> {
+        let byte_count = self.own.release_revoked_keys(store, limit, identity)?;
         self.carried.release_revoked_keys(store, limit.saturating_mul(MAX_CARRIED_STORAGE_FACTOR), identity)?;
-        delete_revoked_counters(store, CARRIED_FEED_PREFIX, identity).map(drop)
+        delete_revoked_counters(store, CARRIED_FEED_PREFIX, identity).map(|_| byte_count)
     }
 
     /// Forgets the small unwritten amounts if very many identities have one.
@@ -178,7 +178,12 @@ impl Counters {
         }
     }
 
-    fn release_revoked_keys(&mut self, store: &mut Store, limit: u64, identity: &IdentityId) -> Result<(), StoreError> {
+    fn release_revoked_keys(
+        &mut self,
+        store: &mut Store,
+        limit: u64,
+        identity: &IdentityId,
+    ) -> Result<u64, StoreError> {
         self.write_counters(store, identity);
         let CounterNames { identity_prefix, key_prefix, revoked_prefix } = self.names;
         let revoked_bytes = read_counter(store, &[revoked_prefix, &identity.0]);
@@ -186,7 +191,7 @@ impl Counters {
         let byte_count = delete_revoked_counters(store, key_prefix, identity)?.min(max_bytes);
         update_counter(store, &[identity_prefix, &identity.0], |count| count.saturating_sub(byte_count));
         update_counter(store, &[revoked_prefix, &identity.0], |count| count + byte_count);
-        Ok(())
+        Ok(byte_count)
     }
 
     fn write_counters(&mut self, store: &mut Store, identity: &IdentityId) {

@@ -17,9 +17,19 @@ pub(super) enum Account {
     /// An identity that nobody has vouched for. Its revocation uploads count under its key instead.
     Stranger(IdPrefix),
     AllStrangers,
+    /// What the revoked keys of a stranger have uploaded, before or after their revocation.
+    RevokedKeys(IdPrefix),
+    /// Other people's posts that a stranger has uploaded. They are unverified when they are charged, so anybody could use up
+    /// an account of the author that they name.
+    Carried(IdPrefix),
 }
 
 impl Account {
+    /// Lists the accounts of the stranger `identity`. Each is limited separately.
+    pub fn list_stranger_accounts(identity: IdPrefix) -> [Self; 3] {
+        [Self::Stranger(identity), Self::RevokedKeys(identity), Self::Carried(identity)]
+    }
+
     fn get_counter_name(&self) -> Vec<u8> {
         postcard::to_extend(self, COUNTER_PREFIX.to_vec()).expect("writing to a Vec cannot fail")
     }
@@ -42,6 +52,21 @@ impl Ledger {
     pub fn get_usage(&self, store: &Store, account: Account) -> u64 {
         let written_bytes: u64 = read_value(store, &account.get_counter_name()).unwrap_or(0);
         written_bytes + self.unwritten_bytes.get(&account).unwrap_or(&0)
+    }
+
+    pub fn sum_stranger_usage(&self, store: &Store, identity: IdPrefix) -> u64 {
+        Account::list_stranger_accounts(identity).into_iter().map(|account| self.get_usage(store, account)).sum()
+    }
+
+    /// Moves up to `byte_count` bytes of the stranger `identity` to the account of its revoked keys, within `limit`.
+    pub fn release_revoked_bytes(&mut self, store: &mut Store, identity: IdPrefix, byte_count: u64, limit: u64) {
+        let (source, destination) = (Account::Stranger(identity), Account::RevokedKeys(identity));
+        let [own_bytes, revoked_bytes] = [source, destination].map(|account| self.get_usage(store, account));
+        let byte_count = byte_count.min(own_bytes).min(limit.saturating_sub(revoked_bytes));
+        if byte_count > 0 {
+            self.set_usage(store, source, own_bytes - byte_count);
+            self.set_usage(store, destination, revoked_bytes + byte_count);
+        }
     }
 
     pub fn has_room(

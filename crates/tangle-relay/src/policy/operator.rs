@@ -110,7 +110,7 @@ impl NetworkPolicy {
             is_from_earlier_release: find_sponsor(&self.sponsors.table, store, &prefix) == Some(EARLIER_RELEASE),
             is_blocked: decision::is_blocked(store, &prefix),
             byte_count: self.ledger.get_usage(store, Account::Sponsor(prefix))
-                + self.ledger.get_usage(store, Account::Stranger(prefix)),
+                + self.ledger.sum_stranger_usage(store, prefix),
         };
         let create_next = |report: &SponsorReport| {
             let is_last = report.is_vouched_by_operator || report.is_from_earlier_release;

@@ -2,9 +2,10 @@
 
 use std::task::Poll;
 
+use smallvec::SmallVec;
 use tangle_core::{Graph, IdPrefix, IdentityId, PublicKey, TangleId};
 use tangle_store::{Store, StoreError};
-use tangle_sync::{Refusal, RefusalCode, Upload};
+use tangle_sync::{Reader, Refusal, RefusalCode, Upload};
 
 use super::NetworkPolicy;
 use super::ledger::Account;
@@ -14,12 +15,9 @@ use crate::limits::{
     REVOCATION_RESERVE_FACTOR, RelayLimits, SPONSORSHIP_COST_BYTES,
 };
 
-/// The accounts that an admitted upload counts against.
+/// The accounts that an admitted upload counts against, each with its number of bytes.
 #[derive(Default)]
-pub(crate) struct SharedCharge {
-    accounts: smallvec::SmallVec<[Account; 8]>,
-    byte_count: u64,
-}
+pub(crate) struct SharedCharge(SmallVec<[(Account, u64); 8]>);
 
 fn iterate_accounts(chain: &Chain) -> impl Iterator<Item = Account> {
     chain.iter().copied().map(Account::Sponsor)
@@ -90,7 +88,7 @@ impl NetworkPolicy {
     /// Moves what `identity` has stored out of the strangers' share, repeats its refused uploads, and passes the vouching on.
     pub(super) fn handle_vouched(&mut self, store: &mut Store, limits: &RelayLimits, identity: IdPrefix) {
         let (byte_count, feeds) =
-            (self.ledger.get_usage(store, Account::Stranger(identity)), self.granters.list_feeds(store, &identity));
+            (self.ledger.sum_stranger_usage(store, identity), self.granters.list_feeds(store, &identity));
         let has_work = byte_count > 0 || !feeds.is_empty() || self.refused_channels.contains_key(&identity);
         if has_work && find_chain(&self.sponsors.table, store, identity).is_none() {
             self.incomplete_chains.insert(identity);
@@ -101,7 +99,9 @@ impl NetworkPolicy {
         {
             let total_bytes = self.ledger.get_usage(store, Account::AllStrangers);
             self.ledger.set_usage(store, Account::AllStrangers, total_bytes.saturating_sub(byte_count));
-            self.ledger.set_usage(store, Account::Stranger(identity), 0);
+            for account in Account::list_stranger_accounts(identity) {
+                self.ledger.set_usage(store, account, 0);
+            }
             self.ledger.add_bytes(store, iterate_accounts(&chain), byte_count);
         }
         self.outdated_channels.extend(self.refused_channels.remove(&identity).into_iter().flatten());
@@ -176,15 +176,16 @@ impl NetworkPolicy {
         }
     }
 
-    /// Decides whether the uploader's sponsors, or else the strangers' share, have room for `byte_count` bytes.
+    /// Decides whether the uploader's sponsors, or else the strangers' share, have room for an upload.
     pub fn prepare_charge(
         &mut self,
         store: &mut Store,
         limits: &RelayLimits,
         upload: &Upload,
         (identity, revoking_key): (&IdentityId, Option<&PublicKey>),
-        byte_count: u64,
+        (own_bytes, carried_bytes): (u64, u64),
     ) -> Result<SharedCharge, Refusal> {
+        let byte_count = own_bytes + carried_bytes;
         if byte_count == 0 || self.is_upgrading() {
             return Ok(SharedCharge::default());
         }
@@ -200,15 +201,32 @@ impl NetworkPolicy {
             chain = self.find_chain_with_room(store, prefix, byte_count, sponsor_limit);
         }
         if let Some(chain) = chain {
-            return Ok(SharedCharge { accounts: iterate_accounts(&chain).collect(), byte_count });
+            return Ok(SharedCharge(iterate_accounts(&chain).map(|account| (account, byte_count)).collect()));
         }
-        // A thief must not be able to use up the account from which another device revokes its key.
-        let own = Account::Stranger(revoking_key.map_or(prefix, |key| key.0.as_chunks().0[0]));
-        let (accounts, own_limit) = ([own, Account::AllStrangers], limits.stranger_storage_bytes);
-        let has_own_room = self.ledger.has_room(store, [own].into_iter(), byte_count, own_limit.saturating_mul(factor));
-        let total_limit = limits.all_strangers_storage_bytes.saturating_mul(factor);
-        if has_own_room && self.ledger.has_room(store, accounts.into_iter(), byte_count, total_limit) {
-            return Ok(SharedCharge { accounts: accounts.into_iter().collect(), byte_count });
+        let mut charges = SmallVec::from_slice(&match (revoking_key, upload.uploader) {
+            // A thief must not be able to use up the account from which another device revokes its key.
+            (Some(key), _) => [(Account::Stranger(key.0.as_chunks().0[0]), byte_count), (Account::Carried(prefix), 0)],
+            (None, Reader::RevokedKey { .. }) => {
+                [(Account::RevokedKeys(prefix), byte_count), (Account::Carried(prefix), 0)]
+            }
+            // A new tangle counts with the posts that bring it.
+            (None, _) if own_bytes == 0 => [(Account::Stranger(prefix), 0), (Account::Carried(prefix), byte_count)],
+            (None, _) => {
+                [(Account::Stranger(prefix), byte_count - carried_bytes), (Account::Carried(prefix), carried_bytes)]
+            }
+        });
+        charges.retain(|(_, byte_count)| *byte_count > 0);
+        let [own_limit, total_limit] = [limits.stranger_storage_bytes, limits.all_strangers_storage_bytes]
+            .map(|limit| limit.saturating_mul(factor));
+        let has_own_room = charges
+            .iter()
+            .all(|&(account, byte_count)| self.ledger.has_room(store, [account].into_iter(), byte_count, own_limit));
+        let has_shared_room = |&(account, _): &(Account, u64)| {
+            self.ledger.has_room(store, [account, Account::AllStrangers].into_iter(), byte_count, total_limit)
+        };
+        if has_own_room && charges.iter().all(has_shared_room) {
+            charges.push((Account::AllStrangers, byte_count));
+            return Ok(SharedCharge(charges));
         }
         Err(self.refuse_upload(store, limits, upload, identity, has_own_room))
     }
@@ -248,6 +266,19 @@ impl NetworkPolicy {
     }
 
     pub fn apply_charge(&mut self, store: &mut Store, charge: SharedCharge) {
-        self.ledger.add_bytes(store, charge.accounts.into_iter(), charge.byte_count);
+        for (account, byte_count) in charge.0 {
+            self.ledger.add_bytes(store, [account].into_iter(), byte_count);
+        }
+    }
+
+    /// Takes the `byte_count` bytes of newly revoked keys out of the own account of `identity`, if that is a stranger.
+    pub fn release_revoked_bytes(
+        &mut self,
+        store: &mut Store,
+        limits: &RelayLimits,
+        identity: &IdentityId,
+        byte_count: u64,
+    ) {
+        self.ledger.release_revoked_bytes(store, identity.get_prefix(), byte_count, limits.stranger_storage_bytes);
     }
 }

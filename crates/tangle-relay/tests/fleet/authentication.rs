@@ -24,7 +24,7 @@ struct Theft {
 }
 
 impl Fleet {
-    fn pair_device(&mut self, issuer: HostId, is_online: bool) -> HostId {
+    pub fn pair_device(&mut self, issuer: HostId, is_online: bool) -> HostId {
         self.device_count += 1;
         let host = self.network.add_host(&format!("device{}:1", self.device_count));
         let rng_seed: [u8; 32] = blake3::hash(&self.device_count.to_le_bytes()).into();

@@ -140,3 +140,24 @@ fn vouching_for_an_admin_reaches_all_earlier_members_of_a_large_feed_within_a_se
     fleet.list_identity(PolicyList::VouchedIdentities, admin);
     assert!((0..3).all(|index| fleet.get_status(index).policy.sponsored_count == 700));
 }
+
+#[test]
+fn a_revocation_frees_a_strangers_quota_once() {
+    const LIMIT: usize = 1_000_000;
+    let mut fleet = start_fleet(RelayLimits { stranger_storage_bytes: LIMIT as u64, ..RelayLimits::default() });
+    let (owner, feeds) = fleet.start_author(1);
+    let mut saved_counts = Vec::new();
+    for _ in 0..4 {
+        let stolen = fleet.pair_device(owner, true);
+        fleet.network.run_for(Duration::from_secs(2));
+        saved_counts.push(fleet.count_saved_posts((stolen, feeds[0]), 100));
+        fleet.set_online(stolen, false);
+        let key = fleet.get_device(stolen).get_key();
+        fleet.call_device(owner, |node, now| node.revoke_keys(now, &[key])).unwrap();
+        fleet.network.run_for(Duration::from_secs(5));
+    }
+    assert!(saved_counts[1] >= LIMIT / POST_BYTES / 2, "{saved_counts:?}");
+    // The revocations themselves count under the revoking key.
+    let max_bytes = (2 * LIMIT + POST_BYTES) as u64;
+    assert!((0..3).all(|index| fleet.get_status(index).policy.stranger_bytes <= max_bytes), "{saved_counts:?}");
+}

@@ -71,7 +71,7 @@ async fn add_app(session: &Session, request: CreateAppRequest) -> anyhow::Result
 
 async fn list_apps(session: &Session) -> anyhow::Result<()> {
     let list: AppList = session.client.get("/v1/apps").await?;
-    let FeedList { feeds } = session.client.get("/v1/feeds").await?;
+    let FeedList { feeds, .. } = session.client.get("/v1/feeds").await?;
     let get_feed_name = |id: &String| {
         feeds
             .iter()

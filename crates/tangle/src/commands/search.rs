@@ -36,7 +36,7 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
     let parameters = [Some(args.words.join(" ")), args.feed, args.after];
     let [query, feed, after] = parameters.map(|value| encode_component(&value.unwrap_or_default()));
     let path = format!("/v1/search?q={query}&feed={feed}&after={after}&limit={}", args.limit);
-    let (results, FeedList { feeds }): (SearchResults, _) = run_synced(context, async |session| {
+    let (results, FeedList { feeds, .. }): (SearchResults, _) = run_synced(context, async |session| {
         Ok((session.client.get(&path).await?, session.client.get("/v1/feeds").await?))
     })
     .await?;

@@ -28,6 +28,13 @@ impl FeedLookups {
 }
 
 impl DeviceNode {
+    /// Lists the unfollowed feeds that the person has not left, each with its name if this device has stored that.
+    pub fn describe_unfollowed_feeds(&mut self) -> Result<Vec<(TangleId, Option<String>)>> {
+        let mut feeds = self.feed_list.list_unfollowed_feeds(&mut self.context)?;
+        feeds.retain(|feed| !self.is_secondary_tangle(feed));
+        feeds.into_iter().map(|feed| Ok((feed, self.find_feed_name(feed)?))).collect()
+    }
+
     /// Syncs the unfollowed feeds for a minute, or only the tangles of `feed` among them. Returns them.
     pub fn look_up_unfollowed_feeds(&mut self, now: Time, feed: Option<TangleId>) -> Result<Vec<TangleId>> {
         let mut feeds = self.feed_list.list_unfollowed_feeds(&mut self.context)?;

@@ -226,7 +226,7 @@ async fn convert_feed(session: &Session, feed: &str) -> anyhow::Result<()> {
 
 async fn list_feeds(session: &Session) -> anyhow::Result<()> {
     session.exchange_read_state().await?;
-    let mut list: FeedList = session.client.get("/v1/feeds").await?;
+    let mut list: FeedList = session.client.get("/v1/feeds?include_unfollowed=true").await?;
     list.feeds.sort_by_cached_key(|feed| feed.name.to_lowercase());
     session.output.print_result(&list, || {
         let rows = list.feeds.iter().map(|feed| {
@@ -238,7 +238,14 @@ async fn list_feeds(session: &Session) -> anyhow::Result<()> {
             [id, format_own_role(feed), post_count, unread_count, time, name]
         });
         format_table(["ID", "ROLE", "POSTS", "UNREAD", "LAST POST", "NAME"], rows)
-    })
+    })?;
+    for feed in &list.unfollowed_feeds {
+        let name = feed.name.as_deref().map(|name| format!(" ({})", escape_line(name))).unwrap_or_default();
+        session
+            .output
+            .print_note(&format!("Unfollowed{name}: `tangle feed follow {}` brings it back.", shorten_id(&feed.id)));
+    }
+    Ok(())
 }
 
 async fn edit_feed(session: &Session, feed: &str, request: ChangeFeedRequest) -> anyhow::Result<()> {
