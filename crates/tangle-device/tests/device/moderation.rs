@@ -175,7 +175,7 @@ fn only_admins_read_a_report_until_it_is_closed() {
 #[test]
 fn an_admin_dismisses_a_report_about_their_own_message_only_for_themselves() {
     let (mut world, feed, [owner, author, admin, member]) = World::start_with_feed(PostFormat::V1);
-    [author, admin].into_iter().for_each(|host| _ = world.add_member(owner, feed, host, Role::Admin));
+    [author, admin].into_iter().for_each(|host| world.add_member(owner, feed, host, Role::Admin));
     world.network.run_for(TIMEOUT);
     let target = world.send_text(author, feed, "insult");
     let id = world.call(member, |node, now| node.report_post(now, feed, target, "rude")).unwrap();

@@ -178,11 +178,20 @@ fn recovery_lists_the_devices_and_apps_that_it_revokes() -> Result<()> {
 /// ```
 #[test]
 fn recovery_without_a_network_is_incomplete_until_it_is_repeated_in_place() -> Result<()> {
+    check_repetition_in_place(&["--recover", "--format", "1"], true)
+}
+
+#[test]
+fn a_thief_cannot_revoke_the_default_key_of_a_recovery_without_a_network() -> Result<()> {
+    check_repetition_in_place(&["--recover"], false)
+}
+
+fn check_repetition_in_place(arguments: &[&str], is_revocable: bool) -> Result<()> {
     let fixture = FeedFixture::start(3)?;
     let FeedFixture { harness, network, phone: stolen, feed, .. } = &fixture;
     let phrase = stolen.account.recovery_phrase.as_deref().unwrap();
     let mut recovered = harness.create_device("new phone");
-    recovered.init(&["--recover"], phrase)?;
+    recovered.init(arguments, phrase)?;
     let first_key = recovered.account.key.clone();
     recovered.run_json(&["feed", "create", "Notes"])?;
     recovered.run_json(&["post", "Notes", "written meanwhile"])?;
@@ -190,7 +199,7 @@ fn recovery_without_a_network_is_incomplete_until_it_is_repeated_in_place() -> R
     let archive = harness.allocate_path("archive").display().to_string();
     recovered.run_json(&["export", &archive])?;
     stolen.run_json(&["import", &archive])?;
-    stolen.api.revoke_device(&first_key)?;
+    assert_eq!(stolen.api.revoke_device(&first_key).is_ok(), is_revocable);
 
     recovered.init(&["--recover", "--network", &network.ticket], phrase)?;
     recovered.start()?;
