@@ -9,6 +9,6 @@
 **Fix.** A device refuses to sign that. For apps that sign it anyway, a reader takes an app's clearing as the withdrawal
 of that key's own value.
 
-**Test.** `tests/cases/devices/app_exceeds_its_scope.py`.
+**Test.** `tests/cases/devices/app_exceeds_its_scope.py`, and `earlier_app_exceeds_its_scope.py` for the reader.
 
 **Cost.** A person's reaction that an app has cleared shows again, while earlier releases still hide it.
