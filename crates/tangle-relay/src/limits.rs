@@ -124,7 +124,9 @@ pub const MOVED_ROUTES_PER_TICK: usize = 256;
 /// The devices in the background that a gateway tells in one tick to open channels again, and their channels.
 pub const RESYNCED_DEVICES_PER_TICK: usize = 512;
 pub const RESYNCED_CHANNELS_PER_TICK: usize = 4096;
-/// It tells an eighth of them while this many `Open`s wait. One home that answers slowly causes fewer.
+/// Without idle time, those budgets are divided by this, and shrink with the event loop's share of a core.
+pub const SATURATED_BUDGET_DIVISOR: f64 = 8.0;
+/// That also holds for devices in the background while this many `Open`s wait. One home that answers slowly causes fewer.
 pub const THROTTLING_WAITING_OPENS: usize = MAX_WAITING_OPENS / 4;
 /// A device's new channel moves the others of its tangle from a slow home only while fewer have moved in the tick.
 pub const MOVED_ROUTES_PER_TICK_FOR_OPENS: usize = 64;
@@ -485,9 +487,9 @@ pub const BUSY_BATCH_TANGLES: usize = 64;
 /// idle time. Between them, the rate leaves the loop this share of idle time. A byte takes an unstarved relay about 100 ns.
 pub const BACKGROUND_BYTES_PER_IDLE_SECOND: RangeInclusive<f64> = 2e6..=64e6;
 pub const TARGET_IDLE_SHARE: f64 = 0.25;
-/// What they also move in each second, so that they progress on a saturated loop.
+/// What copies also move in each second of the loop's CPU time, so that they progress on a saturated loop.
 pub const MIN_BACKGROUND_BYTES_PER_SECOND: u64 = 64 << 10;
-/// The same while a save or a read waits for a copy, or the relay catches up.
+/// The same while a save or a read waits for a copy. The repairs of homes move as much again in each second.
 pub const MIN_URGENT_BYTES_PER_SECOND: u64 = 512 << 10;
 /// The period at which a relay wakes while a background transfer waits for those bytes.
 pub const BACKGROUND_GRANT_INTERVAL: Duration = Duration::from_millis(2);

@@ -20,8 +20,8 @@ mod token_bucket;
 
 pub use clock::{ClockBounds, NetworkTime, is_clock_wrong};
 pub use engine::{
-    AcceptOptions, Admission, ChannelPacing, ConnectionStatistics, Engine, EngineEvent, OpenOptions, Pacing, PageEvent,
-    PageOptions, Readiness, Resumption, StreamOffsets, Upload, admit_all,
+    AcceptOptions, Admission, BackgroundGrant, ChannelPacing, ConnectionStatistics, Engine, EngineEvent, OpenOptions,
+    Pacing, PageEvent, PageOptions, Readiness, Resumption, StreamOffsets, Upload, admit_all,
 };
 pub use keyed_slab::KeyedSlab;
 pub use message::{

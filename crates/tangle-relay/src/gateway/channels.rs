@@ -77,12 +77,10 @@ impl Gateway {
                 let result = match message {
                     ChannelMessage::Synced(_) if is_refusing => return,
                     ChannelMessage::Synced(_) => Ok(()),
-                    _ => self.charge_session(
-                        context,
-                        device.connection,
-                        body.len() as u64 + REQUEST_COST_BYTES,
-                        Traffic::Request,
-                    ),
+                    _ => check_peer_queue(context, route.peer_connection).and_then(|()| {
+                        let cost_bytes = body.len() as u64 + REQUEST_COST_BYTES;
+                        self.charge_session(context, device.connection, cost_bytes, Traffic::Request)
+                    }),
                 };
                 match result {
                     Ok(()) => send_channel_body(context.io, route.to_channel(), body),
@@ -162,7 +160,9 @@ impl Gateway {
         offer.is_own_log = matches!(reader, Some(Reader::Key(principal)) if principal.identity == offer.identity);
         offer.byte_count = offer.byte_count.min(REVOCATION_OTHER_POST_BYTES_PER_DAY);
         let cost_bytes = offer.byte_count.max(MIN_LINK_OFFER_BYTES) + size_of_val(&offer.ids[..]) as u64;
-        let message = match self.charge_session(context, device.connection, cost_bytes, traffic) {
+        let result = check_peer_queue(context, id.peer_connection)
+            .and_then(|()| self.charge_session(context, device.connection, cost_bytes, traffic));
+        let message = match result {
             Ok(()) => return send_channel_message(context.io, id.to_channel(), &ChannelMessage::OfferLinks(offer)),
             // The device then sends as much as its limits admit.
             Err(_) => ChannelMessage::KnownLinks { prefixes: Vec::new(), is_answer: true },
@@ -295,11 +295,11 @@ impl Gateway {
     }
 }
 
-fn check_peer_queue(context: &mut Context, peer_connection: ConnectionId) -> Result<(), Refusal> {
+pub(super) fn check_peer_queue(context: &mut Context, peer_connection: ConnectionId) -> Result<(), Refusal> {
     if !has_queue_capacity(context, peer_connection) {
         return Err(context.create_refusal(
             RefusalCode::Overloaded,
-            "the peer connection to the feed's home is overloaded",
+            "the peer connection to a home is overloaded",
             OVERLOAD_RETRY_DELAY,
         ));
     }

@@ -21,6 +21,7 @@ mod saves;
 mod session;
 mod setup;
 mod shedding;
+mod spare_time;
 mod speculation;
 mod urgency;
 mod votes;
@@ -43,6 +44,7 @@ use self::save_table::SaveTable;
 use self::session::Session;
 use self::setup::SetupLimiter;
 use self::shedding::Shedder;
+use self::spare_time::SpareTime;
 use self::votes::VoteRequests;
 use crate::context::Context;
 use crate::limits::{
@@ -62,6 +64,7 @@ pub(crate) struct Gateway {
     routes: RouteTable,
     open_windows: OpenWindows,
     resyncs: ResyncQueue,
+    spare_time: SpareTime,
     release_schedule: ReleaseSchedule,
     /// When each session with batched posts is checked for a quiet period, ascending.
     quiet_timers: VecDeque<(Duration, ConnectionId)>,
@@ -176,6 +179,7 @@ impl Gateway {
         self.expire_pending_sessions(context);
         self.expire_setups(context);
         self.open_windows.handle_tick();
+        self.spare_time.handle_tick(context);
         self.resyncs.renew_budget();
         self.release_schedule.queueing_delay = context.mesh.queueing.get_delay();
         self.run_quiet_timers(context);

@@ -11,6 +11,7 @@ use tangle_sync::{
 };
 
 use super::Gateway;
+use super::channels::check_peer_queue;
 use super::rate_limit::Traffic;
 use super::session::{Session, send_request};
 use crate::context::Context;
@@ -66,17 +67,10 @@ impl Gateway {
                 send_homes(context, connection, &tangles);
                 Ok(())
             }
-            ControlMessage::AuthorFeedsRequest => {
-                request_author_feeds(context, connection, session);
-                Ok(())
-            }
-            ControlMessage::GrantsRequest(feed) => {
-                request_grants(context, connection, session, feed);
-                Ok(())
-            }
+            ControlMessage::AuthorFeedsRequest => request_author_feeds(context, connection, session),
+            ControlMessage::GrantsRequest(feed) => request_grants(context, connection, session, feed),
             ControlMessage::AnswerLeaseRequest { id, answer_count } => {
-                request_answer_lease(context, connection, session, id, answer_count);
-                Ok(())
+                request_answer_lease(context, connection, session, id, answer_count)
             }
             ControlMessage::Stalled
                 if self.is_awaiting_revocations || !matches!(session.reader, Some(Reader::Key(_))) =>
@@ -108,10 +102,8 @@ impl Gateway {
                 Ok(())
             }
             ControlMessage::MailboxRemove(removal) => {
-                for relay in context.mesh.list_available(&removal.mailbox, &mut CachedHomes::default()) {
-                    send_request(context, relay, connection, SessionRequest::MailboxRemove(removal.clone()));
-                }
-                Ok(())
+                let relays = context.mesh.list_available(&removal.mailbox, &mut CachedHomes::default());
+                send_bounded_requests(context, &relays, connection, &SessionRequest::MailboxRemove(removal))
             }
             ControlMessage::Roster(signed) => {
                 super::roster::record_device_roster(&mut self.device_roster, context, signed);
@@ -186,26 +178,51 @@ impl Session {
     }
 }
 
+/// Sends `request` to those of `relays` whose peer connections have room, and refuses if one has none.
+fn send_bounded_requests(
+    context: &mut Context,
+    relays: &[RelayId],
+    connection: ConnectionId,
+    request: &SessionRequest,
+) -> Result<(), Refusal> {
+    let mut result = Ok(());
+    for &relay in relays {
+        let Some(peer_connection) = context.mesh.get_connection(relay).map(|found| found.id) else { continue };
+        match check_peer_queue(context, peer_connection) {
+            Ok(()) => send_request(context, relay, connection, request.clone()),
+            Err(refusal) => result = Err(refusal),
+        }
+    }
+    result
+}
+
 /// Only a confirmed key of a device learns its identity's feeds. Any other gets one empty answer.
-fn request_author_feeds(context: &mut Context, connection: ConnectionId, session: &Session) {
+fn request_author_feeds(context: &mut Context, connection: ConnectionId, session: &Session) -> Result<(), Refusal> {
     let Some(Reader::Key(principal)) = session.reader.as_ref().filter(|reader| reader.may_revoke()) else {
         let answer = ControlMessage::AuthorFeeds { feeds: Vec::new(), relay_count: 1 };
-        return send_control_message(context.io, connection, &answer);
+        send_control_message(context.io, connection, &answer);
+        return Ok(());
     };
     let has_index = |&relay: &RelayId| {
         context.mesh.get_connection(relay).is_some_and(|found| found.features.contains(Features::AUTHOR_FEEDS))
     };
     let relays = Vec::from_iter(context.mesh.list_peers().filter(has_index).chain([RelayId::LOCAL]));
     let request = SessionRequest::AuthorFeeds { identity: principal.identity, relay_count: relays.len() as u32 };
-    relays.into_iter().for_each(|relay| send_request(context, relay, connection, request.clone()));
+    send_bounded_requests(context, &relays, connection, &request)
 }
 
 /// Only a confirmed key of a device learns its identity's grants.
-fn request_grants(context: &mut Context, connection: ConnectionId, session: &Session, feed: TangleId) {
-    let Some(Reader::Key(principal)) = session.reader.as_ref().filter(|reader| reader.may_revoke()) else { return };
-    for relay in context.mesh.list_active(&feed.0, &mut CachedHomes::default()) {
-        send_request(context, relay, connection, SessionRequest::Grants { feed, identity: principal.identity });
-    }
+fn request_grants(
+    context: &mut Context,
+    connection: ConnectionId,
+    session: &Session,
+    feed: TangleId,
+) -> Result<(), Refusal> {
+    let Some(Reader::Key(principal)) = session.reader.as_ref().filter(|reader| reader.may_revoke()) else {
+        return Ok(());
+    };
+    let relays = context.mesh.list_active(&feed.0, &mut CachedHomes::default());
+    send_bounded_requests(context, &relays, connection, &SessionRequest::Grants { feed, identity: principal.identity })
 }
 
 /// Asks every home that has the feature, so that no single one can withhold the lease. Without such a home, it is granted.
@@ -215,8 +232,8 @@ fn request_answer_lease(
     session: &Session,
     id: AnswerLeaseId,
     answer_count: u8,
-) {
-    let Some(Reader::Key(principal) | Reader::UnconfirmedKey(principal)) = &session.reader else { return };
+) -> Result<(), Refusal> {
+    let Some(Reader::Key(principal) | Reader::UnconfirmedKey(principal)) = &session.reader else { return Ok(()) };
     let mut relays = context.mesh.list_active(&id.feed.0, &mut CachedHomes::default());
     relays.retain(|relay| {
         *relay == RelayId::LOCAL
@@ -226,7 +243,7 @@ fn request_answer_lease(
         send_control_message(context.io, connection, &ControlMessage::AnswerLease(id));
     }
     let request = LeaseRequest { id, answer_count, identity: principal.identity, key: principal.key };
-    relays.into_iter().for_each(|relay| send_request(context, relay, connection, SessionRequest::AnswerLease(request)));
+    send_bounded_requests(context, &relays, connection, &SessionRequest::AnswerLease(request))
 }
 
 /// Names the relays that [`Gateway::request_receipts`] asks.
@@ -250,13 +267,6 @@ fn put_message(
         let reason = format!("a mailbox message of {length} bytes exceeds the limit of {MAX_MAILBOX_MESSAGE_BYTES}");
         return Err(context.create_refusal(RefusalCode::SizeLimit, reason, POLICY_RETRY_DELAY));
     }
-    for relay in context.mesh.list_available(&mailbox, &mut CachedHomes::default()) {
-        send_request(
-            context,
-            relay,
-            connection,
-            SessionRequest::MailboxPut { mailbox, message: message.clone(), address },
-        );
-    }
-    Ok(())
+    let relays = context.mesh.list_available(&mailbox, &mut CachedHomes::default());
+    send_bounded_requests(context, &relays, connection, &SessionRequest::MailboxPut { mailbox, message, address })
 }

@@ -7,6 +7,7 @@ use tangle_sync::{CloseReason, ConnectionId};
 
 use super::Gateway;
 use crate::context::Context;
+use crate::limits::MOVED_ROUTES_PER_TICK;
 use crate::placement::RelayId;
 
 /// What has changed since the last rerouting.
@@ -54,7 +55,7 @@ impl Gateway {
 
     /// Runs once a tick.
     pub(super) fn resume_route_moves(&mut self, now: Duration) {
-        if self.routes.renew_move_budget(now) {
+        if self.routes.renew_move_budget(now, self.spare_time.scale_budget(MOVED_ROUTES_PER_TICK, false)) {
             self.handle_relay_change(RelayId::LOCAL);
         }
     }

@@ -67,10 +67,11 @@ impl Gateway {
         // Further `Open`s would only wait too, or go to substitutes and move again once the homes are back.
         let is_throttled =
             self.open_windows.get_waiting_count() > THROTTLING_WAITING_OPENS || context.mesh.is_isolated();
-        let divisor = if is_throttled { 8 } else { 1 };
+        let [max_device_count, max_channel_count] = [RESYNCED_DEVICES_PER_TICK, RESYNCED_CHANNELS_PER_TICK]
+            .map(|budget| self.spare_time.scale_budget(budget, is_throttled));
         let queue = &mut self.resyncs;
-        while queue.device_count < queue.max_device_count_override.unwrap_or(RESYNCED_DEVICES_PER_TICK / divisor)
-            && queue.channel_count < RESYNCED_CHANNELS_PER_TICK / divisor
+        while queue.device_count < queue.max_device_count_override.unwrap_or(max_device_count)
+            && queue.channel_count < max_channel_count
             && let Some(connection) = queue.connections.pop_front()
         {
             queue.send_closes(context, connection);

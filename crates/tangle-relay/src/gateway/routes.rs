@@ -11,7 +11,7 @@ use tangle_sync::{ChannelId, ConnectionId, KeyedSlab};
 
 use super::rate_limit::Traffic;
 use super::urgency::Pace;
-use crate::limits::{FLOOD_TIMEOUT, MOVED_ROUTES_PER_TICK, MOVED_ROUTES_PER_TICK_FOR_OPENS, MOVED_TANGLE_PERIOD};
+use crate::limits::{FLOOD_TIMEOUT, MOVED_ROUTES_PER_TICK_FOR_OPENS, MOVED_TANGLE_PERIOD};
 use crate::mesh::{CachedHomes, Mesh};
 use crate::placement::RelayId;
 use crate::slowness::SlowResource;
@@ -105,8 +105,9 @@ pub(super) struct RouteTable {
     peer_subscriptions: HashMap<ConnectionId, HashSet<u32>>,
     /// The subscribed tangles that the return of any relay may give a better server.
     provisional_tangles: HashSet<TangleId>,
-    /// The routes that have left a working home in this tick.
+    /// The routes that have left a working home in this tick, and its budget.
     moved_count: usize,
+    max_moved_count: usize,
     /// Their tangles in the present period and in the one before, and the end of the present period.
     moved_tangles: [HashSet<TangleId>; 2],
     rotation_time: Duration,
@@ -283,12 +284,12 @@ impl RouteTable {
     }
 
     /// Starts a tick. Returns whether the last one may have postponed moves.
-    pub fn renew_move_budget(&mut self, now: Duration) -> bool {
+    pub fn renew_move_budget(&mut self, now: Duration, max_moved_count: usize) -> bool {
         if now >= self.rotation_time {
             self.rotation_time = now + MOVED_TANGLE_PERIOD;
             self.moved_tangles[1] = std::mem::take(&mut self.moved_tangles[0]);
         }
-        std::mem::take(&mut self.moved_count) >= MOVED_ROUTES_PER_TICK
+        std::mem::take(&mut self.moved_count) >= std::mem::replace(&mut self.max_moved_count, max_moved_count)
     }
 
     /// Lists the routes that must move after a change of `changed_relays`, or with `None` of all relays.
@@ -342,7 +343,7 @@ impl RouteTable {
         };
         let is_pinned = is_optional
             && ((is_flooding && !is_starved)
-                || self.moved_count >= MOVED_ROUTES_PER_TICK
+                || self.moved_count >= self.max_moved_count
                 || (mesh.is_included(subscription.server) && !is_worth_moving()));
         if !is_pinned && mesh.is_server_obsolete(subscription.server, &tangle.0, &mut subscription.homes) {
             if is_optional {

@@ -51,6 +51,8 @@ pub(super) struct Request {
     pub is_shared: bool,
     /// What the last receipt has stated.
     pub answer: Option<(Coverage, Stamp)>,
+    /// A view in which the store does not act for the tangle, so that no stamp of it is an improvement.
+    pub non_acting_view: Option<u64>,
 }
 
 #[derive(Default)]

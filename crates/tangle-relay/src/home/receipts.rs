@@ -94,7 +94,10 @@ impl ReceiptIssuer {
                 continue;
             }
             let min_view = min_view.unwrap_or(0);
-            self.requests.insert_request(key, Request { stage, min_view, expiry_time, is_shared, answer: None });
+            self.requests.insert_request(
+                key,
+                Request { stage, min_view, expiry_time, is_shared, answer: None, non_acting_view: None },
+            );
             self.prepare_tangle(context, replication, tangle);
         }
         if !refused_posts.is_empty() && min_view.is_some() {
@@ -230,12 +233,18 @@ impl ReceiptIssuer {
 
     /// Reads a graph only for a request whose stamp has improved.
     fn check_provisional_stamps(&mut self, context: &mut Context, replication: &Replication) {
+        let Some(view) = context.mesh.fleet.get_adopted_view() else { return };
         for key in self.requests.take_batch(Stage::Provisional, VISITED_SAVES_PER_TICK / 4) {
             let request = self.requests.find_request(&key).expect("the key was just listed");
+            if request.non_acting_view == Some(view) {
+                continue;
+            }
             let intervals = replication.get_intervals(context.mesh, &key.0);
             let stamp = replication.create_receipt_stamp(context.mesh, &key.0, &intervals);
             if request.answer.is_none_or(|(_, signed_stamp)| is_improvement(&signed_stamp, &stamp, request.min_view)) {
                 self.update_stage(context, key);
+            } else if !stamp.is_acting {
+                self.requests.insert_request(key, Request { non_acting_view: Some(view), ..request });
             }
         }
     }

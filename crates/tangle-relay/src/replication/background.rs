@@ -14,10 +14,7 @@ impl Replication {
     /// Does one slice of the background work. It yields to the devices if those have `has_traffic`.
     pub fn run_background_work(&mut self, context: &mut Context, has_traffic: bool) {
         let now = context.now.monotonic;
-        for _ in 0..BATCH_TANGLES {
-            let Some(tangle) = self.reads.pop_retry(now) else { break };
-            self.retry_reads(context, &tangle);
-        }
+        self.scan.retried_tangles.add_tangles(std::iter::from_fn(|| self.reads.pop_retry(now)));
         if now >= self.anti_entropy_time {
             self.anti_entropy_time = now + context.options.anti_entropy_interval;
             self.scan.request_scan(Scope::AntiEntropy);
@@ -28,13 +25,17 @@ impl Replication {
         let has_work = self.schedule.has_background_tangles() || self.get_batch_time().is_some_and(|time| time <= now);
         let batch_size = self.pacer.take_batch_size(has_work);
         self.advance_scan(context, batch_size);
+        for _ in 0..batch_size {
+            let Some(tangle) = self.scan.retried_tangles.pop_tangle() else { break };
+            self.retry_reads(context, &tangle);
+        }
         self.queue_listings(context);
         self.send_offers(context, batch_size);
         self.retained.send_due_offers(context, &self.tangles);
         self.start_transfers(context);
-        let mut background_count = batch_size;
+        let mut budgets = [batch_size; 2];
         for _ in 0..BATCH_TANGLES {
-            let Some(tangle) = self.schedule.pop_tangle(now, &mut background_count) else { break };
+            let Some(tangle) = self.schedule.pop_tangle(now, &mut budgets) else { break };
             self.reconcile_replicas(context, &tangle);
         }
     }
@@ -53,7 +54,7 @@ impl Replication {
             context.counters.repair_count += u64::from(kind != TransferKind::Handoff);
             if let Some(state) = self.tangles.find_state(&tangle).filter(|_| kind.is_background()) {
                 let stored_count = context.engine.get_store().get_committed_log(&tangle).len();
-                context.engine.charge_background_start(state.estimate_first_window(stored_count));
+                context.engine.charge_background_start(kind.is_preferred(), state.estimate_first_window(stored_count));
             }
             self.schedule.mark_due(&tangle);
         }
@@ -68,7 +69,7 @@ impl Replication {
     pub fn get_next_timeout(&self, engine: &Engine) -> Option<Duration> {
         let has_budget = |is_preferred| engine.can_start_background_channel(is_preferred);
         let awaits_grant = engine.has_waiting_background_channel()
-            || (!has_budget(false) && self.transfers.get_next_timeout(|_| true).is_some());
+            || (!(has_budget(false) && has_budget(true)) && self.transfers.get_next_timeout(|_| true).is_some());
         let timeouts = [
             self.schedule.get_next_timeout(),
             self.get_batch_time(),

@@ -73,14 +73,21 @@ impl Replication {
         is_substitute
     }
 
-    /// Opens the channels by which a served tangle can become current. A substitute cannot make an isolated home
-    /// current, and the channel would copy the whole tangle to it ahead of the rate limit.
+    /// Opens the channels by which a served tangle can become current. A channel from a home would copy the whole tangle to
+    /// a substitute ahead of the rate limit, so it must have posts that the home needs.
     pub(super) fn open_serving_channels(&mut self, context: &mut Context, tangle: &TangleId) {
         let state = self.tangles.get_or_add_state(tangle);
         let mut relays = context.mesh.list_active(&tangle.0, &mut state.homes);
-        let homes = context.mesh.get_homes(&tangle.0, &mut state.homes);
-        if self.epoch.is_isolated && !self.damaged_tangles.contains(tangle) && homes.contains(&RelayId::LOCAL) {
-            relays.retain(|relay| homes.contains(relay));
+        let homes = RelaySet::from_slice(context.mesh.get_homes(&tangle.0, &mut state.homes));
+        if homes.contains(&RelayId::LOCAL)
+            && !self.damaged_tangles.contains(tangle)
+            && relays.iter().any(|relay| !homes.contains(relay))
+        {
+            let stamp = self.create_receipt_stamp(context.mesh, tangle, &context.mesh.get_intervals(&tangle.0, &homes));
+            let is_complete = stamp.is_acting && stamp.is_complete;
+            let needs_source = !is_complete && !self.epoch.is_isolated;
+            let substitutes = context.mesh.list_acting_substitutes(&tangle.0, &homes);
+            relays.retain(|relay| homes.contains(relay) || (needs_source && substitutes.contains(relay)));
         }
         for relay in relays {
             self.open_channel(context, tangle, relay, None);

@@ -1,7 +1,7 @@
 //! Dropping a copy that belongs elsewhere, once three other relays have acknowledged all of it as durable.
 //!
 //! The copy goes over one-way channels, so that a busy tangle's handoff ends. Recipients request no bytes that their changes
-//! ban. If they have changes, the sender therefore fetches their posts once, after the delivery, and then delivers again,
+//! ban. If they ban any, the sender therefore fetches their posts once, after the delivery, and then delivers again,
 //! with the retained copies that result.
 
 use tangle_core::TangleId;
@@ -183,7 +183,11 @@ impl Replication {
 }
 
 fn report_changes(context: &mut Context, relay: RelayId, tangle: &TangleId) {
-    if accepts_retained_copies(context.mesh, relay) && context.engine.get_store().may_have_changes(tangle) {
+    let store = context.engine.get_store();
+    // Most merge posts ban nothing, and the sender would finish a partial copy only to drop it.
+    let may_ban_bytes = store.may_have_changes(tangle)
+        && (store.has_pending_content(tangle) || store.may_have_withheld_entries(tangle));
+    if may_ban_bytes && accepts_retained_copies(context.mesh, relay) {
         context.send_repair_message(relay, RepairMessage::Retained(RetainedMessage::HasChanges(*tangle)));
     }
 }

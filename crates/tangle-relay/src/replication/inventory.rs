@@ -51,7 +51,11 @@ impl Replication {
         replica.offer = Some(offer);
         self.add_content_fetch(context.now.monotonic, (relay, &tangle), Some(kind));
         self.resolve_offers(context, &tangle);
-        self.schedule.mark_due(&tangle);
+        // After the loss of a zone, a substitute is offered thousands of copies.
+        match kind == OfferKind::Update || self.tangles.list_homes(context.mesh, &tangle).contains(&RelayId::LOCAL) {
+            true => self.schedule.mark_due(&tangle),
+            false => self.schedule.mark_due_in_background(&tangle),
+        }
     }
 
     /// Ends the first stage of the offers whose posts are here, or that a synced channel is bringing, and then the second.
@@ -157,9 +161,13 @@ impl Replication {
                 heads.len() == graph.get_head_count() && heads.iter().all(|&head| head < checkpoint.count);
             is_complete.then(|| heads.into_iter().map(|index| graph.get_id(index)).collect())
         };
-        // An idle tangle's heads are not worth a read from the disk: its digests almost always match.
+        // The heads are not worth opening a graph: the digests of an idle tangle almost always match.
         let is_active = self.tangles.find_state(tangle).is_some_and(|state| !state.activity_time.is_zero());
-        let heads = if is_active { store.read_graph(tangle, list_heads).ok().flatten() } else { None };
+        let heads = if is_active && store.is_graph_open(tangle) {
+            store.read_graph(tangle, list_heads).ok().flatten()
+        } else {
+            None
+        };
         let homes =
             self.tangles.find_state_mut(tangle).map(|state| context.mesh.get_homes(&tangle.0, &mut state.homes));
         let is_paced = matches!(kind, OfferKind::Copy(_)) || homes.is_some_and(|homes| !homes.contains(&relay));

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use tangle_core::TangleId;
-use tangle_sync::{ChannelId, ChannelPacing, Features, Pacing};
+use tangle_sync::{BackgroundGrant, ChannelId, ChannelPacing, Features, Pacing};
 
 use super::Replication;
 use super::message::RepairMessage;
@@ -62,16 +62,17 @@ impl Pacer {
         }
         let idle_time = sample.idle_time.saturating_sub(previous.idle_time);
         self.unused_idle_time = (self.unused_idle_time + idle_time).min(IDLE_TIME_PER_TANGLE * BATCH_TANGLES as u32);
-        // Until a relay has caught up, substitutes do its work at a far higher cost.
-        let min_rate = match context.engine.has_waiting_urgent_channel()
-            || !context.mesh.get_health(RelayId::LOCAL).is_caught_up
-        {
+        let copy_rate = match context.engine.has_waiting_urgent_channel() {
             true => MIN_URGENT_BYTES_PER_SECOND,
             false => MIN_BACKGROUND_BYTES_PER_SECOND,
         };
-        let byte_count = idle_time.as_secs_f64() * self.bytes_per_idle_second
-            + (sample.time - previous.time).as_secs_f64() * context.io.get_cpu_share() * min_rate as f64;
-        context.engine.grant_background_bytes(Some(byte_count.ceil() as u64));
+        let elapsed_seconds = (sample.time - previous.time).as_secs_f64();
+        context.engine.grant_background_bytes(Some(BackgroundGrant {
+            shared_bytes: (idle_time.as_secs_f64() * self.bytes_per_idle_second).ceil() as u64,
+            // Until a home has caught up, substitutes do its work at a far higher cost.
+            repair_bytes: (elapsed_seconds * MIN_URGENT_BYTES_PER_SECOND as f64).ceil() as u64,
+            copy_bytes: (elapsed_seconds * context.io.get_cpu_share() * copy_rate as f64).ceil() as u64,
+        }));
     }
 
     /// Returns how many tangles a scan, the offers and the background reconciliations may each take before the next poll.

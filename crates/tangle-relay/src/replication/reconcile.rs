@@ -7,14 +7,13 @@ use tangle_sync::Readiness;
 use tangle_sync::limits::BACKGROUND_WINDOW_BYTES;
 
 use super::Replication;
-use super::content::ContentFetch;
 use super::message::OfferKind;
 use super::tangles::{ChangeFetch, Direction, LocalCopy, Replica, TangleState};
 use super::transfers::TransferKind;
 use crate::context::Context;
 use crate::limits::{
     ESTIMATED_POST_BYTES, FOLLOWED_REPLICA_IDLE_TIMEOUT, HANDOFF_DELAY, MAX_URGENT_REPAIR_POSTS, MIN_LIVE_FOLLOWERS,
-    REPLICA_IDLE_TIMEOUT, REPLICA_RETRY_DELAY, SMALL_COPY_DELAY, SYNCING_TIMEOUT, TICK_INTERVAL,
+    REPLICA_IDLE_TIMEOUT, REPLICA_RETRY_DELAY, SMALL_COPY_DELAY, SYNCING_TIMEOUT,
 };
 use crate::mesh::{CopyReason, Mesh};
 use crate::placement::{RelayId, RelaySet};
@@ -51,10 +50,12 @@ impl Replication {
         {
             state.change_fetch = Some(ChangeFetch::Needed);
         }
-        let is_deferred = need == Need::Repair && state.is_copy_deferred(context.mesh, tangle, context.now.monotonic);
+        let deferral_end_time = state
+            .find_deferral_end(context.mesh, tangle)
+            .filter(|time| need == Need::Repair && context.now.monotonic < *time);
         let has_slot = match need {
             // Large files must not keep the slots from the posts of other tangles.
-            Need::Repair if !is_deferred && state.peers.iter().any(Replica::needs_transfer) => {
+            Need::Repair if deferral_end_time.is_none() && state.peers.iter().any(Replica::needs_transfer) => {
                 let stored_count = context.engine.get_store().get_committed_log(tangle).len();
                 let (kind, byte_count) = state.classify_repair(context.mesh, tangle, stored_count);
                 self.transfers.request_slot(tangle, kind, byte_count)
@@ -91,7 +92,7 @@ impl Replication {
             _ => {}
         }
         self.pace_channels(context, tangle, need == Need::Serving, &open_relays);
-        self.schedule_next_reconciliation(context, tangle, need, is_deferred);
+        self.schedule_next_reconciliation(context, tangle, need, deferral_end_time);
     }
 
     /// Ends the repair of a damaged tangle once the reachable homes have sent it. The new store then copies all others.
@@ -173,7 +174,7 @@ impl Replication {
         context: &mut Context,
         tangle: &TangleId,
         need: Need,
-        is_deferred: bool,
+        deferral_end_time: Option<Duration>,
     ) {
         let (state, now) = (self.tangles.get_or_add_state(tangle), context.now.monotonic);
         state.peers.retain(|peer| peer.channel.is_some() || peer.content.is_some());
@@ -197,7 +198,7 @@ impl Replication {
         let times = [
             state.waiting_time.and_then(|time| get_future(time + SYNCING_TIMEOUT)),
             state.peers.iter().filter_map(Replica::find_late_offer_timeout).min().and_then(get_future),
-            is_deferred.then_some(now + TICK_INTERVAL),
+            deferral_end_time,
             (has_unindexed_channel || (!is_home && state.peers.iter().any(Replica::has_running_fetch)))
                 .then_some(now + HANDOFF_DELAY),
             get_future(state.retry_time).filter(|_| need != Need::None),
@@ -218,16 +219,15 @@ impl Replication {
 }
 
 impl TangleState {
-    /// Tells whether only listings offer the tangle to this substitute, and the homes' absence justifies no copy yet.
-    fn is_copy_deferred(&mut self, mesh: &Mesh, tangle: &TangleId, now: Duration) -> bool {
-        let is_recent_listing = |content: &ContentFetch| {
-            content.kind == OfferKind::Inventory
-                && !content.is_copy_requested
-                && now < content.start_time + SMALL_COPY_DELAY
-        };
-        self.copy == LocalCopy::Empty
-            && self.peers.iter().filter_map(|peer| peer.content.as_ref()).all(is_recent_listing)
-            && !mesh.list_targets(&tangle.0, &mut self.homes, || false).relays.contains(&RelayId::LOCAL)
+    /// Returns when the copy starts, if only listings offer the tangle to this substitute, and the homes' absence justifies
+    /// no copy yet. Once it does, a holder's offer makes the tangle due.
+    fn find_deferral_end(&mut self, mesh: &Mesh, tangle: &TangleId) -> Option<Duration> {
+        let fetches = || self.peers.iter().filter_map(|peer| peer.content.as_ref());
+        let start_time = fetches().map(|content| content.start_time).min()?;
+        let is_deferred = self.copy == LocalCopy::Empty
+            && fetches().all(|content| content.kind == OfferKind::Inventory && !content.is_copy_requested)
+            && !mesh.list_targets(&tangle.0, &mut self.homes, || false).relays.contains(&RelayId::LOCAL);
+        is_deferred.then_some(start_time + SMALL_COPY_DELAY)
     }
 
     /// Estimates the bytes that a source of the open offers sends before this relay has granted more.

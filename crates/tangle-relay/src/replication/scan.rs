@@ -8,6 +8,7 @@ use tangle_core::TangleId;
 
 use super::Replication;
 use super::message::{InventoryRequest, OfferKind};
+use super::schedule::RoundRobinSet;
 use super::tangles::{LocalCopy, TangleTable};
 use crate::context::Context;
 use crate::limits::{
@@ -45,6 +46,8 @@ pub(super) struct Scan {
     /// When the reconciliations of the earlier scans are paid for.
     debt_time: Duration,
     running: Option<RunningScan>,
+    /// The tangles whose waiting reads are evaluated again. Those are many during a partition, so that runs in slices too.
+    pub retried_tangles: RoundRobinSet,
 }
 
 struct RunningScan {
@@ -115,7 +118,11 @@ impl Scan {
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
-        if self.running.is_some() { Some(Duration::ZERO) } else { self.scope.map(|_| self.earliest_start_time) }
+        if self.running.is_some() || !self.retried_tangles.is_empty() {
+            Some(Duration::ZERO)
+        } else {
+            self.scope.map(|_| self.earliest_start_time)
+        }
     }
 }
 
@@ -198,7 +205,7 @@ impl Replication {
             scan.earliest_start_time = scan.earliest_start_time.max(scan.debt_time.saturating_sub(REPEATED_SCAN_BURST));
         }
         scan.running = Some(RunningScan { scope, unvisited_tangles, requests });
-        read_tangles.iter().for_each(|tangle| self.retry_reads(context, tangle));
+        scan.retried_tangles.add_tangles(read_tangles);
     }
 
     fn visit_tangle(&mut self, context: &Context, scan: &RunningScan, tangle: &TangleId) {

@@ -42,6 +42,11 @@ impl TransferKind {
         !matches!(self, Self::UrgentRepair | Self::Repair)
     }
 
+    /// Tells whether the transfer is the repair of a home, whose bytes do not wait for those of the copies.
+    pub fn is_preferred(self) -> bool {
+        self.get_pool() != Pool::Copies
+    }
+
     /// Returns the rate limit, and what a transfer of `byte_count` bytes costs against it.
     fn get_rate_and_cost(self, byte_count: u64) -> Option<(Rate, u64)> {
         Some(match self {
@@ -99,7 +104,7 @@ impl Slots {
             }
             Pool::Copies => (total_count, MAX_PACED_TRANSFERS),
         };
-        running_count < slot_count && (!kind.is_background() || has_budget(pool != Pool::Copies))
+        running_count < slot_count && (!kind.is_background() || has_budget(kind.is_preferred()))
     }
 }
 

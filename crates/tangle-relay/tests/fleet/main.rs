@@ -29,6 +29,7 @@ mod retained_copies;
 mod roster_log;
 mod rosters;
 mod run_file;
+mod saturated_copies;
 mod saturation;
 mod saves;
 mod search;

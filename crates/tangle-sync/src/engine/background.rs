@@ -2,6 +2,9 @@
 //!
 //! The owner grants bytes as its load permits. A paced channel sends its next chunk, or widens its peer's window, only
 //! while the balance of that direction is positive.
+//!
+//! The repairs of homes have balances of their own. The first bytes of a copy do not wait, so many copies run up a debt,
+//! which must not stop the repairs that end the need for them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -25,6 +28,21 @@ pub enum Pacing {
     Background,
 }
 
+impl Pacing {
+    fn get_balance_index(self) -> usize {
+        usize::from(self > Self::Repair)
+    }
+}
+
+/// The bytes that the paced channels may move in each direction.
+#[derive(Clone, Copy, Debug)]
+pub struct BackgroundGrant {
+    /// For the repairs, and for the other channels too unless a repair waits.
+    pub shared_bytes: u64,
+    pub repair_bytes: u64,
+    pub copy_bytes: u64,
+}
+
 /// The pacing of the two directions of a channel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ChannelPacing {
@@ -37,8 +55,8 @@ type Rank = (Pacing, u64);
 
 #[derive(Default)]
 pub(super) struct Account {
-    /// `None` without a limit.
-    balance_bytes: Option<i64>,
+    /// Of the repairs, and of the other channels. `None` without a limit.
+    balance_bytes: Option<[i64; 2]>,
     /// The paced channels, each with the rank that it got with its pacing.
     ranks: BTreeMap<ChannelKey, Rank>,
     rank_count: u64,
@@ -49,16 +67,48 @@ pub(super) struct Account {
 }
 
 impl Account {
-    fn has_balance(&self) -> bool {
-        self.balance_bytes.is_none_or(|bytes| bytes > 0)
+    fn has_balance(&self, pacing: Pacing) -> bool {
+        self.balance_bytes.is_none_or(|bytes| bytes[pacing.get_balance_index()] > 0)
+    }
+
+    /// Returns the first waiting channel that has the same balance as those with `pacing`.
+    fn find_first_waiting(&self, pacing: Pacing) -> Option<(Rank, ChannelKey)> {
+        let first_copy_rank = (Pacing::Urgent, 0);
+        let mut waiting = match pacing {
+            Pacing::Unlimited | Pacing::Repair => self.waiting.range(..first_copy_rank),
+            Pacing::Urgent | Pacing::Background => self.waiting.range(first_copy_rank..),
+        };
+        waiting.next().map(|(rank, key)| (*rank, *key))
     }
 
     fn is_free(&self, rank: Rank) -> bool {
-        self.has_balance() && self.waiting.first_key_value().is_none_or(|(first_rank, _)| rank < *first_rank)
+        self.has_balance(rank.0) && self.find_first_waiting(rank.0).is_none_or(|(first_rank, _)| rank < first_rank)
+    }
+
+    fn has_waiting_channel(&self, pacing: Pacing) -> bool {
+        self.find_first_waiting(pacing).is_some_and(|(rank, _)| rank.0 == pacing)
     }
 
     fn has_urgent_channel(&self) -> bool {
-        self.waiting.first_key_value().is_some_and(|((pacing, _), _)| *pacing <= Pacing::Urgent)
+        self.has_waiting_channel(Pacing::Repair) || self.has_waiting_channel(Pacing::Urgent)
+    }
+
+    /// Returns the first waiting channel whose balance is positive.
+    fn find_due_channel(&self) -> Option<ChannelKey> {
+        let mut pacings = [Pacing::Repair, Pacing::Urgent].into_iter().filter(|pacing| self.has_balance(*pacing));
+        pacings.find_map(|pacing| Some(self.find_first_waiting(pacing)?.1))
+    }
+
+    /// `divisor` applies to all but the bytes that are reserved for repairs.
+    fn add_grant(&mut self, grant: BackgroundGrant, divisor: u64) {
+        let shared_copy_bytes = if self.has_waiting_channel(Pacing::Repair) { 0 } else { grant.shared_bytes };
+        let byte_counts =
+            [grant.repair_bytes + grant.shared_bytes / divisor, (grant.copy_bytes + shared_copy_bytes) / divisor];
+        for (balance, byte_count) in
+            self.balance_bytes.get_or_insert([BACKGROUND_BURST_BYTES; 2]).iter_mut().zip(byte_counts)
+        {
+            *balance = balance.saturating_add_unsigned(byte_count).min(BACKGROUND_BURST_BYTES);
+        }
     }
 
     fn create_rank(&mut self, pacing: Pacing) -> Rank {
@@ -97,13 +147,13 @@ impl Account {
         is_granted
     }
 
-    pub fn charge_turn(&mut self, byte_count: u64) {
+    pub fn charge_turn(&mut self, pacing: Pacing, byte_count: u64) {
         let cost = (byte_count + BACKGROUND_TURN_BYTES) as i64;
-        self.balance_bytes.iter_mut().for_each(|bytes| *bytes -= cost);
+        self.balance_bytes.iter_mut().for_each(|bytes| bytes[pacing.get_balance_index()] -= cost);
     }
 
     fn admit_next(&mut self) -> Option<ChannelKey> {
-        let key = *self.waiting.first_key_value().filter(|_| self.has_balance())?.1;
+        let key = self.find_due_channel()?;
         self.end_wait(key);
         self.admitted.insert(key);
         Some(key)
@@ -129,7 +179,7 @@ impl BackgroundChannels {
     }
 
     pub fn has_due_channel(&self) -> bool {
-        [&self.output, &self.input].iter().any(|account| account.has_balance() && !account.waiting.is_empty())
+        [&self.output, &self.input].iter().any(|account| account.find_due_channel().is_some())
     }
 }
 
@@ -143,16 +193,17 @@ impl Engine {
         Some(ChannelPacing { input, output })
     }
 
-    /// Lets the paced channels move `byte_count` further bytes in each direction, or with `None` any number.
-    pub fn grant_background_bytes(&mut self, byte_count: Option<u64>) {
-        let has_urgent_channel = self.has_waiting_urgent_channel();
+    /// Lets the paced channels move the bytes of `grant`, or with `None` any number.
+    pub fn grant_background_bytes(&mut self, grant: Option<BackgroundGrant>) {
+        let has_urgent_channel =
+            self.background.output.has_urgent_channel() || self.background.input.has_urgent_channel();
         for account in [&mut self.background.output, &mut self.background.input] {
             // Both directions share one thread, so the one without an urgent copy yields to the other.
             let divisor = if has_urgent_channel && !account.has_urgent_channel() { YIELDING_GRANT_DIVISOR } else { 1 };
-            let byte_count = byte_count.map(|count| count / divisor);
-            let balance_bytes = account.balance_bytes.unwrap_or(BACKGROUND_BURST_BYTES);
-            account.balance_bytes =
-                byte_count.map(|count| balance_bytes.saturating_add_unsigned(count).min(BACKGROUND_BURST_BYTES));
+            match grant {
+                Some(grant) => account.add_grant(grant, divisor),
+                None => account.balance_bytes = None,
+            }
         }
     }
 
@@ -162,8 +213,8 @@ impl Engine {
     }
 
     /// Charges the first window of a new background channel, of which the peer will use `byte_count`.
-    pub fn charge_background_start(&mut self, byte_count: u64) {
-        self.background.input.charge_turn(byte_count);
+    pub fn charge_background_start(&mut self, is_preferred: bool, byte_count: u64) {
+        self.background.input.charge_turn(if is_preferred { Pacing::Repair } else { Pacing::Background }, byte_count);
     }
 
     pub fn has_waiting_background_channel(&self) -> bool {
@@ -171,15 +222,17 @@ impl Engine {
     }
 
     pub fn has_waiting_urgent_channel(&self) -> bool {
-        self.background.output.has_urgent_channel() || self.background.input.has_urgent_channel()
+        [&self.background.output, &self.background.input]
+            .iter()
+            .any(|account| account.has_waiting_channel(Pacing::Urgent))
     }
 
-    /// Returns whether a turn that sends a backlog is charged, or `None` if the channel must wait.
-    pub(super) fn request_output_turn(&mut self, key: ChannelKey) -> Option<bool> {
-        let Some(rank) = self.background.output.take_rank(key) else { return Some(false) };
+    /// Returns the pacing of a turn that sends a backlog, or `None` if the channel must wait.
+    pub(super) fn request_output_turn(&mut self, key: ChannelKey) -> Option<Pacing> {
+        let Some(rank) = self.background.output.take_rank(key) else { return Some(Pacing::Unlimited) };
         let is_small =
             || self.channels.get_active(key).is_none_or(|found| found.count_moved_bytes() < UNPACED_FIRST_BYTES);
-        (is_small() || self.background.output.request_turn(key, rank)).then_some(true)
+        (is_small() || self.background.output.request_turn(key, rank)).then_some(rank.0)
     }
 
     /// Gives a turn to the first waiting channel of each direction with a balance.
@@ -220,8 +273,37 @@ impl Engine {
             byte_count = channel.get_receive_limit() - previous_limit;
             result
         });
-        if rank.is_some() {
-            self.background.input.charge_turn(byte_count);
+        if let Some((pacing, _)) = rank {
+            self.background.input.charge_turn(pacing, byte_count);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const GRANT: BackgroundGrant = BackgroundGrant { shared_bytes: 0, repair_bytes: 4 << 10, copy_bytes: 4 << 10 };
+
+    /// Counts the turns of 3 KiB that a channel with `pacing` gets in 100 grants, beside one that has `debt_bytes` and waits.
+    fn count_turns(pacing: Pacing, other_pacing: Pacing, debt_bytes: u64) -> usize {
+        let (mut account, key) = (Account::default(), ChannelKey(1));
+        account.add_grant(GRANT, 1);
+        account.charge_turn(pacing, BACKGROUND_BURST_BYTES as u64 - BACKGROUND_TURN_BYTES);
+        account.charge_turn(other_pacing, debt_bytes);
+        account.request_turn(ChannelKey(2), (other_pacing, 0));
+        let take_turn = |_: &usize| {
+            account.add_grant(GRANT, 1);
+            account.request_turn(key, (pacing, 1)).then(|| account.charge_turn(pacing, 3 << 10)).is_some()
+        };
+        (0..100).filter(take_turn).count()
+    }
+
+    #[test]
+    fn repairs_and_copies_do_not_wait_for_each_others_debt() {
+        for debt_bytes in [0, 100 << 20] {
+            assert_eq!(count_turns(Pacing::Repair, Pacing::Urgent, debt_bytes), 100);
+            assert_eq!(count_turns(Pacing::Urgent, Pacing::Repair, debt_bytes), 100);
         }
     }
 }

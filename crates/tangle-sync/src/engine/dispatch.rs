@@ -6,6 +6,7 @@ use std::ops::Range;
 use tangle_core::{Graph, IdentityId, TangleId};
 use tangle_store::{Priority, StoreEvent};
 
+use super::background::Pacing;
 use super::channel::{
     Channel, ChannelKey, Context, Delivery, IdleChannel, Result, check_store_capacity, find_long_run,
 };
@@ -296,7 +297,9 @@ impl Engine {
                 }
                 if let Some((key, priority_index)) = channel {
                     let is_backlog = priority_index == Priority::Bulk as usize;
-                    let Some(is_paced) = (if is_backlog { self.request_output_turn(key) } else { Some(false) }) else {
+                    let Some(pacing) =
+                        (if is_backlog { self.request_output_turn(key) } else { Some(Pacing::Unlimited) })
+                    else {
                         continue;
                     };
                     let (mut post_count, mut byte_count) = (0, 0);
@@ -310,8 +313,8 @@ impl Engine {
                         result
                     });
                     self.send_budget.record_turn(priority_index, post_count);
-                    if is_paced {
-                        self.background.output.charge_turn(byte_count);
+                    if pacing != Pacing::Unlimited {
+                        self.background.output.charge_turn(pacing, byte_count);
                     }
                     is_first_turn = false;
                 }

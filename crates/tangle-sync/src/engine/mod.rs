@@ -27,7 +27,7 @@ use bytes::Bytes;
 use tangle_core::TangleId;
 use tangle_store::{JobResult, Priority, Store};
 
-pub use self::background::{ChannelPacing, Pacing};
+pub use self::background::{BackgroundGrant, ChannelPacing, Pacing};
 use self::channel::{Channel, ChannelKey, Scope};
 use self::connections::Connections;
 use self::decoding::DecodingQueue;

@@ -1,0 +1,147 @@
+//! A saturated fleet does no work that an absence or its end does not need.
+
+use std::time::Duration;
+
+use tangle_core::TangleId;
+use tangle_device::PublishRequest;
+use tangle_device::view::{PostChange, encode_message};
+use tangle_virtual::{HostId, WorkCost};
+
+use crate::fleet::Fleet;
+
+const WORK_COST: WorkCost =
+    WorkCost { frame_time: Duration::from_micros(10), byte_time: Duration::from_nanos(200), is_saturated: true };
+const RELAY_COUNT: usize = 6;
+const LOST_RELAYS: [usize; 2] = [0, 1];
+const POST_BYTES: usize = 8 << 10;
+
+struct Scenario {
+    fleet: Fleet,
+    author: HostId,
+    /// Both of [`LOST_RELAYS`] are their homes.
+    feeds: Vec<TangleId>,
+    /// A device that gives every relay traffic, and its feeds, of which neither is a home.
+    other_author: HostId,
+    other_feeds: Vec<TangleId>,
+}
+
+impl Scenario {
+    /// Saves `post_count` posts in each of `feed_count` feeds, and then saturates the relays.
+    fn start(feed_count: usize, post_count: usize) -> Self {
+        let mut fleet = Fleet::start(RELAY_COUNT);
+        let ((author, mut feeds), (other_author, mut other_feeds)) =
+            (fleet.start_author(6 * feed_count + 20), fleet.start_author(40));
+        let count_lost =
+            |feed: &TangleId| fleet.rank_relays(feed)[..3].iter().filter(|index| LOST_RELAYS.contains(index)).count();
+        feeds.retain(|feed| count_lost(feed) == 2);
+        feeds.truncate(feed_count);
+        other_feeds.retain(|feed| count_lost(feed) == 0);
+        for &feed in &feeds {
+            (0..post_count).for_each(|_| _ = fleet.publish_post(author, feed, POST_BYTES));
+            fleet.wait_until_saved(author);
+        }
+        fleet.hosts.iter().for_each(|&host| fleet.network.set_work_cost(host, Some(WORK_COST)));
+        Self { fleet, author, feeds, other_author, other_feeds }
+    }
+
+    fn run_traffic(&mut self, duration: Duration) {
+        for _ in 0..duration.as_millis() / 250 {
+            self.other_feeds.iter().for_each(|&feed| _ = self.fleet.publish_post(self.other_author, feed, 100));
+            self.fleet.network.run_for(Duration::from_millis(250));
+        }
+    }
+
+    /// Each is excluded before the next one fails, so the last home is complete.
+    fn kill_relays(&mut self) {
+        self.fleet.kill_relay(LOST_RELAYS[0]);
+        self.run_traffic(Duration::from_secs(4));
+        self.fleet.kill_relay(LOST_RELAYS[1]);
+    }
+
+    fn count_substitute_posts(&mut self) -> u32 {
+        let copies = self
+            .feeds
+            .iter()
+            .flat_map(|feed| Vec::from_iter(self.fleet.rank_relays(feed)[3..].iter().map(|&index| (index, *feed))));
+        Vec::from_iter(copies).into_iter().map(|(index, feed)| self.fleet.get_post_count(index, &feed)).sum()
+    }
+}
+
+#[test]
+fn a_reader_at_the_last_home_causes_no_copy() {
+    let count_copied_posts = |has_reader: bool| {
+        let mut scenario = Scenario::start(8, 64);
+        let reader = scenario.fleet.start_follower(&scenario.feeds);
+        scenario.fleet.wait_until_device_is_current(reader);
+        scenario.fleet.set_online(reader, false);
+        scenario.fleet.set_online(scenario.author, false);
+        scenario.kill_relays();
+        scenario.run_traffic(Duration::from_millis(250));
+        scenario.fleet.set_online(reader, has_reader);
+        scenario.run_traffic(Duration::from_secs(4));
+        assert_eq!(scenario.fleet.get_device(reader).is_current(), has_reader);
+        scenario.count_substitute_posts()
+    };
+    let (post_count, read_post_count) = (count_copied_posts(false), count_copied_posts(true));
+    println!("the substitutes copied {post_count} posts without the reader, and {read_post_count} with it");
+    assert!(read_post_count <= post_count * 5 / 4);
+}
+
+#[test]
+fn a_partial_copy_of_a_feed_with_an_edit_is_handed_off_unfinished() {
+    const POST_COUNT: usize = 256;
+    let mut scenario = Scenario::start(1, POST_COUNT);
+    let (author, feed) = (scenario.author, scenario.feeds[0]);
+    let request = PublishRequest { bodies: vec![encode_message("text".into(), None).unwrap()], ..Default::default() };
+    let post = scenario.fleet.call_device(author, |node, now| node.publish(now, feed, request)).unwrap()[0];
+    scenario.fleet.wait_until_saved(author);
+    let edit = PostChange::Edit { text: "edited".to_owned() };
+    scenario.fleet.call_device(author, |node, now| node.change_post(now, feed, post, edit, None)).unwrap();
+    scenario.fleet.wait_until_saved(author);
+    scenario.fleet.set_online(author, false);
+    scenario.kill_relays();
+    scenario.run_traffic(Duration::from_secs(3));
+    assert!(scenario.count_substitute_posts() > 0);
+    LOST_RELAYS.into_iter().for_each(|index| scenario.fleet.start_relay(index));
+    scenario.run_traffic(Duration::from_secs(6));
+
+    let count_commits = |fleet: &mut Fleet| fleet.sum_statuses(|status| status.committed_post_count);
+    let commit_count = count_commits(&mut scenario.fleet);
+    // Without traffic, nothing is paced.
+    scenario.fleet.network.run_for(Duration::from_secs(20));
+    assert_eq!((count_commits(&mut scenario.fleet), scenario.count_substitute_posts()), (commit_count, 0));
+}
+
+#[test]
+fn a_saturated_gateway_reopens_fewer_channels_of_devices_in_the_background() {
+    const DEVICE_COUNT: u64 = 400;
+    let count_closed_channels = |is_saturated: bool| {
+        let mut fleet = Fleet::start(RELAY_COUNT);
+        let (author, feeds) = fleet.start_author(8);
+        let feed = feeds.into_iter().find(|feed| !fleet.rank_relays(feed)[..3].contains(&0)).unwrap();
+        let mut start_device = |_| {
+            let device = fleet.start_follower(&[feed]);
+            fleet.network.cut_links(fleet.hosts[1..].iter().map(|&relay| (device, relay)));
+            fleet.network.run_for(Duration::from_millis(5));
+            device
+        };
+        let devices = Vec::from_iter((0..DEVICE_COUNT).map(&mut start_device));
+        for &device in &devices {
+            fleet.wait_until_device_is_current(device);
+            fleet.call_device(device, |node, now| node.set_background(now, true));
+        }
+        fleet.network.set_work_cost(fleet.hosts[0], Some(WorkCost { is_saturated, ..WORK_COST }));
+        fleet.network.run_for(Duration::from_secs(1));
+        let initial_count = fleet.get_status(0).subscription_count;
+        fleet.kill_relay(fleet.rank_relays(&feed)[0]);
+        fleet.network.run_for(Duration::from_millis(400));
+        let missing_count = initial_count - fleet.get_status(0).subscription_count;
+
+        fleet.publish_post(author, feed, 100);
+        fleet.network.run_for(Duration::from_secs(8));
+        assert!(devices.iter().all(|&device| fleet.count_shown_posts(device, &[feed]) == 1));
+        missing_count
+    };
+    assert_eq!(count_closed_channels(false), 0);
+    assert!(count_closed_channels(true) >= DEVICE_COUNT / 2);
+}
