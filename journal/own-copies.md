@@ -28,9 +28,11 @@ The request of a restore looked right for that fetch, and is not. A home that la
 a new period. A device that returned after a month would have put the deleted text back on three homes. So this fetch names the erasure, as requests
 outside a restore already do, and the home then answers only from its store. A home of 5e1c89f8 still asks, until it is upgraded.
 
+A thief can follow the deletion with a restore that it does not supply. The post is then withheld, and not banned, and a supplied text would lift that.
+So the device asks for retained bytes only in its requests for files, and stores those without a lift.
+
 ## What remains
 
-- A device that gets no deletion within the homes' period has the text without the files, and a restore needs both. So has one that gets the deletion
-  together with a restore that nobody supplies.
+- A device that gets no deletion within the homes' period has the text without the files, and a restore needs both.
 - A leave deletes the feed on every device, and a full disk deletes a large unfollowed one. A thief's later deletion then has only the homes' period.
 - Texts of the person's other keys that 5e1c89f8 has evicted return only with a read or a follow.

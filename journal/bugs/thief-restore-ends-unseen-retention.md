@@ -10,6 +10,6 @@
 
 **Fix.** The author's withheld bytes wait for the user whatever the winner is. An undo fetches and checks the bytes whenever it selects an erasure of a post that is still withheld or missing.
 
-**Test.** `tests/cases/devices/thief_restore_ends_unseen_retention.py`, `a_restore_that_nobody_supplies_keeps_the_unseen_copy_and_its_undo_needs_the_bytes`, and the workload `own-copies`.
+**Test.** `tests/cases/devices/thief_restore_ends_unseen_retention.py`, and `a_restore_that_nobody_supplies_keeps_the_unseen_copy_and_its_undo_needs_the_bytes`.
 
 **Cost.** The copy stays until the post is restored or deleted again.

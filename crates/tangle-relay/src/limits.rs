@@ -407,6 +407,8 @@ pub const MAX_PARKED_RETAINED_REQUESTS: usize = 4096;
 pub const TAKEOVER_TTL: Duration = Duration::from_secs(5);
 /// The status counts no copy whose relay has yet to acknowledge a post that was committed this long ago.
 pub const MAX_COUNTED_COPY_LAG: Duration = Duration::from_millis(500);
+/// For this long after a start, that lag does not apply to retained copies.
+pub const RETAINED_CATCH_UP_DURATION: Duration = Duration::from_secs(10);
 /// A home asks the other homes for their votes on a read if they have not come after this long.
 pub const VOTE_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// It asks a relay that has not answered its own last request again only after this long.

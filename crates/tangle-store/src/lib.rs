@@ -50,8 +50,8 @@ pub use rows::RowReader;
 pub use salvage::IncompletePost;
 pub use store::Store;
 pub use store::content::{
-    Audience, ClockReading, MissingBody, PostWithParts, RetainedAnswer, RetainedEntry, RetainedProgress,
-    RetainedReader, SliceAnswer, Supply,
+    Audience, ClockReading, ExpiredChanges, MissingBody, PostWithParts, RetainedAnswer, RetainedEntry,
+    RetainedProgress, RetainedReader, SliceAnswer, Supply,
 };
 pub use store::early_drops::InterruptedDrop;
 pub use store::log_check::{LogCheck, LogReport};

@@ -105,6 +105,7 @@ pub struct DeviceNode {
     key_repair: key_repair::KeyRepair,
     eviction: eviction::Eviction,
     deletion_checks: eviction::DeletionChecks,
+    stranded_uploads: repair::StrandedUploads,
     read_state: read_state::ReadState,
     registrar: push::Registrar,
     pub(crate) wakes: push::Wakes,

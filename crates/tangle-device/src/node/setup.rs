@@ -168,6 +168,7 @@ impl DeviceNode {
             key_repair: super::key_repair::KeyRepair::load(context.get_store()),
             eviction: super::eviction::Eviction::load(context.get_store()),
             deletion_checks: Default::default(),
+            stranded_uploads: Default::default(),
             read_state: super::read_state::ReadState::load(context.get_store()),
             registrar: Default::default(),
             wakes: super::push::Wakes::load(context.get_store()),

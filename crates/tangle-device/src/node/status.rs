@@ -184,7 +184,7 @@ impl DeviceNode {
         } else if self.outbox.list_tangles_with_held_posts().any(|tangle| self.is_tangle_current(&tangle)) {
             (
                 StorageFailed,
-                "damage took one of their ancestors, which the relays lack; a repair offers them as drafts".into(),
+                "damage took one of their ancestors, which no relay has sent; a repair offers them as drafts".into(),
             )
         } else if let Some(id) = self.outbox.find_incomplete_message() {
             let cause = format!("this device has lost a text or a file of post {id}, which no relay has confirmed");

@@ -103,7 +103,7 @@ fn an_unfollow_and_a_budget_keep_the_posts_of_the_persons_other_keys() {
 
 #[test]
 fn a_thiefs_deletion_of_a_post_with_a_file_is_undone_after_the_homes_period() {
-    for is_unfollowed in [false, true] {
+    for (is_unfollowed, is_restored) in [(false, false), (true, false), (false, true)] {
         let (mut world, feed, [reader, phone]) = start_feed();
         let laptop = world.link_device_with(phone, KeyLevel::Standard);
         world.network.run_for(TIMEOUT);
@@ -115,12 +115,20 @@ fn a_thiefs_deletion_of_a_post_with_a_file_is_undone_after_the_homes_period() {
         world.set_online(laptop, false);
         set_following(&mut world, laptop, feed, true);
         change_post(&mut world, laptop, (feed, id.post), PostChange::Delete);
+        if is_restored {
+            // The laptop would fetch the homes' copy for its restore, so the reader carries that.
+            world.set_online(reader, false);
+            world.sync_directly(reader, laptop).unwrap();
+            sign_unprepared_change(&mut world, laptop, (feed, id.post), ChangeKind::Restore);
+            world.sync_directly(reader, laptop).unwrap();
+        }
         set_following(&mut world, laptop, feed, !is_unfollowed);
         world.set_online(phone, false);
-        world.set_online(laptop, true);
+        world.set_online(if is_restored { reader } else { laptop }, true);
         world.network.run_for(TIMEOUT);
         world.set_online(phone, true);
         skip_days(&mut world, 9);
+        assert_eq!(get_post(&mut world, reader, (feed, id.post)).text, "");
 
         world.revoke_device(phone, laptop);
         set_following(&mut world, phone, feed, true);
@@ -222,4 +230,20 @@ fn a_budget_keeps_the_newest_messages_despite_later_edits_and_older_unread_menti
     let states = [reply_id, ids[0], ids[1]].map(|id| get_post(&mut world, reader, (feed, id)).state);
     assert_eq!(states, [TextState::Original, TextState::Missing, TextState::Original]);
     assert_eq!(world.get_node(reader).list_notifications(0).unwrap().len(), 1);
+}
+
+#[test]
+fn a_text_that_is_read_while_its_eviction_is_being_erased_arrives_without_a_refusal() {
+    let (mut world, feed, [author, reader]) = start_feed();
+    let id = publish_text(&mut world, author, feed, &"x".repeat(1000));
+    world.network.set_disk_delay(reader, Duration::from_millis(100));
+    world.call(reader, |node, now| {
+        let index = node.get_store_mut().read_graph(&feed, |graph| graph.get_index(&id)).unwrap().unwrap();
+        node.get_store_mut().evict_content(&feed, &[index], u64::MAX).unwrap();
+        assert_eq!(node.request_evicted_texts(now, feed, &[id]), Ok(true));
+    });
+    world.wait_until(reader, |node| {
+        assert!(node.is_current() || node.is_transferring_bodies(&feed));
+        node.get_signed_text(feed, id).unwrap().is_some()
+    });
 }

@@ -12,17 +12,17 @@ use std::time::Duration;
 use indexmap::IndexSet;
 use serde::{Deserialize, Serialize};
 use tangle_core::{PostId, SliceId, TangleId};
-use tangle_store::{RetainedAnswer, RetainedEntry, Store, StoreEvent};
+use tangle_store::{ExpiredChanges, RetainedAnswer, RetainedEntry, Store, StoreEvent};
 use tangle_sync::Features;
 
 use super::message::RepairMessage;
-use super::retained_answers::RetainedAnswers;
+use super::retained_answers::{RetainedAnswers, backdate_changes};
 use super::retained_requests::RetainedRequests;
 use super::tangles::TangleTable;
 use crate::context::Context;
 use crate::limits::{
     MAX_COUNTED_COPY_LAG, MAX_RETAINED_OFFER_BYTES, MAX_RETAINED_OFFER_ENTRIES, MAX_RETAINED_OFFERS,
-    MAX_RETAINED_RETRY_DELAY, OFFER_DELAY, REPLICA_IDLE_TIMEOUT, RETAINED_BATCH_TANGLES,
+    MAX_RETAINED_RETRY_DELAY, OFFER_DELAY, REPLICA_IDLE_TIMEOUT, RETAINED_BATCH_TANGLES, RETAINED_CATCH_UP_DURATION,
 };
 use crate::mesh::Mesh;
 use crate::placement::{RelayId, RelaySet};
@@ -52,6 +52,8 @@ pub(crate) enum RetainedMessage {
         tangle: TangleId,
         messages: Vec<PostId>,
     },
+    /// Precedes the answer to an offer with copies whose periods have ended on the sender.
+    Expired(TangleId, ExpiredChanges),
     #[serde(other)]
     Unknown,
 }
@@ -116,6 +118,8 @@ pub(super) struct RetainedCopies {
     /// The tangle of each unanswered offer, by its receiver and its number.
     offers: BTreeMap<(RelayId, u64), TangleId>,
     offer_count: u64,
+    /// The time of the first `collect_changes`.
+    start_time: Option<Duration>,
     /// The last tangle that a tick has visited.
     sweep_cursor: Option<TangleId>,
     answers: RetainedAnswers,
@@ -214,6 +218,7 @@ impl RetainedCopies {
                 self.requests.handle_answer(context.now.monotonic, relay, tangle);
                 return Some(tangle);
             }
+            RetainedMessage::Expired(tangle, expired) => backdate_changes(context, &tangle, &expired),
             RetainedMessage::HasChanges(_) | RetainedMessage::Unknown => {}
         }
         None
@@ -283,6 +288,10 @@ impl RetainedCopies {
 
     /// Takes over the entries that the store has begun to retain.
     pub fn collect_changes(&mut self, context: &mut Context, table: &TangleTable) {
+        // The deletions of a catch-up may be old, and only an answer tells whether their copies have expired.
+        let now = context.now.monotonic;
+        let is_catching_up = now < *self.start_time.get_or_insert(now) + RETAINED_CATCH_UP_DURATION;
+        let counted_end_time = if is_catching_up { Duration::ZERO } else { now + MAX_COUNTED_COPY_LAG };
         for (tangle, added) in context.engine.get_store_mut().take_changed_retained_entries() {
             let retained = self.tangles.entry(tangle).or_insert_with(|| {
                 let targets = table
@@ -295,7 +304,7 @@ impl RetainedCopies {
             self.changed_tangles.insert(tangle);
             retained.indexes.iter_mut().for_each(|indexes| indexes.extend(&added));
             for transfer in retained.transfers.values_mut() {
-                transfer.add_entries(&added, context.now.monotonic + MAX_COUNTED_COPY_LAG);
+                transfer.add_entries(&added, counted_end_time);
             }
         }
     }

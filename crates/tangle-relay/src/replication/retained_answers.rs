@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tangle_core::TangleId;
-use tangle_store::{BarrierId, RetainedAnswer, RetainedEntry, Store, StoreError, StoreEvent};
+use tangle_store::{BarrierId, ExpiredChanges, RetainedAnswer, RetainedEntry, Store, StoreError, StoreEvent};
 
 use super::message::RepairMessage;
 use super::retained::RetainedMessage;
@@ -18,6 +18,7 @@ struct ReceivedOffer {
     answers: Vec<RetainedAnswer>,
     /// The tangle of that load, which may be a signer's identity log.
     awaited_tangle: Option<TangleId>,
+    expired: Option<ExpiredChanges>,
     /// Set once all entries have answers.
     barrier: Option<BarrierId>,
 }
@@ -39,7 +40,8 @@ impl RetainedAnswers {
         if offer_count >= MAX_RETAINED_OFFERS || entries.len() > MAX_RETAINED_OFFER_ENTRIES {
             return send_answer(context, (relay, number), Vec::new());
         }
-        let mut offer = ReceivedOffer { tangle, entries, answers: Vec::new(), awaited_tangle: None, barrier: None };
+        let mut offer =
+            ReceivedOffer { tangle, entries, answers: Vec::new(), awaited_tangle: None, expired: None, barrier: None };
         offer.store_entries(context);
         self.offers.insert((relay, number), offer);
     }
@@ -56,6 +58,10 @@ impl RetainedAnswers {
             }
             StoreEvent::BarrierReached { barrier } => {
                 for (key, offer) in self.offers.extract_if(.., |_, offer| offer.barrier == Some(*barrier)) {
+                    if let Some(expired) = offer.expired {
+                        let message = RetainedMessage::Expired(offer.tangle, expired);
+                        context.send_repair_message(key.0, RepairMessage::Retained(message));
+                    }
                     send_answer(context, key, offer.answers);
                 }
             }
@@ -78,8 +84,21 @@ impl ReceivedOffer {
                 }
             });
         }
+        match store.find_expired_changes(&self.tangle, &self.entries) {
+            Err(StoreError::Loading { tangle }) => return self.awaited_tangle = Some(tangle),
+            result => self.expired = result.unwrap_or_default(),
+        }
         (self.entries, self.awaited_tangle, self.barrier) = (Vec::new(), None, Some(store.request_barrier()));
     }
+}
+
+/// The offer has just read the tangle. After a parked or failed read, the answer to the next offer repeats `expired`.
+pub(super) fn backdate_changes(context: &mut Context, tangle: &TangleId, expired: &ExpiredChanges) {
+    let store = context.engine.get_store_mut();
+    store.advance_retention(context.now.monotonic);
+    _ = store.try_read(|store| store.backdate_expired_changes(tangle, expired));
+    // That ends the periods before a device can request the copies.
+    store.advance_retention(context.now.monotonic);
 }
 
 fn send_answer(context: &mut Context, (relay, number): (RelayId, u64), answers: Vec<RetainedAnswer>) {

@@ -301,6 +301,23 @@ fn a_relay_whose_period_has_ended_refuses_the_copy_and_holds_up_no_check_or_drai
     assert_eq!(fixture.list_holders(), [0; 0]);
 }
 
+#[test]
+fn a_relay_that_is_restored_from_a_backup_starts_no_new_period_for_an_expired_deletion() {
+    let mut fixture = Fixture::start(3, false);
+    let backup = fixture.fleet.disks[0].copy_contents();
+    fixture.change_post(fixture.author, PostChange::Delete);
+    fixture.skip_time(8 * DAY);
+    fixture.fleet.kill_relay(0);
+    fixture.fleet.disks[0] = Arc::new(backup);
+    assert_eq!(fixture.list_holders(), [0]);
+    fixture.fleet.start_relay(0);
+    fixture.wait_until_replicated();
+    assert!(fixture.try_change_post(fixture.author, PostChange::Restore).is_err());
+    // The request of that restore postpones the erasure to the next check of the periods.
+    fixture.skip_time(2 * HOUR);
+    assert_eq!(fixture.list_holders(), [0; 0]);
+}
+
 /// The relay that was off counts that time only after ten minutes, and offers its copy meanwhile.
 #[test]
 fn a_relay_that_was_off_brings_no_expired_copy_back() {
@@ -313,9 +330,10 @@ fn a_relay_that_was_off_brings_no_expired_copy_back() {
     fixture.fleet.start_relay(1);
     fixture.fleet.network.run_for(CONVERGENCE_TIMEOUT);
     fixture.skip_time(HOUR);
+    assert_eq!(fixture.list_holders(), [0]);
     fixture.fleet.start_relay(0);
     fixture.wait_until_replicated();
-    assert_eq!(fixture.list_holders(), [0]);
+    assert!(fixture.list_holders().iter().all(|index| *index == 0));
     fixture.skip_time(HOUR);
     assert_eq!(fixture.list_holders(), [0; 0]);
 }

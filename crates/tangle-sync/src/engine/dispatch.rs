@@ -1,7 +1,7 @@
 //! Running one channel or group at a time, and passing the store's events to those that they concern.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
+use std::ops::{Bound, Range};
 
 use tangle_core::{Graph, IdentityId, TangleId};
 use tangle_store::{Priority, StoreEvent};
@@ -262,9 +262,12 @@ impl Engine {
 
     /// Repeats the steps that have waited for room in the store, or for a load.
     pub(super) fn resume_channels(&mut self, io: &mut dyn Io, admission: &mut Admission) {
+        // A channel that waits for an erasure is blocked again, so each gets one attempt.
+        let mut start = Bound::Unbounded;
         while check_store_capacity(&self.store).is_ok()
-            && let Some(key) = self.blocked_channels.pop_first()
+            && let Some(key) = self.blocked_channels.extract_if((start, Bound::Unbounded), |_| true).next()
         {
+            start = Bound::Excluded(key);
             self.run_channel(io, key, |channel, context| channel.resume_input(context, admission));
         }
         for tangle in std::mem::take(&mut self.loaded_tangles) {

@@ -144,6 +144,16 @@ impl Engine {
         }
     }
 
+    /// Uploads posts that are not in the log on `channel`, which leads to a relay. They must fit in one chunk.
+    pub fn upload_unlogged_posts(&mut self, io: &mut dyn Io, channel: ChannelId, posts: &[tangle_core::Post]) {
+        if let Some(key) = self.channels.find_key(channel) {
+            self.run_channel(io, key, |channel, _| {
+                channel.queue_extra_chunk(tangle_core::encode_posts(posts));
+                Ok(())
+            });
+        }
+    }
+
     /// Opens a channel to a relay that sends only the committed revocation `index` and its causal past. Its uploads have
     /// quotas of their own, so it succeeds where the tangle's usual channel is refused.
     pub fn open_revocation_upload(

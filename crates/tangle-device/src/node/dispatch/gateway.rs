@@ -166,6 +166,7 @@ impl DeviceNode {
     pub(in crate::node) fn handle_receipt(&mut self, now: Time, receipt: &Receipt) {
         if !self.outbox.is_awaited(receipt)
             && !self.audit.is_awaited(receipt)
+            && !self.stranded_uploads.is_awaited(receipt)
             && !self.access.deliveries.is_awaited(receipt)
             && !self.invites.get_confirmations_mut().is_awaited(receipt)
         {
@@ -175,6 +176,7 @@ impl DeviceNode {
             return tracing::warn!(relay = %receipt.relay_key, "ignoring a receipt that no relay of the roster signed");
         };
         self.audit.handle_receipt(receipt, coverage);
+        self.stranded_uploads.handle_receipt(receipt, coverage);
         self.invites.get_confirmations_mut().handle_receipt(receipt);
         self.access.deliveries.handle_receipt(receipt);
         if let Some(tangle) = self.outbox.find_receipted_tangle(receipt).filter(|_| self.has_room_for_steps()) {
@@ -214,7 +216,11 @@ impl DeviceNode {
             undelivered::record_delivery(self.context.get_store_mut(), &tangle);
         }
         match *event {
-            EngineEvent::Synced { tangle, status, .. } => {
+            EngineEvent::Synced { channel, tangle, status } => {
+                let has_stranded_posts = || self.outbox.list_tangles_with_held_posts().any(|other| other == tangle);
+                if status.access != tangle_sync::Access::Full && has_stranded_posts() {
+                    self.stranded_uploads.start_upload(tangle, channel);
+                }
                 self.access.notices.handle_synced(&self.context, tangle);
                 self.access.conversions.schedule_review(tangle);
                 self.advance_cascades(now);

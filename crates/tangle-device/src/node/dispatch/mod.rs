@@ -75,6 +75,7 @@ impl Node for DeviceNode {
             self.rename.link_next_batch(&mut self.context, now, &self.feed_list.followed);
             self.propagate_changes(now);
             self.flush_deletion_checks(now);
+            self.flush_stranded_uploads(now, io);
             self.flush_gateway(now, io);
             let change_count = self.context.change_count;
             self.update_temporary_feeds(now);
@@ -122,6 +123,7 @@ impl Node for DeviceNode {
             self.damage_log.retry_time,
             self.eviction.get_next_timeout(),
             self.deletion_checks.scan_time,
+            self.stranded_uploads.step_time,
             self.peers.get_next_timeout(),
             self.invites.get_next_timeout(),
             self.read_state.get_next_timeout(),

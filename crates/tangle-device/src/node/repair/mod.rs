@@ -5,6 +5,7 @@
 
 mod plan;
 mod stranded;
+mod upload;
 
 use std::collections::BTreeSet;
 
@@ -13,6 +14,7 @@ use tangle_sync::Time;
 
 pub use self::plan::{Draft, LostAction};
 use self::plan::{Meaning, plan_repair};
+pub(super) use self::upload::StrandedUploads;
 use super::DeviceNode;
 use crate::Result;
 use crate::error::DiskError;

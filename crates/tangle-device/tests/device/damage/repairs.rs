@@ -19,6 +19,35 @@ fn a_repair_does_not_bring_back_a_deleted_descendant() {
     assert_repair(tangle_device::view::PostChange::Delete, &["first", "third"]);
 }
 
+/// ```text
+/// saved post (destroyed on the old phone only) ── 300 unsaved posts ── edit of the first
+/// ```
+#[test]
+fn a_revoked_device_uploads_the_unsaved_posts_whose_saved_ancestor_it_has_lost() {
+    let (mut world, feed, [member, phone]) = crate::attachments::start_feed();
+    let old_phone = world.link_device(phone);
+    let saved_id = publish_texts(&mut world, member, feed, &["saved"])[0];
+    world.network.run_for(5 * SECOND);
+    world.set_online(old_phone, false);
+    let ids = publish_texts(&mut world, old_phone, feed, &["unsaved"; 300]);
+    let edit = PostChange::Edit { text: "edited".into() };
+    world.call(old_phone, |node, now| node.change_post(now, feed, ids[0], edit, None)).unwrap();
+    world.network.run_for(SECOND);
+    world.revoke_device(phone, old_phone);
+    world.network.stop_node(old_phone, Stop::Kill);
+    let disk = world.devices[&old_phone].1.clone();
+    let (name, offset) = find_bytes(&disk, saved_id.as_bytes());
+    assert_ne!(name, tangle_store::FileName::Copies);
+    (offset..offset + 64).for_each(|offset| disk.corrupt_byte(name, offset).unwrap());
+
+    world.start_device(old_phone, true);
+    world.network.run_for(10 * SECOND);
+    world.wait_for_post_count(member, feed, 301);
+    assert_eq!(crate::restores::get_post(&mut world, member, (feed, ids[0])).text, "edited");
+    world.restart_device(old_phone, false);
+    assert_eq!(world.get_status(old_phone).unsaved_count, 0);
+}
+
 fn assert_repair(change: tangle_device::view::PostChange, expected_texts: &[&str]) {
     let mut world = World::start();
     let phone = world.add_person();

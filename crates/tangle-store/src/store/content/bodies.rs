@@ -23,6 +23,8 @@ pub struct MissingBody {
     pub lacks_only_on_demand_parts: bool,
     /// Whether the store asks for the copies that others retain.
     pub includes_retained: bool,
+    /// Whether it does so for the on-demand parts, even if not for the text.
+    pub includes_retained_files: bool,
     /// For an entry that another device has restored: the last deletion or removal. A peer that lacks that change must not
     /// supply the bytes, since it has never withheld them. With `includes_retained`, it marks the request of a
     /// [`RetainedReader::Holder`].
@@ -53,7 +55,7 @@ impl Supply {
     pub fn is_release(&self) -> bool {
         match &self.content {
             SuppliedContent::Bodies(bodies) => bodies.iter().any(|(state, _)| state.awaits_lift()),
-            SuppliedContent::Slices(state, _) => state.awaits_lift(),
+            SuppliedContent::Slices(state, slices) => state.awaits_lift() && !state.is_withheld_supply(slices),
         }
     }
 }
@@ -151,6 +153,7 @@ impl Store {
                     parts: state.root,
                     lacks_only_on_demand_parts: state.root.zip(first_slice).is_some_and(is_on_demand),
                     includes_retained,
+                    includes_retained_files: includes_retained || state.awaits_withheld_files(),
                     erasure: self.find_required_erasure(tangle, &state, includes_retained)?,
                 });
             }

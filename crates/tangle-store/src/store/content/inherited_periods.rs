@@ -107,6 +107,15 @@ impl Periods<'_> {
         indexes.into_iter().for_each(|index| self.inherit_period(tangle, index, period));
     }
 
+    /// Makes the running period of the change at `index` count as at least `age` old.
+    pub fn backdate_period(&mut self, tangle: TangleNumber, index: u32, age: Duration) {
+        if self.read_periods(tangle).is_running(index) {
+            let period = CarriedPeriod { retention: self.retention, elapsed: age, start_clocks: None };
+            self.inherit_period(tangle, index, Some(period));
+            self.clock.expedite_check();
+        }
+    }
+
     /// Ends the running period of the change at `index` no later than `period`, or with `None` at the next check.
     fn inherit_period(&mut self, tangle: TangleNumber, index: u32, period: Option<CarriedPeriod>) {
         let get_remaining_time = |period: Option<CarriedPeriod>| period.map(|period| period.get_remaining_time());

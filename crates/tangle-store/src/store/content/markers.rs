@@ -32,6 +32,8 @@ struct Decision {
     erasure_count: u32,
     /// Whether this device has signed the restore, and so asks for the copies that others retain.
     is_restored_here: bool,
+    /// Whether this is a device of the message's author.
+    is_author: bool,
     /// For a message that another device has newly restored, that restore.
     foreign_restore: Option<PostId>,
     /// The changes whose retention periods cover the entry's withheld bytes.
@@ -39,10 +41,12 @@ struct Decision {
 }
 
 impl Decision {
-    /// Returns the demand for an entry that is not banned. An uploader needs all of its files.
+    /// Returns the demand for an entry that is not banned. An uploader needs all of its files, and so does the
+    /// author's device while it withholds the text, which may be the last copy.
     fn create_demand(&self, state: &EntryState) -> Demand {
         let mut demand = Demand { is_restored_here: self.is_restored_here, ..state.demand.clone().unwrap_or_default() };
-        if let (Some(root), Verdict::Restored(Restore { is_uploader: true, .. })) = (state.root, self.verdict) {
+        let is_uploader = matches!(self.verdict, Verdict::Restored(Restore { is_uploader: true, .. }));
+        if let Some(root) = state.root.filter(|_| is_uploader || (self.is_author && state.has_erasable_bytes())) {
             demand.requested_parts = vec![root.get_on_demand_indexes()];
         }
         demand
@@ -173,6 +177,7 @@ impl Store {
         self.read_graph(tangle, |graph| {
             let is_retained = message.is_retained_by(graph, owner);
             let is_restored_here = owner.is_some_and(|owner| message.is_restored_by(graph, owner, is_restore_revoked));
+            let is_author = owner.is_some_and(|owner| owner.is_author(graph, message.indexes[0]));
             let decide = |&index: &u32| {
                 let verdict = match message.restores.last() {
                     _ if message.is_banned() => {
@@ -215,6 +220,7 @@ impl Store {
                         verdict,
                         erasure_count,
                         is_restored_here,
+                        is_author,
                         foreign_restore,
                         retaining_changes,
                     },

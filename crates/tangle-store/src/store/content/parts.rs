@@ -284,9 +284,10 @@ impl Store {
         };
         self.check_not_erasing(tangle, &state)?;
         let mut slices = Vec::from_iter(encoded_slices.into_iter().filter_map(|encoded| root.verify_slice(encoded)));
+        let may_lift = !state.is_banned() && !state.is_withheld_supply(&slices);
         match state.get_first_needed_slice() {
-            Some(id) if !slices.iter().any(|slice| slice.id() == id) => slices.clear(),
-            _ if state.is_withheld && !state.is_banned() => {
+            Some(id) if may_lift && !slices.iter().any(|slice| slice.id() == id) => slices.clear(),
+            _ if may_lift && state.is_withheld => {
                 slices.retain(|slice| !state.resupplied_ids.contains(&slice.id().0));
                 state.lift = self.read_lift(tangle, &state)?;
             }
@@ -345,9 +346,10 @@ impl Store {
         source: Source,
     ) {
         let (index, has_common_part) = (state.index, slices.iter().any(|slice| slice.id() == SliceId::COMMON));
-        let is_first_supply = state.get_first_needed_slice().is_some();
+        let may_lift = !state.is_banned() && !state.is_withheld_supply(&slices);
+        let is_first_supply = may_lift && state.get_first_needed_slice().is_some();
         self.put_new_slices(tangle, state.id, &slices, &mut state.slice_ids);
-        if !state.is_banned() {
+        if may_lift {
             self.lift_supplied_entry(tangle, &mut state, &Vec::from_iter(slices.iter().map(PartSlice::id)));
         }
         let is_complete = state.list_missing_slices(self.own_identity).is_empty();

@@ -197,6 +197,12 @@ impl Periods<'_> {
             .map_or(0, |(_, index)| index)
     }
 
+    /// Returns the least age of the changes below [`Self::get_expired_end_index`]. Release 5e1c89f8 stored none.
+    pub fn get_expired_age(&self, tangle: TangleNumber) -> Duration {
+        let stored: Option<(u32, u32, Duration)> = self.values.decode_value(&build_expired_end_key(tangle));
+        stored.map_or(self.retention.saturating_add(get_check_interval(self.retention)), |(.., age)| age)
+    }
+
     pub fn have_periods_ended(&self, tangle: TangleNumber, message: &MessageState) -> bool {
         let record = self.read_periods(tangle);
         message.iterate_deciding_changes().all(|change| self.has_period_ended(tangle, &record, change.index))
@@ -236,7 +242,8 @@ impl Periods<'_> {
             }
         }
         if self.is_relay && expired_end_index > self.get_expired_end_index(number) {
-            self.values.put_value(&build_expired_end_key(number), encode_value(&(record.epoch, expired_end_index)));
+            let value = (record.epoch, expired_end_index, self.retention.saturating_add(interval));
+            self.values.put_value(&build_expired_end_key(number), encode_value(&value));
         }
         if let Some(range) = self.update_inherited_periods(number, &record) {
             record.periods.insert(0, (range, PeriodState::Ended));

@@ -19,9 +19,9 @@ use crate::{Result, Source, Store, StoreEvent};
 pub struct RetainedEntry {
     post: PostId,
     /// `post`, or the message that it edits.
-    message: PostId,
+    pub(super) message: PostId,
     /// The changes that the receiver needs to judge the copy.
-    changes: Vec<PostId>,
+    pub(super) changes: Vec<PostId>,
     /// `None` if it has ended.
     period: Option<CarriedPeriod>,
     /// The retained slices. A body counts as [`SliceId::COMMON`].

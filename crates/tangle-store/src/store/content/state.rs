@@ -104,6 +104,18 @@ impl EntryState {
         Some(root.get_group((root.common_bytes == 0).into()))
     }
 
+    /// Tells whether a device withholds the text of an entry whose restore nobody has supplied, and demands its files.
+    /// It then takes those from the homes' retained copies, and they lift nothing.
+    pub fn awaits_withheld_files(&self) -> bool {
+        self.get_first_needed_slice().is_some_and(|id| id == SliceId::COMMON && self.slice_ids.contains(&id.0))
+            && self.demand.as_ref().is_some_and(|demand| !demand.is_restored_here && !demand.requested_parts.is_empty())
+    }
+
+    /// Tells whether `slices` only add to the files of [`Self::awaits_withheld_files`].
+    pub fn is_withheld_supply(&self, slices: &[PartSlice]) -> bool {
+        self.awaits_withheld_files() && slices.iter().all(|slice| slice.id() != SliceId::COMMON)
+    }
+
     /// Lists, ascending, the slices that a store of `own_identity`, or else a relay's, has yet to get.
     pub fn list_missing_slices(&self, own_identity: Option<IdentityId>) -> Vec<SliceId> {
         let Some(root) = self.root.filter(|_| !self.is_banned()) else {

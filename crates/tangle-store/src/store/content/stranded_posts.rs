@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use tangle_core::{PartSlice, PartsRoot, PostId, SliceId, TangleId};
+use tangle_core::{PartSlice, PartsRoot, Post, PostId, SliceId, TangleId, decode_posts};
 
-use super::state::EntryState;
+use super::state::{EntryState, list_needed_slices};
 use crate::copies::file::Key;
 use crate::copies::plan::Item;
 use crate::index::schema::REPLACEMENT_PREFIX;
+use crate::limits::MAX_CARRIED_SLICE_BYTES;
 use crate::maintenance::erasure::Erasure;
 use crate::{Result, Store};
 
@@ -37,6 +38,28 @@ impl Store {
             }
         }
         Ok(slices)
+    }
+
+    /// Reads the stranded post `id` from its copy, which has the IDs of all parents, with the slices that fit in a chunk.
+    /// The identity posts that it links precede it. The result is empty if the copy is lost.
+    pub fn read_stranded_copy(&mut self, tangle: &TangleId, id: PostId) -> Result<Vec<Post>> {
+        let build_key = |item| Key { tangle: *tangle, post: id, item };
+        let header = self.read_copy(build_key(Item::Header))?;
+        let mut posts = header.and_then(|header| decode_posts(header).ok()).unwrap_or_default();
+        let Some(mut post) = posts.pop().filter(|post| post.id() == id) else { return Ok(Vec::new()) };
+        if let Some(body) = self.read_copy(build_key(Item::Body))? {
+            post = post.with_body(body).unwrap_or(post);
+        }
+        if let Some(root) = post.body().get_parts_root() {
+            let (mut last_id, mut byte_count) = (SliceId::COMMON, 0);
+            for slice_id in list_needed_slices(&root, None, None) {
+                byte_count += root.get_max_slice_bytes(slice_id);
+                last_id = if byte_count <= MAX_CARRIED_SLICE_BYTES as u64 { slice_id } else { break };
+            }
+            post = post.with_slices(self.read_stranded_slices(tangle, id, root, last_id)?);
+        }
+        posts.push(post);
+        Ok(posts)
     }
 
     /// Forgets the held or incomplete `posts` in the next commit. Each may come with the message that replaces it. Its

@@ -199,7 +199,8 @@ impl Channel {
         };
         check_store_capacity(context.store)?;
         let bodies = indexes.zip(bodies).filter(|(_, body)| !body.is_empty());
-        let supply = context.store.prepare_bodies(&self.tangle, bodies.collect())?;
+        let supply = context.store.prepare_bodies(&self.tangle, bodies.collect());
+        let supply = await_erasure(context.store, supply)?;
         self.store_answer(context, supply, admission)
     }
 
@@ -216,7 +217,8 @@ impl Channel {
             _ => return Err(Violation::UnexpectedMessage.into()),
         };
         check_store_capacity(context.store)?;
-        let supply = context.store.prepare_slices(&self.tangle, index, slices)?;
+        let supply = context.store.prepare_slices(&self.tangle, index, slices);
+        let supply = await_erasure(context.store, supply)?;
         let cursors =
             self.bodies.fetch.iter_mut().flat_map(|fetch| &mut fetch.queues).flat_map(|queue| &mut queue.cursor);
         for cursor in cursors.filter(|cursor| cursor.post.index == index && cursor.next_id > last_id) {
@@ -276,5 +278,17 @@ impl Channel {
                 .for_each(|range| self.handle_new_demand(context, range));
         }
         Ok(())
+    }
+}
+
+/// Makes a device's channel repeat an answer whose entry is still being erased, as right after an eviction.
+fn await_erasure(store: &tangle_store::Store, supply: tangle_store::Result<Supply>) -> Result<Supply> {
+    match supply {
+        Err(tangle_store::StoreError::TangleInUse { .. })
+            if store.has_own_key() && store.get_write_error().is_none() =>
+        {
+            Err(crate::engine::ChannelError::StoreBusy)
+        }
+        supply => Ok(supply?),
     }
 }

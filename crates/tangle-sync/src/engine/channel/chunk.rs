@@ -3,6 +3,7 @@
 use tangle_core::{Graph, PartSlice, PostBody, TangleId, encode_slices};
 use tangle_store::{Audience, PostWithParts, Store, StoreError};
 
+use super::sender::Announcement;
 use super::{Channel, Context, Result, Scope};
 use crate::engine::ChannelError;
 use crate::limits::{MAX_CHUNK_ID_COUNT, MAX_UNDEFERRED_BODY_BYTES, MIN_ANNOUNCED_BACKLOG_POSTS};
@@ -61,6 +62,29 @@ impl CarriedParts {
 }
 
 impl Channel {
+    pub fn queue_extra_chunk(&mut self, data: Vec<u8>) {
+        self.sender.extra_chunks.push(data);
+    }
+
+    pub(super) fn can_send_extra_chunk(&self) -> bool {
+        !self.sender.extra_chunks.is_empty()
+            && self.phase.is_streaming()
+            && self.scope == Scope::Readable
+            && !self.has_queued_entries()
+            && self.sender.encoder.is_none()
+            && self.sender.announcement != Announcement::Refused
+            && self.sender.credit.get_chunk_bytes().is_some()
+    }
+
+    pub(super) fn send_extra_chunk(&mut self, context: &mut Context) {
+        if self.can_send_extra_chunk() {
+            let data = self.sender.extra_chunks.remove(0);
+            self.sender.credit.sent_bytes += data.len() as u64;
+            self.send_message(context, &ChannelMessage::Posts { is_last: true, data: &data });
+            self.record_progress(context);
+        }
+    }
+
     /// Sends one chunk of at least one and at most `max_entry_count` entries.
     ///
     /// One unreadable entry fails its whole chunk, and the channel. While the store's read error persists, later channels

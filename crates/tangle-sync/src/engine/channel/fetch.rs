@@ -208,7 +208,10 @@ impl BodyFetch {
         let message = ChannelMessage::FetchParts {
             post: post.id.get_prefix(),
             slices,
-            includes_retained: post.includes_retained,
+            includes_retained: match urgency {
+                Urgency::Required => post.includes_retained,
+                Urgency::OnDemand => post.includes_retained_files,
+            },
         };
         Ok(Some((content, message, Vec::from_iter(post.erasure.map(|id| id.get_prefix())), byte_count)))
     }

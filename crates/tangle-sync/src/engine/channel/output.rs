@@ -57,6 +57,7 @@ impl Channel {
     pub fn get_turn_priority(&self) -> Option<Priority> {
         let sender = &self.sender;
         let has_work = self.can_send_posts()
+            || self.can_send_extra_chunk()
             || self.bodies.has_output()
             || sender.has_page_output()
             || match &sender.access {
@@ -87,6 +88,7 @@ impl Channel {
                 entry_count => self.send_chunk(context, entry_count)?,
             }
         }
+        self.send_extra_chunk(context);
         self.report_page_output(context)?;
         self.send_body_output(context)?;
         if let Some(status) = self.get_due_status() {

@@ -89,6 +89,8 @@ pub(super) struct Sender {
     pub encoder: Option<Box<PostEncoder>>,
     pub credit: SendCredit,
     pub links: Option<Box<Links>>,
+    /// Encoded streams of posts that are not in the log. Each is one chunk, and follows `queue`.
+    pub extra_chunks: Vec<Vec<u8>>,
     pub page: Option<Box<PageTransfer>>,
     /// Why the chunk at the front of `queue` could not be read. No further chunk is sent.
     pub read_error: Option<std::io::Error>,
@@ -183,6 +185,7 @@ impl Sender {
         let may_release_withheld = matches!(self.access, AccessCheck::Stale(_)) && !self.withheld.is_empty();
         self.announcement != Announcement::Refused
             && self.queue.is_empty()
+            && self.extra_chunks.is_empty()
             && !may_release_withheld
             && !self.is_backlog_divided()
     }

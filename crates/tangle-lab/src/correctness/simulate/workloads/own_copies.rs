@@ -26,7 +26,6 @@ struct Theft {
     owner: HostId,
     feed: TangleId,
     id: PostId,
-    has_file: bool,
 }
 
 fn run_theft(world: &mut World) -> Result<()> {
@@ -44,7 +43,7 @@ fn run_theft(world: &mut World) -> Result<()> {
     };
     world.check_convergence()?;
     let Some(id) = id.filter(|&id| read_text(world, owner, (feed, id)).as_ref() == Some(&text)) else { return Ok(()) };
-    let theft = Theft { thief, owner, feed, id, has_file };
+    let theft = Theft { thief, owner, feed, id };
     destroy_post(world, &theft)?;
     restore_post(world, &theft)?;
     for host in world.list_readers(feed, id) {
@@ -89,7 +88,7 @@ fn follow_feed(world: &mut World, host: HostId, feed: TangleId) {
     world.call_device("follow_feed", host, |node, now| node.follow_feed(now, feed));
 }
 
-fn destroy_post(world: &mut World, &Theft { thief, owner, feed, id, has_file }: &Theft) -> Result<()> {
+fn destroy_post(world: &mut World, &Theft { thief, owner, feed, id }: &Theft) -> Result<()> {
     world.network.call_node(owner, |node: &mut DeviceNode, _, _| node.set_retention(SHORT_RETENTION));
     let is_unfollowed = world.rng.random();
     if is_unfollowed {
@@ -100,8 +99,7 @@ fn destroy_post(world: &mut World, &Theft { thief, owner, feed, id, has_file }: 
     follow_feed(world, thief, feed);
     world.call_device("delete", thief, |node, now| node.change_post(now, feed, id, PostChange::Delete, None));
     world.wait_for_commit(thief)?;
-    // No device can fetch the files of a post whose restore nobody supplies.
-    if !has_file && world.rng.random() {
+    if world.rng.random() {
         let body = ChangeBody { kind: ChangeKind::Restore, target: id, legacy_text: None }.encode();
         let request = PublishRequest { bodies: vec![body], is_merge: true, ..Default::default() };
         world.call_device("unprepared_restore", thief, |node, now| node.publish(now, feed, request));
