@@ -19,7 +19,7 @@ impl DeviceNode {
     }
 
     /// Returns the predecessor of `feed` if that has the post `id`.
-    fn find_predecessor_with(&mut self, feed: TangleId, id: &PostId) -> Result<Option<TangleId>> {
+    pub(super) fn find_predecessor_with(&mut self, feed: TangleId, id: &PostId) -> Result<Option<TangleId>> {
         let [predecessor, _] = self.list_feed_tangles(feed)[..] else { return Ok(None) };
         Ok(self.get_store_mut().read_graph(&predecessor, |graph| graph.get_index(id))?.map(|_| predecessor))
     }
@@ -35,6 +35,7 @@ impl DeviceNode {
         let [predecessor, _] = self.list_feed_tangles(feed)[..] else {
             return self.list_filtered_posts(feed, cursor, limit, omits_purged);
         };
+        let last_arrived_id = self.find_last_arrival([predecessor, feed])?;
         let (PageCursor::After(id) | PageCursor::Before(id)) = cursor;
         let is_in_predecessor =
             id.map(|id| self.find_predecessor_with(feed, &id)).transpose()?.map(|found| found.is_some());
@@ -44,7 +45,7 @@ impl DeviceNode {
             (PageCursor::Before(_), None | Some(false)) => (feed, Some((predecessor, PageCursor::Before(None)))),
             (PageCursor::Before(_), Some(true)) => (predecessor, None),
         };
-        let mut page = self.list_filtered_posts(first, cursor, limit, omits_purged)?;
+        let mut page = Page { last_arrived_id, ..self.list_filtered_posts(first, cursor, limit, omits_purged)? };
         let Some((second, cursor)) = continuation.filter(|_| !page.has_more) else { return Ok(page) };
         let remaining_count = limit - page.posts.len();
         let rest = self.list_filtered_posts(second, cursor, remaining_count.max(1), omits_purged)?;
@@ -52,7 +53,6 @@ impl DeviceNode {
         let posts = rest.posts.into_iter().take(remaining_count);
         if second == feed {
             page.posts.extend(posts);
-            page.last_arrived_id = rest.last_arrived_id;
         } else {
             page.posts.splice(..0, posts);
         }
@@ -97,14 +97,6 @@ impl DeviceNode {
         tangles.rev().find_map(|tangle| self.find_last_post(tangle).transpose()).transpose()
     }
 
-    /// Like [`DeviceNode::list_unread_posts`].
-    pub fn list_unread_feed_posts(&mut self, feed: TangleId) -> Result<Vec<PostId>> {
-        let lists = self.list_feed_tangles(feed).into_iter().map(|tangle| self.list_unread_posts(tangle));
-        let mut ids = lists.collect::<Result<Vec<_>>>()?.concat();
-        ids.truncate(super::limits::MAX_PAGE_POST_COUNT);
-        Ok(ids)
-    }
-
     /// Like [`DeviceNode::list_removed_members`], and ends with those who were removed before the conversion.
     pub fn list_removed_feed_members(&mut self, feed: TangleId) -> Result<Vec<RemovedMember>> {
         let mut members = self.list_removed_members(feed)?;
@@ -118,18 +110,5 @@ impl DeviceNode {
             members.extend(earlier_members);
         }
         Ok(members)
-    }
-
-    /// Like [`DeviceNode::mark_read_through`], or without `last_id` like [`DeviceNode::mark_read`].
-    pub fn mark_feed_read(&mut self, feed: TangleId, last_id: Option<PostId>) -> Result<()> {
-        let mut tangles = self.list_feed_tangles(feed);
-        if let Some(id) = last_id {
-            if let Some(predecessor) = self.find_predecessor_with(feed, &id)? {
-                return self.mark_read_through(predecessor, id);
-            }
-            self.mark_read_through(feed, id)?;
-            tangles.pop();
-        }
-        tangles.into_iter().try_for_each(|tangle| self.mark_read(tangle))
     }
 }

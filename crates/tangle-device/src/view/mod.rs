@@ -8,6 +8,7 @@ mod announced;
 mod attachments;
 mod contacts;
 mod converted;
+mod converted_unread;
 mod cursor;
 mod deferred;
 mod events;

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use tangle_core::{Role, TangleId};
+use tangle_core::{PostFormat, Role, TangleId};
+use tangle_device::view::PageCursor;
 use tangle_relay::RelayNode;
 use tangle_virtual::{HostId, Stop};
 
@@ -242,4 +243,98 @@ fn a_device_that_has_deleted_a_left_feed_gets_its_muting_back_from_the_mailbox()
     fixture.world.set_online(phone, true);
     fixture.world.network.run_for(5 * SECOND);
     assert_eq!([laptop, phone].map(|host| fixture.get_state(host)), [(0, true); 2]);
+}
+
+#[test]
+fn marks_that_arrive_before_their_posts_survive_a_revocation_and_reach_the_other_devices() {
+    let mut fixture = Fixture::start();
+    let Fixture { writer, laptop, phone, feed, .. } = fixture;
+    let tablet = fixture.world.link_device(laptop);
+    fixture.world.wait_until_settled(tablet);
+    [writer, tablet, phone].into_iter().for_each(|host| fixture.world.set_online(host, false));
+    fixture.world.publish(writer, feed, 2).unwrap();
+    fixture.world.sync_directly(phone, writer).unwrap();
+    fixture.mark_read(phone);
+    // The phone passes on its marks, and fails to upload the posts.
+    fixture.world.call(phone, |node, _| node.get_store_mut().drop_tangle(&feed)).unwrap();
+    fixture.world.network.stop_node(writer, Stop::Kill);
+    fixture.world.network.run_for(SECOND);
+    fixture.world.restart_device(phone, true);
+    fixture.world.network.run_for(5 * SECOND);
+    fixture.world.network.stop_node(phone, Stop::Kill);
+    assert_eq!(fixture.get_state(laptop), (3, false));
+
+    let keys = vec![fixture.world.get_secret_key(phone).public_key()];
+    fixture.world.call(laptop, |node, now| node.revoke_keys(now, &keys)).unwrap();
+    fixture.world.network.run_for(5 * SECOND);
+    fixture.world.restart_device(laptop, true);
+    fixture.world.start_device(writer, true);
+    fixture.world.set_online(tablet, true);
+    fixture.world.network.run_for(10 * SECOND);
+    assert_eq!([tablet, laptop].map(|host| fixture.get_state(host)), [(0, false); 2]);
+}
+
+#[test]
+fn a_short_run_that_revokes_a_key_moves_the_state_to_the_new_mailbox() {
+    let mut fixture = Fixture::start();
+    let Fixture { laptop, phone, .. } = fixture;
+    let tablet = fixture.world.link_device(laptop);
+    fixture.world.wait_until_settled(tablet);
+    [laptop, tablet].into_iter().for_each(|host| fixture.world.set_online(host, false));
+    fixture.mark_read(phone);
+    fixture.set_muted(phone, true);
+    fixture.world.network.run_for(2 * SECOND);
+    fixture.world.restart_device(laptop, true);
+    fixture.world.revoke_device(laptop, phone);
+    fixture.world.wait_until(laptop, |node| node.is_read_state_exchanged());
+    fixture.world.set_online(laptop, false);
+    fixture.world.set_online(tablet, true);
+    fixture.world.network.run_for(5 * SECOND);
+    assert_eq!([tablet, laptop].map(|host| fixture.get_state(host)), [(0, true); 2]);
+}
+
+#[test]
+fn a_late_post_from_before_a_follow_marks_no_later_post() {
+    for format in [PostFormat::V1, PostFormat::V2] {
+        let mut world = World::start();
+        let [owner, writer, reader] = [(); 3].map(|()| world.add_person());
+        let feed = world.call(owner, |node, now| node.create_feed_in_format(now, "feed", true, format)).unwrap();
+        world.add_member(owner, feed, writer, Role::Writer);
+        world.network.run_for(5 * SECOND);
+        [writer, reader].into_iter().for_each(|host| world.set_online(host, false));
+        world.send_text(writer, feed, "before the follow");
+        world.call(reader, |node, now| node.follow_feed(now, feed)).unwrap();
+        world.network.run_for(SECOND);
+        let expected = [(); 3].map(|()| world.send_text(owner, feed, "after the follow"));
+        for host in [writer, reader] {
+            world.set_online(host, true);
+            world.network.run_for(5 * SECOND);
+        }
+        assert_eq!(world.get_node(reader).list_unread_posts(feed).unwrap(), expected, "{format:?}");
+    }
+}
+
+#[test]
+fn the_marker_of_a_converted_feed_follows_the_arrivals_in_both_tangles() {
+    let (mut world, predecessor, [owner, reader, writer]) = World::start_with_feed(PostFormat::V1);
+    world.set_online(writer, false);
+    let late = world.send_text(writer, predecessor, "late");
+    let feed = crate::invites::conversion::convert_feed(&mut world, owner, predecessor);
+    world.call(reader, |node, _| node.mark_feed_read(feed, None)).unwrap();
+    let first = world.send_text(owner, feed, "first");
+    let get_last_arrived_id = |world: &mut World| {
+        world.get_node(reader).list_feed_posts(feed, PageCursor::Before(None), 10, false).unwrap().last_arrived_id
+    };
+    let first_page_id = get_last_arrived_id(&mut world);
+    world.set_online(writer, true);
+    world.network.run_for(5 * SECOND);
+    let second_page_id = get_last_arrived_id(&mut world);
+    let last = world.send_text(owner, feed, "last");
+    world.restart_device(reader, true);
+    world.network.run_for(5 * SECOND);
+    assert_eq!(world.get_node(reader).list_unread_feed_posts(feed).unwrap(), [first, late, last]);
+    for (id, expected) in [(first_page_id, &[late, last][..]), (second_page_id, &[last]), (Some(last), &[])] {
+        world.call(reader, |node, _| node.mark_feed_read(feed, id)).unwrap();
+        assert_eq!(world.get_node(reader).list_unread_feed_posts(feed).unwrap(), expected);
+    }
 }

@@ -104,5 +104,7 @@ async fn revoke_app(session: &Session, name_or_key: &str) -> anyhow::Result<()> 
     let path = format!("/v1/apps/{}", encode_component(key));
     let revocation: KeyRevocationResponse = session.client.call(Method::DELETE, &path).await?;
     session.output.print_result(&revocation, || format_revocation("app", name_or_key, &revocation))?;
+    // The revocation has replaced the mailbox of the read state.
+    session.exchange_read_state().await?;
     print_access_warnings(session).await
 }

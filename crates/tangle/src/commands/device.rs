@@ -214,6 +214,8 @@ async fn revoke_device(session: &Session, key: &str, is_cascading: bool) -> anyh
         text
     })?;
     print_recovery_advice(session, &revocation).await?;
+    // The revocation has replaced the mailbox of the read state.
+    session.exchange_read_state().await?;
     // A cascade also revokes other keys and admins.
     print_revoked_changes(session, (!is_cascading).then_some(("key", &revocation.key))).await?;
     print_access_warnings(session).await?;

@@ -303,6 +303,9 @@ impl DeviceNode {
         match &mut operation.phase {
             Phase::CatchingUp { change, unsynced, .. } => {
                 while unsynced.pop_if(|tangle| subscriptions.is_synced(tangle)).is_some() {}
+                if matches!(change, AccessChange::RevokeKeys { .. }) && self.is_loading_read_state(now) {
+                    return true;
+                }
                 let AccessChange::Grant { contacts, .. } = change else {
                     // The download of an unfollowed feed can reveal its other tangle.
                     let tangle = self.get_changed_tangles(change).id;

@@ -99,6 +99,10 @@ impl Exchange {
         self.load_time.is_none() && self.put.is_none() && self.removals.is_empty()
     }
 
+    pub fn is_loaded(&self, now: Time) -> bool {
+        self.load_time.is_none_or(|time| time <= now.monotonic)
+    }
+
     pub fn watches_mailbox(&self, mailbox: &MailboxId) -> bool {
         std::iter::once(&self.key).chain(&self.earlier_keys).any(|key| key.id == *mailbox)
     }

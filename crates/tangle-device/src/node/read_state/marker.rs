@@ -1,6 +1,7 @@
 //! The posts of one feed that the person has read. They form a causally closed set, so markers merge by union, and the
 //! set's heads name it on any device. No display order or arrival order is shared.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use rangemap::RangeSet;
@@ -59,8 +60,20 @@ impl ReadMarker {
         self.pending_heads = encode_heads(pending_heads);
     }
 
-    pub fn clear_pending_heads(&mut self) {
-        self.pending_heads.clear();
+    pub fn take_pending_heads(&mut self) -> Vec<IdPrefix> {
+        std::mem::take(&mut self.pending_heads)
+    }
+
+    /// Marks what those of `heads` that `graph` has stand for, and returns the others.
+    pub fn mark_found_heads(&mut self, graph: &Graph, heads: &[IdPrefix]) -> Vec<IdPrefix> {
+        let (mut heads, mut found_heads) = (decode_heads(heads), Vec::new());
+        heads.retain(|head| find_head(graph, head).inspect(|found| found_heads.push(*found)).is_none());
+        if graph.do_heads_cover_log() {
+            self.mark_pasts(graph, found_heads.into_iter().map(|(index, _)| index).collect());
+        } else {
+            self.mark_spans(graph, found_heads, 0);
+        }
+        encode_heads(heads)
     }
 
     /// Keeps only the heads, for a log that will have other indexes.
@@ -74,14 +87,8 @@ impl ReadMarker {
         if self.is_renumbered(graph) {
             self.discard_indexes();
         }
-        let (mut heads, mut found_heads) = (decode_heads(&self.pending_heads), Vec::new());
-        heads.retain(|head| find_head(graph, head).inspect(|found| found_heads.push(*found)).is_none());
-        self.pending_heads = encode_heads(heads);
-        if graph.do_heads_cover_log() {
-            self.mark_pasts(graph, found_heads.into_iter().map(|(index, _)| index).collect());
-        } else {
-            self.mark_spans(graph, found_heads, 0);
-        }
+        let heads = self.take_pending_heads();
+        self.pending_heads = self.mark_found_heads(graph, &heads);
     }
 
     /// In post format 2, tells whether every unread message sorts after all heads and `joins`, without looking up each head.
@@ -138,17 +145,50 @@ impl ReadMarker {
         self.extend_ranges(graph, RangeSet::from_iter(std::iter::once(0..count)), heads);
     }
 
+    /// Marks the root, the posts whose timestamps are below `end_ms`, and their causal pasts.
+    pub fn mark_history(&mut self, graph: &Graph, end_ms: u64) {
+        let (root, is_old) = (graph.get_index(&graph.tangle()), |index| graph.get_timestamp(index) < end_ms);
+        if graph.do_heads_cover_log() {
+            // The search passes only newer posts.
+            let (mut stack, mut visited) = (graph.list_prefix_heads(graph.len()), BTreeSet::new());
+            let mut indexes = Vec::from_iter(root);
+            while let Some(index) = stack.pop() {
+                let is_feed_post = graph.get_control_post(index).is_none_or(|post| post.tangle() == graph.tangle());
+                match is_feed_post && visited.insert(index) {
+                    true if is_old(index) => indexes.push(index),
+                    true => stack.extend(graph.get_parents(index).iter().copied()),
+                    false => {}
+                }
+            }
+            return self.mark_pasts(graph, indexes);
+        }
+        // A change of an unread message must stay unread.
+        let is_selected = |index: &u32| is_old(*index) && graph.get_target(*index).is_none_or(is_old);
+        let indexes = Vec::from_iter(self.list_unread_ranges(graph.len()).into_iter().flatten().filter(is_selected));
+        let mut ranges = RangeSet::new();
+        for run in indexes.chunk_by(|left, right| left + 1 == *right) {
+            ranges.insert(run[0]..run[run.len() - 1] + 1);
+        }
+        let messages = indexes.into_iter().filter(|&index| graph.is_content(index)).collect();
+        self.mark_entries(graph, Vec::from_iter(root.map(|index| (index, 1))), ranges, messages);
+    }
+
     /// In post format 2, marks the first `count` entries, and what the heads and `new_heads` stand for. Such a
     /// post can arrive after its head, so this visits every unread entry.
     fn mark_spans(&mut self, graph: &Graph, new_heads: Vec<(u32, u32)>, count: u32) {
         if count == 0 && self.skip_later_posts(graph, &new_heads) {
             return;
         }
+        let messages = self.list_unread_ranges(count).into_iter().flatten().filter(|&index| graph.is_content(index));
+        self.mark_entries(graph, new_heads, RangeSet::from_iter((count > 0).then_some(0..count)), messages.collect());
+    }
+
+    /// Like [`mark_spans`](Self::mark_spans), for any `ranges` of entries. `messages` are the unread messages among those.
+    fn mark_entries(&mut self, graph: &Graph, new_heads: Vec<(u32, u32)>, ranges: RangeSet<u32>, messages: Vec<u32>) {
         let heads = decode_heads(&self.heads).into_iter().filter_map(|head| find_head(graph, &head));
         let mut spans = ReadSpans::from_heads(graph, heads.chain(new_heads));
-        let messages = self.list_unread_ranges(count).into_iter().flatten().filter(|&index| graph.is_content(index));
-        self.extend_ranges(graph, RangeSet::from_iter((count > 0).then_some(0..count)), Vec::new());
-        spans.add_messages(graph, messages.collect(), |index| self.is_read(index));
+        self.extend_ranges(graph, ranges, Vec::new());
+        spans.add_messages(graph, messages, |index| self.is_read(index));
         let (covered, heads) = spans.resolve_spans(graph, self.list_unread_ranges(graph.len()));
         self.extend_ranges(graph, covered, Vec::new());
         self.heads = encode_heads(
@@ -208,8 +248,6 @@ fn find_post(graph: &Graph, prefix: &IdPrefix) -> Option<u32> {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use bytes::Bytes;
     use rand::seq::{IndexedRandom, SliceRandom};
     use rand::{Rng, SeedableRng};
@@ -250,6 +288,26 @@ mod tests {
 
     fn list_messages(graph: &Graph, indexes: impl IntoIterator<Item = u32>) -> BTreeSet<PostId> {
         indexes.into_iter().filter(|&index| graph.is_content(index)).map(|index| graph.get_id(index)).collect()
+    }
+
+    #[test]
+    fn the_history_is_the_older_messages_in_any_arrival_order() {
+        let context = &mut Context::create_for_test(1);
+        for (format, seed) in
+            [PostFormat::V1, PostFormat::V2].into_iter().flat_map(|format| (0..20).map(move |seed| (format, seed)))
+        {
+            let (graphs, end_ms) = (create_graphs(context, format, &mut ChaCha8Rng::seed_from_u64(seed)), 3 * seed);
+            let graph = &graphs[0];
+            let expected = list_messages(graph, (0..graph.len()).filter(|&index| graph.get_timestamp(index) < end_ms));
+            let mut markers = [ReadMarker::default(), ReadMarker::default()];
+            markers[0].mark_history(graph, end_ms);
+            let heads = markers[0].list_shared_heads();
+            assert_eq!(markers[1].mark_found_heads(&graphs[1], &heads).len(), 0);
+            for (marker, graph) in std::iter::zip(&markers, &graphs) {
+                let read = list_messages(graph, (0..graph.len()).filter(|&index| marker.is_read(index)));
+                assert!(marker.has_heads() && read == expected, "{format:?}, seed {seed}");
+            }
+        }
     }
 
     #[test]

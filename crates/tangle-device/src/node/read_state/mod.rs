@@ -5,6 +5,7 @@
 
 mod exchange;
 mod format_2;
+mod held_heads;
 mod mailbox;
 mod marker;
 mod operations;
@@ -18,6 +19,7 @@ use tangle_store::Store;
 use tangle_sync::{ConnectionId, Io, MailboxId, Time};
 
 use self::exchange::{Arrival, Exchange};
+use self::held_heads::HeldHeads;
 use self::mailbox::{MailboxContents, MailboxKey};
 pub(crate) use self::marker::ReadMarker;
 pub(super) use self::records::FeedEntry;
@@ -43,6 +45,7 @@ pub(super) struct ReadState {
     identity_version: Option<(u32, usize)>,
     key: Option<MailboxKey>,
     exchange: Option<Exchange>,
+    held_heads: HeldHeads,
 }
 
 /// The gateway's connection, once the device knows the revocations that the relays have.
@@ -63,6 +66,7 @@ impl ReadState {
             identity_version: None,
             key: None,
             exchange: None,
+            held_heads: HeldHeads::load(store),
         }
     }
 
@@ -216,7 +220,7 @@ impl ReadState {
         let version = (context.identity.log.len(), context.identity.revocations.len());
         let previous_version = self.identity_version.replace(version);
         if previous_version.is_some_and(|(_, revocation_count)| revocation_count < version.1) {
-            self.discard_pending_heads(context);
+            self.handle_revocation(context);
         }
         if previous_version != Some(version) {
             let key = context.find_epoch_key();
@@ -225,14 +229,14 @@ impl ReadState {
         self.exchange.as_ref().is_some_and(|exchange| self.key.as_ref().is_none_or(|key| key.id != exchange.key.id))
     }
 
-    /// A revoked device may have named posts that do not exist. The live ones send theirs again, to the new mailbox.
-    fn discard_pending_heads(&mut self, context: &mut Context) {
-        for (feed, previous) in FeedRecord::list(context.get_store()) {
-            let mut record = previous.clone();
-            record.marker.clear_pending_heads();
-            if record != previous {
-                record.store(context.get_store_mut(), &feed);
-            }
+    /// Holds the pending heads back, and queues all records for the new mailbox, which starts empty.
+    fn handle_revocation(&mut self, context: &mut Context) {
+        let is_live = context.identity.is_live_device();
+        for (feed, mut record) in FeedRecord::list(context.get_store()) {
+            self.held_heads.add_heads(context.get_store_mut(), feed, &record.marker.take_pending_heads());
+            record.is_unsent |= is_live && (record.marker.has_heads() || record.mute_count > 0);
+            self.unsent_feeds.extend(record.is_unsent.then_some(feed));
+            record.store(context.get_store_mut(), &feed);
         }
     }
 }

@@ -28,6 +28,14 @@ impl DeviceNode {
         self.read_state.is_exchanged()
     }
 
+    /// Tells whether the messages of the present mailbox may still be on their way. A revocation would replace that mailbox.
+    pub(in crate::node) fn is_loading_read_state(&self, now: Time) -> bool {
+        self.read_state.key.is_some()
+            && !self.gateway.is_background
+            && self.gateway.get_trusted_connection().is_some()
+            && self.read_state.exchange.as_ref().is_none_or(|exchange| !exchange.is_loaded(now))
+    }
+
     /// Returns the marker of `feed` without opening its graph. It may lack what [`Self::load_read_marker`] adds.
     pub(crate) fn get_stored_read_marker(&self, feed: &TangleId) -> ReadMarker {
         FeedRecord::load(self.get_store(), &feed.get_prefix()).marker
@@ -50,22 +58,29 @@ impl DeviceNode {
         let legacy_count = legacy_count.map(u32::from_le_bytes);
         let (previous, is_synced) =
             (FeedRecord::load(self.get_store(), &feed.get_prefix()), self.is_tangle_synced(&feed));
-        let (marker, is_own_change) = self.get_store_mut().read_graph(&feed, |graph| {
+        let held_heads = self.read_state.held_heads.list_heads(self.get_store(), &feed.get_prefix());
+        let (marker, is_own_change, remaining_heads) = self.get_store_mut().read_graph(&feed, |graph| {
             let mut marker = previous.marker.clone();
             let joins = list_joins(graph, &identity);
             // Resolving every head of every feed would delay the pages of a download. It is repeated after the sync.
-            if is_synced || !marker.precedes_unread_messages(graph, &joins) {
+            if is_synced || !held_heads.is_empty() || !marker.precedes_unread_messages(graph, &joins) {
                 marker.resolve_heads(graph);
                 marker.mark_pasts(graph, joins);
             }
+            let remaining_heads =
+                if held_heads.is_empty() { Vec::new() } else { marker.mark_found_heads(graph, &held_heads) };
             let count = select_count(graph).max(legacy_count).map_or(0, |count| count.min(graph.len()));
             let mut ranges = marker.list_unread_ranges(count).into_iter();
             let is_own_change = ranges.any(|range| graph.count_content_by_others(&identity, range) > 0);
             marker.mark_prefix(graph, if is_own_change { count } else { 0 });
-            (marker, is_own_change)
+            (marker, is_own_change, remaining_heads)
         })?;
         let (prefix, record) = (feed.get_prefix(), FeedRecord { marker, ..previous.clone() });
-        if is_own_change {
+        let has_found_heads = remaining_heads != held_heads;
+        if has_found_heads {
+            self.read_state.held_heads.store_heads(self.context.get_store_mut(), prefix, remaining_heads);
+        }
+        if is_own_change || has_found_heads {
             self.read_state.store_own_change(&mut self.context, prefix, record.clone());
         } else if record != previous {
             // Passing on only what has grown keeps the direct peers from sending each other old heads without end.
@@ -89,6 +104,7 @@ impl DeviceNode {
             return record.store(self.get_store_mut(), &feed.get_prefix());
         }
         FeedRecord::delete(self.get_store_mut(), &feed.get_prefix());
+        self.read_state.held_heads.store_heads(self.context.get_store_mut(), feed.get_prefix(), Vec::new());
         self.read_state.feeds.remove(&feed.get_prefix());
     }
 
@@ -107,10 +123,8 @@ impl DeviceNode {
         let follow_ms = follow_ms.unwrap_or(self.context.clock.get_time_ms(now));
         let (prefix, mut record) = (feed.get_prefix(), FeedRecord::load(self.get_store(), &feed.get_prefix()));
         record.marker = self.get_store_mut().read_graph(&feed, |graph| {
-            let root_index = graph.get_index(&feed).unwrap_or(0);
-            let last_index = (root_index..graph.len()).rfind(|&index| graph.get_timestamp(index) < follow_ms);
             let mut marker = record.marker.clone();
-            marker.mark_prefix(graph, last_index.unwrap_or(root_index) + 1);
+            marker.mark_history(graph, follow_ms);
             marker
         })?;
         self.read_state.store_own_change(&mut self.context, prefix, record);
@@ -136,7 +150,23 @@ impl DeviceNode {
         }
     }
 
+    /// Looks the held heads up in the logs that have grown, since the person's other devices may lack them.
+    fn resolve_held_heads(&mut self, now: Time) {
+        let find_due_feed = |(prefix, checked_count): (&IdPrefix, &u32)| {
+            let feed = find_feed(&self.feed_list.followed, prefix).filter(|feed| !self.is_downloading(feed))?;
+            let entry_count = self.get_store().get_committed_log(&feed).len();
+            (entry_count != *checked_count).then_some((*prefix, entry_count))
+        };
+        let due_feeds = Vec::from_iter(self.read_state.held_heads.checked_counts.iter().filter_map(find_due_feed));
+        for (prefix, entry_count) in due_feeds {
+            self.read_state.held_heads.checked_counts.insert(prefix, entry_count);
+            self.resolve_read_markers(now, &[prefix]);
+        }
+    }
+
     pub(in crate::node) fn flush_read_state(&mut self, now: Time, io: &mut dyn Io) {
+        self.read_state.update_key(&mut self.context);
+        self.resolve_held_heads(now);
         let Self { context, read_state, feed_list, gateway, subscriptions, peers, .. } = self;
         // The mailbox stays out of the first flight, and a revocation may have replaced it.
         let connection = gateway.get_trusted_connection().filter(|connection| {
