@@ -34,7 +34,7 @@ pub use node::{
 };
 pub use node::{AppRequest, Draft, LostAction, RepairReport};
 pub use phrase::{PhraseLanguage, RecoveryPhrase};
-pub use typed_data::TypedData;
+pub use typed_data::{JsonObject, TypedData};
 pub use types::*;
 
 /// When and where a device connects, for the load generator. It is not a stable interface.

@@ -65,11 +65,15 @@ pub(crate) fn find_personal_feed(graph: &Graph, identity: &IdentityId) -> Option
 /// Returns the display name that the posts of `identity` in `graph` give: the last in display order, which follows
 /// causality, of those that are not concurrent with the revocation of their key.
 pub fn get_display_name(graph: &Graph, identity: &IdentityId) -> Option<String> {
+    let names = iterate_display_names(graph, identity);
+    names.max_by(|left, right| graph.compare_display_order(left.0, right.0)).map(|(_, name)| name)
+}
+
+/// Iterates over the present and former display names of `identity`, each with the log index of its post.
+pub(crate) fn iterate_display_names(graph: &Graph, identity: &IdentityId) -> impl Iterator<Item = (u32, String)> {
     let posts = graph.list_identity_posts(identity).into_iter();
     posts
         .filter(|post| matches!(post.kind(), Kind::IdentityMerge))
         .filter_map(|post| Some((graph.get_index(&post.id())?, decode_name(&post)?)))
         .filter(|(index, _)| !graph.is_concurrent_with_key_revocation(*index))
-        .max_by(|left, right| graph.compare_display_order(left.0, right.0))
-        .map(|(_, name)| name)
 }

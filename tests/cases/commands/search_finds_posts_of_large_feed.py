@@ -73,7 +73,7 @@ def main() -> None:
         require(search_ids(device, query) == ids, "the search without an index has other posts")
         store = device.data_directory / "store"
         wait_until(
-            lambda: any(b"search/1/" in path.read_bytes() for path in store.glob("unsynced")),
+            lambda: any(b"search/2/" in path.read_bytes() for path in store.glob("unsynced")),
             "the device has indexed some posts",
             60,
         )

@@ -30,7 +30,7 @@ def search_ids(device: Device, query: str) -> list[str]:
 
 def has_index(device: Device) -> bool:
     with contextlib.suppress(FileNotFoundError):
-        return b"search/1/" in (device.data_directory / "store/unsynced").read_bytes()
+        return b"search/2/" in (device.data_directory / "store/unsynced").read_bytes()
     return False
 
 

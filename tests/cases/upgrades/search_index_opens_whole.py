@@ -31,7 +31,7 @@ def count_matches(device: Device, query: str) -> int:
 
 
 def has_index(data_directory: Path, feed: str) -> bool:
-    return b"search/1/" + base64.b32decode(feed.upper() + "====") in (data_directory / "store/unsynced").read_bytes()
+    return b"search/2/" + base64.b32decode(feed.upper() + "====") in (data_directory / "store/unsynced").read_bytes()
 
 
 def write_fixture(output_directory: Path) -> None:

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 /// The typed data of a post.
-pub type DataObject = serde_json::Map<String, serde_json::Value>;
+pub type DataObject = tangle_device::JsonObject;
 
 /// A shown content post, and the data of the events `post` and `post_update`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -207,7 +207,7 @@ pub struct PostPage {
 
 /// The response of `GET /v1/posts/{id}`. A held post has no text. Of a rejected post only `id`, `feed`
 /// and `verdict` are stored; its other fields are empty.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, ToSchema)]
 pub struct PostDetail {
     #[serde(flatten)]
     pub post: Post,
@@ -216,6 +216,29 @@ pub struct PostDetail {
     pub parents: Vec<String>,
     pub links: Vec<String>,
     pub verdict: Verdict,
+}
+
+/// A derived implementation would buffer the flattened post, which loses the text of its `data`.
+impl<'de> Deserialize<'de> for PostDetail {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        #[derive(Deserialize)]
+        struct OwnFields {
+            kind: String,
+            parents: Vec<String>,
+            links: Vec<String>,
+            verdict: Verdict,
+        }
+        let json = Box::<serde_json::value::RawValue>::deserialize(deserializer)?;
+        let OwnFields { kind, parents, links, verdict } =
+            serde_json::from_str(json.get()).map_err(serde::de::Error::custom)?;
+        Ok(Self {
+            post: serde_json::from_str(json.get()).map_err(serde::de::Error::custom)?,
+            kind,
+            parents,
+            links,
+            verdict,
+        })
+    }
 }
 
 /// The result of the validity rules for a post.

@@ -50,6 +50,7 @@ export const chineseErrors = {
   idempotency_key_reused: () => "此请求已用于其他内容。请刷新页面后重试。",
   key_revoked: () => "此设备已被撤销，不能再发送。请重新配对或恢复身份。",
   no_grant: () => "你在此频道还没有角色。请联系管理员，或等待同步完成。",
+  feed_downloading: () => "此频道仍在下载，暂时无法确认你的角色。请在同步完成后重试。",
   post_unauthorized: () => "你的角色或此设备的级别不允许此操作。请联系管理员，或换一台设备。",
   unknown_subject: () => "此成员或设备不存在，或已被移除。请刷新列表。",
   malformed_post: () => "请求的内容无效。请刷新页面后重试。",

@@ -28,6 +28,8 @@ define_error! {
              an admin for one, or wait until the device is current"
         )]
         NoGrant { feed: TangleId } => (Forbidden, "no_grant"),
+        #[error("feed {feed} is still being downloaded, and the posts so far do not permit this; try again once it is current")]
+        StillDownloading { feed: TangleId } => (Unavailable, "feed_downloading"),
         /// The authorization rules would reject the post.
         #[error("{rejection}")]
         Unauthorized { rejection: Rejection } => (Forbidden, "post_unauthorized"),

@@ -52,7 +52,7 @@ impl DeviceNode {
             },
         };
         self.propagate_changes(now);
-        let ids = result?;
+        let ids = result.map_err(|error| self.qualify_rejection(feed, error))?;
         if lifts_closure {
             self.follow_feed(now, feed)?;
         }
@@ -63,6 +63,17 @@ impl DeviceNode {
             self.idempotency.record_result(self.context.engine.get_store_mut(), request, &ids);
         }
         Ok(ids)
+    }
+
+    /// Makes a rejection temporary while the rest of a download of `feed` may have the grant.
+    fn qualify_rejection(&self, feed: TangleId, error: crate::Error) -> crate::Error {
+        let is_rejection =
+            matches!(error, crate::Error::Feed(FeedError::NoGrant { .. } | FeedError::Unauthorized { .. }));
+        let is_partial = self.is_catch_up_expected()
+            && !self.is_tangle_synced(&feed)
+            && !self.is_feed_refused(&feed)
+            && (self.is_in_first_download(&feed) || self.get_backlog_count(&feed) > 0);
+        if is_rejection && is_partial { FeedError::StillDownloading { feed }.into() } else { error }
     }
 
     /// Encrypts `body` in a members-only feed, unless relays must read it. An edit in the layout of version 0.1, which has

@@ -14,11 +14,20 @@ fn find_sequence(arrivals: &[Arrival], tangle: TangleId, index: u32) -> u64 {
 }
 
 impl DeviceNode {
-    /// Returns the post of `tangles` that has arrived last.
-    pub(super) fn find_last_arrival(&mut self, tangles: [TangleId; 2]) -> Result<Option<PostId>> {
-        let store = self.get_store_mut();
-        let tangle = std::cmp::max_by_key(tangles[0], tangles[1], |tangle| store.get_last_arrival(tangle));
-        Ok(store.read_graph(&tangle, |graph| Some(graph.get_id(graph.len().checked_sub(1)?)))?)
+    /// Returns the successor's last post, or the predecessor's if a message has arrived there since.
+    pub(super) fn find_last_arrival(&mut self, [predecessor, feed]: [TangleId; 2]) -> Result<Option<PostId>> {
+        let (last_index, mut tangle) = (self.get_store().get_committed_log(&feed).len().saturating_sub(1), feed);
+        if self.get_store().get_last_arrival(&predecessor) > self.get_store().get_last_arrival(&feed) {
+            let arrivals = self.list_arrivals_since([predecessor, feed], &[(feed, last_index)])?;
+            let mut later = arrivals.into_iter().rev().take_while(|arrival| arrival.tangle == predecessor);
+            if self
+                .get_store_mut()
+                .read_graph(&predecessor, |graph| later.any(|arrival| graph.count_content(arrival.range) > 0))?
+            {
+                tangle = predecessor;
+            }
+        }
+        Ok(self.get_store_mut().read_graph(&tangle, |graph| Some(graph.get_id(graph.len().checked_sub(1)?)))?)
     }
 
     /// Lists the arrivals of `tangles` since the earliest of `entries`, in their order. It searches backwards through the

@@ -52,6 +52,8 @@ pub(crate) struct OutcomeCache {
     outcomes: BTreeMap<u32, ChangeOutcome>,
     /// Present once the annotations have been indexed. The next read tries the unreadable ones again.
     pub(super) annotations: Option<Summary>,
+    /// The result of [`FeedReader::list_own_names`].
+    pub(super) own_names: Option<Vec<(String, u32)>>,
 }
 
 impl FeedReader<'_> {

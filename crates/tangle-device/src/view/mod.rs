@@ -17,6 +17,7 @@ mod feed_profile;
 mod index;
 pub mod limits;
 mod lookup;
+mod mentions;
 mod moderation;
 mod names;
 mod notification_index;

@@ -6,12 +6,11 @@ use serde::{Deserialize, Serialize};
 use tangle_core::IdentityId;
 
 use super::index::Table;
-use super::limits::{MAX_MENTIONS, MAX_SHOWN_NAME_CHARACTERS, MIN_PREFIX_LENGTH};
+use super::limits::{MAX_SHOWN_NAME_CHARACTERS, MIN_PREFIX_LENGTH};
 use super::reader::FeedReader;
 use crate::Result;
 
-const SUFFIX_MARK: char = '#';
-pub(super) const MENTION_MARKS: [char; 2] = ['@', '＠'];
+pub(super) const SUFFIX_MARK: char = '#';
 const UNNAMED_PREFIX_LENGTH: usize = 8;
 
 #[derive(Serialize, Deserialize)]
@@ -89,33 +88,13 @@ impl FeedReader<'_> {
         Ok(format!("{name} {SUFFIX_MARK}{}", &id[..length]).trim_start().to_owned())
     }
 
-    /// Returns the name of `identity` as [`fold_text`] gives it, or an empty string.
-    pub fn get_folded_name(&mut self, identity: &IdentityId) -> Result<String> {
-        Ok(self.get_row::<NameRow>(Table::Names, &identity.0)?.map(|row| fold_text(&row.name)).unwrap_or_default())
-    }
-
-    /// Lists the people whose names follow an `@` in `text`. The longest name counts, and a suffix selects among namesakes.
-    pub fn find_mentions(&mut self, text: &str) -> Result<BTreeSet<IdentityId>> {
-        let mut identities = BTreeSet::new();
-        if !text.contains(MENTION_MARKS) {
-            return Ok(identities);
-        }
-        let (text, rows) = (fold_text(text), self.scan_rows::<NameRow>(Table::Names, &[])?);
-        let names = Vec::from_iter(rows.iter().map(|row| (fold_text(&row.name), row.identity)));
-        for (start, mark) in text.match_indices(MENTION_MARKS).take(MAX_MENTIONS) {
-            // An email address has a letter before the mark.
-            if !text[..start].ends_with(|character: char| character.is_ascii_alphanumeric()) {
-                let matches = names.iter().filter_map(|(name, identity)| {
-                    Some((match_mention(&text[start + mark.len()..], name, identity)?, *identity))
-                });
-                let matches = Vec::from_iter(matches);
-                let max_length = matches.iter().map(|(length, _)| *length).max();
-                identities.extend(
-                    matches.iter().filter(|(length, _)| Some(*length) == max_length).map(|(_, identity)| identity),
-                );
-            }
-        }
-        Ok(identities)
+    /// Lists every named person with the name as [`fold_text`] gives it.
+    pub fn list_folded_names(&mut self) -> Result<Vec<(String, IdentityId)>> {
+        Ok(self
+            .scan_rows::<NameRow>(Table::Names, &[])?
+            .iter()
+            .map(|row| (fold_text(&row.name), row.identity))
+            .collect())
     }
 
     /// Lists the people whom `query` names, with or without the suffix, or whose ID starts with it.
@@ -135,31 +114,8 @@ impl FeedReader<'_> {
     }
 }
 
-fn fold_text(text: &str) -> String {
+pub(super) fn fold_text(text: &str) -> String {
     super::normalize_name(&text.to_lowercase())
-}
-
-/// Tells whether `text` mentions the person with `folded_name`, unless another's longer name fits too.
-pub(super) fn may_mention(text: &str, folded_name: &str, identity: &IdentityId) -> bool {
-    let is_match = |rest: &str| match_mention(rest, folded_name, identity).is_some();
-    text.contains(MENTION_MARKS) && {
-        let text = fold_text(text);
-        text.match_indices(MENTION_MARKS).take(MAX_MENTIONS).any(|(start, mark)| is_match(&text[start + mark.len()..]))
-    }
-}
-
-/// Returns the length of the mention of this person at the start of `text`. Chinese has no space after a name.
-fn match_mention(text: &str, name: &str, identity: &IdentityId) -> Option<usize> {
-    let is_word_character = |character: char| character.is_ascii_alphanumeric();
-    let rest = text.strip_prefix(name).filter(|_| !name.is_empty())?;
-    let suffix = rest
-        .trim_start_matches(' ')
-        .strip_prefix(SUFFIX_MARK)
-        .and_then(|rest| rest.split(|character| !is_word_character(character)).next());
-    match suffix {
-        Some(prefix) if super::matches_prefix(identity, prefix) => Some(name.len() + prefix.len()),
-        _ => (!name.ends_with(is_word_character) || !rest.starts_with(is_word_character)).then_some(name.len()),
-    }
 }
 
 fn hash_skeleton(name: &str) -> Option<[u8; 16]> {

@@ -1,6 +1,6 @@
 //! The unread messages that may concern this person, in the feed's rows, so that a list of notifications reads each text once.
 //!
-//! Each list examines a feed's newest unread messages anew, with their edits. The index covers the original texts of the others.
+//! Each list examines a feed's newest unread messages anew. The index covers the others.
 
 use std::ops::Range;
 
@@ -10,7 +10,7 @@ use tangle_core::Graph;
 
 use super::index::Table;
 use super::limits::{MAX_NOTIFICATION_COUNT, MAX_UNREADABLE_RETRY_COUNT, READ_CHUNK_POST_COUNT};
-use super::names::may_mention;
+use super::mentions::match_names;
 use super::reader::{FeedReader, decode_message};
 use crate::Result;
 
@@ -19,7 +19,7 @@ const CHUNKS_PER_YIELD: usize = 8;
 
 #[derive(Default, Serialize, Deserialize)]
 struct Progress {
-    /// The person's folded name, which the scan has searched for.
+    /// The person's folded names, which the scan has searched for, each followed by a newline. 5e1c89f8 stored one name without that.
     name: String,
     scanned_count: u32,
     /// The scanned messages whose bodies or keys had not arrived.
@@ -85,7 +85,7 @@ impl FeedReader<'_> {
 
     /// A new name starts the scan again.
     fn load_notification_progress(&mut self) -> Result<Progress> {
-        let name = self.get_folded_name(&self.context.identity.id.clone())?;
+        let name = String::from_iter(self.list_own_names()?.into_iter().map(|(name, _)| name + "\n"));
         let stored = self.get_row::<Progress>(Table::NotificationProgress, &[])?;
         Ok(stored.filter(|progress| progress.name == name).unwrap_or(Progress { name, ..Progress::default() }))
     }
@@ -100,6 +100,7 @@ impl FeedReader<'_> {
     /// Returns whether any of the messages at `indexes` was readable.
     fn index_messages(&mut self, indexes: &[u32], progress: &mut Progress) -> Result<bool> {
         let (identity, mut has_readable_message) = (self.context.identity.id, false);
+        let names = Vec::from_iter(self.list_own_names()?.into_iter().map(|(name, _)| (name, identity)));
         let mut unreadable = RangeSet::from_iter(progress.unreadable_ranges.iter().cloned());
         for (post, &index) in self.read_posts(indexes)?.iter().zip(indexes) {
             let content = self.read_content_unwatched(post, index)?;
@@ -113,7 +114,7 @@ impl FeedReader<'_> {
             // In post format 2, a reply can arrive before the post that it answers.
             let replied_author = reply_to.map(|id| self.find_author(&id)).transpose()?;
             if replied_author.is_some_and(|author| author.is_none_or(|author| author == identity))
-                || may_mention(&text, &progress.name, &identity)
+                || !match_names(&text, names.clone(), 1).is_empty()
             {
                 self.put_row(Table::NotificationCandidates, &index.to_be_bytes(), Some(&index));
             }

@@ -1,6 +1,6 @@
 //! Whom a message concerns: the author of the post that it answers, the people whom it mentions, or the other person of a conversation.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tangle_core::push::{MAX_SUBSCRIPTIONS, Subscription};
 use tangle_core::{Graph, IdentityId, PostId, PublicKey, TangleId};
@@ -8,7 +8,7 @@ use tangle_sync::Time;
 
 use super::annotations::{Annotation, Subject};
 use super::limits::{MAX_MENTIONS, MAX_NOTIFICATION_COUNT, READ_CHUNK_POST_COUNT};
-use super::names::MENTION_MARKS;
+use super::mentions::MENTION_MARKS;
 use super::reader::{FeedReader, decode_message};
 use super::{RenderedPost, TextState};
 use crate::error::ConversationError;
@@ -42,6 +42,16 @@ impl FeedReader<'_> {
         }
     }
 
+    /// An edit notifies nobody, so only the text that `post` was signed with counts.
+    fn find_original_mentions(&mut self, post: &RenderedPost) -> Result<BTreeSet<IdentityId>> {
+        let index = self.find_message(&post.id)?;
+        let original_text = match post.state {
+            TextState::Edited => Some(self.read_text(index)?.unwrap_or_default()),
+            _ => None,
+        };
+        self.find_mentions(index, original_text.as_ref().unwrap_or(&post.text))
+    }
+
     /// Lists the other members whom `post` concerns. `peer` is its author's counterpart, if the feed is a conversation.
     fn list_addressees(
         &mut self,
@@ -51,7 +61,7 @@ impl FeedReader<'_> {
         if !matches!(post.state, TextState::Original | TextState::Edited) {
             return Ok(Vec::new());
         }
-        let mentions = if peer.is_some() { Default::default() } else { self.find_mentions(&post.text)? };
+        let mentions = if peer.is_some() { BTreeSet::new() } else { self.find_original_mentions(post)? };
         let replied_author = post.reply_to.map(|id| self.find_author(&id)).transpose()?.flatten();
         self.read_graph(|graph| {
             let first = peer
@@ -68,14 +78,18 @@ impl FeedReader<'_> {
 
 impl DeviceNode {
     /// Lists the unread messages that concern this person, the newest first, without those of muted feeds and blocked people.
-    /// It skips the feeds in which nothing has arrived after `after_sequence`.
+    /// It skips the feeds in which no post and no late text has arrived after `after_sequence`.
     pub fn list_notifications(&mut self, after_sequence: u64) -> Result<Vec<Notification>> {
         let (identity, blocked, mut notifications) = (self.get_identity(), self.list_blocked_people()?, Vec::new());
-        let mut feeds = Vec::new();
+        let (mut feeds, mut late_feeds, mut sequence) = (Vec::new(), BTreeSet::new(), after_sequence);
+        while let Some(arrival) = self.get_store().find_next_late_arrival(sequence) {
+            sequence = arrival.first_sequence + arrival.range.len() as u64 - 1;
+            late_feeds.insert(arrival.tangle);
+        }
         // A long scan repeats this call many times, so all scans precede the rendering.
         for feed in self.list_followed_feeds() {
             if !self.is_feed_muted(feed)
-                && self.get_store().get_last_arrival(&feed) > after_sequence
+                && (self.get_store().get_last_arrival(&feed) > after_sequence || late_feeds.contains(&feed))
                 && self.get_overview(feed)?.unread_count > 0
             {
                 let ranges = self.list_unread_ranges(feed)?;

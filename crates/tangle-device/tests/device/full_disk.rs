@@ -38,3 +38,22 @@ fn writing_resumes_after_the_maintenance_behind_a_drop_has_failed() {
         world.wait_until(device, |node| node.get_store().get_write_error().is_none());
     }
 }
+
+#[test]
+fn a_direct_sync_with_a_full_disk_copies_that_devices_posts_and_names_the_cause() {
+    for is_own_disk in [false, true] {
+        let (mut world, feed, [sender, receiver]) = World::start_with_feed(tangle_core::PostFormat::V2);
+        [sender, receiver].into_iter().for_each(|host| world.set_online(host, false));
+        world.send_text(receiver, feed, "unsaved");
+        world.publish(sender, feed, 1000).unwrap();
+        let disk = world.devices[&receiver].1.clone();
+        disk.set_capacity(Some(0));
+        let (caller, peer) = if is_own_disk { (receiver, sender) } else { (sender, receiver) };
+        // The second sync starts while commits already fail.
+        for _ in 0..2 {
+            let error = world.sync_directly(caller, peer).unwrap_err().to_string();
+            assert!(error.contains("disk is full") && error.contains("peer") != is_own_disk, "{error}");
+        }
+        assert_eq!(world.get_node(sender).get_feed(feed).unwrap().post_count, 1001);
+    }
+}

@@ -77,7 +77,7 @@ fn replies_and_mentions_notify_a_closed_phone_unless_another_device_mutes_or_blo
         subscribe(&mut world, namesake, "https://push.test/namesake");
         subscribe(&mut world, laptop, "https://unlisted.test/laptop");
         world.set_online(phone, false);
-        world.send_text(author, feed, "no one, not even a@吴林");
+        world.send_text(author, feed, "no one, not even a@吴林.cn");
         assert_eq!(log.take_paths(&mut world), [""; 0]);
         world.send_text(author, feed, "＠吴林你好");
         assert_eq!(log.take_paths(&mut world), ["/phone"], "{format:?}");

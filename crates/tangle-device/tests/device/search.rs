@@ -90,7 +90,7 @@ fn a_change_erases_the_key_of_its_segment_at_once() {
     start_indexing(&mut world, reader);
     let read_key = |world: &mut World| {
         let catalog =
-            world.get_node(reader).get_store().get_unsynced_value(&[&b"search/1/"[..], &feed.0].concat()).unwrap();
+            world.get_node(reader).get_store().get_unsynced_value(&[&b"search/2/"[..], &feed.0].concat()).unwrap();
         // The only segment's key precedes a one-byte count and an optional ID.
         catalog[catalog.len() - 66..][..32].to_vec()
     };
@@ -133,4 +133,34 @@ fn a_change_erases_the_key_of_its_segment_at_once() {
     world.set_online(reader, true);
     world.network.run_for(INDEXING_TIME);
     assert_eq!(search_texts(&mut world, reader, &[feed], "<8>"), (vec!["电话 <8>".to_owned()], 0));
+}
+
+#[test]
+fn the_index_of_an_earlier_folding_is_erased_and_built_again() {
+    let mut world = World::start();
+    let device = world.add_person();
+    let feed = world.create_feed(device);
+    publish_texts(&mut world, device, feed, (0..40).map(|number| format!("Straße <{number}>")));
+    start_indexing(&mut world, device);
+    let [old_name, name] = [b"search/1/", b"search/2/"].map(|prefix| [&prefix[..], &feed.0].concat());
+    let catalog = world.get_node(device).get_store().get_unsynced_value(&name).unwrap().to_vec();
+    let key = &catalog[catalog.len() - 66..][..32];
+    world.call(device, |node, _| {
+        node.get_store_mut().overwrite_unsynced_value(&old_name, catalog.clone());
+        node.get_store_mut().overwrite_unsynced_value(&name, vec![0; 3]);
+    });
+    world.network.run_for(crate::support::TIMEOUT);
+    world.network.stop_node(device, tangle_virtual::Stop::Kill);
+    let disk = world.devices[&device].1.clone();
+    let has_key_on_disk = || {
+        let mut bytes = vec![0; disk.get_length(FileName::Unsynced).unwrap() as usize];
+        disk.read_at(FileName::Unsynced, 0, &mut bytes).unwrap();
+        bytes.windows(key.len()).any(|window| window == key)
+    };
+    assert!(has_key_on_disk());
+    world.start_device(device, true);
+    world.network.run_for(crate::support::TIMEOUT);
+    assert!(!has_key_on_disk());
+    start_indexing(&mut world, device);
+    assert!(world.get_node(device).count_indexed_entries(&feed) >= 40);
 }

@@ -305,6 +305,7 @@ impl Peers {
         self.update_dormancy(scope);
         self.report_committed_files(scope);
         self.report_write_stall(scope);
+        self.end_stalled_syncs(scope);
         self.report_relay_loss(scope);
         self.request_commit_reports(scope);
         for channel in self.exchange.due_requests.drain(..) {

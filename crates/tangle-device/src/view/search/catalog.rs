@@ -10,7 +10,9 @@ use super::SearchLimits;
 use super::segment::Segment;
 use crate::node::values::{Table, encode_record};
 
-const CATALOGS: Table<Catalog> = Table::new("search/1/");
+const CATALOGS: Table<Catalog> = Table::new("search/2/");
+/// The catalogs of 5e1c89f8, whose segments have the grams of another folding.
+const OUTDATED_CATALOGS: Table<Catalog> = Table::new("search/1/");
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Catalog {
@@ -25,6 +27,16 @@ pub(super) struct Catalog {
 impl Catalog {
     pub fn load(store: &Store, feed: &TangleId) -> Self {
         CATALOGS.get_unsynced(store, &feed.0).unwrap_or_default()
+    }
+
+    /// Erases the segments of `feed` that an earlier release has built, with their keys. Returns whether there was one.
+    pub fn erase_outdated_segments(store: &mut Store, feed: &TangleId) -> bool {
+        let segments = OUTDATED_CATALOGS.get_unsynced(store, &feed.0).unwrap_or_default().segments;
+        if !segments.is_empty() {
+            segments.iter().for_each(|segment| segment.delete_rows(store, feed));
+            store.overwrite_unsynced_value(&OUTDATED_CATALOGS.build_key(&feed.0), encode_record(&Self::default()));
+        }
+        !segments.is_empty()
     }
 
     pub fn store(&self, store: &mut Store, feed: &TangleId) {

@@ -63,6 +63,7 @@ pub(crate) struct SearchIndex {
     is_indexing_due: bool,
     step_time: Option<Duration>,
     arrival_count: usize,
+    has_erased_outdated_segments: bool,
 }
 
 impl SearchIndex {
@@ -141,6 +142,15 @@ impl DeviceNode {
     }
 
     pub(crate) fn flush_search(&mut self, now: Time) {
+        if !std::mem::replace(&mut self.search.has_erased_outdated_segments, true) {
+            let store = self.context.get_store_mut();
+            for feed in store.list_tangles() {
+                // After a downgrade, both catalogs can name the same rows.
+                if Catalog::erase_outdated_segments(store, &feed) {
+                    self.search.erase_feed(store, &feed);
+                }
+            }
+        }
         for (feed, evicted) in std::mem::take(&mut self.context.evicted_ranges) {
             let has_evicted_text = |range: &Range<u32>| range.start < evicted.end && evicted.start < range.end;
             self.search.erase_segments(self.context.get_store_mut(), &feed, has_evicted_text);

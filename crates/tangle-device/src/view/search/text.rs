@@ -2,7 +2,9 @@
 
 use std::ops::RangeInclusive;
 
-use unicode_normalization::char::decompose_compatible;
+use unicase::UniCase;
+use unicode_normalization::char::{decompose_compatible, is_combining_mark};
+use unicode_normalization::{IsNormalized, UnicodeNormalization, is_nfc_quick};
 
 use crate::Result;
 use crate::error::ViewError;
@@ -32,16 +34,34 @@ pub(super) fn fold_text(text: &str) -> String {
                 folded.push(' ');
             }
             is_after_wide = is_wide(character);
-            folded.push(if character == 'ς' { 'σ' } else { character });
+            folded.push(character);
         }
     };
     for character in text.chars() {
         match character {
             '\0'..='\x7f' | '\u{4e00}'..='\u{9fff}' => push_character(character.to_ascii_lowercase()),
-            _ => decompose_compatible(character, |part| part.to_lowercase().for_each(&mut push_character)),
+            _ => decompose_compatible(character, |part| {
+                if part.is_ascii() || !part.is_lowercase() && !part.is_uppercase() {
+                    return push_character(part.to_ascii_lowercase());
+                }
+                let letters = UniCase::unicode(part.encode_utf8(&mut [0; 4])).to_folded_case();
+                letters.chars().map(remove_stroke).for_each(&mut push_character)
+            }),
         }
     }
-    folded
+    // A decomposed Hangul syllable or voiced kana would contain other characters.
+    if folded.is_ascii() || is_nfc_quick(folded.chars()) == IsNormalized::Yes { folded } else { folded.nfc().collect() }
+}
+
+/// Returns the base of a Latin letter such as `ł`, `ø` or `đ`. Only Unicode's confusables decompose those.
+fn remove_stroke(letter: char) -> char {
+    if !matches!(letter, '\u{c0}'..='\u{24f}') {
+        return letter;
+    }
+    match Vec::from_iter(unicode_security::skeleton(letter.encode_utf8(&mut [0; 4])))[..] {
+        [base, mark] if base.is_ascii_lowercase() && is_combining_mark(mark) => base,
+        _ => letter,
+    }
 }
 
 /// Tells whether `character` is an ideograph, kana or their punctuation. Two of those select as well as three letters.
@@ -122,10 +142,26 @@ mod tests {
     }
 
     #[test]
+    fn queries_use_full_case_folding_and_whole_syllables() {
+        for (text, query, expected) in [
+            ("Hauptstraße", "HAUPTSTRASSE", true),
+            ("STRAẞE", "strasse", true),
+            ("Łódź Søren Đà Ħamrun", "lodz soren da hamrun", true),
+            ("İzmir ПРИВЕТ", "izmir привет", true),
+            ("이상", "이사", false),
+            ("\u{110b}\u{1175}\u{1109}\u{1161}\u{11bc}", "이상", true),
+            ("かぎ", "かき", false),
+        ] {
+            assert_eq!(Query::parse(query).unwrap().matches_text(text), expected, "{query} in {text}");
+        }
+    }
+
+    #[test]
     fn a_matching_text_has_a_gram_in_each_range() {
         let (rng, mut match_count) = (&mut rand_chacha::ChaCha8Rng::seed_from_u64(1), 0);
         let mut draw_text = |max_length| {
-            let characters = ['a', 'Ｂ', 'b', '1', ' ', '水', '管', 'é', '´', 'ﬁ', '\0', '𠮷', '\u{10ffff}'];
+            let characters =
+                ['a', 'Ｂ', 'b', '1', ' ', '水', '管', 'é', '´', 'ﬁ', '\0', '𠮷', '\u{10ffff}', 'ß', 'か', '\u{3099}'];
             String::from_iter((0..rng.random_range(1..=max_length)).map(|_| *characters.choose(rng).unwrap()))
         };
         for _ in 0..50_000 {

@@ -69,6 +69,11 @@ impl DeviceNode {
         Ok(())
     }
 
+    pub(crate) fn is_in_first_download(&self, tangle: &TangleId) -> bool {
+        self.get_store().get_committed_log(tangle).is_empty()
+            || FIRST_DOWNLOADS.get(self.get_store(), &tangle.0).is_some()
+    }
+
     /// Notes that a relay or a peer has sent all that it has of `tangle`.
     pub(crate) fn end_first_download(&mut self, tangle: &TangleId) {
         if FIRST_DOWNLOADS.get(self.get_store(), &tangle.0).is_some() {
