@@ -60,11 +60,24 @@ impl Replication {
     /// Tells whether an answer with the local posts and `votes` is current.
     pub(super) fn is_answer_current(&self, mesh: &Mesh, tangle: &TangleId, votes: &[(Stamp, bool)]) -> bool {
         let is_usable = self.can_vote() && mesh.is_available(RelayId::LOCAL) && !self.damaged_tangles.contains(tangle);
-        is_usable && mesh.fleet.get_adopted_view().is_some() && {
+        is_usable && mesh.fleet.get_adopted_view().is_some() && !self.awaits_inventory_offer(mesh, tangle, votes) && {
             let intervals = self.get_intervals(mesh, tangle);
             let (stamp, copies) = self.create_vote_stamp(mesh, tangle, &intervals);
             intervals.is_read_current(stamp, votes, &copies)
         }
+    }
+
+    /// Tells whether an inventory or a listing has offered posts of `tangle` that are not here yet. Their save may not
+    /// count, so no vote need show them. One of `votes` that comes with its posts replaces the offer of its store.
+    ///
+    /// The fetch from a relay with a disk fault may never end, and is not awaited.
+    pub(super) fn awaits_inventory_offer(&self, mesh: &Mesh, tangle: &TangleId, votes: &[(Stamp, bool)]) -> bool {
+        let has_voted = |relay| {
+            let store = mesh.fleet.find_position(&mesh.get_key(relay)).map(|position| position.store);
+            votes.iter().any(|(stamp, has_posts)| *has_posts && Some(stamp.store) == store)
+        };
+        let mut replicas = self.tangles.find_state(tangle).into_iter().flat_map(|state| &state.peers);
+        replicas.any(|found| found.has_inventory_offer() && mesh.is_available(found.relay) && !has_voted(found.relay))
     }
 
     /// Returns the readiness for a device's new channel. If it is not `Current`, the tangle catches up ahead of others.
@@ -74,7 +87,9 @@ impl Replication {
         let (mesh, now) = (&*context.mesh, context.now.monotonic);
         let is_home =
             mesh.get_homes(&tangle.0, &mut self.tangles.get_or_add_state(tangle).homes).contains(&RelayId::LOCAL);
-        let readiness = match is_read && is_home && !self.is_syncing(mesh, tangle) {
+        let needs_only_votes =
+            is_read && is_home && !self.is_syncing(mesh, tangle) && !self.awaits_inventory_offer(mesh, tangle, &[]);
+        let readiness = match needs_only_votes {
             true => Readiness::Current,
             false => self.evaluate_readiness(mesh, tangle),
         };

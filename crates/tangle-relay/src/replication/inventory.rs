@@ -51,6 +51,10 @@ impl Replication {
         replica.offer = Some(offer);
         self.add_content_fetch(context.now.monotonic, (relay, &tangle), Some(kind));
         self.resolve_offers(context, &tangle);
+        // The open reads now wait for the fetch, which must not stay in the background.
+        if self.reads.find_reads(&tangle).is_some() && self.awaits_inventory_offer(context.mesh, &tangle, &[]) {
+            self.prepare_to_serve(context, &tangle, true);
+        }
         // After the loss of a zone, a substitute is offered thousands of copies.
         match kind == OfferKind::Update || self.tangles.list_homes(context.mesh, &tangle).contains(&RelayId::LOCAL) {
             true => self.schedule.mark_due(&tangle),

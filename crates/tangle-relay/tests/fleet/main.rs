@@ -11,6 +11,7 @@ mod devices;
 mod disks;
 mod first_start;
 mod fleet;
+mod healed_reads;
 mod link_writes;
 mod lost_rosters;
 mod lost_stores;
