@@ -107,6 +107,10 @@ impl History {
         self.view
     }
 
+    pub fn get_checkpoint_view(&self) -> u64 {
+        self.checkpoint_view
+    }
+
     /// Returns the present membership.
     pub fn get_membership(&self) -> &Membership {
         self.memberships.last().expect("a history has the membership of its checkpoint")

@@ -2,6 +2,9 @@
 //!
 //! An interval is a run of views in which a tangle has the same acting set. A store that has adopted a view is fenced:
 //! it neither signs nor votes in an earlier interval. So a copy of it has all that it will ever sign in those.
+//!
+//! A store with the complete view `v` has every post that counts in an interval before that of `v`. That stays true for as
+//! long as it keeps its copy, and holds for each store that has copied it since.
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -24,6 +27,11 @@ pub struct Stamp {
 }
 
 impl Stamp {
+    /// Returns the view that the store may record as its complete view.
+    pub fn get_complete_view(&self) -> Option<u64> {
+        (self.is_acting && self.is_complete).then_some(self.view)
+    }
+
     /// Stores that have dropped different parts of the history name an interval by different, overlapping ranges.
     pub fn has_same_interval(&self, other: &Self) -> bool {
         self.first_view.max(other.first_view) <= self.view.min(other.view)
@@ -35,7 +43,7 @@ impl Stamp {
 pub struct SourceCopy {
     pub store: StoreId,
     pub view: u64,
-    /// A view in whose interval the source was complete, if it has said so.
+    /// A complete view that the source had before it listed those posts.
     pub complete_view: Option<u64>,
 }
 
@@ -182,6 +190,11 @@ impl<'a> Intervals<'a> {
         self.iterate_intervals().any(|interval| interval.stores.contains(&store))
     }
 
+    /// Tells whether the complete view `view` proves more than the last checkpoint does.
+    pub fn is_complete_view_needed(&self, view: u64) -> bool {
+        self.has_gap() || view >= self.recent.intervals[0].end_view
+    }
+
     /// Returns the stamp of `store`, which has `copies`, and has durably adopted `view`. Until that is a view of the
     /// present interval, the store acts in none.
     pub fn create_stamp(&self, store: StoreId, view: u64, copies: &[SourceCopy]) -> Stamp {
@@ -199,9 +212,12 @@ impl<'a> Intervals<'a> {
     /// Tells whether `local`, which is fenced and has `copies`, has every post that counts in an earlier interval.
     fn is_complete(&self, local: StoreId, copies: &[SourceCopy]) -> bool {
         let present = self.get_present();
-        if copies.iter().any(|copy| copy.complete_view >= Some(present.first_view)) {
+        let complete_view = copies.iter().filter_map(|copy| copy.complete_view).max();
+        if complete_view >= Some(present.first_view) {
             return true;
         }
+        // A checkpoint may have split the interval of `complete_view`. Its last part then needs the same stores as the others.
+        let is_inherited = |interval: &Interval| complete_view >= Some(interval.end_view);
         let has_copy =
             |store, view| store == local || copies.iter().any(|copy| copy.store == store && copy.view >= view);
         // What only destroyed or removed stores had is lost, so their successors and the other holders have all the rest.
@@ -211,12 +227,18 @@ impl<'a> Intervals<'a> {
         };
         let is_gap_closed = |(gap, segment): &(&Gap, Segment)| {
             let is_copied = |store, view| !gap.uncopied_stores.contains(&store) || has_copy(store, view);
-            segment.intervals.iter().all(|found| found.meets_every_pair(|store| is_copied(store, found.end_view)))
+            let is_met = |found: &Interval| {
+                is_inherited(found) || found.meets_every_pair(|store| is_copied(store, found.end_view))
+            };
+            segment.intervals.iter().all(is_met)
                 || segment.holders.iter().filter(|key| gap.uncopied_relays.contains(key)).all(has_last_copy)
         };
         let (intervals, checkpoint_view) = (&self.recent.intervals, self.history.checkpoint_view);
-        let has_complete_source = intervals[0].stores.iter().any(|&store| has_copy(store, checkpoint_view));
-        let is_met = |interval: &Interval| interval.meets_every_pair(|store| has_copy(store, interval.end_view));
+        let has_complete_source = complete_view >= Some(intervals[0].first_view)
+            || intervals[0].stores.iter().any(|&store| has_copy(store, checkpoint_view));
+        let is_met = |interval: &Interval| {
+            is_inherited(interval) || interval.meets_every_pair(|store| has_copy(store, interval.end_view))
+        };
         let has_recent_posts = has_complete_source && intervals[..intervals.len() - 1].iter().all(is_met);
         (has_recent_posts || self.recent.holders.iter().all(has_last_copy)) && self.gaps.iter().all(is_gap_closed)
     }

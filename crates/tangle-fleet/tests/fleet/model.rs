@@ -1,5 +1,8 @@
 //! A model of one tangle on a few stores. It calls the shipped rule, and knows which posts count.
 
+mod complete_views;
+mod recovery;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use tangle_core::{PublicKey, RelayInfo, Roster};
@@ -23,6 +26,12 @@ pub enum Bug {
     EarlyCheckpoint,
     EarlyDeletion,
     RecoveryFromOldView,
+    DeletionKeepsCompleteView,
+    NewStoreKeepsCompleteView,
+    LateCompleteView,
+    CompleteViewWithoutPosts,
+    /// It makes no read stale, but leaves stores incomplete.
+    NoCompleteView,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,6 +59,14 @@ pub enum Action {
     Delete,
     BeginRead,
     Vote,
+    /// Records the complete view that follows from the store's copies.
+    RecordCompleteView,
+    /// Starts or finishes a copy that passes on the source's complete view, and is no listing.
+    FetchCompleteView,
+    /// Drops the proofs of the store's copies, as a disconnection does for a partly fetched listing.
+    ForgetCopies,
+    /// Publishes a post, which two acting stores of the relay's view sign.
+    Save,
 }
 
 /// An action, a relay's index, and a random argument.
@@ -63,6 +80,9 @@ struct Store {
     copies: Vec<SourceCopy>,
     /// The source's index, its stamp and its posts.
     transfer: Option<(usize, Stamp, BTreeSet<u32>)>,
+    complete_view: Option<u64>,
+    /// The source's index, its complete view and its posts.
+    complete_view_transfer: Option<(usize, Option<u64>, BTreeSet<u32>)>,
 }
 
 pub struct Model {
@@ -77,6 +97,8 @@ pub struct Model {
     saves: [(u32, Vec<Stamp>); 2],
     /// The stores that signed each post that counts.
     counted_posts: BTreeMap<u32, Vec<StoreId>>,
+    /// The view of the receipt that made each of those count.
+    counted_views: BTreeMap<u32, usize>,
     /// The number of each post's copies that faults or the operator have destroyed.
     loss_counts: BTreeMap<u32, usize>,
     /// The posts that counted when the read began.
@@ -92,7 +114,15 @@ impl Model {
         let relays = Vec::from_iter((0..relay_count).map(create_relay));
         let create_store = |relay: &RelayInfo| {
             let id = StoreId::derive_initial(&relay.key, 1);
-            Store { id, view: 0, posts: BTreeSet::new(), copies: Vec::new(), transfer: None }
+            Store {
+                id,
+                view: 0,
+                posts: BTreeSet::new(),
+                copies: Vec::new(),
+                transfer: None,
+                complete_view: None,
+                complete_view_transfer: None,
+            }
         };
         let stores = Vec::from_iter(relays.iter().map(create_store));
         Self {
@@ -104,6 +134,7 @@ impl Model {
             next_id: 2,
             saves: [(0, Vec::new()), (1, Vec::new())],
             counted_posts: BTreeMap::new(),
+            counted_views: BTreeMap::new(),
             loss_counts: BTreeMap::new(),
             expected_posts: BTreeSet::new(),
             votes: Vec::new(),
@@ -124,7 +155,8 @@ impl Model {
     }
 
     fn list_copies(&self, store: &Store, intervals: &Intervals) -> Vec<SourceCopy> {
-        store.copies.iter().copied().filter(|copy| intervals.has_acted(store.id, copy.view)).collect()
+        let copies = store.copies.iter().copied().filter(|copy| intervals.has_acted(store.id, copy.view));
+        copies.chain([SourceCopy { store: store.id, view: 0, complete_view: store.complete_view }]).collect()
     }
 
     fn create_stamp(&self, relay: usize, view: usize) -> Stamp {
@@ -144,11 +176,12 @@ impl Model {
         if !keeps_id {
             self.next_id += 1;
             (store.id, store.copies, store.transfer) = (StoreId(self.next_id.into()), Vec::new(), None);
+            store.complete_view.take_if(|_| !self.has_bug(Bug::NewStoreKeepsCompleteView));
         }
         self.stores[relay] = store;
     }
 
-    fn is_included(&self, relay: usize) -> bool {
+    pub fn is_included(&self, relay: usize) -> bool {
         let member = self.get_history().get_membership().find_member(&self.relays[relay].key);
         member.is_some_and(|member| member.is_included && member.store == self.stores[relay].id)
     }
@@ -214,6 +247,7 @@ impl Model {
         let is_partner = |other: &&Stamp| is_save_counted(&[stamp, **other]);
         if let Some(partner) = stamps.iter().find(is_partner) {
             self.counted_posts.entry(*post).or_insert(vec![stamp.store, partner.store]);
+            self.counted_views.entry(*post).or_insert(view);
         }
     }
 
@@ -233,7 +267,7 @@ impl Model {
         }
     }
 
-    /// Returns whether a read can now be current without a post that counts.
+    /// Returns whether a read can now be current without a post that counts, or a complete view is false.
     pub fn apply_step(&mut self, (action, relay, argument): Step) -> bool {
         let (store, key, last_view) = (self.stores[relay].clone(), self.relays[relay].key, self.histories.len() - 1);
         match action {
@@ -279,7 +313,9 @@ impl Model {
                 let is_needed =
                     Intervals::new(history, NAME).is_copy_needed(store.id) && !self.has_bug(Bug::EarlyDeletion);
                 if !is_needed && !list_homes(history.get_membership().get_roster(), NAME).contains(&key) {
+                    let keeps_view = self.has_bug(Bug::DeletionKeepsCompleteView);
                     self.stores[relay].posts.clear();
+                    self.stores[relay].complete_view.take_if(|_| !keeps_view);
                 }
             }
             Action::BeginRead => {
@@ -287,30 +323,26 @@ impl Model {
                 self.votes.retain(|_| self.bug == Some(Bug::EarlyVotes));
             }
             Action::Vote => self.votes.push((relay, self.create_stamp(relay, store.view), store.posts)),
+            Action::RecordCompleteView => self.record_complete_view(relay),
+            Action::FetchCompleteView => self.fetch_complete_view(relay, argument % self.stores.len()),
+            Action::ForgetCopies => self.stores[relay].copies.clear(),
+            Action::Save => self.save_post(store.view, argument),
         }
-        self.can_read_stale()
+        self.can_read_stale() || self.has_false_complete_view()
     }
 
-    /// Continues from the newest view that any store has adopted.
-    fn recover_log(&mut self, local_view: usize) {
-        let views = self.stores.iter().chain(&self.backups).map(|store| store.view);
-        let transfers = self.stores.iter().chain(&self.backups).filter_map(|store| store.transfer.as_ref());
-        let stamps = self.saves.iter().flat_map(|(_, stamps)| stamps).chain(self.votes.iter().map(|vote| &vote.1));
-        let stamp_views = stamps.chain(transfers.map(|transfer| &transfer.1)).map(|stamp| stamp.view as usize);
-        let view = views.chain(stamp_views).max().unwrap();
-        self.histories.truncate(view + 1);
-        if self.has_bug(Bug::RecoveryFromOldView) {
-            let history = self.histories[local_view].clone();
-            self.histories.truncate(local_view + 1);
-            self.histories.resize(view + 1, history);
-            (local_view..view).for_each(|index| self.histories[index + 1] = self.repeat_view(index));
+    fn save_post(&mut self, view: usize, argument: usize) {
+        let mut acting = Intervals::new(&self.histories[view], NAME).get_acting_stores().to_vec();
+        if acting.len() > 2 {
+            acting.remove(argument % 3);
         }
-    }
-
-    fn repeat_view(&self, view: usize) -> History {
-        let mut history = self.histories[view].clone();
-        history.apply_change(&Change::Stores(Vec::new()));
-        history
+        self.next_id += 1;
+        self.saves[0] = (self.next_id, Vec::new());
+        for relay in 0..self.stores.len() {
+            if acting.contains(&self.stores[relay].id) {
+                self.sign_post(relay, 0);
+            }
+        }
     }
 
     /// A post may be missing once two of its copies are destroyed, unless a signer has it and is still a home.

@@ -3,7 +3,8 @@
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tangle_fleet::History;
+use tangle_core::RelayInfo;
+use tangle_fleet::{History, Member};
 
 use crate::model::{Action, Bug, Model, Step};
 
@@ -31,13 +32,34 @@ const WEIGHTS: [(Action, f64); 18] = [
     (Action::BeginRead, 2.0),
     (Action::Vote, 8.0),
 ];
+/// Added to [`WEIGHTS`]. Complete views matter only after several intervals with saves.
+const COMPLETE_VIEW_WEIGHTS: [(Action, f64); 7] = [
+    (Action::RecordCompleteView, 14.0),
+    (Action::FetchCompleteView, 20.0),
+    (Action::ForgetCopies, 1.0),
+    (Action::Save, 8.0),
+    (Action::Synchronize, 8.0),
+    (Action::Exclude, 4.0),
+    (Action::Include, 4.0),
+];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum WalkKind {
+    /// As the stores of release 5e1c89f8 do.
+    WithoutCompleteViews,
+    WithCompleteViews,
+    WithoutCheckpoints,
+}
 
 /// Each walk has its own weights, so that some relays are nearly absent and the log sometimes nearly stops.
-fn generate_walk(seed: u64) -> (usize, Vec<Step>) {
+fn generate_walk(seed: u64, kind: WalkKind) -> (usize, Vec<Step>) {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let relay_count = [2, 3, 4, 4, 5, 5, 6][seed as usize % 7];
     let mut choices = Vec::new();
-    for (action, weight) in WEIGHTS {
+    let extra_weights = COMPLETE_VIEW_WEIGHTS.into_iter().filter(|_| kind != WalkKind::WithoutCompleteViews);
+    let is_enabled =
+        |(action, _): &(Action, f64)| (*action, kind) != (Action::Checkpoint, WalkKind::WithoutCheckpoints);
+    for (action, weight) in WEIGHTS.into_iter().chain(extra_weights).filter(is_enabled) {
         let weight = weight * [0.2, 1.0, 2.0].choose(&mut rng).unwrap();
         choices
             .extend((0..relay_count).map(|relay| (action, relay, weight * [0.1, 1.0, 1.0].choose(&mut rng).unwrap())));
@@ -46,7 +68,8 @@ fn generate_walk(seed: u64) -> (usize, Vec<Step>) {
         let &(action, relay, _) = choices.choose_weighted(&mut rng, |choice| choice.2).unwrap();
         (action, relay, rng.random_range(0..840))
     };
-    (relay_count, (0..STEP_COUNT).map(draw_step).collect())
+    let step_count = if kind == WalkKind::WithoutCompleteViews { STEP_COUNT } else { 2 * STEP_COUNT };
+    (relay_count, (0..step_count).map(draw_step).collect())
 }
 
 /// Returns the final state, or `None` if a read was stale.
@@ -65,12 +88,14 @@ fn reduce_walk(relay_count: usize, mut steps: Vec<Step>) -> Vec<Step> {
     steps
 }
 
-#[test]
-fn no_read_is_stale_and_healing_completes_every_acting_store() {
-    let walk_count = std::env::var("TANGLE_WALK_COUNT").map_or(DEFAULT_WALK_COUNT, |text| text.parse().unwrap());
+fn get_walk_count() -> u64 {
+    std::env::var("TANGLE_WALK_COUNT").map_or(DEFAULT_WALK_COUNT, |text| text.parse().unwrap())
+}
+
+fn check_walks(kind: WalkKind, walk_count: u64) {
     let (mut read_count, mut gap_count) = (0, 0);
     for seed in 0..walk_count {
-        let (relay_count, steps) = generate_walk(seed);
+        let (relay_count, steps) = generate_walk(seed, kind);
         let Some(mut model) = run_walk(relay_count, &steps, None) else {
             panic!("seed {seed}, {relay_count} relays: a read is stale after {:?}", reduce_walk(relay_count, steps));
         };
@@ -80,7 +105,58 @@ fn no_read_is_stale_and_healing_completes_every_acting_store() {
         assert!(model.is_complete_after_healing(), "seed {seed}: an acting store is incomplete after healing");
     }
     println!("{walk_count} walks had {read_count} current reads and {gap_count} gaps");
-    assert!(read_count > 10 * walk_count && gap_count > walk_count / 20);
+    assert!(read_count > 10 * walk_count && (gap_count > walk_count / 20 || kind == WalkKind::WithoutCheckpoints));
+}
+
+#[test]
+fn no_read_is_stale_and_healing_completes_every_acting_store() {
+    check_walks(WalkKind::WithoutCompleteViews, get_walk_count());
+}
+
+#[test]
+fn no_read_is_stale_with_complete_views() {
+    check_walks(WalkKind::WithCompleteViews, get_walk_count() / 2);
+}
+
+#[test]
+fn no_read_is_stale_without_checkpoints() {
+    check_walks(WalkKind::WithoutCheckpoints, get_walk_count() / 4);
+}
+
+/// Applies 30 single faults and repairs, and tells whether the acting stores were complete after each.
+fn is_complete_after_each_change(seed: u64, has_checkpoints: bool, bug: Option<Bug>) -> bool {
+    let (mut rng, relay_count) = (ChaCha8Rng::seed_from_u64(seed), 4 + seed as usize % 5);
+    let mut model = Model::new(relay_count, bug);
+    (0..30).all(|_| {
+        let membership = model.get_history().get_membership();
+        let count_in_service =
+            |(relay, member): (&RelayInfo, &Member)| usize::from(member.is_included && !relay.is_draining);
+        let has_spare = membership.iterate_members().map(count_in_service).sum::<usize>() > 2;
+        let actions: &[_] = match rng.random_range(0..6) {
+            0..3 if has_spare => &[Action::Exclude],
+            3 if has_spare => &[Action::Drain],
+            4 => &[Action::Wipe, Action::Include],
+            _ => &[Action::Include],
+        };
+        let relay = rng.random_range(0..relay_count);
+        actions.iter().for_each(|&action| assert!(!model.apply_step((action, relay, 0))));
+        // A checkpoint after several changes leaves gaps.
+        if has_checkpoints && rng.random_ratio(1, 5) {
+            model.apply_step((Action::Synchronize, 0, 1));
+            model.apply_step((Action::Checkpoint, 0, 0));
+        }
+        model.is_complete_after_exchange()
+    })
+}
+
+#[test]
+fn changes_in_turn_leave_every_acting_store_complete() {
+    for has_checkpoints in [false, true] {
+        for seed in 0..get_walk_count() / 4 {
+            assert!(is_complete_after_each_change(seed, has_checkpoints, None), "seed {seed}, {has_checkpoints}");
+        }
+        assert!((0..20).any(|seed| !is_complete_after_each_change(seed, has_checkpoints, Some(Bug::NoCompleteView))));
+    }
 }
 
 #[test]
@@ -100,11 +176,19 @@ fn the_search_finds_each_planted_bug() {
         (Bug::EarlyDeletion, 45),
         (Bug::RecoveryFromOldView, 522),
     ];
-    for (bug, first_seed) in bugs {
+    let complete_view_bugs = [
+        (Bug::DeletionKeepsCompleteView, 0),
+        (Bug::NewStoreKeepsCompleteView, 0),
+        (Bug::LateCompleteView, 0),
+        (Bug::CompleteViewWithoutPosts, 0),
+    ];
+    let bugs = bugs.map(|bug| (bug, WalkKind::WithoutCompleteViews)).into_iter();
+    for ((bug, first_seed), kind) in bugs.chain(complete_view_bugs.map(|bug| (bug, WalkKind::WithCompleteViews))) {
         let is_stale = |seed| {
-            let (relay_count, steps) = generate_walk(seed);
+            let (relay_count, steps) = generate_walk(seed, kind);
             run_walk(relay_count, &steps, Some(bug)).is_none()
         };
-        assert!((first_seed..MAX_DETECTION_WALK_COUNT).any(is_stale), "no walk finds {bug:?}");
+        let seed = (first_seed..MAX_DETECTION_WALK_COUNT).find(|&seed| is_stale(seed));
+        println!("seed {} finds {bug:?}", seed.unwrap_or_else(|| panic!("no walk finds {bug:?}")));
     }
 }

@@ -31,6 +31,7 @@ impl Replication {
         }
         self.queue_listings(context);
         self.send_offers(context, batch_size);
+        self.run_completeness_checks(context, batch_size);
         self.retained.send_due_offers(context, &self.tangles);
         self.start_transfers(context);
         let mut budgets = [batch_size; 2];
@@ -60,9 +61,11 @@ impl Replication {
         }
     }
 
-    /// Returns when a scan or the offers have their next batch.
+    /// Returns when a scan, the offers or the completeness checks have their next batch.
     fn get_batch_time(&self) -> Option<Duration> {
-        self.outbox.offer_queues.values().map(|queue| queue.send_time).chain(self.scan.get_next_timeout()).min()
+        let send_times = self.outbox.offer_queues.values().map(|queue| queue.send_time);
+        let check_time = self.completeness.has_due_tangles().then_some(Duration::ZERO);
+        send_times.chain(self.scan.get_next_timeout()).chain(check_time).min()
     }
 
     /// Returns when the background work must run next; [`Duration::ZERO`] if at once.

@@ -226,7 +226,10 @@ impl Replication {
         let mut obsolete = Vec::new();
         for (peer, channel) in state.peers.iter().filter_map(|peer| Some((peer, peer.channel?))) {
             let is_active = active.contains(&peer.relay);
-            let is_fetched = channel.is_opener && peer.is_synced && peer.content.is_none();
+            let is_fetched = channel.is_opener
+                && peer.is_synced
+                && peer.content.is_none()
+                && !self.completeness.is_vote_awaited(tangle, peer.relay);
             let is_obsolete = match peer.direction {
                 Direction::Both => {
                     is_fetched

@@ -133,7 +133,10 @@ impl Replication {
             };
             !is_overdue && context.mesh.list_peers().any(|relay| is_dial_awaited(relay) || is_silent(relay))
         };
-        self.epoch.is_store_checked |= !is_any_awaited(|peer| peer.known_roster_version.is_some());
+        if !self.epoch.is_store_checked && !is_any_awaited(|peer| peer.known_roster_version.is_some()) {
+            self.epoch.is_store_checked = true;
+            self.completeness.repeat_all_checks();
+        }
         if self.epoch.is_settled() || !is_any_awaited(|peer| peer.has_inventory) {
             self.update_catch_up(context);
         }

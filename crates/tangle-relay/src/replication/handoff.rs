@@ -115,6 +115,7 @@ impl Replication {
         if state.list_recipients(context.mesh, tangle).is_none() {
             state.copy = LocalCopy::Stored;
         } else if !context.engine.has_channels(tangle) && context.engine.get_store_mut().drop_tangle(tangle).is_ok() {
+            self.complete_views.remove_view(context.engine.get_store_mut(), tangle);
             self.retained.handle_local_loss(context, tangle, &state.targets.relays);
             (state.copy, state.change_fetch, state.targets) = (LocalCopy::Empty, None, Targets::default());
         }

@@ -70,6 +70,9 @@ impl Replication {
             let is_fetched = replica.is_synced && replica.late_offer_time.is_none();
             let offer = replica.offer.take_if(|offer| is_fetched || has_offered_posts(store, offer));
             replica.late_offer_time.take_if(|_| replica.offer.is_none());
+            if offer.is_some() {
+                self.completeness.repeat_check(tangle);
+            }
             let peer = &mut self.peers[replica.relay.to_index()];
             self.epoch.is_progress_stale |=
                 offer.is_some() && peer.inventory_tangles.remove(tangle) && peer.inventory_tangles.is_empty();

@@ -90,6 +90,9 @@ impl Replication {
                 // A substitute keeps the offers of its interval until it has fetched them.
                 relays.retain(|relay| has_new_interval || due_relays.contains(relay));
             }
+            if has_new_interval {
+                self.completeness.start_check(mesh, tangle);
+            }
             relays
                 .extend(state.unoffered_homes.iter().copied().filter(|home| has_new_interval && homes.contains(home)));
             // A channel to a relay that no longer acts would keep that from handing off its copy.

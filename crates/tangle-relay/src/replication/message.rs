@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tangle_core::{PostId, PublicKey, Signature, SignedRoster, TangleId};
 use tangle_fleet::{Stamp, StoreId};
+use tangle_sync::ChannelId;
 
 use super::legacy::StoreClaim;
 use super::retained::RetainedMessage;
@@ -129,6 +130,8 @@ pub(crate) enum Ballot {
     Read(u64),
     /// The tangle's reads that the home had accepted when it had this many in all.
     UpTo(u64),
+    /// No read. The stamp names the voter's complete view, if it `is_complete`. It needs `Features::COMPLETE_VIEWS`.
+    CompleteView,
 }
 
 /// A home's committed log of a tangle, at a time after a read began.
@@ -159,4 +162,11 @@ pub(crate) struct ChannelOffset {
     pub is_opener: bool,
     pub channel_number: u64,
     pub sent_bytes: u64,
+}
+
+impl ChannelOffset {
+    /// `channel` is the receiver's ID of a channel to the sender.
+    pub fn is_in_channel(&self, channel: ChannelId) -> bool {
+        (!channel.is_opener, channel.number) == (self.is_opener, self.channel_number)
+    }
 }

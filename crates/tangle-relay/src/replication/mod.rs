@@ -5,12 +5,15 @@
 //! A copy includes the `content` of its posts. One idempotent step (`reconcile`) starts whatever a tangle needs, such as a repair or a `handoff`.
 //!
 //! After each membership of the fleet log, `listings` let the stores copy each other, and each records its `sources`.
-//! From those, `currentness` stamps votes and receipts by the rule of [`tangle_fleet`]. A device's read needs a `quorum`
+//! Where those do not suffice, stores pass their `complete_views` on (`completeness`).
+//! From both, `currentness` stamps votes and receipts by the rule of [`tangle_fleet`]. A device's read needs a `quorum`
 //! of votes. A relay catches up in an `epoch`, and the `history` of its `disk` shows a rollback.
 
 mod background;
 mod cancellation;
 mod channels;
+mod complete_views;
+mod completeness;
 mod content;
 mod currentness;
 mod disk;
@@ -46,6 +49,8 @@ use tangle_core::{IdentityId, TangleId};
 use tangle_store::{Source, Store, StoreEvent, SubmissionId};
 use tangle_sync::{ChannelId, ConnectionId, Readiness};
 
+use self::complete_views::CompleteViews;
+use self::completeness::CompletenessChecks;
 pub use self::disk::mark_run_as_unrecorded;
 pub(crate) use self::disk::{
     FLEET_LOG_KEY, describe_lost_roster, get_origin, load_fleet_log, mark_disk_as_replaced, require_roster_version,
@@ -80,6 +85,8 @@ pub(crate) struct Replication {
     epoch: Epoch,
     listings: Listings,
     sources: CopiedSources,
+    complete_views: CompleteViews,
+    completeness: CompletenessChecks,
     /// The tangles that lost posts to a damaged record, until the reachable homes have sent them again.
     damaged_tangles: BTreeSet<TangleId>,
     history: DiskHistory,
@@ -115,6 +122,8 @@ impl Replication {
             epoch: Epoch::default(),
             listings: Listings::default(),
             sources: CopiedSources::load(store),
+            complete_views: CompleteViews::load(store, mesh, CopiedSources::has_complete_view_marker(store)),
+            completeness: CompletenessChecks::default(),
             damaged_tangles: BTreeSet::new(),
             history: DiskHistory::start_run(store, seed),
             is_store_new: !mesh.fleet.is_member_stored(),
@@ -162,7 +171,9 @@ impl Replication {
         if is_new_identity {
             self.listings.reset();
             self.reads.discard_votes();
+            self.completeness.discard_votes();
         }
+        self.completeness.repeat_all_checks();
         if mesh.fleet.get_history().count_pending_memberships() == 0 {
             // A checkpoint may allow handoffs.
             let tangles = self.tangles.list_dependents([TangleTable::ANY_RELAY].into_iter());
@@ -354,6 +365,7 @@ impl Replication {
         self.reads.queueing_delay = context.mesh.queueing.get_delay();
         self.retained.handle_tick();
         self.check_early_inclusion(context);
+        self.schedule_completeness_checks(context.mesh);
         // The tangles of a home may have arrived while those of a substitute have not.
         self.epoch.is_progress_stale |= self.peers.iter().any(|peer| !peer.inventory_content_tangles.is_empty());
         self.epoch.is_progress_stale |= !self.epoch.is_settled();

@@ -78,8 +78,10 @@ impl Replication {
             Poll::Ready(Err(_)) => return,
             Poll::Pending => return self.reads.park_vote(tangle, server, ballot),
         };
-        let intervals = self.get_intervals(context.mesh, tangle);
-        let (mut stamp, _) = self.create_vote_stamp(context.mesh, tangle, &intervals);
+        let mut stamp = match ballot {
+            Ballot::CompleteView => self.create_complete_view_stamp(context.mesh, server, tangle),
+            _ => self.create_vote_stamp(context.mesh, tangle, &self.get_intervals(context.mesh, tangle)).0,
+        };
         // The event of the damage may still be queued.
         if store.is_damaged(tangle) {
             (stamp.is_acting, stamp.is_complete) = (false, false);
@@ -106,6 +108,9 @@ impl Replication {
 
     pub(super) fn handle_vote(&mut self, context: &mut Context, voter: RelayId, mut vote: StampedVote) {
         let (tangle, ballot) = (vote.0.tangle, vote.0.ballot);
+        if ballot == Ballot::CompleteView {
+            return self.handle_complete_view_vote(voter, vote);
+        }
         if let Some(reads) = self.reads.find_reads(&tangle) {
             reads.unanswered_voters.retain(|other| *other != voter);
         }
@@ -132,25 +137,29 @@ impl Replication {
         }
     }
 
-    /// Applies `vote` to its reads if its log is committed here, and tells whether it did.
-    fn count_vote(&mut self, context: &mut Context, voter: RelayId, stamped: &StampedVote) -> bool {
-        let (vote, tangle) = (&stamped.0, &stamped.0.tangle);
+    /// Tells whether the log of `vote` is committed here, with the content that every reader needs.
+    pub(super) fn has_voted_log(&self, context: &mut Context, voter: RelayId, vote: &Vote) -> bool {
+        let tangle = &vote.tangle;
         if self.ingest_barriers.contains_key(tangle) {
             return false;
         }
         let replica = self.tangles.find_state(tangle).and_then(|state| state.find_replica(voter));
         let channel = replica.filter(|replica| replica.is_synced).and_then(|replica| replica.channel);
         let is_received = channel.zip(vote.offset).is_some_and(|(channel, offset)| {
-            (!channel.is_opener, channel.number) == (offset.is_opener, offset.channel_number)
+            offset.is_in_channel(channel)
                 && context
                     .engine
                     .get_stream_offsets(channel)
                     .is_some_and(|own| own.committed_bytes >= offset.sent_bytes)
         });
-        if !is_received && !has_prefix(context.engine.get_store_mut(), tangle, vote.count, &vote.digest) {
-            return false;
-        }
-        if replica.is_some_and(|replica| replica.awaits_required_content(context.engine, tangle)) {
+        (is_received || has_prefix(context.engine.get_store_mut(), tangle, vote.count, &vote.digest))
+            && !replica.is_some_and(|replica| replica.awaits_required_content(context.engine, tangle))
+    }
+
+    /// Applies `vote` to its reads if its log is committed here, and tells whether it did.
+    fn count_vote(&mut self, context: &mut Context, voter: RelayId, stamped: &StampedVote) -> bool {
+        let tangle = &stamped.0.tangle;
+        if !self.has_voted_log(context, voter, &stamped.0) {
             return false;
         }
         self.record_vote(context, voter, stamped, true);

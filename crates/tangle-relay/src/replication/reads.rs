@@ -149,6 +149,7 @@ impl ReadTable {
                 self.channels.get(&id).filter(|id| reads.contains_key(id)).copied().into_iter().collect()
             }
             Ballot::UpTo(count) => reads.iter().filter(|(_, read)| read.number <= count).map(|(id, _)| *id).collect(),
+            Ballot::CompleteView => SmallVec::new(),
         }
     }
 

@@ -161,6 +161,7 @@ impl Replication {
         let is_idle = context.now.monotonic >= state.activity_time + idle_timeout;
         let needs_posts = context.mesh.list_available(&tangle.0, &mut state.homes).contains(&RelayId::LOCAL);
         let unused = state.peers.iter().filter(|peer| is_idle || (peer.is_synced && !needs_posts));
+        let unused = unused.filter(|peer| !self.completeness.is_vote_awaited(tangle, peer.relay));
         let channels =
             unused.filter_map(|peer| peer.channel).filter(|&channel| context.engine.has_delivered_content(channel));
         for channel in channels.filter(|channel| channel.is_opener).collect::<Vec<_>>() {

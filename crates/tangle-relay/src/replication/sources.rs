@@ -15,7 +15,7 @@ use crate::mesh::Mesh;
 use crate::placement::RelayId;
 use crate::values::{read_value, write_value};
 
-/// The value is [`CopiedSources`].
+/// The value is [`CopiedSources`], and then a marker for the complete views.
 const SOURCES_KEY: &[u8] = b"relay/copied_sources";
 
 /// The end of a listing: its sender's store has offered all that it had after it adopted `view`.
@@ -51,10 +51,16 @@ impl CopiedSources {
         read_value(store, SOURCES_KEY).unwrap_or_default()
     }
 
+    /// Tells whether the last release that saved the sources has kept the complete views up to date. 5e1c89f8 does not,
+    /// and drops a copy only after it has saved the listings of another membership.
+    pub fn has_complete_view_marker(store: &Store) -> bool {
+        read_value::<(Self, bool)>(store, SOURCES_KEY).is_some()
+    }
+
     /// Runs once a tick. The records follow the commits of their posts, and may lag.
     pub fn save_records(&mut self, store: &mut Store) {
         if std::mem::take(&mut self.has_changed) {
-            write_value(store, SOURCES_KEY, self);
+            write_value(store, SOURCES_KEY, &(&*self, true));
         }
     }
 
@@ -86,6 +92,7 @@ impl Replication {
             return;
         }
         (peer.listing, peer.resolved_listing, self.epoch.is_progress_stale) = (Some(listing), None, true);
+        self.completeness.repeat_all_checks();
         for tangle in Vec::from_iter(peer.content_tangles.difference(&peer.inventory_content_tangles).copied()) {
             let state = self.tangles.get_or_add_state(&tangle);
             let is_home = context.mesh.get_homes(&tangle.0, &mut state.homes).contains(&RelayId::LOCAL);
@@ -133,7 +140,7 @@ impl Replication {
         }
     }
 
-    fn find_listing(&self, mesh: &Mesh, relay: RelayId) -> Option<Listing> {
+    pub(super) fn find_listing(&self, mesh: &Mesh, relay: RelayId) -> Option<Listing> {
         let listing = self.peers.get(relay.to_index())?.listing?;
         ((listing.log, listing.roster_version) == (mesh.fleet.get_log_id(), mesh.get_roster_version()))
             .then_some(listing)
@@ -175,7 +182,7 @@ impl Replication {
         }
     }
 
-    /// Lists the sources of `intervals` of which this store has the posts of `tangle`.
+    /// Lists the sources of `intervals` of which this store has the posts of `tangle`, and its own complete view.
     pub(super) fn list_copies(&self, mesh: &Mesh, tangle: &TangleId, intervals: &Intervals) -> Vec<SourceCopy> {
         let (state, local) = (self.tangles.find_state(tangle), mesh.fleet.get_store());
         // A home deletes no copy, and gets listings also while it is excluded.
@@ -196,6 +203,8 @@ impl Replication {
             let listing = listing.filter(|listing| is_home || intervals.has_acted(local, listing.view));
             copies.extend(listing.map(|Listing { store, view, .. }| SourceCopy { store, view, complete_view: None }));
         }
+        let complete_view = self.complete_views.find_view(mesh, tangle);
+        copies.extend(complete_view.map(|_| SourceCopy { store: local, view: 0, complete_view }));
         copies
     }
 }

@@ -83,6 +83,7 @@ impl Replication {
             }
             self.update_targets(context, tangle);
             self.is_syncing(context.mesh, tangle);
+            self.completeness.start_check(context.mesh, tangle);
             let homes = self.tangles.list_homes(context.mesh, tangle);
             if !context.mesh.list_acting_substitutes(&tangle.0, &homes).is_empty() {
                 self.listings.substituted_tangles.insert(*tangle);

@@ -3,6 +3,7 @@
 mod authentication;
 mod background_copies;
 mod churn;
+mod completeness;
 mod connections;
 mod content;
 mod currentness;

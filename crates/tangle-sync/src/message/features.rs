@@ -51,6 +51,8 @@ impl Features {
     pub const ANSWER_LEASES: Self = Self(1 << 45);
     /// A relay takes `WatchReceipts`, and answers or refuses each. It is set in `PeerHello` alone.
     pub const RECEIPT_WATCHES: Self = Self(1 << 47);
+    /// A relay votes with a tangle's complete view. It is set in `PeerHello` alone.
+    pub const COMPLETE_VIEWS: Self = Self(1 << 52);
     /// The opener, a device, takes a long backlog of post format 2 with the newest page first. A gateway need not have it.
     pub const PAGES: Self = Self(1 << 58);
     /// That page has more messages.
@@ -69,6 +71,7 @@ impl Features {
         .union(Self::ANSWER_LEASES)
         .union(Self::AUTHOR_FEEDS)
         .union(Self::BACKGROUND_CHANNELS)
+        .union(Self::COMPLETE_VIEWS)
         .union(Self::DIAL_CHECKS)
         .union(Self::NETWORK_POLICY)
         .union(Self::PUSH_NOTICES)
