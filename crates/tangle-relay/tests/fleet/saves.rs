@@ -83,3 +83,28 @@ fn a_substitute_that_reaches_the_homes_finishes_a_long_copy_for_a_save() {
     }
     assert_eq!(fleet.sum_statuses(|status| status.counters.handoff_count), 0);
 }
+
+#[test]
+fn the_receipt_of_a_removed_relay_does_not_count_towards_a_save() {
+    let mut fleet = Fleet::start(3);
+    let (author, feeds) = fleet.start_author(1);
+    (1..3).for_each(|index| fleet.kill_relay(index));
+    let post = fleet.publish_post(author, feeds[0], 100);
+    let get_receipt_count = |fleet: &mut Fleet| {
+        fleet.get_device(author).get_own_post_state(&feeds[0], &post).map_or(0, |state| state.receipt_count)
+    };
+    fleet.wait_until(|fleet| get_receipt_count(fleet) == 1);
+    fleet.set_online(author, false);
+    fleet.wipe_relay(0);
+    (1..3).for_each(|index| fleet.start_relay(index));
+    fleet.remove_relay(0);
+    fleet.network.run_for(CONVERGENCE_TIMEOUT);
+    fleet.kill_relay(2);
+
+    let post_count = fleet.get_post_count(1, &feeds[0]);
+    fleet.set_online(author, true);
+    fleet.assert_during(2 * CONVERGENCE_TIMEOUT, |fleet| get_receipt_count(fleet) == 1);
+    assert_eq!(fleet.get_post_count(1, &feeds[0]), post_count + 1);
+    fleet.start_relay(2);
+    fleet.wait_until_saved(author);
+}

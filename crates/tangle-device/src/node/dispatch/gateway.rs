@@ -182,6 +182,9 @@ impl DeviceNode {
         if let Some(tangle) = self.outbox.find_receipted_tangle(receipt).filter(|_| self.has_room_for_steps()) {
             let receipt = receipt.clone();
             self.run_step(now, tangle, "apply a receipt", move |node, now| {
+                node.outbox.discard_removed_signers(&mut node.context, (tangle, &receipt), |key| {
+                    node.gateway.is_in_roster(key)
+                });
                 let first_index = node.outbox.get_range(&tangle).start;
                 let is_synced = |tangle: &_| node.subscriptions.is_synced(tangle);
                 if node.outbox.handle_receipt(&mut node.context, now, &receipt, coverage, is_synced)? {

@@ -291,6 +291,8 @@ impl DeviceNode {
                 }
                 PeerEvent::CarriedReceipt { tangle, receipt, coverage } => {
                     self.run_step(now, tangle, "apply a carried receipt", move |node, _| {
+                        let is_in_roster = |key: &_| node.gateway.is_in_roster(key);
+                        node.outbox.discard_removed_signers(&mut node.context, (tangle, &receipt), is_in_roster);
                         node.outbox.handle_carried_receipt(&mut node.context, tangle, &receipt, coverage)
                     })
                 }

@@ -1,5 +1,6 @@
 //! The unsaved entries of one log, as ranges of indexes. A backlog that was written offline is one range.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use rangemap::RangeMap;
@@ -12,6 +13,8 @@ pub(super) type Confirmation = Option<PublicKey>;
 pub(super) struct UnsavedEntries {
     ranges: RangeMap<u32, Confirmation>,
     count: usize,
+    /// Has each relay of `ranges`.
+    signers: BTreeSet<PublicKey>,
 }
 
 impl UnsavedEntries {
@@ -49,11 +52,24 @@ impl UnsavedEntries {
         }
     }
 
+    /// Forgets the receipts of the relays for which `is_retained` is false. Returns whether one of those has signed.
+    pub fn retain_receipts(&mut self, is_retained: impl Fn(&PublicKey) -> bool) -> bool {
+        let signer_count = self.signers.len();
+        for signer in self.signers.extract_if(.., |signer| !is_retained(signer)) {
+            let signed = self.ranges.iter().filter(|(_, relay)| **relay == Some(signer));
+            for range in Vec::from_iter(signed.map(|(range, _)| range.clone())) {
+                self.ranges.insert(range, None);
+            }
+        }
+        self.signers.len() < signer_count
+    }
+
     /// Adds a receipt of `relay` for the entries `range`. Returns those that it saves.
     pub fn add_receipt(&mut self, range: Range<u32>, relay: PublicKey) -> Vec<Range<u32>> {
         let clip = |other: &Range<u32>| other.start.max(range.start)..other.end.min(range.end);
         let parts = Vec::from_iter(self.ranges.overlapping(&range).map(|(other, first)| (clip(other), *first)));
         let mut saved_ranges = Vec::new();
+        self.signers.insert(relay);
         for (part, first_relay) in parts {
             if first_relay.is_none_or(|first_relay| first_relay == relay) {
                 self.ranges.insert(part, Some(relay));

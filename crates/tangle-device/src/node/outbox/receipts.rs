@@ -1,10 +1,13 @@
 //! Applies verified receipts to the unsaved posts.
 
-use tangle_core::{Coverage, PostId, Receipt, TangleId};
+use std::collections::BTreeSet;
+
+use tangle_core::{Coverage, PostId, PublicKey, Receipt, TangleId};
 use tangle_sync::Time;
 
 use super::Outbox;
 use super::copies::SavedRange;
+use super::record::retain_kept_receipts;
 use crate::Result;
 use crate::node::Context;
 
@@ -17,6 +20,25 @@ impl Outbox {
     /// Returns the tangle of the first unsaved post that `receipt` names.
     pub fn find_receipted_tangle(&self, receipt: &Receipt) -> Option<TangleId> {
         receipt.post_ids.iter().find_map(|id| Some(self.locations.get(id)?.0))
+    }
+
+    /// Forgets the receipts that relays outside the roster have signed for the unsaved posts of `tangle`, and of the tangles
+    /// that `receipt` names. It must precede that receipt, which would otherwise save the posts with one copy.
+    pub fn discard_removed_signers(
+        &mut self,
+        context: &mut Context,
+        (tangle, receipt): (TangleId, &Receipt),
+        is_in_roster: impl Fn(&PublicKey) -> bool,
+    ) {
+        let named_tangles = receipt.post_ids.iter().filter_map(|id| Some(self.locations.get(id)?.0));
+        for tangle in BTreeSet::from_iter(named_tangles.chain([tangle])) {
+            let Some(outbox) = self.tangles.get_mut(&tangle) else { continue };
+            if outbox.posts.retain_receipts(&is_in_roster) {
+                // A start applies the kept receipts to the posts within the bounds.
+                self.tighten_bounds(context, tangle, context.get_store().get_committed_log(&tangle).len());
+                retain_kept_receipts(context.get_store_mut(), &tangle, &is_in_roster);
+            }
+        }
     }
 
     /// Applies a verified receipt of a relay of the roster. Returns whether it confirmed anything new.

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tangle_core::{Graph, PostId, Receipt, TangleId};
+use tangle_core::{Graph, PostId, PublicKey, Receipt, TangleId};
 use tangle_store::Store;
 use tangle_sync::Time;
 
@@ -61,6 +61,13 @@ pub(super) fn load_bounds(store: &mut Store) -> Vec<(TangleId, Option<Bounds>)> 
 /// Returns the kept receipts of a tangle, as evidence for a relay's admission.
 pub(in crate::node) fn list_kept_receipts(store: &Store, tangle: &TangleId) -> Vec<Receipt> {
     RECEIPTS.get_unsynced(store, &tangle.0).unwrap_or_default()
+}
+
+/// Deletes the kept receipts of `tangle` for whose relays `is_retained` is false.
+pub(super) fn retain_kept_receipts(store: &mut Store, tangle: &TangleId, is_retained: impl Fn(&PublicKey) -> bool) {
+    let mut receipts = list_kept_receipts(store, tangle);
+    receipts.retain(|receipt| is_retained(&receipt.relay_key));
+    RECEIPTS.put_unsynced(store, &tangle.0, &receipts);
 }
 
 /// Writes receipts at once, and syncs them after a delay.
