@@ -3,11 +3,12 @@
 //! A checkpoint records that each included store has copied all other included ones under the present membership. The
 //! acting stores of a tangle are then complete, and earlier views are dropped. That fails only for tangles of which two
 //! acting stores were lost between two checkpoints, so those views stay as a [`Gap`] until one of the two returns.
+//! A recovery of the log adds a gap for the views that only unreachable or destroyed stores may have adopted.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tangle_core::{PublicKey, Roster, SignedRoster};
+use tangle_core::{PublicKey, RelayInfo, Roster, SignedRoster};
 
 use crate::encoding::EncodedHistory;
 use crate::limits::MAX_TRUNCATIONS;
@@ -45,6 +46,15 @@ impl Gap {
         let uncopied_stores = memberships.iter().flat_map(Membership::iterate_included_stores).collect();
         let relays = memberships.iter().flat_map(|membership| &membership.get_roster().relays);
         Self { uncopied_relays: relays.map(|relay| relay.key).collect(), uncopied_stores, memberships }
+    }
+
+    /// If the gap stands for lost views, returns the last known membership, and one without views that includes each
+    /// store that may have adopted them. Release 5e1c89f8 reads the two as an ordinary gap, and closes it in the same view.
+    pub fn find_lost_views(&self) -> Option<(&Membership, &Membership)> {
+        match &self.memberships[..] {
+            [known, lost] if lost.first_view == lost.end_view => Some((known, lost)),
+            _ => None,
+        }
     }
 
     /// Applies a checkpoint of `membership`, and tells whether the gap is still open.
@@ -174,6 +184,31 @@ impl History {
         next.first_view = view;
         self.memberships.last_mut().into_iter().for_each(|previous| previous.end_view = view);
         self.memberships.push(next);
+    }
+
+    /// Adds a gap for the views that may have followed the present one in a log that is being replaced. `is_fenced` tells
+    /// whether a relay's stores have adopted none of them. `roster` may have more relays than the present membership.
+    pub fn add_lost_views(&mut self, roster: &Roster, is_fenced: impl Fn(&PublicKey) -> bool) {
+        let (view, known) = (self.view, Membership { end_view: self.view, ..self.get_membership().clone() });
+        let mut all_relays = known.get_roster().clone();
+        all_relays.relays.extend(roster.relays.iter().filter(|relay| known.find_member(&relay.key).is_none()).cloned());
+        let create_member = |relay: &RelayInfo| {
+            let store = known.find_member(&relay.key).map(|member| member.store).filter(|id| *id != StoreId::UNKNOWN);
+            // No relay takes the initial ID of this roster version.
+            let store = store.unwrap_or_else(|| StoreId::derive_initial(&relay.key, u64::MAX));
+            Member { store, is_included: !is_fenced(&relay.key), has_checkpoint: false, change_view: view }
+        };
+        let members = all_relays.relays.iter().map(create_member).collect();
+        let lost = Membership { first_view: view, end_view: view, roster: IndexedRoster::new(all_relays), members };
+        let uncopied_stores = BTreeSet::from_iter(lost.iterate_included_stores());
+        let included = lost.iterate_members().filter(|(_, member)| member.is_included);
+        let uncopied_relays = included.map(|(relay, _)| relay.key).collect();
+        // No save counts in a view that only one store has adopted.
+        if uncopied_stores.len() >= PAIR_SIZE {
+            self.gaps.push(Gap { memberships: vec![known, lost], uncopied_stores, uncopied_relays });
+            // The digest depends on which memberships share a roster, and must equal that of the relays that decode this.
+            *self = Self::try_from(EncodedHistory::from(self.clone())).expect("an encoded history is valid");
+        }
     }
 
     fn apply_checkpoint(&mut self, mut membership: Membership, excluded_sources: &[StoreId]) {

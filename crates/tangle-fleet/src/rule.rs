@@ -114,6 +114,21 @@ impl Segment {
         segment.intervals.reverse();
         segment
     }
+
+    /// Returns the intervals of `gap`. In lost views, any two of the stores that may have adopted them may have acted.
+    fn from_gap<'a>(gap: &'a Gap, name: &[u8; 32], cache: &mut (&'a Membership, RelaySet)) -> Self {
+        let Some((known, lost)) = gap.find_lost_views() else { return Self::new(&gap.memberships, name, cache) };
+        // No store was complete in a later interval unless it had copied fenced stores of the last known one.
+        let known_intervals = Self::new(std::slice::from_ref(known), name, cache).intervals;
+        if !known_intervals.iter().all(|found| found.meets_every_pair(|store| gap.uncopied_stores.contains(&store))) {
+            return Self::default();
+        }
+        let included = lost.iterate_members().filter(|(_, member)| member.is_included);
+        let (holders, mut stores): (_, SmallVec<_>) = included.map(|(relay, member)| (relay.key, member.store)).unzip();
+        stores.sort_unstable();
+        let interval = Interval { first_view: lost.first_view, end_view: lost.end_view, stores };
+        Self { intervals: SmallVec::from_iter([interval]), holders }
+    }
 }
 
 /// The history of one tangle.
@@ -138,7 +153,7 @@ impl<'a> Intervals<'a> {
         };
         let mut cache = (history.get_membership(), homes);
         let recent = Segment::new(&history.memberships, name, &mut cache);
-        let gaps = history.gaps.iter().rev().map(|gap| (gap, Segment::new(&gap.memberships, name, &mut cache)));
+        let gaps = history.gaps.iter().rev().map(|gap| (gap, Segment::from_gap(gap, name, &mut cache)));
         Self { history, recent, gaps: gaps.filter(is_affected).collect() }
     }
 

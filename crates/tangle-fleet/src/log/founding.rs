@@ -117,6 +117,7 @@ impl FleetLog {
                 History::new(self.roster.clone(), |key| self.find_announcement(key).is_some())
             }
             None if !is_recovery && !self.has_initial_majority() => self.create_partial_history(),
+            _ if self.founding.recovery_timeout.is_some() => self.create_recovered_history(),
             _ => self.history.clone(),
         };
         let unobserved = self.log.as_ref().map(|log| log.unobserved.clone()).unwrap_or_default();
@@ -133,6 +134,18 @@ impl FleetLog {
         };
         let mut history = self.history.clone();
         history.apply_change(&Change::Stores(self.roster.relays.iter().map(create_member).collect()));
+        history
+    }
+
+    /// Returns the views of a log that the operator has asked for. The unreachable relays may know later ones.
+    fn create_recovered_history(&self) -> History {
+        let mut history = self.history.clone();
+        if self.iterate_announcements().count() < self.roster.relays.len() {
+            let is_fenced = |key: &PublicKey| {
+                self.find_announcement(key).is_some_and(|found| self.has_no_later_view(&(*key, found)))
+            };
+            history.add_lost_views(&self.roster, is_fenced);
+        }
         history
     }
 

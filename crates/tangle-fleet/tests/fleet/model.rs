@@ -1,5 +1,6 @@
 //! A model of one tangle on a few stores. It calls the shipped rule, and knows which posts count.
 
+mod actions;
 mod complete_views;
 mod recovery;
 
@@ -9,68 +10,9 @@ use tangle_core::{PublicKey, RelayInfo, Roster};
 use tangle_fleet::{Change, History, Intervals, SourceCopy, Stamp, StoreId, is_save_counted};
 use tangle_sync::placement::list_homes;
 
+pub use self::actions::{Action, Bug, Step};
+
 const NAME: &[u8; 32] = &[7; 32];
-
-/// A violation of the rule by its caller.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Bug {
-    SignsInEarlierView,
-    WipeKeepsId,
-    RollbackKeepsId,
-    DamageKeepsId,
-    StraddlingReceiptsCount,
-    IncompleteReceiptsCount,
-    LateCopyView,
-    LateVoteStamp,
-    EarlyVotes,
-    EarlyCheckpoint,
-    EarlyDeletion,
-    RecoveryFromOldView,
-    DeletionKeepsCompleteView,
-    NewStoreKeepsCompleteView,
-    LateCompleteView,
-    CompleteViewWithoutPosts,
-    /// It makes no read stale, but leaves stores incomplete.
-    NoCompleteView,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Action {
-    Exclude,
-    Include,
-    /// Starts or cancels a drain.
-    Drain,
-    /// Accepts the loss of a relay, or adds a new one with its key.
-    Remove,
-    Checkpoint,
-    /// Replaces a log that has lost its quorum. Views that no store has adopted are lost.
-    Recover,
-    Wipe,
-    Backup,
-    Rollback,
-    Damage,
-    Adopt,
-    Publish,
-    Sign,
-    /// Starts or finishes a copy.
-    Copy,
-    /// Lets all stores, or all included ones, adopt the last view and copy each other.
-    Synchronize,
-    Delete,
-    BeginRead,
-    Vote,
-    /// Records the complete view that follows from the store's copies.
-    RecordCompleteView,
-    /// Starts or finishes a copy that passes on the source's complete view, and is no listing.
-    FetchCompleteView,
-    /// Drops the proofs of the store's copies, as a disconnection does for a partly fetched listing.
-    ForgetCopies,
-    /// Publishes a post, which two acting stores of the relay's view sign.
-    Save,
-}
-
-/// An action, a relay's index, and a random argument.
-pub type Step = (Action, usize, usize);
 
 #[derive(Clone)]
 struct Store {
@@ -283,6 +225,7 @@ impl Model {
             }
             Action::Checkpoint => {}
             Action::Recover => self.recover_log(store.view),
+            Action::RecoverWithLostViews => self.recover_with_lost_views(relay, argument),
             Action::Wipe => {
                 let empty = Store { posts: BTreeSet::new(), copies: Vec::new(), transfer: None, ..store };
                 self.replace_store(relay, empty, self.has_bug(Bug::WipeKeepsId));

@@ -49,6 +49,7 @@ enum WalkKind {
     WithoutCompleteViews,
     WithCompleteViews,
     WithoutCheckpoints,
+    WithLostViews,
 }
 
 /// Each walk has its own weights, so that some relays are nearly absent and the log sometimes nearly stops.
@@ -57,6 +58,8 @@ fn generate_walk(seed: u64, kind: WalkKind) -> (usize, Vec<Step>) {
     let relay_count = [2, 3, 4, 4, 5, 5, 6][seed as usize % 7];
     let mut choices = Vec::new();
     let extra_weights = COMPLETE_VIEW_WEIGHTS.into_iter().filter(|_| kind != WalkKind::WithoutCompleteViews);
+    let extra_weights =
+        extra_weights.chain((kind == WalkKind::WithLostViews).then_some((Action::RecoverWithLostViews, 1.5)));
     let is_enabled =
         |(action, _): &(Action, f64)| (*action, kind) != (Action::Checkpoint, WalkKind::WithoutCheckpoints);
     for (action, weight) in WEIGHTS.into_iter().chain(extra_weights).filter(is_enabled) {
@@ -123,6 +126,11 @@ fn no_read_is_stale_without_checkpoints() {
     check_walks(WalkKind::WithoutCheckpoints, get_walk_count() / 4);
 }
 
+#[test]
+fn no_read_is_stale_after_a_recovery_that_loses_views() {
+    check_walks(WalkKind::WithLostViews, get_walk_count() / 4);
+}
+
 /// Applies 30 single faults and repairs, and tells whether the acting stores were complete after each.
 fn is_complete_after_each_change(seed: u64, has_checkpoints: bool, bug: Option<Bug>) -> bool {
     let (mut rng, relay_count) = (ChaCha8Rng::seed_from_u64(seed), 4 + seed as usize % 5);
@@ -183,7 +191,8 @@ fn the_search_finds_each_planted_bug() {
         (Bug::CompleteViewWithoutPosts, 0),
     ];
     let bugs = bugs.map(|bug| (bug, WalkKind::WithoutCompleteViews)).into_iter();
-    for ((bug, first_seed), kind) in bugs.chain(complete_view_bugs.map(|bug| (bug, WalkKind::WithCompleteViews))) {
+    let bugs = bugs.chain(complete_view_bugs.map(|bug| (bug, WalkKind::WithCompleteViews)));
+    for ((bug, first_seed), kind) in bugs.chain([((Bug::RecoveryWithoutGap, 0), WalkKind::WithLostViews)]) {
         let is_stale = |seed| {
             let (relay_count, steps) = generate_walk(seed, kind);
             run_walk(relay_count, &steps, Some(bug)).is_none()

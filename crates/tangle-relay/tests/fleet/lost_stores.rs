@@ -273,6 +273,10 @@ fn three_relays_need_a_recovery_after_an_absence_and_a_new_machine() {
     fleet.network.run_for(Duration::from_millis(100));
     fleet.assert_never_current(&[wiped, third], &tangle);
     fleet.recover_log();
+    fleet.wait_until(|fleet| fleet.get_status(third).fleet.unwrap().leader.is_some());
+    // `absent` and the lost store may have saved a post in views that `third` lacks.
+    fleet.assert_never_current(&[wiped, third], &tangle);
+    fleet.remove_relay(absent);
     fleet.wait_until_current(wiped, &tangle, 2);
 }
 

@@ -23,6 +23,7 @@ mod policy;
 mod read_cost;
 mod reads;
 mod receipt_watches;
+mod recovery;
 mod removal;
 mod repair;
 mod repair_cost;
