@@ -57,6 +57,7 @@ code of its time; [docs/](../docs/README.md) describes the present. [bugs/](bugs
 ## Relays
 
 - [The fleet log](fleet-log.md), which replaced [the inference of currentness](relay-currentness.md)
+- [Completeness for each tangle](complete-views.md)
 - [Roster format 2: the log, weights and operator keys](roster-format-2.md)
 - [A second home for each read](quorum-reads.md)
 - [The gateway's share of a reconnect](relay-gateway.md)

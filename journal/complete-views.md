@@ -39,7 +39,7 @@ changes, every acting store must be complete, although all forget their listings
 
 The first walks were too weak. With stale reads as the only check, two planted bugs were first found by walks 17,235 and 15,562. We added
 more saves and changes, and the invariant itself: a store has each post that counted before the interval of its complete view. Walks 0, 4, 7
-and 18 then found the four planted bugs.
+and 18 then found the four planted bugs. The rule passed 20,000 walks of 300 steps with checkpoints and 10,000 without, and 20,000 tests of liveness.
 
 ## What remains
 

@@ -362,6 +362,8 @@ pub const ABSENCE_PERIOD: Duration = Duration::from_secs(24 * 3600);
 pub const ROSTER_SERIES_LENGTH: u64 = 1024;
 /// The longest times for which reads wait for a newer roster that a peer has, and for the logs of the relays that it adds.
 pub const ANNOUNCED_ROSTER_WAIT: Duration = Duration::from_secs(2);
+/// The relays of lost rosters that a relay remembers.
+pub const MAX_UNHEARD_RELAYS: usize = 4096;
 pub const ADDED_RELAY_WAIT: Duration = Duration::from_secs(10);
 /// The most earlier rosters by which a gateway tells the homes that are still fetching a tangle.
 pub const MAX_FORMER_PLACEMENTS: usize = 8;

@@ -473,6 +473,7 @@ impl Roles {
             self.gateway.apply_policy(context);
         }
         self.replication.handle_tick(context);
+        self.replication.report_device_roster(context, self.gateway.device_roster.as_ref());
         self.advance_revocation_wait(context);
         if now >= self.write_retry_time && context.engine.get_store().get_write_error().is_some() {
             self.write_retry_time = now + STORE_RETRY_DELAY;

@@ -59,7 +59,11 @@ impl Replication {
 
     /// Tells whether an answer with the local posts and `votes` is current.
     pub(super) fn is_answer_current(&self, mesh: &Mesh, tangle: &TangleId, votes: &[(Stamp, bool)]) -> bool {
-        let is_usable = self.can_vote() && mesh.is_available(RelayId::LOCAL) && !self.damaged_tangles.contains(tangle);
+        let is_usable = self.can_vote()
+            && !self.epoch.is_merging_fork
+            && !self.lost_rosters.is_relay_awaited(mesh)
+            && mesh.is_available(RelayId::LOCAL)
+            && !self.damaged_tangles.contains(tangle);
         is_usable && mesh.fleet.get_adopted_view().is_some() && !self.awaits_inventory_offer(mesh, tangle, votes) && {
             let intervals = self.get_intervals(mesh, tangle);
             let (stamp, copies) = self.create_vote_stamp(mesh, tangle, &intervals);

@@ -32,6 +32,8 @@ pub(super) struct Epoch {
     pub is_isolated: bool,
     /// Another roster of the operator that has the present version, or a later one that lacks an addition or a removal.
     pub forked_roster: Option<SignedRoster>,
+    /// Whether a roster has ended a fork, and inventories are outstanding. The other side's saves count in another log.
+    pub is_merging_fork: bool,
     /// Whether each relay has said what it remembers of this store since the start or pause, or was found unreachable.
     pub is_store_checked: bool,
     /// Whether the relay has fetched all inventories since it last forgot its currentness.
@@ -112,7 +114,7 @@ impl Replication {
     /// Switches the mesh to a verified, newer roster.
     pub fn adopt_roster(&mut self, context: &mut Context, roster: SignedRoster) {
         context.mesh.adopt_roster(context.now.monotonic, context.io, roster);
-        self.epoch.forked_roster = None;
+        self.epoch.is_merging_fork |= self.epoch.forked_roster.take().is_some();
         self.start_epoch(context, context.mesh.get_previous_roster_version());
     }
 
@@ -125,8 +127,10 @@ impl Replication {
         self.update_sources(context);
         self.has_stamp_change = true;
         let is_start_recent = context.now.monotonic < self.epoch.start_time + EXCLUDED_RELAY_WAIT;
-        let is_dial_awaited =
-            |relay| !context.mesh.is_resolved(relay) && (is_start_recent || context.mesh.is_included(relay));
+        let is_dial_awaited = |relay| {
+            !context.mesh.is_resolved(relay)
+                && (is_start_recent || self.epoch.is_merging_fork || context.mesh.is_included(relay))
+        };
         let is_any_awaited = |has_answered: fn(&PeerState) -> bool| {
             let is_silent = |relay: RelayId| {
                 context.mesh.get_connection(relay).is_some() && !has_answered(&self.peers[relay.to_index()])
@@ -174,6 +178,7 @@ impl Replication {
     }
 
     fn update_catch_up(&mut self, context: &mut Context) {
+        self.epoch.is_merging_fork = false;
         // The scan records which tangles have caught up, for the next roster change.
         self.scan.request_scan(match self.epoch.inventory_timeout.take() {
             Some(_) if std::mem::replace(&mut self.epoch.has_settled, true) => Scope::Moved,
@@ -259,6 +264,10 @@ impl Replication {
         if self.epoch.forked_roster.is_some() {
             Some(
                 "two rosters have this version, or a later one lacks its changes; `tangle network status` merges them if it can, and otherwise run `tangle network reissue-roster` in the directory whose roster should stay",
+            )
+        } else if self.lost_rosters.is_relay_awaited(mesh) {
+            Some(
+                "a relay of a lost roster may have the only copies of posts; start it, or run `tangle network remove-relay --force`",
             )
         } else if self.epoch.is_isolated {
             Some("at least half of the relays are silent")

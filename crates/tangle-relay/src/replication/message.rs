@@ -76,6 +76,10 @@ pub(crate) enum RepairMessage {
         channel_number: u64,
         is_background: bool,
     },
+    /// From a gateway to the leader: a device has had this roster for a while, and the sender has an older one.
+    DeviceRoster(SignedRoster),
+    /// The relays that a lost roster adds, and that the sender's log has not heard from.
+    UnheardRelays(Vec<PublicKey>),
     #[serde(other)]
     Unknown,
 }

@@ -23,6 +23,7 @@ mod history;
 mod inventory;
 mod legacy;
 mod listings;
+mod lost_rosters;
 mod message;
 mod outbox;
 mod pacing;
@@ -60,6 +61,7 @@ use self::epoch::Epoch;
 use self::history::DiskHistory;
 use self::legacy::create_legacy_stamp;
 use self::listings::Listings;
+use self::lost_rosters::LostRosters;
 use self::message::Currentness;
 pub(crate) use self::message::{Ballot, RepairMessage};
 use self::outbox::Outbox;
@@ -84,6 +86,7 @@ pub(crate) struct Replication {
     peers: Vec<PeerState>,
     epoch: Epoch,
     listings: Listings,
+    lost_rosters: LostRosters,
     sources: CopiedSources,
     complete_views: CompleteViews,
     completeness: CompletenessChecks,
@@ -121,6 +124,7 @@ impl Replication {
             peers: Vec::new(),
             epoch: Epoch::default(),
             listings: Listings::default(),
+            lost_rosters: LostRosters::load(store),
             sources: CopiedSources::load(store),
             complete_views: CompleteViews::load(store, mesh, CopiedSources::has_complete_view_marker(store)),
             completeness: CompletenessChecks::default(),
@@ -144,6 +148,7 @@ impl Replication {
     pub fn handle_connected(&mut self, context: &mut Context, relay: RelayId) {
         let absences = context.mesh.list_absences().into_iter().filter(|(_, is_long)| *is_long);
         context.send_repair_message(relay, RepairMessage::LongAbsences(absences.map(|(key, _)| key).collect()));
+        self.lost_rosters.send_unheard_relays(context, relay);
         self.request_inventory(context, relay, None);
     }
 
@@ -290,6 +295,8 @@ impl Replication {
                 self.compare_roster_signature(context, relay, (version, signature));
             }
             RepairMessage::ForkedRoster(roster) => self.record_forked_roster(context, roster),
+            RepairMessage::DeviceRoster(roster) => self.handle_device_roster(context, &roster),
+            RepairMessage::UnheardRelays(keys) => _ = self.lost_rosters.update_unheard_relays(context, &keys),
             RepairMessage::RetiredContentQuery
             | RepairMessage::RetiredClaim
             | RepairMessage::RetiredAbsences

@@ -1,4 +1,4 @@
-//! Reads after a partition in which posts were saved that do not count.
+//! Reads after a partition or a fork in which posts were saved that do not count.
 
 use std::time::Duration;
 
@@ -44,4 +44,50 @@ fn no_read_is_current_while_its_home_fetches_an_inventory() {
         fleet.set_online(follower, false);
     }
     panic!("the feed is not current");
+}
+
+/// Stops all relays but `side`, which recovers the log and adds `added_count` relays to the roster.
+fn fork_roster(fleet: &mut Fleet, side: [usize; 2], added_count: usize) {
+    (0..fleet.hosts.len()).for_each(|index| fleet.kill_relay(index));
+    side.iter().for_each(|&index| fleet.start_relay(index));
+    fleet.network.run_for(CONVERGENCE_TIMEOUT);
+    fleet.recover_log();
+    (0..added_count).for_each(|_| _ = fleet.add_relay());
+    fleet.network.run_for(CONVERGENCE_TIMEOUT);
+}
+
+#[test]
+fn no_read_is_current_between_the_end_of_a_fork_and_the_inventories_of_the_other_side() {
+    let mut fleet = Fleet::start(4);
+    let base_roster = fleet.roster.clone();
+    fork_roster(&mut fleet, [0, 1], 3);
+    let first_roster = std::mem::replace(&mut fleet.roster, base_roster);
+    fleet.change_roster_on(&[], |_| {});
+    fork_roster(&mut fleet, [2, 3], 2);
+    let (author, feeds) = fleet.start_author(80);
+    feeds.iter().for_each(|&feed| _ = fleet.publish_post(author, feed, 100));
+    fleet.wait_until_saved(author);
+    fleet.set_online(author, false);
+    [0, 1, 4, 5, 6].into_iter().for_each(|index| fleet.start_relay(index));
+    fleet.network.run_for(CONVERGENCE_TIMEOUT);
+    assert!(fleet.get_status(0).problem.unwrap().contains("reissue-roster"));
+
+    let set_delay = |fleet: &mut Fleet, delay| {
+        fleet.hosts.clone().into_iter().for_each(|host| fleet.network.set_extra_delay(host, delay))
+    };
+    set_delay(&mut fleet, Duration::from_millis(500));
+    fleet.roster.roster.version = tangle_relay::limits::ROSTER_SERIES_LENGTH - 1;
+    fleet.change_roster(|relays| relays.extend(first_roster.roster.relays[4..].iter().cloned()));
+    let reader = fleet.start_follower(&feeds);
+    for step in 0..200 {
+        if step == 100 {
+            set_delay(&mut fleet, Duration::ZERO);
+        }
+        fleet.network.run_for(Duration::from_millis(100));
+        for &feed in &feeds {
+            let status = fleet.get_device(reader).get_feed(feed).unwrap();
+            assert!(!status.is_current || status.post_count == 1, "a current feed lacks its post");
+        }
+    }
+    fleet.wait_until_device_is_current(reader);
 }

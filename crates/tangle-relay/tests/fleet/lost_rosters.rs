@@ -111,9 +111,8 @@ fn a_roster_that_returns_without_views_hides_a_post_until_a_relay_with_its_log_r
     fleet.wait_until(|fleet| fleet.get_device(reader).get_feed(feed).unwrap().is_current);
 }
 
-/// An expected failure, in docs/known-issues.md. The gateway has reported the roster as lost for 10 s when it gets it.
+/// The gateway has reported the roster as lost for 10 s when it gets it.
 #[test]
-#[should_panic(expected = "the feed is current without its saved post")]
 fn a_roster_that_a_device_has_reported_as_lost_hides_no_post() {
     let (mut fleet, reader, feed) = lose_roster();
     fleet.set_online(reader, true);
@@ -123,6 +122,51 @@ fn a_roster_that_a_device_has_reported_as_lost_hides_no_post() {
     fleet.network.run_for(CONVERGENCE_TIMEOUT);
     let status = fleet.get_device(reader).get_feed(feed).unwrap();
     assert!(!status.is_current || status.post_count == 1, "the feed is current without its saved post");
+}
+
+#[test]
+fn every_relay_remembers_a_reported_roster_until_its_added_relay_returns_or_is_removed() {
+    for is_removed in [false, true] {
+        let (mut fleet, reader, feed) = lose_roster();
+        fleet.network.cut_links([1, 2].map(|index| (reader, fleet.hosts[index])));
+        fleet.set_online(reader, true);
+        fleet.network.run_for(CONVERGENCE_TIMEOUT);
+        fleet.set_online(reader, false);
+        fleet.network.heal_links();
+        (0..3).for_each(|index| fleet.kill_relay(index));
+        (0..3).for_each(|index| fleet.start_relay(index));
+        fleet.network.run_for(CONVERGENCE_TIMEOUT);
+        repeat_lost_addition(&mut fleet);
+        fleet.assert_never_current(&[0, 1, 2], &feed);
+        assert!(fleet.get_status(1).problem.unwrap().contains("lost roster"));
+
+        if is_removed {
+            fleet.remove_relay(3)
+        } else {
+            fleet.start_relay(3)
+        }
+        fleet.set_online(reader, true);
+        fleet.wait_until(|fleet| fleet.get_device(reader).get_feed(feed).unwrap().is_current);
+        assert_eq!(fleet.count_shown_posts(reader, &[feed]), u64::from(!is_removed));
+    }
+}
+
+#[test]
+fn a_gateway_that_has_missed_an_addition_does_not_wait_for_the_added_relay() {
+    let mut fleet = Fleet::start(3);
+    let (device, feeds) = fleet.start_author(1);
+    fleet.partition_relays(&[0]);
+    fleet.add_stopped_relay(&[1, 2]);
+    fleet.network.run_for(CONVERGENCE_TIMEOUT);
+    fleet.network.heal_links();
+    fleet.network.partition_hosts(&[device, fleet.hosts[0]]);
+    fleet.wait_until(|fleet| fleet.get_status(0).details.device_roster.is_some());
+    fleet.network.run_for(CONVERGENCE_TIMEOUT);
+    fleet.network.heal_links();
+    fleet.network.run_for(CONVERGENCE_TIMEOUT);
+    let reader = fleet.start_follower(&feeds);
+    fleet.wait_until_device_is_current(reader);
+    assert!((0..3).all(|index| fleet.get_status(index).problem.is_none()));
 }
 
 #[test]
