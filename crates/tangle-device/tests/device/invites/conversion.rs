@@ -186,6 +186,23 @@ fn an_upgraded_device_is_not_current_before_it_has_searched_for_conversions() {
 }
 
 #[test]
+fn a_conversion_from_a_peer_undoes_no_unfollow_of_another_device() {
+    let (mut world, feed, [owner, laptop]) = World::start_with_feed(PostFormat::V1);
+    let phone = world.link_device(laptop);
+    world.network.run_for(TIMEOUT);
+    world.set_online(phone, false);
+    let tangles = [feed, convert_feed(&mut world, owner, feed)];
+    tangles.into_iter().for_each(|tangle| world.call(laptop, |node, now| node.unfollow_feed(now, tangle)).unwrap());
+    world.sync_directly(phone, owner).unwrap();
+    world.network.run_for(TIMEOUT);
+    assert!(world.get_node(phone).is_feed_followed(&tangles[1]));
+    reconnect_device(&mut world, phone);
+    for host in [phone, laptop] {
+        assert_eq!(tangles.map(|tangle| world.get_node(host).is_feed_followed(&tangle)), [false; 2]);
+    }
+}
+
+#[test]
 fn only_the_owner_converts() {
     let (mut world, feed, [owner]) = World::start_with_feed(PostFormat::V1);
     let admin = add_synced_member(&mut world, owner, feed, Role::Admin);

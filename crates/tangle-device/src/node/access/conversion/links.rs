@@ -1,4 +1,4 @@
-//! Verifies which tangles form a converted feed, and follows the one that the person lacks.
+//! Verifies which tangles form a converted feed, and finds the one that the person lacks.
 
 use tangle_core::{Graph, IdentityId, PostFormat, TangleId};
 use tangle_sync::Time;
@@ -22,7 +22,7 @@ pub(super) struct Root {
     /// Whether the person has ever had a role there.
     pub has_grant: bool,
     has_role: bool,
-    has_been_admin: bool,
+    pub has_been_admin: bool,
     has_messages: bool,
 }
 
@@ -186,7 +186,7 @@ impl DeviceNode {
         match (successor.filter(|_| state != LinkState::Invalid), &old_root) {
             (Some(successor), Some(old)) if link.follow_count < MAX_FOLLOWED_SUCCESSORS => {
                 if is_follow_due && self.may_follow_partner(feed, &successor) {
-                    link.has_followed |= self.follow_partner(now, successor)?;
+                    link.has_followed |= self.follow_successor(now, feed, successor)?;
                     (link.follow_count, is_follow_due) = (link.follow_count + 1, false);
                 } else if old.has_grant {
                     link.follow_count += u32::from(self.track_unfollowed_partner(now, (feed, old), successor));
@@ -227,59 +227,5 @@ impl DeviceNode {
             }
         }
         Ok(tangles)
-    }
-
-    fn is_feed_unfollowed(&self, feed: &TangleId) -> bool {
-        !self.is_feed_followed(feed) && self.check_managed(feed).is_ok()
-    }
-
-    /// Tells whether the relays may be about to send entries of the feed list that the device lacks.
-    pub(super) fn is_feed_list_stale(&self) -> bool {
-        let mut tangles = self.feed_list.lists.iter().chain([&self.context.identity.id]);
-        !self.feed_list.is_read() || self.is_catch_up_expected() && tangles.any(|tangle| self.is_sync_pending(tangle))
-    }
-
-    /// Tells whether the device follows `partner` for `tangle` now. A stale feed list may lack the unfollowing of `tangle`, which
-    /// is then reviewed again later.
-    pub(super) fn may_follow_partner(&mut self, tangle: TangleId, partner: &TangleId) -> bool {
-        let must_wait = self.is_feed_followed(&tangle) && !self.is_feed_followed(partner) && self.is_feed_list_stale();
-        self.access.conversions.list_waiters.extend(must_wait.then_some(tangle));
-        self.is_feed_followed(&tangle) && !must_wait
-    }
-
-    /// If `tangle` is unfollowed, treats `partner` as unfollowed too, so that revocations reach it. While an admin's device syncs
-    /// `tangle`, it looks both up, to copy roles. Returns whether `partner` was unknown.
-    fn track_unfollowed_partner(&mut self, now: Time, (tangle, root): (TangleId, &Root), partner: TangleId) -> bool {
-        if !self.is_feed_unfollowed(&tangle) {
-            return false;
-        }
-        let is_unknown = !self.is_feed_followed(&partner) && !self.feed_list.unfollowed.contains(&partner);
-        self.feed_list.add_unlisted_feed(&mut self.context, partner);
-        let is_synced = self.access.needs_tangle(&tangle) || self.purges.contains_feed(&tangle);
-        if root.has_been_admin && is_synced && self.is_feed_unfollowed(&partner) {
-            self.look_up_partner(now, tangle, partner);
-        }
-        is_unknown
-    }
-
-    /// Returns whether `feed` was not followed before, and is now. An ID that is no feed's, or a full list, is no error.
-    pub(super) fn follow_partner(&mut self, now: Time, feed: TangleId) -> Result<bool> {
-        if self.is_feed_followed(&feed) {
-            return Ok(false);
-        }
-        match self.feed_list.follow(&mut self.context, now, feed) {
-            Err(crate::Error::Feed(error)) => {
-                tracing::warn!(%feed, %error, "cannot follow the other tangle of a converted feed");
-                Ok(false)
-            }
-            result => result.map(|()| {
-                self.feed_list.local_follows.remove(&feed);
-                true
-            }),
-        }
-    }
-
-    pub(super) fn unfollow_partner(&mut self, now: Time, feed: TangleId) -> Result<()> {
-        if self.is_feed_followed(&feed) { self.feed_list.unfollow(&mut self.context, now, feed) } else { Ok(()) }
     }
 }

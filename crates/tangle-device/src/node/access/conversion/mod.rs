@@ -1,8 +1,9 @@
-//! Converted feeds: finding and following their two tangles (`links`), keeping the roles equal (`copies`), and the owner's
+//! Converted feeds: finding and following their two tangles (`links`, `follows`), keeping the roles equal (`copies`), and the owner's
 //! command (`command`). [`FeedTangles`] resolves a feed to both.
 
 mod command;
 mod copies;
+mod follows;
 mod links;
 mod origins;
 mod successors;
@@ -85,6 +86,8 @@ pub(in crate::node) struct Conversions {
     superseded: BTreeMap<TangleId, SupersededSuccessors>,
     unreviewed_tangles: BTreeSet<TangleId>,
     unnamed_successors: BTreeSet<TangleId>,
+    /// The successors in [`follows::PROVISIONAL_FOLLOWS`], by predecessor.
+    provisional_follows: BTreeMap<TangleId, TangleId>,
     /// The tangles that are reviewed again once the feed list has caught up.
     list_waiters: BTreeSet<TangleId>,
     /// The tangles that the next flush reviews.
@@ -109,6 +112,9 @@ impl Conversions {
         Self {
             unreviewed_tangles: list_tangles(&UNREVIEWED_TANGLES),
             unnamed_successors: list_tangles(&UNNAMED_SUCCESSORS),
+            provisional_follows: (follows::PROVISIONAL_FOLLOWS.list(store).into_iter())
+                .map(|(feed, successor)| (feed.into(), successor))
+                .collect(),
             list_waiters: BTreeSet::new(),
             due_tangles: links.keys().chain(unlinked_claimers.map(|(feed, _)| feed)).copied().collect(),
             links,
@@ -290,6 +296,7 @@ impl DeviceNode {
 
     pub(in crate::node) fn advance_conversions(&mut self, now: Time) {
         self.search_stored_feeds();
+        self.settle_provisional_follows(now);
         if !self.access.conversions.list_waiters.is_empty() && !self.is_feed_list_stale() {
             let conversions = &mut self.access.conversions;
             conversions.due_tangles.append(&mut conversions.list_waiters);
