@@ -61,6 +61,26 @@ fn a_courier_brings_back_the_receipts_of_an_author_whom_it_never_meets() {
 }
 
 #[test]
+fn one_trip_of_a_courier_saves_a_long_backlog_of_format_2() {
+    let (mut world, feed, [owner, author, courier]) = World::start_with_feed(tangle_core::PostFormat::V2);
+    [author, courier].into_iter().for_each(|host| world.set_online(host, false));
+    (0..5).for_each(|_| _ = world.publish(author, feed, 1000).unwrap());
+    world.sync_directly(courier, author).unwrap();
+    // These follow the author's posts in the courier's log.
+    (0..2).for_each(|_| _ = world.publish(owner, feed, 1000).unwrap());
+    world.network.run_for(TIMEOUT);
+    world.restart_device(courier, true);
+    world.network.run_for(3 * TIMEOUT);
+    assert!(!world.get_node(courier).is_fetching_carried_receipts());
+    world.set_online(courier, false);
+    assert_eq!(world.get_status(author).unsaved_count, 5000);
+
+    world.sync_directly(courier, author).unwrap();
+    world.network.run_for(TIMEOUT);
+    assert_eq!(world.get_status(author).unsaved_count, 0);
+}
+
+#[test]
 fn a_courier_reports_its_fetch_of_receipts_until_it_has_them_or_gives_up() {
     for has_two_relays in [true, false] {
         let mut world = World::start();

@@ -21,9 +21,9 @@ use crate::node::values::Table;
 /// The tangles with posts from peers that cannot get receipts themselves.
 const CARRIED_TANGLES: Table<bool> = Table::new("carried-tangles/1/");
 /// Exceeds the round trip of the slowest mobile links.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 /// A tangle that this many requests have not settled waits for the next post or gateway connection.
-const MAX_REQUEST_COUNT: u32 = 8;
+pub(super) const MAX_REQUEST_COUNT: u32 = 8;
 /// The requests of a tangle that a sync waits for: one for its heads, and one by name.
 const AWAITED_REQUEST_COUNT: u32 = 2;
 /// A request by name includes the log's last block of this size, so its receipts replace the earlier ones for that block.
@@ -310,12 +310,14 @@ impl DeviceNode {
         queue.iter().any(|(tangle, request_count)| {
             let open_count = u32::from(requests.get(tangle).is_some_and(|request| !request.is_settled));
             self.subscriptions.is_synced(tangle) && *request_count < AWAITED_REQUEST_COUNT + open_count
+        }) || self.peers.backlog_receipts.iterate_tangles().any(|tangle| {
+            self.subscriptions.is_synced(tangle) && self.subscriptions.is_delivered(&self.context.engine, tangle)
         })
     }
 }
 
 /// A receipt names no tangle, so one for a linked identity post would count in its identity log, which has other homes.
-fn is_unlinked(graph: &Graph, index: u32) -> bool {
+pub(super) fn is_unlinked(graph: &Graph, index: u32) -> bool {
     graph.get_control_post(index).is_none_or(|post| post.tangle() == graph.tangle())
 }
 

@@ -48,6 +48,11 @@ pub(super) enum PeerMessage {
     Stalled(bool),
     /// Read markers and muting, between two devices of one person.
     ReadState(Vec<crate::node::read_state::FeedEntry>),
+    /// Like `FileReport`, for the report of a backlog.
+    BacklogReport {
+        channel_number: u64,
+        report: reports::Report,
+    },
     /// A message of a later release, which the receiver skips.
     #[serde(other)]
     Unknown,
@@ -125,7 +130,8 @@ impl Peers {
                 (
                     Ok(
                         PeerMessage::Report { channel_number: number, report }
-                        | PeerMessage::FileReport { channel_number: number, report },
+                        | PeerMessage::FileReport { channel_number: number, report }
+                        | PeerMessage::BacklogReport { channel_number: number, report },
                     ),
                     _,
                 ) => {

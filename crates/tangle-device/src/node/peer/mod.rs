@@ -8,6 +8,7 @@
 mod addresses;
 mod admission;
 mod authentication;
+mod backlog_receipts;
 mod carried_receipts;
 mod channels;
 mod connection_limit;
@@ -121,6 +122,7 @@ pub(super) struct Peers {
     overlay: overlay::Overlay,
     uplink: uplink::UplinkSharing,
     courier: courier::Courier,
+    backlog_receipts: backlog_receipts::BacklogReceipts,
     /// Whether the device had no relay that saves posts at the last flush.
     needs_receipts: bool,
     /// The log entries with new parts that await a commit or a read before their report.
@@ -176,6 +178,7 @@ impl Peers {
             uplink: Default::default(),
             parking: Default::default(),
             courier: courier::Courier::load(context.get_store()),
+            backlog_receipts: backlog_receipts::BacklogReceipts::load(context.get_store()),
             needs_receipts: false,
             unreported_parts: BTreeSet::new(),
             remembered: Default::default(),
@@ -208,6 +211,7 @@ impl Peers {
                 self.overlay.get_next_timeout(),
                 self.uplink.get_next_timeout(),
                 self.courier.get_next_timeout(),
+                self.backlog_receipts.get_next_timeout(),
                 self.write_monitor.get_next_timeout(),
             ])
             .flatten()
@@ -266,6 +270,7 @@ impl Peers {
         }
         scope.context.engine.remove_connection(connection);
         self.courier.handle_closed(scope.context.get_store_mut(), connection);
+        self.backlog_receipts.handle_closed(connection);
         let peer = self.connections.remove(&connection);
         self.events.extend(peer.as_ref().and_then(Peer::get_checked_identity).map(PeerEvent::KeyCheckChanged));
         self.addresses.handle_closed(scope.now, connection, peer.as_ref().map(|peer| peer.key));
@@ -325,6 +330,8 @@ impl Peers {
             }
         }
         self.courier.flush(scope);
+        self.backlog_receipts.send_requests(scope);
+        self.send_backlog_receipts(scope);
         self.pin_remembered_peers(scope);
         self.flush_overlay(scope);
         let is_live = |key: &PublicKey| {

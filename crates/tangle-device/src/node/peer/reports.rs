@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tangle_core::{Coverage, PostId, Receipt, TangleId};
+use tangle_core::{Coverage, Graph, PostId, Receipt, TangleId};
 use tangle_store::{Store, StoreError};
 use tangle_sync::{ChannelId, ConnectionId};
 
@@ -19,8 +19,8 @@ use super::{PeerEvent, Peers, Scope};
 use crate::limits::{MAX_CARRIED_RECEIPTS, MAX_NAMED_CARRIED_POSTS, MAX_NAMED_CARRIED_RECEIPTS};
 
 /// The bounds of [`PendingReports`], which hold all that a peer sends on a new channel.
-const MAX_PENDING_REPORTS: usize = MAX_CARRIED_RECEIPTS + MAX_NAMED_CARRIED_RECEIPTS + 1;
-const MAX_PENDING_IDS: usize = MAX_CARRIED_RECEIPTS * MAX_NAMED_CARRIED_POSTS + MAX_NAMED_IDS + 1;
+const MAX_PENDING_REPORTS: usize = MAX_CARRIED_RECEIPTS + MAX_NAMED_CARRIED_RECEIPTS + 2;
+const MAX_PENDING_IDS: usize = MAX_CARRIED_RECEIPTS * MAX_NAMED_CARRIED_POSTS + MAX_NAMED_IDS + 3;
 
 /// A peer's reports on one tangle that wait for the commit of the posts that they name. The oldest makes room.
 pub(super) type PendingReports = VecDeque<(ChannelId, Report)>;
@@ -37,6 +37,8 @@ pub(super) enum Report {
     FilesCommitted(PostId),
     /// Asks the receiver to fetch `parts` of the post, whose author the sender reaches only through it.
     FileNeeded { post: PostId, parts: Range<u32> },
+    /// In post format 2, the first and the last unsaved post of a sender that needs receipts. It precedes `Unsaved`.
+    Backlog([PostId; 2]),
 }
 
 impl Report {
@@ -47,6 +49,7 @@ impl Report {
             | Self::FilesCommitted(post)
             | Self::FileNeeded { post, .. } => std::slice::from_ref(post),
             Self::Receipt(receipt) => &receipt.post_ids,
+            Self::Backlog(posts) => posts,
         }
     }
 
@@ -55,6 +58,7 @@ impl Report {
             Self::FilesCommitted(_) | Self::FileNeeded { .. } => {
                 PeerMessage::FileReport { channel_number, report: self }
             }
+            Self::Backlog(_) => PeerMessage::BacklogReport { channel_number, report: self },
             _ => PeerMessage::Report { channel_number, report: self },
         }
     }
@@ -75,10 +79,25 @@ impl Peers {
             return;
         };
         if is_reader {
-            if matches!(report, Report::Unsaved { .. }) {
+            if let Report::Unsaved { post, needs_receipts } = report {
                 self.set_commit_pending(channel, tangle, true);
+                if needs_receipts && scope.context.has_post_format_2(tangle) {
+                    self.send_backlog_report(scope, channel, tangle, post);
+                }
             }
             send_peer_message(scope.io, channel.connection, &report.into_message(channel.number));
+        }
+    }
+
+    fn send_backlog_report(&mut self, scope: &mut Scope, channel: ChannelId, tangle: &TangleId, last_post: PostId) {
+        let first_index = scope.outbox.get_range(tangle).start;
+        let find_first_post = |graph: &Graph| (first_index < graph.len()).then(|| graph.get_id(first_index));
+        let result = scope.context.get_store_mut().read_graph(tangle, find_first_post);
+        if matches!(result, Err(StoreError::Loading { .. })) {
+            self.parking.unsent_reports.insert((*tangle, channel.connection));
+        } else if let Some(first_post) = check_read("look up the first unsaved post", result).flatten() {
+            let message = Report::Backlog([first_post, last_post]).into_message(channel.number);
+            send_peer_message(scope.io, channel.connection, &message);
         }
     }
 
@@ -93,8 +112,8 @@ impl Peers {
             && let Some(peer) = self.connections.get_mut(&channel.connection)
         {
             let reports = peer.pending_reports.entry(tangle).or_default();
-            if matches!(report, Report::Unsaved { .. }) {
-                reports.retain(|(_, other)| !matches!(other, Report::Unsaved { .. }));
+            if matches!(report, Report::Unsaved { .. } | Report::Backlog(_)) {
+                reports.retain(|(_, other)| std::mem::discriminant(other) != std::mem::discriminant(&report));
             }
             reports.push_back((channel, report));
             while reports.len() > MAX_PENDING_REPORTS
@@ -230,12 +249,14 @@ impl Peers {
             Report::FileNeeded { post, ref parts } => {
                 self.events.push_back(PeerEvent::FileNeeded { tangle, post, parts: parts.clone() })
             }
+            Report::Backlog(ref posts) => self.handle_backlog(scope, channel, tangle, posts),
             Report::Receipt(ref receipt) => _ = self.forward_receipt(scope, tangle, receipt, Some(channel)),
         }
     }
 
     /// Takes any receipt from the gateway.
     pub fn handle_gateway_receipt(&mut self, scope: &mut Scope, receipt: &Receipt) {
+        self.handle_backlog_receipt(scope, receipt);
         if let Some(tangle) = self.courier.match_receipt(scope.now.monotonic, receipt)
             && let Some(coverage) = self.forward_receipt(scope, tangle, receipt, None)
         {
