@@ -39,7 +39,7 @@ pub use limits::RelayLimits;
 pub use node::RelayNode;
 pub use options::RelayOptions;
 pub use placement::list_homes;
-pub use policy::{Decision, PolicyList, PolicyStatus, SponsorReport};
+pub use policy::{Decision, DecisionFloor, PolicyList, PolicyStatus, SponsorReport, TableStatus};
 pub use replication::mark_run_as_unrecorded;
 pub use server::{RelayServer, RunRecord, ServerError, back_up_relay, check_relay, record_run};
 pub use shard::{ShardBatch, ShardDriver, ShardNode, ShardReport};

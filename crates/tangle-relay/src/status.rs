@@ -7,7 +7,7 @@ use tangle_core::{PublicKey, SignedRoster};
 use tangle_fleet::FleetStatus;
 use tangle_sync::Refusal;
 
-use crate::policy::PolicyStatus;
+use crate::policy::{PolicyStatus, TableStatus};
 use crate::slowness::SlowResource;
 
 /// A relay's state at one moment.
@@ -76,6 +76,9 @@ pub struct RelayStatus {
     /// So has this. `None` for a relay of a release that reads no roster of format 2.
     #[serde(skip)]
     pub host: Option<HostStatus>,
+    /// And this. `None` for a relay of 5e1c89f8 or earlier.
+    #[serde(skip)]
+    pub tables: Option<TableStatus>,
 }
 
 /// The program and the machine of a relay.

@@ -10,7 +10,10 @@ use crate::disk::{Disk, FileName, TreeName};
 use crate::format::{is_format_file_damaged, read_format_version};
 use crate::index::catalog::Catalog;
 use crate::index::recovery::Recovery;
+use crate::index::schema::Header;
 use crate::limits::MAX_BATCH_POSTS;
+use crate::log::record::LogFile;
+use crate::log::scanner::{RecordScanner, Scanned};
 use crate::reader::TangleReader;
 use crate::salvage::{RecordState, Salvaged};
 use crate::tree::DamagedRows;
@@ -35,7 +38,7 @@ pub(crate) enum CheckDepth {
     Signatures,
 }
 
-/// Reads every post, recomputes its ID and verifies its signature, and checks its stored body and parts. It changes nothing, except that it first migrates a
+/// Reads every post, recomputes its ID and verifies its signature, and checks its stored body and parts, and every other record. It changes nothing, except that it first migrates a
 /// store of an older format.
 pub fn check_store(disk: Arc<dyn Disk>) -> Result<CheckReport> {
     check_records(&disk, CheckDepth::Signatures)
@@ -59,7 +62,8 @@ pub(crate) fn check_records(disk: &Arc<dyn Disk>, depth: CheckDepth) -> Result<C
 
 fn check_files(disk: &Arc<dyn Disk>, files: &[FileName], depth: CheckDepth) -> Result<CheckReport> {
     let options = StoreOptions { max_memtable_bytes: usize::MAX, ..StoreOptions::for_relay() };
-    let Recovery { index, report: open_report, mut problems, .. } = Recovery::read_disk(disk, files, &options, None)?;
+    let Recovery { index, report: open_report, mut problems, is_rebuilt, .. } =
+        Recovery::read_disk(disk, files, &options, None)?;
     if is_format_file_damaged(&**disk)? {
         problems.push(format!("{} is damaged", FileName::Format));
     }
@@ -99,7 +103,28 @@ fn check_files(disk: &Arc<dyn Disk>, files: &[FileName], depth: CheckDepth) -> R
         report.damaged_tangles.push(id);
         report.problems.push(problem);
     }
+    if matches!(depth, CheckDepth::Signatures) && report.problems.is_empty() {
+        report.problems = list_damaged_ranges(&**disk, &index.header, is_rebuilt)?;
+    }
     Ok(report)
+}
+
+/// Reads every record of the log. The index has a copy of each value, so no other read finds damage to their records.
+fn list_damaged_ranges(disk: &dyn Disk, header: &Header, is_rebuilt: bool) -> Result<Vec<String>> {
+    let mut problems = Vec::new();
+    // A rebuilt index also lists the torn pack of an interrupted compaction.
+    for (&file, usage) in header.files.iter().filter(|(file, _)| !is_rebuilt || matches!(file, LogFile::Segment(_))) {
+        let mut scanner = RecordScanner::new(file, header.marker, 0..usage.length);
+        while let Some(scanned) = scanner.read_next(disk)? {
+            let offset = match scanned {
+                Scanned::Record(record) if !record.is_corrected => continue,
+                Scanned::Record(record) => record.location.offset,
+                Scanned::Gap(range) => range.start,
+            };
+            problems.push(format!("{file} has a damaged record at offset {offset}"));
+        }
+    }
+    Ok(problems)
 }
 
 /// Returns the number of posts that can be rebuilt, and whether all records are intact. Damaged bodies and parts go

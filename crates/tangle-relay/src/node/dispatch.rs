@@ -193,6 +193,9 @@ impl Roles {
         if let Some(host) = &status.host {
             send_relay_message(context.io, connection, &RelayMessage::HostStatus(host.clone()));
         }
+        if let Some(tables) = status.tables.clone() {
+            send_relay_message(context.io, connection, &RelayMessage::Policy(PolicyMessage::TableStatus(tables)));
+        }
         send_relay_message(context.io, connection, &RelayMessage::Status(Box::new(status)));
     }
 

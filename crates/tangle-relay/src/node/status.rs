@@ -147,6 +147,7 @@ impl Roles {
             policy: self.home.admission.network_policy.get_status(engine.get_store(), limits),
             fleet: Some(mesh.fleet.get_status(now)),
             host: Some(HostStatus { release: env!("CARGO_PKG_VERSION").to_owned(), free_bytes: self.free_bytes }),
+            tables: Some(self.home.admission.network_policy.get_table_status(mesh, engine.get_store())),
             details: StatusDetails {
                 is_copying_mailboxes: self.home.is_copying_mailboxes(mesh),
                 irreplaceable_relays: self.replication.list_irreplaceable_relays(mesh),

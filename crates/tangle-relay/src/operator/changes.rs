@@ -16,6 +16,12 @@ const POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// The proposals to one leader, after which all relays are asked for the leader again.
 const PROPOSALS_PER_LEADER: usize = 20;
 
+/// Tells whether `error` can end a command before it has seen the result of its proposal.
+fn leaves_outcome_unknown(error: &OperatorError) -> bool {
+    use OperatorError::{File, ForkedRoster, LostRoster, Net, NoMajority, RevokedKey, Unreachable};
+    matches!(error, File(_) | Net(_) | Unreachable | NoMajority { .. } | ForkedRoster(_) | LostRoster(_) | RevokedKey)
+}
+
 impl NetworkDirectory {
     /// Applies `change` to the successor of the network's newest roster, and distributes the result. `change` runs again
     /// if another command is first, and must then tolerate a roster that has it already.
@@ -26,23 +32,46 @@ impl NetworkDirectory {
         lost_key: Option<&PublicKey>,
         mut change: impl FnMut(&mut Roster, &NetworkStatus) -> Result<(), OperatorError>,
     ) -> Result<(), OperatorError> {
-        let _lock = self.lock_directory()?;
+        let (_lock, mut proposed_version) = (self.lock_directory()?, None);
         for _ in 0..MAX_ATTEMPT_COUNT {
-            let status = self.begin_change()?;
-            status.check_roster()?;
-            let unchanged = self.create_draft();
-            let mut draft = unchanged.clone();
-            change(&mut draft, &status)?;
-            if draft == unchanged {
-                return Ok(());
-            }
-            draft.record_removals(unchanged.relays.iter().map(|relay| relay.key));
-            let roster = self.sign_draft(draft, &status, lost_key)?;
-            if self.commit_roster(&roster, status.clone(), lost_key)? {
-                return self.distribute_roster(roster, &status, lost_key);
+            match (self.attempt_change(lost_key, &mut change, &mut proposed_version), proposed_version) {
+                (Ok(false), _) => {}
+                // A leader has the proposal, so the log may commit it whatever has failed since.
+                (Err(error), Some(version)) if leaves_outcome_unknown(&error) => {
+                    tracing::warn!(%error, version, "lost track of a proposed roster");
+                    return Err(OperatorError::NotCommitted(version));
+                }
+                (result, _) => return result.map(drop),
             }
         }
         Err(OperatorError::ConcurrentChange)
+    }
+
+    /// Returns false if another roster came first.
+    fn attempt_change(
+        &mut self,
+        lost_key: Option<&PublicKey>,
+        change: &mut impl FnMut(&mut Roster, &NetworkStatus) -> Result<(), OperatorError>,
+        proposed_version: &mut Option<u64>,
+    ) -> Result<bool, OperatorError> {
+        let status = self.begin_change()?;
+        status.check_roster()?;
+        // The renumbered roster bypasses the log, and would replace a successor of the present one.
+        if self.needs_renumbering() {
+            return self.distribute_renumbered_roster(&status, lost_key).map(|()| false);
+        }
+        let unchanged = self.create_draft();
+        let mut draft = unchanged.clone();
+        change(&mut draft, &status)?;
+        if draft == unchanged {
+            return Ok(true);
+        }
+        draft.record_removals(unchanged.relays.iter().map(|relay| relay.key));
+        let roster = self.sign_draft(draft, &status, lost_key)?;
+        if !self.commit_roster(&roster, status.clone(), lost_key, proposed_version)? {
+            return Ok(false);
+        }
+        self.distribute_roster(roster, &status, lost_key).map(|()| true)
     }
 
     /// Returns the status under the network's newest roster. The caller holds the lock of the directory.
@@ -84,11 +113,13 @@ impl NetworkDirectory {
         roster: &SignedRoster,
         mut status: NetworkStatus,
         lost_key: Option<&PublicKey>,
+        proposed_version: &mut Option<u64>,
     ) -> Result<bool, OperatorError> {
         let (previous, start_time) = (self.get_roster().clone(), Instant::now());
         let mut leader_time = start_time;
         while roster.roster.extension.is_some() {
             if let Some(leader) = status.find_leader() {
+                *proposed_version = Some(roster.roster.version);
                 for _ in 0..PROPOSALS_PER_LEADER {
                     match send_proposal(self.get_operator_key(), &previous, leader, roster)? {
                         (_, Some(newer)) => return Ok(newer == *roster),

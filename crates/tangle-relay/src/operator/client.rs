@@ -11,6 +11,7 @@ use tangle_sync::{ConnectionId, Event, Frame, Io, Node, Time, send_relay_message
 use super::{NetworkStatus, RelayReport};
 use crate::message::RelayMessage;
 use crate::node::DialMessage;
+use crate::policy::{PolicyMessage, TableStatus};
 use crate::{FleetStatus, HostStatus, RelayStatus, StatusDetails};
 
 pub(super) const QUERY_TIMEOUT: Duration = Duration::from_secs(4);
@@ -25,6 +26,9 @@ enum Answer {
     Undialable(Vec<PublicKey>),
 }
 
+/// The fields of a [`RelayStatus`] that have messages of their own.
+type StatusParts = (StatusDetails, Option<FleetStatus>, Option<HostStatus>, Option<TableStatus>);
+
 struct OperatorNode {
     roster: SignedRoster,
     relays: Vec<RelayInfo>,
@@ -35,7 +39,7 @@ struct OperatorNode {
     /// The index in `relays` of each connection; `None` before the first flush.
     indexes: Option<BTreeMap<ConnectionId, usize>>,
     /// What each connection has sent ahead of its status.
-    details: BTreeMap<ConnectionId, (StatusDetails, Option<FleetStatus>, Option<HostStatus>)>,
+    details: BTreeMap<ConnectionId, StatusParts>,
     /// The older roster of each connection's relay, and whether a status under it has arrived.
     older_rosters: BTreeMap<ConnectionId, (Roster, bool)>,
     answers: mpsc::Sender<Answer>,
@@ -47,7 +51,7 @@ impl Node for OperatorNode {
             // Such a relay has answered without a `HostStatus`, and closes the connection at the operator's roster.
             Event::Closed { connection, .. }
                 if self.roster.roster.extension.is_some()
-                    && self.details.get(&connection).is_some_and(|(.., host)| host.is_none()) =>
+                    && self.details.get(&connection).is_some_and(|(_, _, host, _)| host.is_none()) =>
             {
                 (connection, Err("it refuses the roster, as an earlier release does; upgrade or stop it".to_owned()))
             }
@@ -64,7 +68,7 @@ impl Node for OperatorNode {
                             }
                             drop(self.answers.send(Answer::OlderRoster(roster.clone())));
                         }
-                        (status.details, status.fleet, status.host) =
+                        (status.details, status.fleet, status.host, status.tables) =
                             self.details.remove(&connection).unwrap_or_default();
                         (connection, Ok(status))
                     }
@@ -77,6 +81,9 @@ impl Node for OperatorNode {
                     }
                     Ok(RelayMessage::HostStatus(host)) => {
                         return self.details.entry(connection).or_default().2 = Some(host);
+                    }
+                    Ok(RelayMessage::Policy(PolicyMessage::TableStatus(tables))) => {
+                        return self.details.entry(connection).or_default().3 = Some(tables);
                     }
                     Ok(RelayMessage::Dial(DialMessage::Undialable(keys))) => {
                         return drop(self.answers.send(Answer::Undialable(keys)));
@@ -141,6 +148,15 @@ pub(super) fn send_command(
     command: Option<RelayMessage>,
 ) -> Result<(NetworkStatus, Option<SignedRoster>), NetError> {
     run_round(key, roster, &roster.roster.relays, command)
+}
+
+/// Like [`query_relays`], for `relays`, which `roster` need not list.
+pub(super) fn query_listed_relays(
+    key: &SecretKey,
+    roster: &SignedRoster,
+    relays: &[RelayInfo],
+) -> Result<NetworkStatus, NetError> {
+    Ok(run_round(key, roster, relays, None)?.0)
 }
 
 /// Proposes `successor` to `leader`. Returns whether that still leads, and its roster if that has replaced `roster`.

@@ -22,12 +22,15 @@ const KEY_COMMENT: &str = "# A secret key of a tangle network. Keep it off the r
 const ROSTER_COMMENT: &str = "# The newest roster. Change it with `tangle network add-relay` and `remove-relay`.\n";
 /// The most relay addresses in a network ticket.
 const TICKET_ADDRESS_COUNT: usize = 5;
+const MAX_FORMER_RELAYS: usize = 4 * tangle_core::limits::MAX_ROSTER_RELAYS;
 
 #[derive(Serialize, Deserialize)]
 struct RosterFile {
     format_version: u32,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     removed_keys: Vec<PublicKey>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    former_relays: Vec<RelayInfo>,
     signed_roster: SignedRoster,
 }
 
@@ -40,6 +43,8 @@ pub struct NetworkDirectory {
     roster: SignedRoster,
     /// The relays that only earlier rosters of this directory list, while `roster` has format 1 and cannot record them.
     pub(super) removed_keys: Vec<PublicKey>,
+    /// The relays that only earlier rosters of this directory list, oldest first. A thief may have removed them.
+    pub(super) former_relays: Vec<RelayInfo>,
     pub(super) needs_majority: bool,
 }
 
@@ -72,7 +77,12 @@ impl NetworkDirectory {
             return Err(OperatorError::AlreadyExists(existing));
         }
         write_toml(&path.join(KEY_FILE), KEY_COMMENT, &key_file)?;
-        let file = RosterFile { format_version: FILE_FORMAT_VERSION, removed_keys: Vec::new(), signed_roster: roster };
+        let file = RosterFile {
+            format_version: FILE_FORMAT_VERSION,
+            removed_keys: Vec::new(),
+            former_relays: Vec::new(),
+            signed_roster: roster,
+        };
         write_toml(&path.join(ROSTER_FILE), ROSTER_COMMENT, &file)?;
         Self::open(path)
     }
@@ -85,7 +95,7 @@ impl NetworkDirectory {
 
     pub fn open(path: &Path) -> Result<Self, OperatorError> {
         let key_file: KeyFile = read_toml(&path.join(KEY_FILE))?;
-        let RosterFile { signed_roster: roster, removed_keys, .. } = read_toml(&path.join(ROSTER_FILE))?;
+        let RosterFile { signed_roster: roster, removed_keys, former_relays, .. } = read_toml(&path.join(ROSTER_FILE))?;
         roster.verify(&key_file.get_network_key())?;
         Ok(Self {
             path: path.to_owned(),
@@ -93,6 +103,7 @@ impl NetworkDirectory {
             new_key: None,
             roster,
             removed_keys,
+            former_relays,
             provisional_relays: read_provisional_relays(path)?,
             needs_majority: true,
         })
@@ -170,9 +181,11 @@ impl NetworkDirectory {
 
     /// Tells whether `other`, which differs from this directory's roster and is not older, cannot follow it.
     fn is_fork(&self, other: &Roster) -> bool {
+        // The removals of a replaced key bind no roster of its replacement.
+        let has_later_keys = other.get_version_range().start >= self.roster.roster.get_version_range().end;
         other.version == self.roster.roster.version
             || is_fork(&self.roster.roster, other)
-            || other.relays.iter().any(|relay| self.has_removed(&relay.key))
+            || (!has_later_keys && other.relays.iter().any(|relay| self.has_removed(&relay.key)))
     }
 
     pub(super) fn has_removed(&self, key: &PublicKey) -> bool {
@@ -302,9 +315,15 @@ impl NetworkDirectory {
         let removed_keys = keys
             .filter(|key| signed_roster.roster.extension.is_none() && signed_roster.roster.find_relay(key).is_none())
             .collect();
-        let file = RosterFile { format_version: FILE_FORMAT_VERSION, removed_keys, signed_roster };
+        let is_new = |relay: &&RelayInfo| self.former_relays.iter().all(|former| former.key != relay.key);
+        let known_relays = self.former_relays.iter().chain(self.roster.roster.relays.iter().filter(is_new));
+        let mut former_relays =
+            Vec::from_iter(known_relays.filter(|relay| signed_roster.roster.find_relay(&relay.key).is_none()).cloned());
+        former_relays.drain(..former_relays.len().saturating_sub(MAX_FORMER_RELAYS));
+        let file = RosterFile { format_version: FILE_FORMAT_VERSION, removed_keys, former_relays, signed_roster };
         write_toml(&self.path.join(ROSTER_FILE), ROSTER_COMMENT, &file)?;
-        (self.roster, self.removed_keys) = (file.signed_roster, file.removed_keys);
+        (self.roster, self.removed_keys, self.former_relays) =
+            (file.signed_roster, file.removed_keys, file.former_relays);
         if self.roster.roster.version > 1 {
             self.consume_first_start_tokens();
         }

@@ -3,12 +3,13 @@
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
-use tangle_core::{KeyChange, OperatorKeys, PublicKey, Roster, SecretKey, SignedRoster};
+use tangle_core::{KeyChange, OperatorKeys, PublicKey, RelayInfo, Roster, SecretKey, SignedRoster};
 
+use super::pending_key::{PendingKey, make_absolute};
 use super::{NetworkDirectory, OperatorError};
 use crate::config::FILE_FORMAT_VERSION;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum KeyRole {
     /// Signs rosters, and commands the relays.
@@ -80,26 +81,59 @@ impl NetworkDirectory {
     }
 
     /// Writes a network directory with a new key to `path`, and gives that key its `role`. A new operator key or backup
-    /// key replaces the present one.
-    pub fn create_key(&mut self, role: KeyRole, path: &Path) -> Result<PublicKey, OperatorError> {
+    /// key replaces the present one. With `relays`, the roster lists exactly those from then on, whatever the replaced
+    /// key has signed. After an interruption, it continues with the key at `path`.
+    pub fn create_key(&mut self, role: KeyRole, path: &Path, relays: &[RelayInfo]) -> Result<PublicKey, OperatorError> {
         let network_secret_key = self.key_file.get_network_secret_key()?.clone();
-        let secret_key = SecretKey::generate(&mut rand::rng());
-        let (key, own_key) = (secret_key.public_key(), self.key_file.secret_key.clone());
-        let key_file = KeyFile {
-            network_key: Some(network_secret_key.public_key()),
-            network_secret_key: (role != KeyRole::Status).then_some(network_secret_key),
-            ..KeyFile::new(secret_key.clone())
-        };
+        let (_lock, output_directory) = (self.lock_pending_key()?, make_absolute(path)?);
+        let is_resumed = self
+            .read_pending_key()?
+            .is_some_and(|pending| pending.role == role && pending.output_directory == output_directory);
         // The key is on disk before any roster names it. Its directory then learns that roster from the relays.
-        let mut created = Self::write_directory(path, key_file, self.get_roster().clone())?;
+        let mut created = if is_resumed {
+            Self::open(path)?
+        } else {
+            let key_file = KeyFile {
+                network_key: Some(network_secret_key.public_key()),
+                network_secret_key: (role != KeyRole::Status).then_some(network_secret_key),
+                ..KeyFile::new(SecretKey::generate(&mut rand::rng()))
+            };
+            Self::write_directory(path, key_file, self.get_roster().clone())?
+        };
+        let key = created.key_file.secret_key.public_key();
+        let key_change_count = relays.is_empty().then(|| self.get_roster().roster.get_key_changes().len());
+        if role != KeyRole::Status {
+            self.write_pending_key(&PendingKey::new(role, key, output_directory, key_change_count))?;
+        }
+        let result = self.install_key(role, &mut created, relays);
+        let may_be_named = is_resumed
+            || self.get_roster().can_read_status(&key)
+            || matches!(result, Ok(()) | Err(OperatorError::NotCommitted(_)));
+        if !may_be_named {
+            created.delete_files();
+            if role != KeyRole::Status {
+                self.delete_pending_key();
+            }
+        }
+        result.map(|()| key)
+    }
+
+    /// Makes the roster name the key of `created`, unless it has done so before, and gives `created` that roster.
+    pub(super) fn install_key(
+        &mut self,
+        role: KeyRole,
+        created: &mut Self,
+        relays: &[RelayInfo],
+    ) -> Result<(), OperatorError> {
+        let (key, own_key) = (created.key_file.secret_key.public_key(), self.key_file.secret_key.clone());
         let first_keys = OperatorKeys { operator_key: self.key_file.get_network_key(), backup_key: None };
-        self.new_key = Some(secret_key);
-        let mut is_proposed = false;
-        let result = self.change_roster(None, |draft, _| {
+        self.new_key = Some(created.key_file.secret_key.clone());
+        let add_key = |draft: &mut Roster| {
             let extension = draft.extension.get_or_insert_default();
             let keys = extension.key_changes.last().map_or(first_keys, |change| change.keys);
+            let was_named = extension.key_changes.iter().any(|change| change.keys.contains(&key));
             let keys = match role {
-                _ if keys.contains(&key) || extension.status_keys.contains(&key) => return Ok(()),
+                _ if was_named || extension.status_keys.contains(&key) => return Ok(()),
                 KeyRole::Status => None,
                 _ if keys.get_change_signer() != own_key.public_key() => return Err(OperatorError::BackupKeyNeeded),
                 KeyRole::Operator => Some(OperatorKeys { operator_key: key, ..keys }),
@@ -109,16 +143,21 @@ impl NetworkDirectory {
                 Some(keys) => extension.key_changes.push(KeyChange::sign(&extension.key_changes, keys, &own_key)),
                 None => extension.status_keys.push(key),
             }
-            is_proposed = true;
             Ok(())
-        });
+        };
+        let result = match relays {
+            [] => self.change_roster(None, |draft, _| add_key(draft)),
+            _ => self.lock_directory().and_then(|_lock| self.readmit_relays(relays, add_key)),
+        };
         let result = result.and_then(|()| if self.needs_renumbering() { self.renumber_roster() } else { Ok(()) });
         if self.get_roster().can_read_status(&key) {
+            created.former_relays = self.former_relays.clone();
             created.save_roster(self.get_roster().clone())?;
-        } else if !is_proposed || matches!(result, Err(OperatorError::OutdatedRelay(_) | OperatorError::Roster(_))) {
-            created.delete_files();
         }
-        result.map(|()| key)
+        if result.is_ok() && role != KeyRole::Status {
+            self.delete_pending_key();
+        }
+        result
     }
 
     /// Signs a roster without the read-only `key`.

@@ -1,12 +1,16 @@
 //! The operator's side: the files of a network, and the commands that change and inspect it.
 
 mod address;
+mod blockers;
 mod changes;
 mod client;
+mod compaction;
 mod directory;
 mod keys;
+mod pending_key;
 mod policy;
 mod provisional;
+mod readmission;
 mod reissue;
 mod status;
 
@@ -16,6 +20,7 @@ use tangle_core::{PublicKey, RosterError};
 use tangle_net::NetError;
 
 pub use self::address::{RelayAddress, parse_weight};
+pub use self::blockers::StopBlocker;
 pub use self::client::query_relays;
 pub use self::directory::NetworkDirectory;
 pub use self::keys::KeyRole;
@@ -50,10 +55,37 @@ pub enum OperatorError {
     )]
     SingleDecisionCopy,
     #[error(
-        "the relays have refused the decision: they keep decisions about at most {} identities and feeds",
+        "the relays have refused at least one of the decisions: they keep decisions about at most {} identities and \
+         feeds; `tangle network policy` shows which apply",
         crate::limits::MAX_DECISIONS
     )]
     TooManyDecisions,
+    #[error(
+        "no relay has confirmed that the decision is on its disk, but it may apply all the same; check with `tangle \
+         network status` that the relays can write, and repeat the command"
+    )]
+    UnconfirmedDecision,
+    #[error(
+        "only {answer_count} relays have listed their decisions, and signing those again needs {required_count}; start \
+         or remove the other relays"
+    )]
+    IncompleteDecisions { answer_count: usize, required_count: usize },
+    #[error(
+        "`tangle network create-key` was interrupted, so the previous key may still work; repeat it with --output-dir \
+         {0}, or delete that directory if `tangle network keys` does not list its key"
+    )]
+    InterruptedKeyCreation(PathBuf),
+    #[error(
+        "no roster of this directory has listed a relay with the address or key {0:?}; copy roster.toml from a \
+         network directory that knows it"
+    )]
+    UnknownFormerRelay(String),
+    #[error("several relays have had the address {address}; name yours by its key, one of {keys}")]
+    ReusedAddress { address: String, keys: String },
+    #[error(
+        "only {reachable_count} of the {relay_count} named relays answered, so nothing was changed; start most of them"
+    )]
+    NamedRelaysUnreachable { reachable_count: usize, relay_count: usize },
     #[error("the roster would have the address {0} twice")]
     RepeatedAddress(String),
     #[error("the roster has no relay with the address or key {0:?}; `tangle network status` lists them")]
@@ -72,7 +104,7 @@ pub enum OperatorError {
     ConcurrentChange,
     #[error(
         "only {reachable_count} of {relay_count} relays answered, and a roster change needs a majority; start more \
-         relays, or pass --without-majority if the others are lost for good"
+         relays, or use `remove-relay --force --without-majority` if the others are lost for good"
     )]
     NoMajority { reachable_count: usize, relay_count: usize },
     #[error("roster {0} is signed, but has not reached a majority; start more relays, and run `tangle network status`")]

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc;
 use std::time::{Duration, Instant, SystemTime};
 
+use bytes::Bytes;
 use tangle_core::{IdentityId, PublicKey, RelayInfo, TangleId};
 use tangle_net::{Transport, TransportOptions};
 use tangle_sync::{ConnectionId, Event, Frame, Io, Node, Time, send_relay_message};
@@ -12,7 +13,9 @@ use super::client::QUERY_TIMEOUT;
 use super::{NetworkDirectory, OperatorError};
 use crate::limits::{MAX_COMMAND_DECISIONS, QUORUM_COUNT};
 use crate::message::RelayMessage;
-use crate::policy::{Decision, OperatorAnswer, OperatorRequest, PolicyList, PolicyMessage, SponsorReport};
+use crate::policy::{
+    Decision, DecisionFloor, OperatorAnswer, OperatorRequest, PolicyList, PolicyMessage, SponsorReport,
+};
 
 /// The characters of an ID that the commands of a device print.
 const MIN_PREFIX_LENGTH: usize = 10;
@@ -124,14 +127,36 @@ impl NetworkDirectory {
         let version = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         let decisions =
             Vec::from_iter(ids.iter().map(|&id| Decision::new(self.get_roster(), (list, id), version, is_listed)));
-        let relay_counts = decisions.chunks(MAX_COMMAND_DECISIONS).map(|chunk| self.send_decisions(chunk.to_vec()));
+        let relay_counts =
+            decisions.chunks(MAX_COMMAND_DECISIONS).map(|chunk| match self.send_decisions(chunk.to_vec()) {
+                Err(OperatorError::TooManyDecisions) if self.drop_withdrawn_decisions()? => {
+                    self.send_decisions(chunk.to_vec())
+                }
+                result => result,
+            });
         Ok(relay_counts.collect::<Result<Vec<_>, _>>()?.into_iter().min().unwrap_or(0))
+    }
+
+    /// A relay applies `records` at once, and answers only after their commit.
+    fn send_records(&self, records: Bytes) -> Result<Vec<(PublicKey, OperatorAnswer)>, OperatorError> {
+        match self.send_request(None, OperatorRequest::Decide(records)) {
+            Err(OperatorError::NoPolicyAnswer) => Err(OperatorError::UnconfirmedDecision),
+            result => result,
+        }
+    }
+
+    /// Fails unless a quorum of relays has merged `records` durably.
+    pub(super) fn store_records(&self, records: Bytes) -> Result<(), OperatorError> {
+        match self.send_records(records)?.len() < QUORUM_COUNT.min(self.get_roster().roster.relays.len()) {
+            true => Err(OperatorError::SingleDecisionCopy),
+            false => Ok(()),
+        }
     }
 
     fn send_decisions(&self, mut decisions: Vec<Decision>) -> Result<usize, OperatorError> {
         loop {
             let records = decisions.iter().flat_map(|decision| decision.sign(self.get_operator_key())).collect();
-            let answers = self.send_request(None, OperatorRequest::Decide(records))?;
+            let answers = self.send_records(records)?;
             let mut counts = BTreeMap::new();
             for (_, answer) in &answers {
                 let OperatorAnswer::Decisions { records, .. } = answer else { continue };
@@ -145,6 +170,10 @@ impl NetworkDirectory {
                     decision.key_generation == decisions[0].key_generation && !decisions.contains(decision)
                 });
                 max_version = others.map(|decision| decision.version).fold(max_version, u64::max);
+                let floor = DecisionFloor::decode_signed(records, self.get_roster());
+                if floor.key_generation == decisions[0].key_generation && floor.version > version {
+                    max_version = max_version.max(floor.version);
+                }
             }
             // An earlier decision was signed by a clock that was ahead of this one.
             if max_version >= version && max_version < u64::MAX {
@@ -163,13 +192,21 @@ impl NetworkDirectory {
 
     /// Returns the entries of all lists, by list and ID, from the relays that answer.
     pub fn list_decisions(&self) -> Result<Vec<Decision>, OperatorError> {
-        let mut sources = BTreeMap::new();
-        for (key, answer) in self.send_request(None, OperatorRequest::Digest)? {
+        Ok(Vec::from_iter(self.fetch_decisions(1)?.into_iter().filter(|decision| decision.is_listed)))
+    }
+
+    /// Returns the last decision about each entry. Fails unless at least `required_count` relays answer.
+    pub(super) fn fetch_decisions(&self, required_count: usize) -> Result<Vec<Decision>, OperatorError> {
+        let (mut sources, answers) = (BTreeMap::new(), self.send_request(None, OperatorRequest::Digest)?);
+        if answers.len() < required_count {
+            return Err(OperatorError::IncompleteDecisions { answer_count: answers.len(), required_count });
+        }
+        for (key, answer) in answers {
             if let OperatorAnswer::Digest { digest, .. } = answer {
                 sources.insert(digest, key);
             }
         }
-        let mut decisions = Vec::new();
+        let (mut decisions, mut floor) = (Vec::new(), DecisionFloor::default());
         for key in sources.into_values() {
             let mut index = Some(0);
             while let Some(first_index) = index
@@ -177,9 +214,11 @@ impl NetworkDirectory {
                     self.send_request(Some(key), OperatorRequest::List { first_index })?.pop()
             {
                 decisions.extend(Decision::decode_signed(&records, self.get_roster()));
+                floor = floor.max(DecisionFloor::decode_signed(&records, self.get_roster()));
                 index = next_index.filter(|&next_index| next_index > first_index);
             }
         }
+        decisions.retain(|decision| decision.get_rank() >= floor);
         decisions.sort_by_key(|decision| {
             (
                 decision.list,
@@ -188,7 +227,6 @@ impl NetworkDirectory {
             )
         });
         decisions.dedup_by_key(|decision| (decision.list, decision.id));
-        decisions.retain(|decision| decision.is_listed);
         Ok(decisions)
     }
 

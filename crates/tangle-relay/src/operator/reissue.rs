@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tangle_core::{RelayInfo, Roster};
+use tangle_core::{PublicKey, RelayInfo, Roster};
 
 use super::{NetworkDirectory, NetworkStatus, OperatorError};
 use crate::limits::{QUORUM_COUNT, ROSTER_SERIES_LENGTH};
@@ -11,7 +11,14 @@ impl NetworkDirectory {
     /// Signs this directory's relays again. The version starts a series whose number within the version range is at least the Unix time in seconds, so that it also exceeds
     /// the lost versions that nobody has reported, including those of an earlier reissue.
     pub fn reissue_roster(&mut self, is_forced: bool) -> Result<(), OperatorError> {
-        let (_lock, status) = (self.lock_directory()?, self.begin_change()?);
+        let (_lock, own_roster) = (self.lock_directory()?, self.get_roster().roster.clone());
+        let status = match self.begin_change() {
+            // This directory's relays have answered with a roster of none but unreachable ones.
+            Err(OperatorError::Unreachable) if is_forced && self.get_roster().roster != own_roster => {
+                return self.readmit_relays(&own_roster.relays, |_| Ok(()));
+            }
+            result => result?,
+        };
         let signed_version =
             status.lost_roster_version.max(status.forked_roster_version).max(Some(status.roster_version));
         let relays = self.merge_relays(&status.other_rosters, is_forced)?;
@@ -42,12 +49,18 @@ impl NetworkDirectory {
     /// fleet log orders only consecutive versions.
     pub(super) fn renumber_roster(&mut self) -> Result<(), OperatorError> {
         let (_lock, status) = (self.lock_directory()?, self.begin_change()?);
-        if !self.needs_renumbering() {
-            return Ok(());
-        }
+        if self.needs_renumbering() { self.distribute_renumbered_roster(&status, None) } else { Ok(()) }
+    }
+
+    /// Every command derives the same roster here, so concurrent ones agree without the log.
+    pub(super) fn distribute_renumbered_roster(
+        &mut self,
+        status: &NetworkStatus,
+        lost_key: Option<&PublicKey>,
+    ) -> Result<(), OperatorError> {
         let draft = self.create_draft();
         let draft = Roster { version: draft.get_version_range().start, ..draft };
-        self.distribute_roster(self.sign_draft(draft, &status, None)?, &status, None)
+        self.distribute_roster(self.sign_draft(draft, status, lost_key)?, status, lost_key)
     }
 
     /// Signs a roster with the changes of all sides of a fork, if a majority answers and those need no decision.

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::Serialize;
 use tangle_core::{PublicKey, RelayInfo, Roster};
 
-use super::OperatorError;
+use super::{OperatorError, StopBlocker};
 use crate::limits::MAX_COUNTED_COPY_LAG;
 use crate::node::is_roster_lost;
 use crate::placement::can_hold_all_copies;
@@ -98,7 +98,7 @@ pub struct NetworkStatus {
     pub under_replicated_count: u64,
     /// Whether some tangles may be on unreachable relays alone, so that `under_replicated_count` lacks them.
     pub may_have_unreachable_tangles: bool,
-    /// Whether every answering relay in service is ready and every tangle has its copies.
+    /// Whether another relay may stop now, by [`Self::find_stop_blocker`].
     pub is_fully_replicated: bool,
     /// Whether relays of an earlier release store feeds with deleted posts, so that no disk may be replaced.
     pub has_unverified_retained_copies: bool,
@@ -159,17 +159,6 @@ impl NetworkStatus {
             statuses().map(|status| status.under_replicated_count.max(status.pending_repair_count)).max();
         let primary_count = statuses().map(|status| status.primary_under_replicated_count).sum();
         let under_replicated_count = largest_count.unwrap_or(0).max(primary_count);
-        // Counts are valid only once the relays see the same fleet as this query.
-        let is_settled = |report: &RelayReport| {
-            report.status.as_ref().is_none_or(|status| {
-                // With all relays reachable, a new disk is about to be complete.
-                let is_ready = status.problem.is_none() && (status.is_store_complete || reachable_count < relays.len());
-                (is_ready || report.relay.is_draining)
-                    && !status.has_overdue_commit()
-                    && !status.details.is_copying_mailboxes
-                    && status.connected_relay_count == reachable_count as u64
-            })
-        };
         // A relay with a new disk cannot count the tangles that only it and the unreachable relays had.
         let is_store_complete =
             |report: &&RelayReport| report.status.as_ref().is_some_and(|status| status.is_store_complete);
@@ -177,16 +166,8 @@ impl NetworkStatus {
         let may_have_unreachable_tangles =
             reachable_count < relays.len() && can_hold_all_copies(roster, |relay| !kept_keys.contains(&relay.key));
         let fleet_log = FleetLogStatus::from_reports(roster, &relays);
-        // The log starts once most stores are complete, and no relay runs the release before it.
-        let is_log_due = 2 * kept_keys.len() > relays.len() && statuses().all(|status| status.fleet.is_some());
-        let is_log_settled = fleet_log.as_ref().map_or(!is_log_due, |log| log.is_settled);
-        let are_counts_valid = !may_have_unreachable_tangles && is_log_settled && relays.iter().all(is_settled);
-        let is_fully_replicated = under_replicated_count == 0 && are_counts_valid;
-        let lacks_only_upgrade = |status: &RelayStatus| {
-            (status.under_replicated_count, status.pending_repair_count) == (status.details.awaiting_upgrade_count, 0)
-        };
         let device_rosters = statuses().filter_map(|status| Some(&status.details.device_roster.as_ref()?.roster));
-        Self {
+        let mut status = Self {
             roster_version: roster.version,
             lost_roster_version: device_rosters
                 .filter(|found| is_roster_lost(roster, found))
@@ -197,12 +178,16 @@ impl NetworkStatus {
             reachable_count,
             under_replicated_count,
             may_have_unreachable_tangles,
-            is_fully_replicated,
+            is_fully_replicated: false,
             has_unverified_retained_copies: statuses().any(|status| status.details.has_unverified_retained_copies),
-            is_awaiting_upgrade: under_replicated_count > 0 && are_counts_valid && statuses().all(lacks_only_upgrade),
+            is_awaiting_upgrade: false,
             fleet_log,
             duplicates: statuses().flat_map(|status| &status.duplicates).cloned().collect(),
             relays,
-        }
+        };
+        let blocker = status.find_stop_blocker();
+        status.is_fully_replicated = blocker.is_none();
+        status.is_awaiting_upgrade = blocker == Some(StopBlocker::Upgrade);
+        status
     }
 }

@@ -12,6 +12,10 @@ const DECISION_DOMAIN: &[u8] = b"tangle/decision/v1\0";
 /// The ID and the list, which are the key; the key generation and the version, big-endian; `is_listed`; the signer.
 const SIGNED_BYTES: usize = 32 + 1 + 2 + 8 + 1 + 32;
 
+/// The key of the [`DecisionFloor`]. Its list is unknown to 5e1c89f8, which only passes the record on. It is the
+/// greatest key, so a pull brings it after the decisions that were signed again for it.
+const FLOOR_KEY: [u8; 33] = [u8::MAX; 33];
+
 pub(super) const LAYOUT: Layout = Layout {
     prefix: b"relay/decision/",
     bucket_count: 256,
@@ -20,6 +24,7 @@ pub(super) const LAYOUT: Layout = Layout {
     max_bucket_records: 1024,
     max_records: MAX_DECISIONS,
     max_direct_bytes: usize::MAX,
+    reserved_key: Some(&FLOOR_KEY),
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -46,6 +51,55 @@ pub struct Decision {
     pub is_listed: bool,
 }
 
+/// The least key generation and version of a valid decision. The operator raises it after signing all listed entries
+/// again, which ends a replaced key's decisions and frees the records of withdrawn ones.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct DecisionFloor {
+    pub key_generation: u16,
+    pub version: u64,
+}
+
+impl DecisionFloor {
+    /// Returns the record of the floor.
+    pub fn sign(&self, operator_key: &SecretKey) -> Vec<u8> {
+        sign_record(&FLOOR_KEY, *self, false, operator_key)
+    }
+
+    /// Returns the highest floor that admits `record`.
+    fn decode(record: &[u8]) -> Option<Self> {
+        let (key_generation, rest) = record.get(LAYOUT.key_bytes..)?.split_first_chunk()?;
+        Some(Self {
+            key_generation: u16::from_be_bytes(*key_generation),
+            version: u64::from_be_bytes(*rest.first_chunk()?),
+        })
+    }
+
+    /// Returns the highest floor among `records` that the operator of `roster` has signed.
+    pub(crate) fn decode_signed(records: &[u8], roster: &SignedRoster) -> Self {
+        let floors = records.chunks_exact(LAYOUT.record_bytes).filter(|record| record.starts_with(&FLOOR_KEY));
+        floors.filter(|record| is_signed(record, roster)).filter_map(Self::decode).max().unwrap_or_default()
+    }
+
+    pub(super) fn find_record(store: &Store) -> Option<&[u8]> {
+        LAYOUT.iterate_records(store, &FLOOR_KEY).next()
+    }
+
+    pub(super) fn read(store: &Store) -> Self {
+        Self::find_record(store).and_then(Self::decode).unwrap_or_default()
+    }
+
+    pub(super) fn admits(&self, record: &[u8]) -> bool {
+        Self::decode(record) >= Some(*self)
+    }
+}
+
+fn sign_record(key: &[u8], rank: DecisionFloor, is_listed: bool, operator_key: &SecretKey) -> Vec<u8> {
+    let (key_generation, version) = (rank.key_generation.to_be_bytes(), rank.version.to_be_bytes());
+    let signed = [key, &key_generation, &version, &[is_listed.into()], &operator_key.public_key().0].concat();
+    let signature = operator_key.sign(&[DECISION_DOMAIN, &signed].concat());
+    [&signed[..], &signature.0].concat()
+}
+
 impl Decision {
     /// Returns a decision that the present operator keys of `roster` may sign.
     pub fn new(roster: &SignedRoster, (list, id): (PolicyList, TangleId), version: u64, is_listed: bool) -> Self {
@@ -54,11 +108,12 @@ impl Decision {
 
     /// Returns the record of the decision.
     pub fn sign(&self, operator_key: &SecretKey) -> Vec<u8> {
-        let (version, signer) =
-            ([&self.key_generation.to_be_bytes()[..], &self.version.to_be_bytes()].concat(), operator_key.public_key());
-        let signed = [&self.id.0[..], &[self.list as u8], &version, &[self.is_listed.into()], &signer.0].concat();
-        let signature = operator_key.sign(&[DECISION_DOMAIN, &signed].concat());
-        [&signed[..], &signature.0].concat()
+        sign_record(&[&self.id.0[..], &[self.list as u8]].concat(), self.get_rank(), self.is_listed, operator_key)
+    }
+
+    /// Returns the highest floor that admits the decision.
+    pub fn get_rank(&self) -> DecisionFloor {
+        DecisionFloor { key_generation: self.key_generation, version: self.version }
     }
 
     /// Returns `None` for a list of a later release. It does not verify the signature.

@@ -17,12 +17,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tangle_core::{IdPrefix, IdentityId, TangleId};
+use tangle_core::{IdPrefix, IdentityId, PublicKey, TangleId};
 use tangle_store::{BarrierId, Store, StoreEvent};
 use tangle_sync::{ChannelId, CloseReason, ConnectionId, Engine, Features, Refusal};
 
 pub(crate) use self::decision::check_identity;
-pub use self::decision::{Decision, PolicyList};
+pub use self::decision::{Decision, DecisionFloor, PolicyList};
 use self::exchange::Exchange;
 pub(crate) use self::exchange::TableMessage;
 use self::granters::UnvouchedGranters;
@@ -33,6 +33,7 @@ use self::upgrade::UpgradeScan;
 pub(crate) use self::vouching::list_granters;
 use crate::context::Context;
 use crate::limits::{HOME_COUNT, RelayLimits, TABLE_COMPARISON_INTERVAL, UPGRADE_SETTLING_TIME};
+use crate::mesh::Mesh;
 use crate::message::RelayMessage;
 use crate::placement::RelayId;
 
@@ -44,6 +45,8 @@ pub(crate) enum PolicyMessage {
     IsScanning(bool),
     Request(OperatorRequest),
     Answer(OperatorAnswer),
+    /// Precedes a relay's status.
+    TableStatus(TableStatus),
     /// A message of a later release, which the receiver skips.
     #[serde(other)]
     Unknown,
@@ -60,6 +63,14 @@ pub struct PolicyStatus {
     pub max_stranger_bytes: u64,
     pub stranger_refusal_count: u64,
     pub sponsor_refusal_count: u64,
+}
+
+/// The state of a relay's copies of the decisions and the sponsors.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableStatus {
+    /// The other relays of the roster that are not connected, or whose tables are not on this relay's disk yet.
+    pub unmerged_relays: Vec<PublicKey>,
+    pub decision_floor: DecisionFloor,
 }
 
 pub(crate) struct NetworkPolicy {
@@ -153,8 +164,12 @@ impl NetworkPolicy {
     pub fn handle_connected(&mut self, context: &mut Context, relay: RelayId) {
         if context.mesh.get_connection(relay).is_some_and(|peer| !peer.features.contains(Features::NETWORK_POLICY)) {
             self.upgrading_relays.insert(relay);
-        } else if self.upgrade_scan.is_running() {
-            context.send_to_relay(relay, &RelayMessage::Policy(PolicyMessage::IsScanning(true)));
+        } else {
+            self.decisions.add_relay(relay);
+            self.sponsors.add_relay(relay);
+            if self.upgrade_scan.is_running() {
+                context.send_to_relay(relay, &RelayMessage::Policy(PolicyMessage::IsScanning(true)));
+            }
         }
         self.update_upgrade_time(context.now.monotonic);
         self.send_digests(context, relay);
@@ -162,6 +177,25 @@ impl NetworkPolicy {
 
     pub fn handle_disconnected(&mut self, relay: RelayId) {
         self.upgrading_relays.remove(&relay);
+        self.decisions.remove_relay(relay);
+        self.sponsors.remove_relay(relay);
+    }
+
+    pub fn get_table_status(&self, mesh: &Mesh, store: &Store) -> TableStatus {
+        let is_merged = |relay| {
+            mesh.get_connection(relay).is_some()
+                && self.decisions.has_durable_copy(relay)
+                && self.sponsors.has_durable_copy(relay)
+        };
+        TableStatus {
+            unmerged_relays: mesh.list_peers().filter(|&id| !is_merged(id)).map(|id| mesh.get_key(id)).collect(),
+            decision_floor: DecisionFloor::read(store),
+        }
+    }
+
+    /// A sponsor that is derived from incomplete tables could replace the true one on all relays.
+    fn is_refilling(&self) -> bool {
+        self.decisions.is_refilling() || self.sponsors.is_refilling()
     }
 
     fn send_digests(&self, context: &mut Context, relay: RelayId) {
@@ -174,22 +208,35 @@ impl NetworkPolicy {
             PolicyMessage::Decisions(message) => {
                 let records = self.decisions.handle_message(context, relay, message);
                 self.merge_decisions(context, &records);
-                self.decisions.start_pull(context);
+                self.decisions.continue_pulls(context, true);
             }
             PolicyMessage::Sponsors(message) => {
                 let records = self.sponsors.handle_message(context, relay, message);
                 self.merge_sponsor_records(context.engine.get_store_mut(), &context.options.limits, &records);
+                self.sponsors.continue_pulls(context, false);
             }
             PolicyMessage::IsScanning(true) => _ = self.upgrading_relays.insert(relay),
             PolicyMessage::IsScanning(false) => _ = self.upgrading_relays.remove(&relay),
-            PolicyMessage::Request(_) | PolicyMessage::Answer(_) | PolicyMessage::Unknown => {}
+            PolicyMessage::Request(_)
+            | PolicyMessage::Answer(_)
+            | PolicyMessage::TableStatus(_)
+            | PolicyMessage::Unknown => {}
         }
     }
 
     /// Stores and applies those of `records` that the operator has signed.
     pub fn merge_decisions(&mut self, context: &mut Context, records: &[u8]) {
-        let is_signed = |record: &[u8]| decision::is_signed(record, context.mesh.get_roster());
-        let merged = self.decisions.table.merge_records(context.engine.get_store_mut(), records, is_signed);
+        let store = context.engine.get_store_mut();
+        let floor = DecisionFloor::read(store);
+        let is_valid = |record: &[u8]| floor.admits(record) && decision::is_signed(record, context.mesh.get_roster());
+        let mut merged = self.decisions.table.merge_records(store, records, is_valid);
+        let new_floor = DecisionFloor::read(store);
+        if new_floor != floor {
+            tracing::info!(?new_floor, "dropping the operator's earlier decisions");
+            self.decisions.table.retain_records(store, |record| new_floor.admits(record));
+            merged.retain(|record| new_floor.admits(record));
+            self.has_new_decisions = true;
+        }
         for Decision { id, list, is_listed, .. } in decision::iterate_decisions(&merged.concat()) {
             tracing::info!(%id, ?list, is_listed, "applied a decision of the operator");
             self.has_new_decisions = true;
@@ -202,7 +249,11 @@ impl NetworkPolicy {
 
     pub fn handle_store_event(&mut self, context: &mut Context, event: &StoreEvent) {
         match event {
-            StoreEvent::BarrierReached { barrier } => self.send_answers(context, *barrier),
+            StoreEvent::BarrierReached { barrier } => {
+                self.decisions.handle_barrier(*barrier);
+                self.sponsors.handle_barrier(*barrier);
+                self.send_answers(context, *barrier);
+            }
             StoreEvent::Loaded { .. } => self.continue_reads(context),
             _ => {}
         }

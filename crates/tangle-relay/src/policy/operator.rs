@@ -10,14 +10,14 @@ use tangle_sync::{ConnectionId, send_relay_message};
 
 use super::ledger::Account;
 use super::sponsors::{EARLIER_RELEASE, find_chain, find_sponsor};
-use super::{NetworkPolicy, PolicyMessage, decision};
+use super::{DecisionFloor, NetworkPolicy, PolicyMessage, decision};
 use crate::context::Context;
 use crate::limits::{MAX_SPONSOR_DEPTH, TABLE_PAGE_BYTES};
 use crate::message::RelayMessage;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum OperatorRequest {
-    /// Signed records. `Decisions` answers once they are durable, with the records that now hold for their keys.
+    /// Signed records. `Decisions` answers once they are durable, with the records that now hold for their keys, and the floor.
     Decide(Bytes),
     Digest,
     List {
@@ -69,7 +69,8 @@ impl NetworkPolicy {
                 self.merge_decisions(context, &records);
                 let (store, layout) = (context.engine.get_store_mut(), &decision::LAYOUT);
                 let keys = records.chunks_exact(layout.record_bytes).map(|record| &record[..layout.key_bytes]);
-                let records = keys.flat_map(|key| layout.iterate_records(store, key)).flatten().copied().collect();
+                let records = keys.flat_map(|key| layout.iterate_records(store, key));
+                let records = records.chain(DecisionFloor::find_record(store)).flatten().copied().collect();
                 let answer = OperatorAnswer::Decisions { records, next_index: None };
                 return self.pending_answers.push((store.request_barrier(), connection, answer));
             }

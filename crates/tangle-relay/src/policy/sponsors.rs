@@ -17,6 +17,7 @@ pub(super) const LAYOUT: Layout = Layout {
     max_bucket_records: 4096,
     max_records: MAX_SPONSORED_IDENTITIES,
     max_direct_bytes: 128,
+    reserved_key: None,
 };
 
 /// The sponsor of those whose identity logs an earlier release has stored. It wins over all others of its version.

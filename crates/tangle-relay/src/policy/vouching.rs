@@ -126,6 +126,10 @@ impl NetworkPolicy {
             self.incomplete_chains.extend(find_sponsor(&self.sponsors.table, store, &admin).map(|_| admin));
             return Ok(());
         }
+        if self.is_refilling() {
+            self.unreviewed_feeds.insert(*feed, 0);
+            return Ok(());
+        }
         self.review_members(store, limits, feed, subjects.to_vec())
     }
 
@@ -152,6 +156,9 @@ impl NetworkPolicy {
 
     /// Reviews the next members of the unreviewed feeds. If others remain, a [`StoreEvent::Loaded`](tangle_store::StoreEvent::Loaded) follows.
     pub(super) fn review_feeds(&mut self, store: &mut Store, limits: &RelayLimits) {
+        if self.is_refilling() {
+            return;
+        }
         let feeds =
             self.unreviewed_feeds.iter().take(REVIEWED_FEEDS_PER_STEP).map(|(feed, position)| (*feed, *position));
         for (feed, position) in Vec::from_iter(feeds) {
@@ -197,7 +204,11 @@ impl NetworkPolicy {
         if chain.is_none() && upload.body_bytes == 0 && self.is_anybody_vouched() {
             let admins = store.read_uncommitted_graph(upload.tangle, |graph| list_granters(graph, identity));
             let admins = admins.map_err(crate::home::convert_store_error)?;
-            self.assign_sponsor(store, limits, (prefix, byte_count), &admins);
+            if !self.is_refilling() {
+                self.assign_sponsor(store, limits, (prefix, byte_count), &admins);
+            } else if !admins.is_empty() {
+                self.unreviewed_feeds.insert(*upload.tangle, 0);
+            }
             chain = self.find_chain_with_room(store, prefix, byte_count, sponsor_limit);
         }
         if let Some(chain) = chain {

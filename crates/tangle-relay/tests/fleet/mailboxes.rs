@@ -20,7 +20,7 @@ impl Node for SilentNode {
 }
 
 /// Stores one message in a mailbox, and returns the three relays that have it.
-fn put_message(fleet: &mut Fleet) -> Vec<usize> {
+pub fn put_message(fleet: &mut Fleet) -> Vec<usize> {
     let host = fleet.network.add_host("newcomer:1");
     fleet.network.start_node(host, PublicKey([3; 32]), SilentNode);
     fleet.network.call_node(host, |_: &mut SilentNode, _, io| {

@@ -39,3 +39,4 @@ mod search;
 mod shards;
 mod slow_relays;
 mod stalls;
+mod stop_blockers;

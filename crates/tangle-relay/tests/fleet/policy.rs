@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tangle_core::{IdentityId, Role, SecretKey, TangleId, create_identity_root};
 use tangle_device::Contact;
-use tangle_relay::{Decision, PolicyList, RelayLimits, RelayNode, RelayOptions};
+use tangle_relay::{Decision, DecisionFloor, PolicyList, RelayLimits, RelayNode, RelayOptions};
 use tangle_virtual::HostId;
 
 use crate::fleet::{Fleet, create_key};
@@ -34,7 +34,7 @@ impl Fleet {
     }
 
     /// Starts a person with a feed of its own, to whom `admin` grants a role in `feed`.
-    fn start_invitee(&mut self, (admin, feed): (HostId, TangleId)) -> (HostId, TangleId) {
+    pub fn start_invitee(&mut self, (admin, feed): (HostId, TangleId)) -> (HostId, TangleId) {
         let device = self.start_device();
         let own_feed = self.call_device(device, |node, now| node.create_feed(now, "own", true)).unwrap();
         let contact = self.get_device(device).get_status().contact.parse().unwrap();
@@ -53,7 +53,7 @@ impl Fleet {
         (0..max_count).take_while(is_saved).count()
     }
 
-    fn start_founder(&mut self) -> (HostId, TangleId) {
+    pub fn start_founder(&mut self) -> (HostId, TangleId) {
         let (device, feeds) = self.start_author(1);
         self.list_identity(PolicyList::VouchedIdentities, device);
         (device, feeds[0])
@@ -160,4 +160,34 @@ fn a_revocation_frees_a_strangers_quota_once() {
     // The revocations themselves count under the revoking key.
     let max_bytes = (2 * LIMIT + POST_BYTES) as u64;
     assert!((0..3).all(|index| fleet.get_status(index).policy.stranger_bytes <= max_bytes), "{saved_counts:?}");
+}
+
+#[test]
+fn a_floor_drops_earlier_decisions_on_all_relays_and_refuses_those_of_an_absent_one() {
+    let (mut fleet, key) = (Fleet::start(3), create_key(2, 0));
+    let roster = fleet.roster.clone();
+    let sign_block = |seed, version| {
+        Decision::new(&roster, (PolicyList::BlockedIdentities, [seed; 32].into()), version, true).sign(&key)
+    };
+    let offer_records = |fleet: &mut Fleet, index: usize, records: Vec<u8>| {
+        let host = fleet.hosts[index];
+        fleet.network.call_node(host, |node: &mut RelayNode, now, io| node.offer_decisions(now, io, &records));
+        fleet.network.run_for(Duration::from_secs(1));
+    };
+    offer_records(&mut fleet, 0, [sign_block(1, 1), sign_block(2, 1)].concat());
+    fleet.partition_relays(&[2]);
+    offer_records(
+        &mut fleet,
+        0,
+        [sign_block(1, 5), DecisionFloor { key_generation: 0, version: 5 }.sign(&key)].concat(),
+    );
+    let expected = fleet.get_status(0).policy;
+    assert_eq!(expected.decision_count, 2);
+    offer_records(&mut fleet, 2, sign_block(3, 4));
+    fleet.network.heal_links();
+    fleet.wait_until(|fleet| (0..3).all(|index| fleet.get_status(index).policy == expected));
+    fleet.network.run_for(Duration::from_secs(1));
+    fleet.kill_relay(2);
+    fleet.start_relay(2);
+    assert_eq!(fleet.get_status(2).policy, expected);
 }

@@ -6,8 +6,8 @@ use anyhow::{Context, Result, ensure};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use tangle_core::{KeyChange, OperatorKeys, RelayInfo, Roster, SecretKey, SignedRoster};
+use tangle_relay::RelayNode;
 use tangle_relay::operator::{NetworkStatus, RelayReport};
-use tangle_relay::{RelayNode, RelayStatus};
 use tangle_store::MemoryDisk;
 use tangle_sync::Io;
 use tangle_virtual::{HostId, Stop};
@@ -160,17 +160,9 @@ impl World {
         let (status, RelayInfo { key, address, .. }) =
             (self.query_network_status(), self.machines[host.0].get_relay_info());
         let report = status.find_report(&key).filter(|report| report.relay.is_draining);
-        match &report.with_context(|| format!("{address} is not draining"))?.status {
-            Some(RelayStatus { substitute_count, channel_count, details, .. }) => ensure!(
-                (*substitute_count, *channel_count) == (0, 0) && !details.is_copying_mailboxes,
-                "the draining {address} has {substitute_count} substitute copies, {channel_count} channels and {details:?}"
-            ),
-            None => ensure!(
-                status.is_fully_replicated && !status.is_irreplaceable(&key),
-                "the stopped {address} cannot be removed: is_fully_replicated is {}",
-                status.is_fully_replicated
-            ),
-        }
+        let report = report.with_context(|| format!("{address} is not draining"))?;
+        let blocker = status.find_removal_blocker(report);
+        ensure!(blocker.is_none(), "{address} cannot be removed because of {blocker:?}: {:?}", report.status);
         Ok(())
     }
 

@@ -27,6 +27,8 @@ pub(super) struct Layout {
     pub max_records: usize,
     /// The changes of a larger bucket go to the journal, which only a [`Table`] reads.
     pub max_direct_bytes: usize,
+    /// The key that a full table takes all the same.
+    pub reserved_key: Option<&'static [u8]>,
 }
 
 const PREFIX_BYTES: usize = 15;
@@ -211,8 +213,9 @@ impl Table {
                     continue;
                 }
                 let stored = layout.find_record(&bucket, &record[..layout.key_bytes]);
-                let has_room = bucket.len() / layout.record_bytes < layout.max_bucket_records
-                    && self.record_count < layout.max_records;
+                let has_room = (bucket.len() / layout.record_bytes < layout.max_bucket_records
+                    && self.record_count < layout.max_records)
+                    || layout.reserved_key.is_some_and(|key| record.starts_with(key));
                 if stored.map_or(has_room, |stored| record > stored) && is_valid(record) {
                     self.record_count += usize::from(stored.is_none());
                     layout.insert_record(bucket.to_mut(), record);
@@ -238,6 +241,23 @@ impl Table {
         let max_journal_bytes = self.record_count * layout.record_bytes / JOURNAL_DIVISOR;
         while self.journal.get_byte_count() > max_journal_bytes && self.apply_journal_chunk(store).is_some() {}
         merged
+    }
+
+    /// Deletes the records that fail `is_kept`. The table must have no journal.
+    pub fn retain_records(&mut self, store: &mut Store, is_kept: impl Fn(&[u8]) -> bool) {
+        for index in Vec::from_iter(self.digests.keys().copied()) {
+            let bucket = self.read_bucket(store, index);
+            let kept = Vec::from_iter(bucket.chunks_exact(self.layout.record_bytes).filter(|record| is_kept(record)));
+            let (removed_count, kept) = (bucket.len() / self.layout.record_bytes - kept.len(), kept.concat());
+            self.record_count -= removed_count;
+            if kept.is_empty() {
+                self.digest = self.digest.wrapping_sub(self.digests.remove(&index).unwrap_or(0));
+                store.delete_value(&self.layout.get_bucket_name(index));
+            } else if removed_count > 0 {
+                self.update_digest(&kept);
+                self.write_bucket(store, index, kept);
+            }
+        }
     }
 
     /// Returns the records of the buckets from `first_index` on whose digests are not `digests`, until they exceed

@@ -14,6 +14,7 @@ const LAYOUT: Layout = Layout {
     max_bucket_records: 8,
     max_records: 20,
     max_direct_bytes: usize::MAX,
+    reserved_key: None,
 };
 
 fn create_table(records: &[[u8; 3]]) -> (Table, Store) {

@@ -2,11 +2,15 @@
 
 use std::path::Path;
 
+use anyhow::Context as _;
 use serde_json::json;
 use tangle_core::PublicKey;
-use tangle_relay::operator::{KeyRole, NetworkDirectory};
+use tangle_relay::operator::{KeyRole, NetworkDirectory, NetworkStatus};
 
 use crate::context::Context;
+use crate::error::create_error;
+
+const KEY_CHANGE_NOTE: &str = "the key is replaced, but `tangle network status` has yet to complete that";
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum Role {
@@ -18,7 +22,13 @@ pub enum Role {
     Status,
 }
 
-pub fn create_key(directory: &mut NetworkDirectory, role: Role, path: &Path, context: &Context) -> anyhow::Result<()> {
+pub fn create_key(
+    directory: &mut NetworkDirectory,
+    role: Role,
+    path: &Path,
+    kept_relays: &[String],
+    context: &Context,
+) -> anyhow::Result<()> {
     let (role, advice) = match role {
         Role::Operator => (KeyRole::Operator, "Use it from now on: the previous operator key no longer works."),
         Role::Backup => (
@@ -29,11 +39,36 @@ pub fn create_key(directory: &mut NetworkDirectory, role: Role, path: &Path, con
             (KeyRole::Status, "It can run `tangle network status`, `homes` and `keys`, and change nothing.")
         }
     };
-    let (key, roster_version) = (directory.create_key(role, path)?, directory.get_roster().roster.version);
+    if role != KeyRole::Operator && !kept_relays.is_empty() {
+        return Err(create_error("--keep-relay needs the role `operator`", "replace the stolen operator key first"));
+    }
+    let relays = directory.find_known_relays(kept_relays)?;
+    let (key, roster_version) = (directory.create_key(role, path, &relays)?, directory.get_roster().roster.version);
+    if !relays.is_empty() {
+        super::recovery::restore_leader(directory).context(KEY_CHANGE_NOTE)?;
+    }
+    if role != KeyRole::Status && directory.has_replaced_key() {
+        let status = directory.update_roster().context(KEY_CHANGE_NOTE)?;
+        retire_replaced_keys(directory, &status, context)?;
+    }
     let result = json!({ "key": key, "role": role, "directory": path, "roster_version": roster_version });
     context.output.print_result(&result, || {
         format!("Roster {roster_version} names the key {key}, whose network directory is {}.\n{advice}", path.display())
     })
+}
+
+pub fn retire_replaced_keys(
+    directory: &NetworkDirectory,
+    status: &NetworkStatus,
+    context: &Context,
+) -> anyhow::Result<()> {
+    if !directory.retire_replaced_keys(status).context(KEY_CHANGE_NOTE)? {
+        context.output.print_note(
+            "A relay that has missed the key change can still pass on the replaced key's blocks and vouches. Start or \
+             remove the unreachable relays, and run `tangle network status`.",
+        );
+    }
+    Ok(())
 }
 
 pub fn remove_key(directory: &mut NetworkDirectory, key: &PublicKey, context: &Context) -> anyhow::Result<()> {

@@ -117,6 +117,9 @@ enum Command {
         /// The network directory to create
         #[arg(long, value_name = "OUT")]
         output_dir: PathBuf,
+        /// After a theft: list only these relays from now on, by address or key, even if the thief has removed them
+        #[arg(long = "keep-relay", value_name = "RELAY")]
+        kept_relays: Vec<String>,
     },
     /// Remove a read-only key
     RemoveKey {
@@ -213,8 +216,8 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
         }
         Command::SetWeight { directory, relay, weight } => set_weight(&mut directory.open()?, &relay, weight, context),
         Command::Keys { directory } => keys::list_keys(&mut directory.open()?, context),
-        Command::CreateKey { network_dir, role, output_dir } => {
-            keys::create_key(&mut DirectoryArgument { network_dir }.open()?, role, &output_dir, context)
+        Command::CreateKey { network_dir, role, output_dir, kept_relays } => {
+            keys::create_key(&mut DirectoryArgument { network_dir }.open()?, role, &output_dir, &kept_relays, context)
         }
         Command::RemoveKey { directory, key } => keys::remove_key(&mut directory.open()?, &key, context),
         Command::ReissueRoster { directory, force } => reissue_roster(&mut directory.open()?, force, context),

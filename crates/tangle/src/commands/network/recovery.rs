@@ -40,6 +40,15 @@ pub fn recover_log(directory: &mut NetworkDirectory, context: &Context) -> anyho
     )
 }
 
+/// Replaces the fleet log if it has no leader, since its voters may be relays that the roster no longer lists.
+pub fn restore_leader(directory: &mut NetworkDirectory) -> anyhow::Result<()> {
+    if !wait_for_leader(directory, ELECTION_TIMEOUT)?.has_leader() {
+        directory.request_recovery()?;
+        wait_for_leader(directory, RECOVERY_TIMEOUT)?;
+    }
+    Ok(())
+}
+
 fn wait_for_leader(directory: &mut NetworkDirectory, timeout: Duration) -> anyhow::Result<NetworkStatus> {
     let deadline = Instant::now() + timeout;
     loop {

@@ -5,8 +5,9 @@ use std::time::{Duration, Instant};
 use serde_json::json;
 use tangle_core::RelayInfo;
 use tangle_relay::limits::QUORUM_COUNT;
-use tangle_relay::operator::{NetworkDirectory, NetworkStatus, OperatorError, RelayReport};
+use tangle_relay::operator::{NetworkDirectory, NetworkStatus, OperatorError, RelayReport, StopBlocker};
 
+use super::status::describe_blocker;
 use super::{POLL_INTERVAL, fetch_newest_roster};
 use crate::context::Context;
 use crate::output::escape_line;
@@ -86,31 +87,29 @@ fn wait_for_handoff(directory: &mut NetworkDirectory, relay: &RelayInfo, context
 
 /// Returns `None` once the relay has handed off everything or, if it is down, the others have restored its copies.
 fn describe_remaining_work(status: &NetworkStatus, report: &RelayReport) -> Option<String> {
-    Some(match &report.status {
-        Some(relay) if relay.substitute_count == 0 && relay.details.is_copying_mailboxes => {
-            "The relay has yet to hand off its pending invite messages.".to_owned()
-        }
-        Some(relay) if relay.substitute_count == 0 && relay.channel_count == 0 => return None,
-        Some(relay) => format!(
+    Some(match (&report.status, status.find_removal_blocker(report)?) {
+        (Some(relay), StopBlocker::TangleCopies) => format!(
             "The relay has yet to hand off {} feeds and identity logs, each to three relays of which two are its homes.",
             relay.substitute_count
         ),
-        None if status.may_have_unreachable_tangles => {
-            "The unreachable relays may have the only copies of some feeds. \
+        (Some(_), StopBlocker::MailboxCopies) => "The relay has yet to hand off its pending invite messages.".to_owned(),
+        (Some(_), _) => "Two other relays have yet to copy the relay's blocks, vouches and sponsors.".to_owned(),
+        (None, StopBlocker::UncountedTangles) => "The unreachable relays may have the only copies of some feeds. \
             Start them, or give up this relay's copies with --force."
-                .to_owned()
-        }
-        None if status.is_irreplaceable(&report.relay.key) => {
+            .to_owned(),
+        (None, StopBlocker::UnreachableCopies) if status.is_irreplaceable(&report.relay.key) => {
             "The relay is unreachable, and may have the only copies of posts or files that it saved together with a \
             relay that is down or has a new disk. Start it, or give up its copies with --force."
                 .to_owned()
         }
-        None if status.is_fully_replicated => return None,
-        None if status.is_awaiting_upgrade => {
+        (None, StopBlocker::Upgrade) => {
             "The relay is unreachable, and its copies of deleted posts cannot be restored until all others are upgraded."
                 .to_owned()
         }
-        None => format!("The relay is unreachable, and {} feeds are short of copies.", status.under_replicated_count),
+        (None, StopBlocker::TangleCopies) => {
+            format!("The relay is unreachable, and {} feeds are short of copies.", status.under_replicated_count)
+        }
+        (None, blocker) => format!("The relay is unreachable, and {}.", describe_blocker(blocker).0),
     })
 }
 

@@ -3,9 +3,10 @@
 use std::fmt::Write;
 use std::time::{Duration, Instant};
 
+use anyhow::Context as _;
 use serde_json::json;
 use tangle_relay::limits::QUORUM_COUNT;
-use tangle_relay::operator::{NetworkDirectory, NetworkStatus, OperatorError, RelayReport};
+use tangle_relay::operator::{NetworkDirectory, NetworkStatus, OperatorError, RelayReport, StopBlocker};
 use tangle_relay::{HostStatus, RelayStatus, SlowResource, is_clock_wrong};
 
 use super::POLL_INTERVAL;
@@ -15,6 +16,10 @@ use crate::output::escape_line;
 
 pub fn show_status(directory: &mut NetworkDirectory, wait: Option<Duration>, context: &Context) -> anyhow::Result<()> {
     let start = Instant::now();
+    let key_creation = directory.resume_key_creation();
+    if let Ok(Some(path)) = &key_creation {
+        context.output.print_note(&format!("Completed the interrupted creation of the key in {}.", path.display()));
+    }
     let mut status = directory.sync_with_relays()?;
     while !status.is_fully_replicated && wait.is_some_and(|timeout| start.elapsed() < timeout) {
         std::thread::sleep(POLL_INTERVAL);
@@ -43,16 +48,37 @@ pub fn show_status(directory: &mut NetworkDirectory, wait: Option<Duration>, con
         ));
     }
     status.check_roster()?;
-    match wait {
+    key_creation.context("an interrupted `tangle network create-key` is not complete")?;
+    super::keys::retire_replaced_keys(directory, &status, context)?;
+    match wait.zip(status.find_stop_blocker().map(describe_blocker)) {
         _ if status.reachable_count == 0 => Err(OperatorError::Unreachable.into()),
-        Some(timeout) if !status.is_fully_replicated => Err(create_error(
-            format!("the network is not fully replicated after {}", humantime::format_duration(timeout)),
-            match status.is_awaiting_upgrade {
-                true => "upgrade the remaining relays one at a time, with their disks",
-                false => "keep all other relays running, and restore those that are unreachable or not ready",
-            },
+        Some((timeout, (cause, hint))) => Err(create_error(
+            format!("the network is not fully replicated after {}: {cause}", humantime::format_duration(timeout)),
+            hint,
         )),
-        _ => Ok(()),
+        None => Ok(()),
+    }
+}
+
+/// Returns the cause and a hint.
+pub fn describe_blocker(blocker: StopBlocker) -> (&'static str, &'static str) {
+    let hint = "keep all other relays running, and restore those that are unreachable or not ready";
+    match blocker {
+        StopBlocker::UncountedTangles => ("some feeds may be on the unreachable relays alone", hint),
+        StopBlocker::UnreachableCopies => ("saved posts may have no reachable copy", hint),
+        StopBlocker::TangleCopies => ("feeds are short of copies", hint),
+        StopBlocker::MailboxCopies => ("invite messages and push registrations are being copied", hint),
+        StopBlocker::TableCopies => ("blocks, vouches and sponsors are being copied", hint),
+        StopBlocker::UnreadyRelay => ("a relay is not ready, or does not reach all others that answer", hint),
+        StopBlocker::FleetLog => ("the fleet log has no leader, or a change of it is due", hint),
+        StopBlocker::Upgrade => (
+            "deleted posts may lack their retained copies",
+            "upgrade the remaining relays one at a time, with their disks",
+        ),
+        StopBlocker::DampedRelay => (
+            "the fleet log still excludes a relay that has failed repeatedly",
+            "keep all relays running, and wait until it is included again",
+        ),
     }
 }
 
@@ -121,6 +147,7 @@ fn describe_role(status: &NetworkStatus, report: &RelayReport) -> &'static str {
     match status.fleet_log.as_ref().filter(|log| log.excluded_relays.contains(&report.relay.key)) {
         Some(log) if log.damped_relays.contains(&report.relay.key) => "; excluded for a while, since it keeps failing",
         Some(_) => "; excluded",
+        None if status.lacks_table_copies(report) => "; yet to copy another relay's blocks, vouches and sponsors",
         None => "",
     }
 }
