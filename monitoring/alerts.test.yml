@@ -53,7 +53,8 @@ tests:
     input_series:
       - { series: 'tangle_relay_ready{job="tangle-relay",instance="a"}', values: 1x6 }
       - { series: 'tangle_relay_fleet_log_has_leader{job="tangle-relay",instance="a"}', values: 0x10 }
-      - { series: 'tangle_relay_fleet_log_view{job="tangle-relay",instance="a"}', values: 3x10 }
+      - { series: 'tangle_relay_fleet_log_started{job="tangle-relay",instance="a"}', values: 1x10 }
+      - { series: 'tangle_relay_fleet_log_view{job="tangle-relay",instance="a"}', values: 0x10 }
     promql_expr_test:
       - { eval_time: 4m, expr: 'count by (alertname) (ALERTS{alertstate="firing"})', exp_samples: [] }
       - { eval_time: 6m, expr: 'count by (alertname) (ALERTS{alertstate="firing"})', exp_samples: [{ labels: '{alertname="TangleFleetLogHasNoLeader"}', value: 1 }] }
@@ -74,6 +75,14 @@ tests:
     promql_expr_test:
       - { eval_time: 14m, expr: 'count by (alertname) (ALERTS{alertstate="firing"})', exp_samples: [] }
       - { eval_time: 16m, expr: 'count by (alertname) (ALERTS{alertstate="firing"})', exp_samples: [{ labels: '{alertname="TangleRostersDiffer"}', value: 1 }] }
+  - name: TangleRosterForked
+    interval: 1m
+    input_series:
+      - { series: 'tangle_relay_ready{job="tangle-relay",instance="a"}', values: 0x6 }
+      - { series: 'tangle_relay_roster_forked{job="tangle-relay",instance="a"}', values: 1x10 }
+    promql_expr_test:
+      - { eval_time: 4m, expr: 'count by (alertname) (ALERTS{alertstate="firing"})', exp_samples: [] }
+      - { eval_time: 6m, expr: 'count by (alertname) (ALERTS{alertstate="firing"})', exp_samples: [{ labels: '{alertname="TangleRosterForked"}', value: 1 }] }
   - name: TangleRelayDown
     interval: 1m
     input_series:

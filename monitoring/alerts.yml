@@ -19,7 +19,8 @@ groups:
         annotations:
           summary: Two relays were lost together, and the feeds that they share are not current
       - alert: TangleFleetLogHasNoLeader
-        expr: max(tangle_relay_fleet_log_has_leader) == 0 and max(tangle_relay_fleet_log_view) > 0
+        # A relay of 5e1c89f8 has only the view, which is 0 before the log starts.
+        expr: max(tangle_relay_fleet_log_has_leader) == 0 and max(tangle_relay_fleet_log_started or tangle_relay_fleet_log_view) > 0
         for: 5m
         labels: { severity: critical }
         annotations:
@@ -36,6 +37,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The running relays use different rosters
+      - alert: TangleRosterForked
+        expr: max(tangle_relay_roster_forked) > 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: The roster has forked, and no feed is current
   - name: tangle-relay
     rules:
       - alert: TangleRelayDown

@@ -102,10 +102,21 @@ impl Enrolment {
     /// Keeps the settings and comments of the file.
     fn append_roster(&self, signed_roster: &SignedRoster) -> Result<(), ConfigError> {
         let table = toml::to_string(&RosterTable { signed_roster }).map_err(std::io::Error::other);
-        let text = table.and_then(|table| Ok(format!("{}\n{table}", std::fs::read_to_string(&self.path)?)));
-        let result = text.and_then(|text| tangle_store::write_secret_file(&self.path, text.as_bytes()));
+        let result = table.and_then(|table| {
+            let text = std::fs::read_to_string(&self.path)?;
+            // A file that is mounted by itself, or whose directory is read-only, cannot be replaced.
+            tangle_store::write_secret_file(&self.path, format!("{text}\n{table}").as_bytes())
+                .or_else(|_| append_in_place(&self.path, text.len() as u64, &format!("\n{table}")))
+        });
         result.map_err(|cause| ConfigError::Write { path: self.path.clone(), cause })
     }
+}
+
+/// Writes `text` at `offset`, and removes a partial write.
+fn append_in_place(path: &Path, offset: u64, text: &str) -> std::io::Result<()> {
+    let file = std::fs::OpenOptions::new().write(true).open(path)?;
+    let result = std::os::unix::fs::FileExt::write_all_at(&file, text.as_bytes(), offset);
+    result.inspect_err(|_| drop(file.set_len(offset))).and_then(|()| file.sync_all())
 }
 
 /// Reports each address's roster, or `None` if its connection ends without one.

@@ -63,9 +63,11 @@ pub struct RelayStatus {
     /// This relay's wall clock minus the median of the relays' clocks; `None` until another relay has reported.
     pub clock_offset_ms: Option<i64>,
     pub counters: Counters,
-    /// These two are only for the relay's own metrics.
+    /// These three are only for the relay's own metrics.
     #[serde(skip)]
     pub is_undialable: bool,
+    #[serde(skip)]
+    pub has_forked_roster: bool,
     #[serde(skip)]
     pub policy: PolicyStatus,
     #[serde(skip)]

@@ -144,6 +144,7 @@ impl Roles {
             damage_count: statistics.damage_count,
             counters,
             is_undialable: self.dial_check.is_undialable(),
+            has_forked_roster: self.replication.get_forked_roster().is_some(),
             policy: self.home.admission.network_policy.get_status(engine.get_store(), limits),
             fleet: Some(mesh.fleet.get_status(now)),
             host: Some(HostStatus { release: env!("CARGO_PKG_VERSION").to_owned(), free_bytes: self.free_bytes }),

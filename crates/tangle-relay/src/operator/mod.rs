@@ -6,6 +6,7 @@ mod changes;
 mod client;
 mod compaction;
 mod directory;
+mod entries;
 mod keys;
 mod pending_key;
 mod policy;
@@ -16,7 +17,7 @@ mod status;
 
 use std::path::PathBuf;
 
-use tangle_core::{PublicKey, RosterError};
+use tangle_core::{PublicKey, RosterError, TangleId};
 use tangle_net::NetError;
 
 pub use self::address::{RelayAddress, parse_weight};
@@ -86,6 +87,12 @@ pub enum OperatorError {
         "only {reachable_count} of the {relay_count} named relays answered, so nothing was changed; start most of them"
     )]
     NamedRelaysUnreachable { reachable_count: usize, relay_count: usize },
+    #[error("{0} is a feed and no identity, so nothing was changed; `tangle feed members` prints identities' IDs")]
+    NotAnIdentity(TangleId),
+    #[error("{0} is an identity and no feed, so nothing was changed; use `block identity` for it")]
+    NotAFeed(TangleId),
+    #[error("the relays did not read {0} in time, so nothing was changed; repeat the command")]
+    UnreadableTangle(TangleId),
     #[error("the roster would have the address {0} twice")]
     RepeatedAddress(String),
     #[error("the roster has no relay with the address or key {0:?}; `tangle network status` lists them")]

@@ -65,7 +65,7 @@ impl Node for RequestNode {
 
 impl NetworkDirectory {
     /// Returns the answers of the roster's relays, or of the one with `only_key`. Fails if there is none.
-    fn send_request(
+    pub(super) fn send_request(
         &self,
         only_key: Option<PublicKey>,
         request: OperatorRequest,

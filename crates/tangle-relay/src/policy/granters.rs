@@ -1,5 +1,7 @@
 //! The feeds of this relay in which a stranger has granted roles. Those grants vouch once that stranger is vouched for.
 
+use std::collections::BTreeSet;
+
 use tangle_core::{IdPrefix, TangleId};
 use tangle_store::Store;
 
@@ -24,6 +26,11 @@ impl UnvouchedGranters {
             store.put_value(&key, Vec::new());
             self.entry_count += 1;
         }
+    }
+
+    pub fn list_granters(&self, store: &Store) -> BTreeSet<IdPrefix> {
+        let entries = store.list_values(ENTRY_PREFIX).into_iter();
+        entries.filter_map(|(key, _)| key[ENTRY_PREFIX.len()..].first_chunk().copied()).collect()
     }
 
     pub fn list_feeds(&self, store: &Store, granter: &IdPrefix) -> Vec<TangleId> {

@@ -28,7 +28,7 @@ pub(crate) use self::exchange::TableMessage;
 use self::granters::UnvouchedGranters;
 use self::ledger::{Account, Ledger};
 pub use self::operator::SponsorReport;
-pub(crate) use self::operator::{OperatorAnswer, OperatorRequest};
+pub(crate) use self::operator::{OperatorAnswer, OperatorRequest, TangleDescription};
 use self::upgrade::UpgradeScan;
 pub(crate) use self::vouching::list_granters;
 use crate::context::Context;
@@ -97,6 +97,8 @@ pub(crate) struct NetworkPolicy {
     pending_answers: Vec<(BarrierId, ConnectionId, OperatorAnswer)>,
     /// Whether decisions have changed since the last tick.
     has_new_decisions: bool,
+    /// Whether one of them may have completed the chains of its subject's invitees.
+    has_restored_chains: bool,
     comparison_time: Duration,
     comparison_count: usize,
     stranger_refusal_count: u64,
@@ -120,6 +122,7 @@ impl NetworkPolicy {
             outdated_channels: Vec::new(),
             pending_answers: Vec::new(),
             has_new_decisions: false,
+            has_restored_chains: true,
             comparison_time: Duration::ZERO,
             comparison_count: 0,
             stranger_refusal_count: 0,
@@ -235,14 +238,17 @@ impl NetworkPolicy {
             tracing::info!(?new_floor, "dropping the operator's earlier decisions");
             self.decisions.table.retain_records(store, |record| new_floor.admits(record));
             merged.retain(|record| new_floor.admits(record));
-            self.has_new_decisions = true;
+            (self.has_new_decisions, self.has_restored_chains) = (true, true);
         }
         for Decision { id, list, is_listed, .. } in decision::iterate_decisions(&merged.concat()) {
             tracing::info!(%id, ?list, is_listed, "applied a decision of the operator");
             self.has_new_decisions = true;
             match list {
                 PolicyList::BlockedFeeds => context.engine.close_tangle(context.io, &id, CloseReason::Resync),
-                _ => self.handle_vouched(context.engine.get_store_mut(), &context.options.limits, id.get_prefix()),
+                _ => {
+                    self.handle_vouched(context.engine.get_store_mut(), &context.options.limits, id.get_prefix());
+                    self.has_restored_chains |= is_listed == (list == PolicyList::VouchedIdentities);
+                }
             }
         }
     }
@@ -279,6 +285,9 @@ impl NetworkPolicy {
 
     /// Returns whether decisions have changed, so that the gateway must check its sessions.
     pub fn handle_tick(&mut self, context: &mut Context) -> bool {
+        if std::mem::take(&mut self.has_restored_chains) {
+            self.review_granters(context.engine.get_store_mut(), &context.options.limits);
+        }
         self.continue_reads(context);
         self.sponsors.push_records(context, &std::mem::take(&mut self.unsent_records));
         self.sponsors.table.handle_tick(context.engine.get_store_mut());

@@ -1,10 +1,11 @@
 //! The relay's end of `tangle network block`, `vouch`, `policy` and `sponsors`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::task::Poll;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tangle_core::{IdPrefix, IdentityId, TangleId};
+use tangle_core::{Graph, IdPrefix, IdentityId, TangleId};
 use tangle_store::{BarrierId, Store};
 use tangle_sync::{ConnectionId, send_relay_message};
 
@@ -14,6 +15,9 @@ use super::{DecisionFloor, NetworkPolicy, PolicyMessage, decision};
 use crate::context::Context;
 use crate::limits::{MAX_SPONSOR_DEPTH, TABLE_PAGE_BYTES};
 use crate::message::RelayMessage;
+
+/// A feed has several successors only after concurrent conversions.
+const MAX_DESCRIBED_SUCCESSORS: usize = 8;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum OperatorRequest {
@@ -26,6 +30,8 @@ pub(crate) enum OperatorRequest {
     Sponsors(IdentityId),
     /// Asks for the stored tangles whose IDs start with this text.
     FindTangles(String),
+    /// A relay of 5e1c89f8 closes the connection at this one.
+    DescribeTangles(Vec<TangleId>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -42,6 +48,37 @@ pub(crate) enum OperatorAnswer {
     Sponsors(Vec<SponsorReport>),
     /// At most two.
     Tangles(Vec<TangleId>),
+    /// Of the stored ones among the requested tangles. The operator asks again for those that are `loading`.
+    Descriptions {
+        tangles: Vec<TangleDescription>,
+        loading: Vec<TangleId>,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct TangleDescription {
+    pub id: TangleId,
+    pub is_feed: bool,
+    /// The feeds that this one claims to be converted from or to.
+    pub linked_ids: BTreeSet<TangleId>,
+}
+
+fn describe_tangles(store: &mut Store, ids: Vec<TangleId>) -> OperatorAnswer {
+    let (mut tangles, mut loading) = (Vec::new(), Vec::new());
+    for id in ids {
+        let describe_graph = |graph: &Graph| {
+            let successors = graph.list_successors().into_iter().chain(graph.list_superseded_successors());
+            let linked_ids = successors.take(MAX_DESCRIBED_SUCCESSORS).chain(graph.get_predecessor()).collect();
+            graph.get_root().map(|_| TangleDescription { id, is_feed: graph.is_feed(), linked_ids })
+        };
+        if store.contains_tangle(&id) {
+            match store.try_read(|store| store.read_graph(&id, describe_graph)) {
+                Poll::Ready(result) => tangles.extend(result.ok().flatten()),
+                Poll::Pending => loading.push(id),
+            }
+        }
+    }
+    OperatorAnswer::Descriptions { tangles, loading }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,6 +125,7 @@ impl NetworkPolicy {
                 let tangles = context.engine.get_store().list_tangles().into_iter();
                 OperatorAnswer::Tangles(tangles.filter(|id| id.to_string().starts_with(&prefix)).take(2).collect())
             }
+            OperatorRequest::DescribeTangles(ids) => describe_tangles(context.engine.get_store_mut(), ids),
             OperatorRequest::Sponsors(identity) => {
                 OperatorAnswer::Sponsors(self.list_sponsors(context.engine.get_store(), identity))
             }

@@ -109,6 +109,15 @@ impl NetworkPolicy {
         self.unreviewed_feeds.extend(feeds.into_iter().map(|feed| (feed, 0)));
     }
 
+    /// Passes the vouching on from each admin who was a stranger at a grant, and is none any more.
+    pub(super) fn review_granters(&mut self, store: &mut Store, limits: &RelayLimits) {
+        for granter in self.granters.list_granters(store) {
+            if find_chain(&self.sponsors.table, store, granter).is_some() {
+                self.handle_vouched(store, limits, granter);
+            }
+        }
+    }
+
     /// Takes a committed grant of `admin` to `subjects`. It can be repeated after an error.
     pub fn handle_grant(
         &mut self,

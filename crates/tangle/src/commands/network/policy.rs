@@ -85,7 +85,11 @@ pub(super) fn run(command: Command, context: &Context) -> anyhow::Result<()> {
             context.output.print_note(&format!("{id} was no {}; see `tangle network policy`.", describe_list(list)));
         }
     }
-    let confirmed_count = directory.change_list(list, &ids, is_listed)?;
+    let entries = directory.resolve_entries(list, &ids, is_listed)?;
+    let confirmed_count = directory.change_list(list, &entries, is_listed)?;
+    for id in &entries[ids.len()..] {
+        context.output.print_note(&format!("{verb} {id} too, which is another ID of a converted feed."));
+    }
     let relay_count = directory.get_roster().roster.relays.len();
     context.output.print_result(&json!({ "confirmed_count": confirmed_count, "relay_count": relay_count }), || {
         let subject = match (&ids[..], list) {

@@ -65,7 +65,9 @@ pub fn describe_blocker(blocker: StopBlocker) -> (&'static str, &'static str) {
     let hint = "keep all other relays running, and restore those that are unreachable or not ready";
     match blocker {
         StopBlocker::UncountedTangles => ("some feeds may be on the unreachable relays alone", hint),
-        StopBlocker::UnreachableCopies => ("saved posts may have no reachable copy", hint),
+        StopBlocker::UnreachableCopies => {
+            ("saved posts may have no reachable copy", "start, upgrade or remove the absent relays")
+        }
         StopBlocker::TangleCopies => ("feeds are short of copies", hint),
         StopBlocker::MailboxCopies => ("invite messages and push registrations are being copied", hint),
         StopBlocker::TableCopies => ("blocks, vouches and sponsors are being copied", hint),
