@@ -10,9 +10,10 @@ import shutil
 import sys
 import time
 
-from admission import read_metrics, restart_with_metrics
 from harness import Network, require
 from roster_forks import add_relay, require_success, run_only, wait_for_fork
+
+from admission import read_metrics, restart_with_metrics
 
 with Network(3) as network:
     directory, copy, relays = network.directory / "config", network.directory / "copy", list(network.relays)

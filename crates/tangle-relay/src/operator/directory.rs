@@ -148,6 +148,7 @@ impl NetworkDirectory {
         {
             status = self.renumber_roster().and_then(|()| self.update_roster())?;
         }
+        self.release_sole_holders(&status)?;
         if self.admit_provisional_relays(&status)? { self.sync_with_relays() } else { Ok(status) }
     }
 

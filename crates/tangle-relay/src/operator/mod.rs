@@ -13,6 +13,7 @@ mod policy;
 mod provisional;
 mod readmission;
 mod reissue;
+mod sole_holders;
 mod status;
 
 use std::path::PathBuf;

@@ -15,6 +15,8 @@ use crate::output::escape_line;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 /// The most relays that a note names.
 const MAX_NAMED_RELAYS: usize = 10;
+const IRREPLACEABLE_NOTE: &str = "The relay is unreachable, and may have the only copies of posts or files that it saved \
+    together with a relay that is down, has a new disk or was removed. Start it, or give up its copies with --force.";
 
 pub fn remove_relay(
     directory: &mut NetworkDirectory,
@@ -28,12 +30,11 @@ pub fn remove_relay(
         let effect = "Shut it down: devices accept its certificate until that expires.";
         return print_change(directory, &relay, ("Withdrew the provisional relay", effect), context);
     }
-    fetch_newest_roster(directory)?;
+    let status = fetch_newest_roster(directory)?;
     let relay = directory.find_relay(name)?;
     directory.drain_relay(&relay.key, is_forced)?;
-    if !is_forced {
-        wait_for_handoff(directory, &relay, context)?;
-    }
+    let status = if is_forced { status } else { wait_for_handoff(directory, &relay, context)? };
+    directory.record_sole_holders(&status, &relay.key)?;
     directory.remove_relay(&relay.key, is_forced)?;
     match directory.sync_with_relays()?.count_saving_relays() {
         ..QUORUM_COUNT => context.output.print_note("No post can be saved until you start or add another relay."),
@@ -65,14 +66,21 @@ fn print_change(
     })
 }
 
-fn wait_for_handoff(directory: &mut NetworkDirectory, relay: &RelayInfo, context: &Context) -> anyhow::Result<()> {
+/// Returns the status that allows the removal.
+fn wait_for_handoff(
+    directory: &mut NetworkDirectory,
+    relay: &RelayInfo,
+    context: &Context,
+) -> anyhow::Result<NetworkStatus> {
     let mut progress_time = Instant::now() + PROGRESS_INTERVAL;
     loop {
         let status = fetch_newest_roster(directory)?;
         status.check_roster()?;
         let report = status.find_report(&relay.key).filter(|report| report.relay.is_draining);
         let report = report.ok_or_else(|| OperatorError::NotDraining(relay.address.clone()))?;
-        let Some(note) = describe_remaining_work(&status, report) else { return Ok(()) };
+        let is_sole_holder = report.status.is_none() && directory.list_sole_holders()?.contains(&relay.key);
+        let note = is_sole_holder.then(|| IRREPLACEABLE_NOTE.to_owned());
+        let Some(note) = note.or_else(|| describe_remaining_work(&status, report)) else { return Ok(status) };
         if Instant::now() >= progress_time {
             progress_time = Instant::now() + PROGRESS_INTERVAL;
             context.output.print_note(&format!(
@@ -98,9 +106,7 @@ fn describe_remaining_work(status: &NetworkStatus, report: &RelayReport) -> Opti
             Start them, or give up this relay's copies with --force."
             .to_owned(),
         (None, StopBlocker::UnreachableCopies) if status.is_irreplaceable(&report.relay.key) => {
-            "The relay is unreachable, and may have the only copies of posts or files that it saved together with a \
-            relay that is down or has a new disk. Start it, or give up its copies with --force."
-                .to_owned()
+            IRREPLACEABLE_NOTE.to_owned()
         }
         (None, StopBlocker::Upgrade) => {
             "The relay is unreachable, and its copies of deleted posts cannot be restored until all others are upgraded."
