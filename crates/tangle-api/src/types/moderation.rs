@@ -33,7 +33,7 @@ pub struct JoinDecisionRequest {
     #[serde(deserialize_with = "crate::extract::deserialize_list")]
     pub identities: Vec<String>,
     pub is_approved: bool,
-    /// Decides only the requests for this role. Without it, an approval is for the lowest role of the feed's open invites
+    /// Decides only the requests for this role. Without it, an approval is for the lowest role of the feed's unexpired invites
     /// that need one, and a decline is for all roles.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub role: Option<Role>,

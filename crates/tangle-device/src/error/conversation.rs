@@ -9,7 +9,7 @@ define_error! {
         OwnIdentity => (InvalidInput, "own_identity"),
         #[error("you have blocked {identity}; unblock them first")]
         Blocked { identity: IdentityId } => (Conflict, "person_blocked"),
-        #[error("{identity} is no longer in this conversation, so a post would not reach them; start a new conversation")]
+        #[error("{identity} has ended this conversation, so a post would not reach them; write to them through a feed that you both follow")]
         Ended { identity: IdentityId } => (Conflict, "conversation_ended"),
         #[error("this device knows no personal feed of {identity}")]
         NoPersonalFeed { identity: IdentityId } => (NotFound, "no_personal_feed"),

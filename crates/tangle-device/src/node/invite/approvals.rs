@@ -139,7 +139,7 @@ impl DeviceNode {
     /// spend the uses.
     ///
     /// A person can replace a request after an admin has listed it. So an approval without `role` is for the lowest role
-    /// of the feed's open invites that need one.
+    /// of the feed's unexpired invites that need one, also if they are used up or withdrawn.
     pub fn decide_joins_for_role(
         &mut self,
         now: Time,
@@ -155,7 +155,7 @@ impl DeviceNode {
         let now_ms = self.context.clock.get_time_ms(now);
         let records = tangles.iter().flat_map(|tangle| self.invites.ledger.iterate_feed_records(*tangle));
         let lowest_role = records
-            .filter(|(_, record)| record.declined_tags.is_some() && record.get_state(now_ms) == InviteState::Open)
+            .filter(|(_, record)| record.declined_tags.is_some() && now_ms < record.terms.expires_ms)
             .map(|(_, record)| record.terms.role)
             .min();
         let selected_role = role.or(lowest_role.filter(|_| is_approved));

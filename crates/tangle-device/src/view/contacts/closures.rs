@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tangle_core::{Graph, IdentityId, KeyLevel, PostFormat, PostId, TangleId};
+use tangle_core::{Graph, IdentityId, KeyLevel, PostFormat, PostId, Role, TangleId};
 use tangle_store::Store;
 use tangle_sync::Time;
 
@@ -37,8 +37,17 @@ fn has_seen(graph: &Graph, closure: u32, message: u32) -> bool {
     if graph.format() == PostFormat::V2 { message < closure } else { graph.is_in_past(message, closure) }
 }
 
+fn is_labelled(graph: &Graph, index: u32) -> bool {
+    graph.is_concurrent_with_loss_of_role(index, Role::Reader)
+}
+
+/// Only the message of a live device comes with a follow that counts.
 fn has_written_after(graph: &Graph, identity: &IdentityId, closure: u32) -> bool {
-    graph.list_content_by(identity, closure).into_iter().rev().any(|message| graph.is_in_past(closure, message))
+    graph.list_content_by(identity, closure).into_iter().rev().any(|message| {
+        graph.get_proven_rights(message).0 > KeyLevel::App
+            && !is_labelled(graph, message)
+            && graph.is_in_past(closure, message)
+    })
 }
 
 fn has_unseen_message(graph: &Graph, identity: &IdentityId, closure: u32) -> bool {
@@ -51,7 +60,12 @@ impl DeviceNode {
     /// Tells whether `feed` is a conversation whose other person has left it, or has closed it and not written since.
     pub fn has_conversation_ended(&mut self, feed: TangleId) -> Result<bool> {
         let Some(peer) = self.find_peer(feed)? else { return Ok(false) };
-        Ok(!self.has_both_members(feed, peer)? || self.find_last_closure(feed, peer)?.is_some())
+        if !self.has_both_members(feed, peer)? {
+            return Ok(true);
+        }
+        // A revoked key's closure still causes a request, since its unfollow may count.
+        let Some((index, _)) = self.find_last_closure(feed, peer)? else { return Ok(false) };
+        Ok(self.get_store_mut().read_graph(&feed, |graph| !is_labelled(graph, index))?)
     }
 
     /// Answers the requests for the earlier closures of `feed`, which would otherwise be listed after an unfollow.
@@ -86,7 +100,11 @@ impl DeviceNode {
             // An unreadable name must not stop a feed's posts.
             Ok(None) | Err(_) => return Ok(false),
         };
-        if self.get_store_mut().read_uncommitted_graph(&feed, |graph| graph.get_role(&peer).is_none())? {
+        if self.get_store_mut().read_uncommitted_graph(&feed, |graph| graph.get_role(&peer).is_none())?
+            || self.has_conversation_ended(feed)?
+                && self.context.identity.is_live_device()
+                && !self.has_shared_feed(peer)?
+        {
             return Err(ConversationError::Ended { identity: peer }.into());
         }
         Ok(self.find_last_closure(feed, self.get_identity())?.is_some())
@@ -94,7 +112,7 @@ impl DeviceNode {
 
     /// Takes a `tangle` that has new posts or bodies.
     pub(crate) fn schedule_resumption(&mut self, tangle: TangleId) {
-        if self.has_conversation_name(&tangle) {
+        if self.has_conversation_name(&tangle) && self.get_store().contains_tangle(&tangle) {
             self.resumptions.due_feeds.insert(tangle);
         }
     }
@@ -106,7 +124,9 @@ impl DeviceNode {
         }
         if !self.resumptions.has_started && self.is_feed_list_read() {
             self.resumptions.has_started = true;
-            self.list_followed_feeds().into_iter().for_each(|feed| self.schedule_resumption(feed));
+            for feed in [self.list_followed_feeds(), self.list_unfollowed_feeds()].concat() {
+                self.schedule_resumption(feed);
+            }
         }
         for feed in self.resumptions.due_feeds.clone() {
             if self.is_feed_followed(&feed) && self.is_downloading(&feed) {
@@ -123,11 +143,12 @@ impl DeviceNode {
     }
 
     fn request_resumption(&mut self, now: Time, feed: TangleId) -> Result<()> {
-        let is_open = self.is_feed_followed(&feed) && self.get_successors().resolve_feed(feed) == feed;
+        let is_open = !self.is_feed_left(&feed) && self.get_successors().resolve_feed(feed) == feed;
         let Some(peer) = (if is_open { self.find_peer(feed)? } else { None }) else { return Ok(()) };
         let Some((index, closure)) = self.find_last_closure(feed, peer)? else { return Ok(()) };
         let identity = self.get_identity();
         if self.has_both_members(feed, peer)?
+            && !self.list_blocked_people()?.contains_key(&peer)
             && self.get_store_mut().read_graph(&feed, |graph| has_unseen_message(graph, &identity, index))?
         {
             self.send_request_once(now, peer, RequestKind::Resumption { feed, closure }, None)?;

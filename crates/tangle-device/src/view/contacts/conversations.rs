@@ -290,6 +290,13 @@ impl DeviceNode {
         }
     }
 
+    pub(super) fn has_shared_feed(&mut self, peer: IdentityId) -> Result<bool> {
+        match self.select_shared_feed(peer, None) {
+            Err(crate::Error::Conversation(_)) => Ok(false),
+            result => result.map(|_| true),
+        }
+    }
+
     fn select_shared_feed(&mut self, peer: IdentityId, named_feed: Option<TangleId>) -> Result<TangleId> {
         for feed in self.list_feeds_of(peer)?.into_iter().filter(|feed| named_feed.is_none_or(|named| named == *feed)) {
             if self.context.find_role(feed)?.is_some() && self.find_peer(feed)?.is_none() {
