@@ -53,7 +53,7 @@ fn run_theft(world: &mut World) -> Result<()> {
             if has_file { files::check_download(world, host, (feed, id)) } else { Ok(()) }
         })??;
     }
-    *world.outcome.counts.entry("checked_thefts").or_default() += 1;
+    *world.outcome.counts.entry("checked_own-copies").or_default() += 1;
     world.check_convergence()
 }
 
