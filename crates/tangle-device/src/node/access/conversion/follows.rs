@@ -35,11 +35,9 @@ impl DeviceNode {
         }
         for (predecessor, successor) in std::mem::take(&mut self.access.conversions.provisional_follows) {
             self.run_step(now, successor, "settle a provisional follow", move |node, now| {
-                if !node.is_feed_followed(&predecessor) && node.is_feed_followed(&successor) {
-                    match node.feed_list.is_left(&predecessor) {
-                        true => node.feed_list.leave(&mut node.context, now, successor)?,
-                        false => node.feed_list.unfollow(&mut node.context, now, successor)?,
-                    }
+                // A leave would delete posts that the device has shown, and no command has named the successor.
+                if !node.is_feed_followed(&predecessor) {
+                    node.unfollow_partner(now, successor)?;
                 }
                 PROVISIONAL_FOLLOWS.delete(node.context.get_store_mut(), &predecessor.0);
                 Ok(())
