@@ -167,14 +167,24 @@ impl Graph {
         }
     }
 
-    /// Lists the grants that `author` has signed, each with its subject and role.
-    pub fn list_issued_grants(&self, author: &IdentityId) -> Vec<(PostId, Member)> {
-        let posts = self.iterate_posts_by(author).take_while(|_| self.has_been_admin(author));
-        let describe_grant = |post: &crate::VerifiedPost| match post.kind() {
-            Kind::Grant { identities, role } => Some((post.id(), Member { identity: identities[0], role: *role })),
-            _ => None,
+    /// Lists the grants that `author` has signed, each with its subject and role, and with the ID of its dense post unless that
+    /// is a copy.
+    pub fn list_issued_grants(&self, author: &IdentityId) -> Vec<(PostId, Member, Option<PostId>)> {
+        let describe_grant = |index: u32| {
+            let post = self.get_control_post(index)?;
+            let Kind::Grant { identities, role } = post.kind() else { return None };
+            let dense_post = self.get_control_post(self.get_original_grant(index))?;
+            let original = ControlField::Source.find_id(dense_post).is_none().then(|| dense_post.id());
+            Some((post.id(), Member { identity: identities[0], role: *role }, original))
         };
-        posts.filter_map(|index| describe_grant(self.get_control_post(index)?)).collect()
+        self.iterate_posts_by(author).take_while(|_| self.has_been_admin(author)).filter_map(describe_grant).collect()
+    }
+
+    /// Tells whether the past of entry `index` has a copy of `original`, a grant to `identity` in the other tangle.
+    pub fn has_copy_before(&self, index: u32, identity: &IdentityId, original: &PostId) -> bool {
+        let find_source = |copy: u32| ControlField::Source.find_id(self.get_control_post(copy)?);
+        let mut changes = self.list_role_changes(identity).into_iter();
+        changes.any(|copy| find_source(copy) == Some(*original) && self.is_in_past(copy, index))
     }
 
     /// Returns the highest role of `identity` that is live in the past of entry `index`.

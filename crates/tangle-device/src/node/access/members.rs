@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tangle_core::{Addition, ControlField, Graph, IdentityId, LapseCause, LapsedGrant, Role, TangleId, VerifiedPost};
+use tangle_core::{
+    Addition, ControlField, Graph, IdentityId, Kind, LapseCause, LapsedGrant, Role, TangleId, VerifiedPost,
+};
 use tangle_sync::Time;
 
 use super::cascade_records::{OwnRecords, create_request};
@@ -108,14 +110,17 @@ pub(super) fn select_removable(graph: &Graph, revoker: &IdentityId, additions: &
     additions.iter().filter(|addition| graph.may_remove(revoker, &addition.identity)).copied().collect()
 }
 
-/// In a converted feed, the tangle that has the original of a revocation describes the lapse.
+/// In a converted feed, the tangle that has the original of a member's removal describes the lapse.
 pub(super) fn list_lapsed_grants(context: &mut Context, tangles: FeedTangles) -> Result<Vec<LapsedGrant>> {
     let records = OwnRecords::load(context);
     let grants = records.evaluate_feed(context, tangles.id, None, |plan, _| plan.list_lapsed_grants())?;
     let Some(predecessor) = tangles.predecessor else { return Ok(grants) };
     let is_original = |graph: &Graph, grant: &LapsedGrant| {
         let post = graph.get_index(&grant.revocation).and_then(|index| graph.get_control_post(index));
-        post.is_none_or(|post| ControlField::Source.find_id(post).is_none())
+        // A grant that lapses with the copy of its issuer's removal may be only in that tangle.
+        let names_member =
+            |kind: &Kind| matches!(kind, Kind::Revoke { identities, .. } if identities.contains(&grant.identity));
+        post.is_none_or(|post| ControlField::Source.find_id(post).is_none() || !names_member(post.kind()))
     };
     let earlier_grants = records.evaluate_feed(context, predecessor, None, |plan, graph| {
         Vec::from_iter(plan.list_lapsed_grants().into_iter().filter(|grant| is_original(graph, grant)))

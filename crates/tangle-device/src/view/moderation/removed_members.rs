@@ -31,7 +31,7 @@ pub(crate) struct ReinstatementPlan {
 /// Returns the role of a reinstatement and the time of the removal, if an admin has removed `identity` since its last grant.
 fn describe_removal(graph: &Graph, identity: &IdentityId) -> Option<(Role, u64)> {
     let describe_revocation = |index| {
-        let post = graph.get_control_post(index).filter(|post| post.identity() != *identity)?;
+        let post = graph.get_control_post(index).filter(|post| !post.is_departure_of(identity))?;
         let names_member = matches!(post.kind(), Kind::Revoke { identities, .. } if identities.contains(identity));
         names_member.then_some((index, post.header().timestamp))
     };
@@ -65,7 +65,7 @@ fn find_absence(graph: &Graph, identity: &IdentityId) -> Option<Absence> {
     let (mut revocations, grants) = partition_role_changes(graph, identity);
     revocations.retain(|&index| {
         graph.get_control_post(index).is_some_and(|post| {
-            matches!(post.kind(), Kind::Revoke { kept_role: None, .. }) && post.identity() != *identity
+            matches!(post.kind(), Kind::Revoke { kept_role: None, .. }) && !post.is_departure_of(identity)
         })
     });
     let last = revocations.iter().copied().max_by(compare)?;

@@ -51,10 +51,15 @@ fn list_dropped_grants(
         let grants = store.read_uncommitted_graph(&successor, |graph| graph.list_issued_grants(&copy.identity))?;
         ids.extend(store.read_uncommitted_graph(&predecessor, |graph| {
             let removal = graph.get_index(&copy.source);
-            let is_unseen = |Member { identity, role }| {
-                removal.and_then(|index| graph.find_role_before(index, &identity)) < Some(role)
+            // The role that the removal saw may have ended in the successor before the grant.
+            let is_seen = |Member { identity, role }: &Member, original: &Option<PostId>| {
+                removal.is_some_and(|index| {
+                    graph.find_role_before(index, identity) >= Some(*role)
+                        && original.is_none_or(|original| graph.has_copy_before(index, identity, &original))
+                })
             };
-            Vec::from_iter(grants.iter().filter(|(_, member)| is_unseen(*member)).map(|(id, _)| *id))
+            let unseen_grants = grants.iter().filter(|(_, member, original)| !is_seen(member, original));
+            Vec::from_iter(unseen_grants.map(|(id, ..)| *id))
         })?);
     }
     Ok(ids)
