@@ -85,7 +85,9 @@ impl Replication {
         {
             let stamp = self.create_receipt_stamp(context.mesh, tangle, &context.mesh.get_intervals(&tangle.0, &homes));
             let is_complete = stamp.is_acting && stamp.is_complete;
-            let needs_source = !is_complete && !self.epoch.is_isolated;
+            let is_source = |&home: &RelayId| home != RelayId::LOCAL && context.mesh.has_included_store(home);
+            // A vote opens the channel to a substitute that has further posts.
+            let needs_source = !is_complete && !self.epoch.is_isolated && !homes.iter().any(is_source);
             let substitutes = context.mesh.list_acting_substitutes(&tangle.0, &homes);
             relays.retain(|relay| homes.contains(relay) || (needs_source && substitutes.contains(relay)));
         }
