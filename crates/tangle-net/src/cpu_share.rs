@@ -4,7 +4,7 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
-use crate::limits::LOAD_WINDOW;
+use crate::limits::{LOAD_WINDOW, MIN_CPU_SHARE};
 
 /// The totals of one thread at `time`.
 #[derive(Clone, Copy, Default)]
@@ -42,6 +42,18 @@ impl CpuShareMeter {
             self.add_sample(Sample { time: now, wait_time: self.wait_time, cpu_time, run_queue_time });
         }
         wait_time.mul_f64(self.sleep_share * self.cpu_share)
+    }
+
+    /// Returns the length of one read from a relay link, which is `length` with a whole core.
+    ///
+    /// On a shared core, one full read outlasts the budget of all links. Each would then wait for several iterations, and
+    /// the fleet log's messages with it. So the reads shrink with the share, and their budget grows.
+    pub fn scale_link_read(&self, length: usize) -> usize {
+        (length as f64 * self.cpu_share.max(MIN_CPU_SHARE)) as usize
+    }
+
+    pub fn scale_link_budget(&self, budget: Duration) -> Duration {
+        budget.div_f64(self.cpu_share.max(MIN_CPU_SHARE).sqrt())
     }
 
     fn read_thread_times(&mut self) -> Option<(Duration, Duration)> {

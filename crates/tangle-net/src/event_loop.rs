@@ -145,7 +145,8 @@ impl<N: Node> EventLoop<N> {
         self.count_phase(LoopCounter::FlushTime, get_monotonic_time());
         self.has_pending_notifications = !self.repeat_step(budget, Self::receive_notification);
         self.count_phase(LoopCounter::ResultTime, get_monotonic_time());
-        self.read_connections(ReadQueue::RelayLink, budget);
+        let link_budget = self.network.cpu_share_meter.as_ref().map_or(budget, |meter| meter.scale_link_budget(budget));
+        self.read_connections(ReadQueue::RelayLink, link_budget);
         self.read_connections(ReadQueue::Established, budget);
         self.accept_connections();
         // The handshakes that have started go first, so that an overloaded loop finishes all that it starts.

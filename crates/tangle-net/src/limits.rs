@@ -118,6 +118,8 @@ pub const MAX_IDLE_POOLED_BYTES: usize = 2 << 20;
 /// other reads, handshakes, and outside calls.
 pub const MIN_PHASE_BUDGET: Duration = Duration::from_millis(4);
 pub const MAX_PHASE_BUDGET: Duration = Duration::from_millis(50);
+/// A smaller share of a core scales the reads of relay links no further.
+pub const MIN_CPU_SHARE: f64 = 1.0 / 16.0;
 
 /// A busy loop delays a small write by this long if the connection was written within this time. The poll timeout
 /// rounds up by at most 1 ms.

@@ -140,8 +140,10 @@ impl Network {
     fn read_tcp(&mut self, id: ConnectionId) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         self.loop_counters.add_count(connection.select_counter(LoopCounter::LinkReads, LoopCounter::DeviceReads), 1);
+        let meter = self.cpu_share_meter.as_ref().filter(|_| connection.is_relay_link);
+        let max_length = meter.map_or(self.read_buffer.len(), |meter| meter.scale_link_read(self.read_buffer.len()));
         let Some(socket) = &mut connection.socket else { return };
-        let length = match socket.read(&mut self.read_buffer) {
+        let length = match socket.read(&mut self.read_buffer[..max_length]) {
             Ok(0) if connection.is_reset => return self.abort_connection(id, DisconnectReason::Reset),
             Ok(0) => return self.abort_connection(id, DisconnectReason::ClosedByPeer),
             Ok(length) => length,
@@ -158,7 +160,7 @@ impl Network {
         connection.bytes_received += length as u64;
         connection.last_receive_time = self.now;
         // A short read empties a stream socket, which saves the read that would return `WouldBlock`.
-        let has_more_input = length == self.read_buffer.len() || connection.is_read_closed;
+        let has_more_input = length == max_length || connection.is_read_closed;
         if connection.quic.is_some() {
             self.choose_tcp(id);
         }

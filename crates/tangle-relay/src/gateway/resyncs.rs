@@ -66,8 +66,9 @@ impl Gateway {
             return;
         }
         // Further `Open`s would only wait too, or go to substitutes and move again once the homes are back.
-        let is_throttled =
-            self.open_windows.get_waiting_count() > THROTTLING_WAITING_OPENS || context.mesh.is_isolated() || !context.mesh.is_included(RelayId::LOCAL);
+        let is_throttled = self.open_windows.get_waiting_count() > THROTTLING_WAITING_OPENS
+            || context.mesh.is_isolated()
+            || !context.mesh.is_included(RelayId::LOCAL);
         let [max_device_count, max_channel_count] = [RESYNCED_DEVICES_PER_TICK, RESYNCED_CHANNELS_PER_TICK]
             .map(|budget| self.spare_time.scale_budget(budget, is_throttled));
         let queue = &mut self.resyncs;
