@@ -82,6 +82,7 @@ code of its time; [docs/](../docs/README.md) describes the present. [bugs/](bugs
 - [Purges and reinstatements in one commit](moderation-commits.md)
 - [Which copies a device must keep](own-copies.md)
 - [Elections under delay](election-backoff.md)
+- [Healing a partition on saturated relays](saturated-healing.md)
 
 ## Devices
 

@@ -7,7 +7,7 @@ use tangle_core::PublicKey;
 use super::absence::AbsenceStage;
 use super::latency::get_max_slow_count;
 use super::{Mesh, MeshEvent};
-use crate::limits::{EXCLUDED_SERVER_TICKS, MIN_LARGE_PARTITION_RELAYS, QUORUM_COUNT};
+use crate::limits::{EXCLUDED_SERVER_TICKS, MIN_LARGE_PARTITION_RELAYS, QUORUM_COUNT, TICK_INTERVAL};
 use crate::placement::{RelayId, RelaySet};
 use crate::slowness::SlowResource;
 
@@ -78,7 +78,12 @@ impl Mesh {
                 && !self.fleet.is_exclusion_expected(&self.get_key(relay), now)
         });
         let failure_time = missing.map(|relay| self.get_peer(relay).failure_time).max();
-        failure_time.is_some() && failure_time >= find_contact_time()
+        // Another relay of this side may report the exclusion before any of those connections exists.
+        let find_exclusion_time = || {
+            let tick_count = self.get_peer(RelayId::LOCAL).excluded_tick_count;
+            (!self.is_included(RelayId::LOCAL)).then(|| now.saturating_sub(tick_count * TICK_INTERVAL))
+        };
+        failure_time.is_some() && failure_time >= find_contact_time().or_else(find_exclusion_time)
     }
 
     /// Returns the relays that the device with `key` should try. All gateways name it the same few, and a device moves to
