@@ -85,6 +85,16 @@ fn a_device_stops_moving_if_every_relay_is_isolated() {
 
 #[test]
 fn healing_a_partition_moves_no_device() {
+    assert_healings_move_no_device(&[20_000, 2_100, 20_700]);
+}
+
+/// Which relay of the smaller side is connected first depends on the duration.
+#[test]
+fn a_relay_that_hears_of_its_exclusion_from_its_own_side_keeps_its_devices() {
+    assert_healings_move_no_device(&[20_000, 20_310, 20_620]);
+}
+
+fn assert_healings_move_no_device(partition_durations_ms: &[u64]) {
     let latency = Duration::from_millis(4)..=Duration::from_millis(6);
     let mut fleet = Fleet::create_with(40, 5, NetworkOptions { latency, ..NetworkOptions::default() });
     fleet.start_relays();
@@ -100,7 +110,7 @@ fn healing_a_partition_moves_no_device() {
     assert_eq!((32..40).map(|index| fleet.get_status(index).connection_count).min(), Some(4));
     fleet.network.heal_links();
     let side = Vec::from_iter(fleet.hosts[32..].iter().chain(&readers).copied());
-    for partition_ms in [20_000, 2_100, 20_700] {
+    for &partition_ms in partition_durations_ms {
         let list_gateways = |fleet: &mut Fleet| {
             Vec::from_iter(readers.iter().map(|&reader| fleet.get_device(reader).get_status().relay_address))
         };

@@ -67,24 +67,23 @@ impl Scenario {
     }
 }
 
+/// Without a quorum no substitute acts, so no copy can make a tangle current. The copies for an absence start after 1 s.
 #[test]
-fn a_reader_at_the_last_home_causes_no_copy() {
-    let count_copied_posts = |has_reader: bool| {
-        let mut scenario = Scenario::start(8, 64);
-        let reader = scenario.fleet.start_follower(&scenario.feeds);
-        scenario.fleet.wait_until_device_is_current(reader);
-        scenario.fleet.set_online(reader, false);
-        scenario.fleet.set_online(scenario.author, false);
-        scenario.kill_relays();
-        scenario.run_traffic(Duration::from_millis(250));
-        scenario.fleet.set_online(reader, has_reader);
-        scenario.run_traffic(Duration::from_secs(4));
-        assert_eq!(scenario.fleet.get_device(reader).is_current(), has_reader);
-        scenario.count_substitute_posts()
+fn a_device_that_waits_at_the_last_home_causes_no_copy() {
+    let mut fleet = Fleet::start(12);
+    let devices = [(); 30].map(|()| fleet.start_author(0).0);
+    fleet.network.run_for(Duration::from_secs(5));
+    let voter_keys = fleet.get_status(0).fleet.unwrap().voters;
+    let voters = Vec::from_iter((0..12).filter(|&index| voter_keys.contains(&fleet.keys[index])).take(4));
+    let has_one_home = |device: &&HostId| {
+        let identity = fleet.get_device(**device).get_identity();
+        fleet.rank_relays(&identity)[..3].iter().filter(|home| voters.contains(home)).count() == 2
     };
-    let (post_count, read_post_count) = (count_copied_posts(false), count_copied_posts(true));
-    println!("the substitutes copied {post_count} posts without the reader, and {read_post_count} with it");
-    assert!(read_post_count <= post_count * 5 / 4);
+    assert!(devices.iter().filter(has_one_home).count() > 0);
+    voters.iter().for_each(|&index| fleet.kill_relay(index));
+    let commit_count = fleet.sum_statuses(|status| status.committed_post_count);
+    fleet.network.run_for(Duration::from_millis(900));
+    assert_eq!(fleet.sum_statuses(|status| status.committed_post_count), commit_count);
 }
 
 #[test]
