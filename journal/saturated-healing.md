@@ -11,17 +11,19 @@ Each row is **one run** of the case's load on a busy machine, and has the change
 | --- | --- |
 | 5e1c89f8, and [watches](receipt-watches.md) | Over 80 s |
 | Idle time and the copies' guarantee follow the share of a core | Not measured to the end. Commits fell from 13,000 to 4,500 a second, and the loops stayed saturated |
-| No copy for a read at a complete home; background channels reopen by idle time; catch-ups have their own budget | Not measured to the end. The homes had caught up 14 s after healing, and were included after 43 s |
-| Waiting reads are rechecked in slices; no copy for a read at an excluded home | 51 s |
+| No copy for a device that waits at a complete home; background channels reopen by idle time; catch-ups have their own budget | Not measured to the end. The homes had caught up 14 s after healing, and were included after 43 s |
+| Waiting reads are rechecked in slices; nor at an excluded home | 51 s |
 | Relay links get small reads and four times the budget | 32 s |
 
 With two cores, the fourth row and [the election's backoff](election-backoff.md) converged after 12.6 s. 5e1c89f8 took 26 and 51 s.
+The case itself, with all rows and that backoff, reported 28 s at 76% of one core, and 10 s at 39% of two. In these last three runs,
+emulated devices ended with missing deliveries. In the one that was examined, those were 16 subscriptions in the background. That is not traced.
 
 ## Wrong guesses
 
 - **That the copies were the load.** They were a fifth of it. No function had a twentieth of the profile: votes, rechecks of waiting reads,
   reconciliations and writes to devices shared the rest.
-- **That catch-ups were starved.** They were, by the debt of the copies' first chunks, but the homes then still waited for a leader.
+- **That catch-ups were the bottleneck.** They shared a budget that the copies overdraw. With their own, the homes still waited for a leader.
 - **That the backoff of elections would give that leader.** The 8 included relays had up to 70,000 unread frames in their sockets. An urgent
   message passes only the sender's queue, so the log's messages were seconds late. One read of 64 KiB outlasted the budget of all links.
 
@@ -31,7 +33,7 @@ With two cores, the fourth row and [the election's backoff](election-backoff.md)
 | --- | --- |
 | Ten times the budget for relay links, with full reads | Iterations of 0.8 s. Every relay called itself slow, links were lost, and all homes were included only after 45 s |
 | All budgets and the links' reads shrink with the share of a core | Iterations of 0.15 s, but no lasting leader, and no full inclusion after 70 s |
-| The links' reads shrink, and their budget grows | A lasting leader, and iterations of 0.5 s. Two stalls then keep a home excluded for 15 s |
+| The links' reads shrink, and their budget grows | Kept. A lasting leader, and iterations of 0.5 s. Two stalls then keep a home excluded for 15 s |
 
 ## What is left
 
