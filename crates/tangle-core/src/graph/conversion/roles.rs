@@ -128,9 +128,12 @@ impl Graph {
         self.list_role_changes(identity).into_iter().filter_map(summarize_removal).collect()
     }
 
-    /// Tells whether a `revoke` names `identity` and copies none from the other tangle.
+    /// Tells whether a `revoke` names `identity`, and is neither a copy from the other tangle nor a cascade's removal of an
+    /// addition. A cascade can precede the copy of the removal with which that addition lapses.
     pub fn has_original_removal(&self, identity: &IdentityId) -> bool {
-        self.summarize_removals(identity).iter().any(|removal| removal.source.is_none())
+        let mut posts = self.list_role_changes(identity).into_iter().filter_map(|index| self.get_control_post(index));
+        let fields = [ControlField::Source, ControlField::CascadeAddition];
+        posts.any(|post| post.kind().is_revocation() && fields.iter().all(|field| field.find_id(post).is_none()))
     }
 
     fn summarize_grant(&self, lateness: &Lateness, grant: u32) -> GrantSummary {
