@@ -25,6 +25,9 @@ impl Device {
         change: PostChange,
         app_key: Option<PublicKey>,
     ) -> Result<()> {
+        if matches!(change, PostChange::Edit { .. } | PostChange::Restore) {
+            self.remove_blocked_followers(feed).await?;
+        }
         let mut restored_posts = Vec::new();
         if matches!(change, PostChange::Restore | PostChange::SetHidden { is_hidden: false }) {
             let change = change.clone();
@@ -44,6 +47,7 @@ impl Device {
         app_key: Option<PublicKey>,
         idempotency_key: String,
     ) -> Result<()> {
+        self.remove_blocked_followers(feed).await?;
         self.call_and_commit(move |node, now| node.edit_post_once(now, feed, target, text, app_key, idempotency_key))
             .await
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tangle_core::{PostId, TangleId};
+use tangle_core::{IdentityId, PostId, TangleId};
 
 use super::Device;
 use crate::{
@@ -71,10 +71,23 @@ impl Device {
             Ok(ids) => return Ok(ids),
             Err(people) => people,
         };
-        // A `standard` key leaves the removal to the person's other devices.
+        self.remove_followers(feed, identities).await?;
+        self.call_and_commit(move |node, now| node.publish(now, feed, request)).await
+    }
+
+    /// Removes the blocked people who would read a new text of `feed`.
+    pub(super) async fn remove_blocked_followers(&self, feed: TangleId) -> Result<()> {
+        let list =
+            move |node: &mut DeviceNode, _| node.list_blocked_followers(node.get_successors().resolve_feed(feed));
+        let identities = self.call(list).await?;
+        if identities.is_empty() { Ok(()) } else { self.remove_followers(feed, identities).await }
+    }
+
+    /// A `standard` key leaves the removal to the person's other devices.
+    async fn remove_followers(&self, feed: TangleId, identities: Vec<IdentityId>) -> Result<()> {
         match self.change_access(AccessChange::Remove { feed, identities, is_cascading: false }).await {
             Err(error) if error.get_kind() != ErrorKind::Forbidden => Err(error),
-            _ => self.call_and_commit(move |node, now| node.publish(now, feed, request)).await,
+            _ => Ok(()),
         }
     }
 

@@ -118,6 +118,16 @@ impl DeviceNode {
         self.outbox.get_tangle_unsaved_count(feed)
     }
 
+    /// Tells whether at least one relay has signed for each of this device's posts in the identity log.
+    pub fn has_identity_receipts(&mut self) -> Result<bool> {
+        let identity = self.get_identity();
+        let indexes = self.outbox.list_unsaved_indexes(&identity, u32::MAX, usize::MAX).unwrap_or_default();
+        let ids = self.get_store_mut().read_uncommitted_graph(&identity, |graph| {
+            Vec::from_iter(indexes.iter().filter(|&&index| index < graph.len()).map(|&index| graph.get_id(index)))
+        })?;
+        Ok(ids.iter().all(|id| self.get_own_post_state(&identity, id).is_none_or(|state| state.receipt_count > 0)))
+    }
+
     pub fn list_feeds(&mut self) -> Result<Vec<FeedStatus>> {
         self.list_followed_feeds().into_iter().map(|feed| self.get_feed(feed)).collect()
     }

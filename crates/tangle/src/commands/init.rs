@@ -122,9 +122,9 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
 /// Fails if the relays answer, but have not taken the recovery's posts in the identity log.
 async fn check_recovery_accepted(session: &Session) -> anyhow::Result<()> {
     let (Some(device), status) = (&session.device, session.get_status().await?) else { return Ok(()) };
-    let unsaved_count = device.call(|node, _| Ok(node.count_unsaved_posts(&node.get_identity()))).await?;
+    let is_accepted = device.call(|node, _| node.has_identity_receipts()).await?;
     let cause = match status.relay_refusal {
-        _ if unsaved_count == 0 || status.is_revoked => return Ok(()),
+        _ if is_accepted || status.is_revoked => return Ok(()),
         Some(refusal) => format!("the relays refuse the new key: {}", escape_line(&refusal)),
         None if status.is_connected && status.is_current => "the relays have not saved the new key".to_owned(),
         None => return Ok(()),

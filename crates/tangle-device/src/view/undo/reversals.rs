@@ -49,9 +49,11 @@ impl FeedReader<'_> {
         Ok(())
     }
 
-    /// A change that conceals a post never counts, so that a thief's always stays listed.
+    /// A change that conceals a post never counts, nor one that its signer's revocation has not seen, so that a thief's stays listed.
     fn may_be_reversal(&mut self, change: Change) -> Result<bool> {
-        Ok(change.kind == change.kind.get_value().get_initial_kind() && self.is_signer_revoked(change)?)
+        Ok(change.kind == change.kind.get_value().get_initial_kind()
+            && self.is_signer_revoked(change)?
+            && !self.read_graph(|graph| graph.is_concurrent_with_revocation(change.index))?)
     }
 
     /// `changes` are those of the message at `target_index`.
@@ -111,8 +113,12 @@ impl FeedReader<'_> {
         }
         // An undo can precede the key notice, as on a device that is offline.
         let log = &self.context.identity.log;
-        let revocation =
-            log.list_keys(&identity).into_iter().find(|info| info.key == key).and_then(|info| info.revoked_by);
-        Ok(revocation.and_then(|id| log.get_index(&id)).is_some_and(|index| log.get_timestamp(index) <= timestamp))
+        let keys = log.list_keys(&identity);
+        let find_revocation = |key| log.get_index(&keys.iter().find(|info| info.key == key)?.revoked_by?);
+        // A recovery revokes both keys at once, and a timestamp is its signer's claim.
+        Ok(find_revocation(key).is_some_and(|index| {
+            log.get_timestamp(index) <= timestamp
+                && find_revocation(later_key).is_none_or(|later| log.is_in_past(index, later))
+        }))
     }
 }
