@@ -16,8 +16,8 @@ Each row is **one run** of the case's load on a busy machine, and has the change
 | Relay links get small reads and four times the budget | 32 s |
 
 With two cores, the fourth row and [the election's backoff](election-backoff.md) converged after 12.6 s. 5e1c89f8 took 26 and 51 s.
-The case itself, with all rows and that backoff, reported 28 s at 76% of one core, and 10 s at 39% of two. In these last three runs,
-emulated devices ended with missing deliveries. In the one that was examined, those were 16 subscriptions in the background. That is not traced.
+The case itself, with all rows and that backoff, reported 28 and 24 s at about 77% of one core, and 10 and 9 s at about 40% of two.
+In three of these five runs, emulated devices ended with missing deliveries. In the one that was examined, those were 16 subscriptions in the background. That is not traced.
 
 ## Wrong guesses
 

@@ -21,4 +21,4 @@
 **Cost.** A saturated gateway reopens 2,048 channels of background devices for each second of CPU time, so those converge later.
 On a relay that shares its core, copies to substitutes are slower.
 
-**Test.** `tests/cases/overload/partition_collapses_loaded_fleet.py`, which still fails: the devices converge after about 30 s, or 10 s with two cores.
+**Test.** `tests/cases/overload/partition_collapses_loaded_fleet.py`, which still fails: the devices converge after 24 to 28 s, or about 10 s with two cores.
