@@ -75,15 +75,16 @@ fn a_device_that_waits_at_the_last_home_causes_no_copy() {
     fleet.network.run_for(Duration::from_secs(5));
     let voter_keys = fleet.get_status(0).fleet.unwrap().voters;
     let voters = Vec::from_iter((0..12).filter(|&index| voter_keys.contains(&fleet.keys[index])).take(4));
-    let has_one_home = |device: &&HostId| {
-        let identity = fleet.get_device(**device).get_identity();
-        fleet.rank_relays(&identity)[..3].iter().filter(|home| voters.contains(home)).count() == 2
-    };
-    assert!(devices.iter().filter(has_one_home).count() > 0);
+    let mut identities = Vec::from(devices.map(|device| fleet.get_device(device).get_identity()));
+    identities.retain(|id| fleet.rank_relays(id)[..3].iter().filter(|home| voters.contains(home)).count() == 2);
+    assert!(!identities.is_empty());
     voters.iter().for_each(|&index| fleet.kill_relay(index));
-    let commit_count = fleet.sum_statuses(|status| status.committed_post_count);
     fleet.network.run_for(Duration::from_millis(900));
-    assert_eq!(fleet.sum_statuses(|status| status.committed_post_count), commit_count);
+    for identity in identities {
+        for index in fleet.rank_relays(&identity).into_iter().skip(3).filter(|index| !voters.contains(index)) {
+            assert_eq!(fleet.get_post_count(index, &identity), 0, "relay {index} has copied an identity log");
+        }
+    }
 }
 
 #[test]
