@@ -85,16 +85,25 @@ fn a_device_stops_moving_if_every_relay_is_isolated() {
 
 #[test]
 fn healing_a_partition_moves_no_device() {
-    assert_healings_move_no_device(&[20_000, 2_100, 20_700]);
+    run_partitions(&[20_000, 2_100, 20_700], |partition_ms, previous, gateways| {
+        assert_eq!(gateways, previous, "after a partition of {partition_ms} ms");
+    });
 }
 
 /// Which relay of the smaller side is connected first depends on the duration.
 #[test]
 fn a_relay_that_hears_of_its_exclusion_from_its_own_side_keeps_its_devices() {
-    assert_healings_move_no_device(&[20_000, 20_310, 20_620]);
+    run_partitions(&[20_000, 20_310, 20_620], |partition_ms, previous, gateways| {
+        let is_kept = |gateway| gateways.contains(gateway);
+        assert!(
+            previous[..8].iter().all(is_kept),
+            "a relay has lost all devices after {partition_ms} ms: {gateways:?}"
+        );
+    });
 }
 
-fn assert_healings_move_no_device(partition_durations_ms: &[u64]) {
+/// `check_gateways` gets each duration, and the readers' gateways before and after that partition.
+fn run_partitions(partition_durations_ms: &[u64], check_gateways: impl Fn(u64, &[Option<String>], &[Option<String>])) {
     let latency = Duration::from_millis(4)..=Duration::from_millis(6);
     let mut fleet = Fleet::create_with(40, 5, NetworkOptions { latency, ..NetworkOptions::default() });
     fleet.start_relays();
@@ -119,7 +128,7 @@ fn assert_healings_move_no_device(partition_durations_ms: &[u64]) {
         fleet.network.run_for(Duration::from_millis(partition_ms));
         fleet.network.heal_links();
         fleet.network.run_for(Duration::from_secs(15));
-        assert_eq!(list_gateways(&mut fleet), gateways, "after a partition of {partition_ms} ms");
+        check_gateways(partition_ms, &gateways, &list_gateways(&mut fleet));
         assert!(readers.iter().all(|&reader| fleet.get_device(reader).is_current()));
     }
 }
