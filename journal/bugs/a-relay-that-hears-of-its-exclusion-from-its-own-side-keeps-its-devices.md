@@ -13,3 +13,7 @@ exclusion from a neighbour had no such connection yet, so any earlier failure co
 **Cost.** Devices leave such a relay one failed dial later.
 
 **Test.** In `crates/tangle-relay/tests/fleet/cut_links.rs`.
+
+**A second cause.** In a large partition, a stalled device probed the other side every 10 s, and moved if a probe overlapped the healing.
+It now probes once for each stall. The first probe can still overlap it. A device that later gains a route to the other side moves only after its eight
+answers to stay. `healing_a_partition_moves_no_device` showed this.

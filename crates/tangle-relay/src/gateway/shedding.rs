@@ -9,7 +9,9 @@ use super::Gateway;
 use super::session::Session;
 use super::urgency::Pace;
 use crate::context::Context;
-use crate::limits::{MAX_PROBED_SESSIONS_PER_TICK, MIN_SHED_SESSIONS_PER_TICK, MIN_SLOW_HOLD_TIME, TICK_INTERVAL};
+use crate::limits::{
+    MAX_PROBED_SESSIONS_PER_TICK, MIN_SHED_SESSIONS_PER_TICK, MIN_SLOW_HOLD_TIME, RELAY_PROBE_LIFETIME, TICK_INTERVAL,
+};
 use crate::mesh::{Cut, Reach};
 use crate::placement::RelayId;
 use crate::slowness::SlowResource;
@@ -107,7 +109,11 @@ fn request_probes(context: &mut Context, connection: ConnectionId, session: &mut
 pub(super) fn advise_stalled_device(context: &mut Context, connection: ConnectionId, session: &mut Session) {
     let reach = context.mesh.get_reach(context.now.monotonic);
     send_control_message(context.io, connection, &ControlMessage::ShouldStay(reach != Reach::Impaired));
-    if reach == Reach::LargePartition {
+    // Each further probe of one stall may overlap the healing, and then moves a device whose gateway is about to recover.
+    let now = context.now.monotonic;
+    let previous_time =
+        std::mem::replace(&mut session.partition_stall_time, (reach == Reach::LargePartition).then_some(now));
+    if reach == Reach::LargePartition && previous_time.is_none_or(|time| now >= time + RELAY_PROBE_LIFETIME) {
         request_probes(context, connection, session, Cut::Isolated);
     }
 }
