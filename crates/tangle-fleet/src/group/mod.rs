@@ -64,6 +64,8 @@ pub(crate) struct Group {
     backoff: ElectionBackoff,
     /// The ticks until the next one that the library counts toward its election and quorum timeouts.
     skipped_tick_count: usize,
+    /// Whether the leader's connection is lost. No delay is to be outlasted then, so the ranks are one tick apart.
+    has_lost_leader: bool,
 }
 
 impl Group {
@@ -80,7 +82,7 @@ impl Group {
         };
         let logger = slog::Logger::root(slog::Discard, slog::o!());
         let node = RawNode::new(&config, storage, &logger).expect("the configuration is constant, and the ID is not 0");
-        Self { backoff: ElectionBackoff::new(node.raft.term), skipped_tick_count: 0, node }
+        Self { backoff: ElectionBackoff::new(node.raft.term), skipped_tick_count: 0, has_lost_leader: false, node }
     }
 
     pub fn get_storage(&self) -> &RaftStorage {
@@ -126,14 +128,16 @@ impl Group {
         if has_timed_out {
             self.backoff.record_timeout(term, has_quorum);
         }
-        self.skipped_tick_count = self.backoff.get_factor() - 1;
+        // An election or a leader's message restarts the library's count.
+        self.has_lost_leader &= self.node.raft.election_elapsed >= ELECTION_TICKS;
+        self.skipped_tick_count = if self.has_lost_leader { 0 } else { self.backoff.get_factor() - 1 };
     }
 
     /// Ends the wait for the leader's heartbeats. A majority must do so for an election to start.
     pub fn expire_leader(&mut self) {
         if self.node.raft.state != StateRole::Leader {
             self.node.raft.election_elapsed = self.node.raft.election_elapsed.max(ELECTION_TICKS);
-            self.skipped_tick_count = 0;
+            (self.skipped_tick_count, self.has_lost_leader) = (0, true);
         }
     }
 
