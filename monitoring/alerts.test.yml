@@ -48,6 +48,15 @@ tests:
     promql_expr_test:
       - { eval_time: 4m, expr: 'count by (alertname) (ALERTS{alertstate="firing"})', exp_samples: [] }
       - { eval_time: 6m, expr: 'count by (alertname) (ALERTS{alertstate="firing"})', exp_samples: [{ labels: '{alertname="TangleFeedsUnreachable"}', value: 1 }] }
+  - name: TangleFleetLogHasNoLeader on a relay of 5e1c89f8
+    interval: 1m
+    input_series:
+      - { series: 'tangle_relay_ready{job="tangle-relay",instance="a"}', values: 1x6 }
+      - { series: 'tangle_relay_fleet_log_has_leader{job="tangle-relay",instance="a"}', values: 0x10 }
+      - { series: 'tangle_relay_fleet_log_view{job="tangle-relay",instance="a"}', values: 3x10 }
+    promql_expr_test:
+      - { eval_time: 4m, expr: 'count by (alertname) (ALERTS{alertstate="firing"})', exp_samples: [] }
+      - { eval_time: 6m, expr: 'count by (alertname) (ALERTS{alertstate="firing"})', exp_samples: [{ labels: '{alertname="TangleFleetLogHasNoLeader"}', value: 1 }] }
   - name: TangleFleetLogHasNoLeader
     interval: 1m
     input_series:

@@ -1,10 +1,11 @@
-# Variants: --released
+# Variants: --released --index-2
 """A search index that release 0.2 built finds the same posts.
 
 A change to the segments' layout or to the splitting of texts would omit matches without an error. The fixture is a device
 with an indexed feed. A device builds no index below 10,000 posts, so it also had a large feed, which it has left.
 
-`--released` takes the fixture that 5e1c89f8 wrote. `--write DIRECTORY` writes a fixture with the present build.
+`--released` takes the fixture that 5e1c89f8 wrote. That and the default have an index of version 1, which the device
+erases. `--index-2` takes the present version. `--write DIRECTORY` writes a fixture with the present build.
 """
 
 import base64
@@ -16,7 +17,8 @@ from pathlib import Path
 
 from harness import Device, Network, require, wait_for_convergence, wait_until
 
-FIXTURE_NAME = "5e1c89f8/search" if "--released" in sys.argv else "search"
+FIXTURE_NAMES = {"--released": "5e1c89f8/search", "--index-2": "search-2"}
+FIXTURE_NAME = next((name for flag, name in FIXTURE_NAMES.items() if flag in sys.argv), "search")
 FIXTURE_DIRECTORY = Path(__file__).resolve().parents[3] / "crates/tangle/tests/fixtures/version-5" / FIXTURE_NAME
 TEXTS = ["The Tomatoes are in", "借一下梯子", "Café \uff21\uff22\uff23 42", "停水通知 at 9:30", "ΣΊΣΥΦΟΣ 👍"]
 REPEAT_COUNT = 30

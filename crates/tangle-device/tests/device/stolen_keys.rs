@@ -219,6 +219,13 @@ fn stolen_key_backdates_revocation_of_recovery() {
     check_backdated_revocation_of_recovery(None);
 }
 
+/// An expected failure: a limit that post format 1 forces. `docs/specification/authorization.md` has the argument.
+#[test]
+#[should_panic(expected = "the recovered key is revoked")]
+fn a_stolen_key_cannot_revoke_a_recovery_of_format_1() {
+    check_backdated_revocation_of_recovery(Some(PostFormat::V1));
+}
+
 #[test]
 fn a_stolen_key_cannot_revoke_a_recovery_of_format_2() {
     check_backdated_revocation_of_recovery(Some(PostFormat::V2));
