@@ -1,4 +1,4 @@
-"""The receipt of a relay that the operator has since removed still counts towards a save (SAVE-2, CUR-5, B1).
+"""The receipt of a relay that the operator has since removed still counts towards a save.
 
 Steps: only relay 0 runs, and signs a receipt for a post. The author goes offline, and relay 0 loses its disk. The other
 two start, and the operator removes relay 0 with --force. Relay 2 stops. The author connects to relay 1.

@@ -117,7 +117,8 @@ impl Group {
         if write_tick_count > 0 && self.node.raft.leader_id == raft::INVALID_ID {
             return;
         }
-        if let Some(count) = self.skipped_tick_count.checked_sub(1) {
+        // A closed connection is no delay, so a leader without a quorum steps down after the base timeout.
+        if let Some(count) = self.skipped_tick_count.checked_sub(1).filter(|_| has_quorum || !was_leader) {
             self.skipped_tick_count = count;
             return self.node.ping();
         }
