@@ -93,3 +93,48 @@ Reading the [recovery mechanisms](recovery.md) against each other found two, whi
   a post whose copy takes 28 s was unsaved after 200 s, with 72 handoffs of partial copies. The simulator's cut gateways save only into small feeds.
   `a_substitute_that_reaches_the_homes_finishes_a_long_copy_for_a_save` failed until fb6a9505.
 - The answer to an `Open` that bypassed a window postponed its timeout and freed no entry. 2558ca40 fixed it.
+
+## Checks changed after 5e1c89f8
+
+A model that wrote none of the changes compared each with the code before it, up to c9baf01c. It read the code and ran no test.
+The verdicts are model-labelled.
+
+| Check | Change | Verdict | Reason |
+| --- | --- | --- | --- |
+| `search_index_opens_whole` | The index has the key `search/2/` | Lost coverage, since restored | The device erases the index of both older fixtures, so nothing pinned the present one. The variant `--index-2` now does |
+| `stolen_key_backdates_revocation_of_recovery` | It uses the default key format, now 2, and is no longer an expected failure | Lost coverage, since restored | The bug remains with `--format 1`. `a_stolen_key_cannot_revoke_a_recovery_of_format_1` is now the old expected failure |
+| `repetitions_become_rare_and_a_new_peer_connection_gets_the_next_one` | Deleted with its module | Lost coverage | `gateway/saves.rs` still thins the repetitions to relays of 5e1c89f8, as `overload.md` specifies. The tests in `receipt_watches.rs` have upgraded relays only |
+| The load generator of the cases in `overload` | Emulated devices use the new backoff, and the new limits on probes and queueing | Lighter workload | That matches the shipped device, and the scripts are unchanged. But the bugs first showed with the backoff of 5e1c89f8, which installed devices keep, and no case sets `TANGLE_RELEASED_DEVICE_PERCENT` |
+| `outage_during_upgrade_blocks_currentness`, `upgrade_forgets_long_absences` | The expected failure is the error of `network status --wait` | Looser expected failure | The scripts and their conditions for passing are unchanged. But they now end before they count current feeds, and the pattern also matches a `status --wait` of the setup |
+| `alerts.test.yml`, `TangleFleetLogHasNoLeader` | View 0 with `fleet_log_started`, in place of view 3 | Lost coverage, since restored | The operand for a relay of 5e1c89f8 had no test. The old series are now a second test |
+| `substitutes_take_over_from_two_homes_and_then_from_the_third` | It polls for the substitutes' copies in place of `status --wait` | Slightly too lenient | The status now rightly fails with a gap, and the test asserts that. The timeout and the later assertions are unchanged. Without a gap it no longer requires `is_fully_replicated` |
+| `a_relay_that_hears_of_its_exclusion_from_its_own_side_keeps_its_devices`, added after 5e1c89f8 | 70fe819a: each gateway must keep one device, where no device could move before | Too lenient | 24 of the 32 readers may now move, but `relays.md` says that healing moves no device. The commit gives no reason |
+| `a_device_that_waits_at_the_last_home_causes_no_copy`, added after 5e1c89f8 | 8d29c664: it checks the substitutes of the awaited identity logs, not the fleet's count of commits | As strict for its claim | The count included the copies of other tangles. The faults and the 900 ms are unchanged |
+| `undo_ignores_evicted_text` | 5e1c89f8 evicts the text, and the phone is then killed and upgraded | As strict in its assertions | This build keeps own texts, so the setup had to change. As before, nothing asserts that the text is absent at the undo |
+| `undo_reports_remaining_changes` | The same | As strict | The offline undo must still fail, which shows that the text is absent |
+| `gateway_backs_off_from_unreachable_relays_only_in_the_background` | Replaced by bounds on each interval | As strict, for a changed rule | It required over 100 attempts a minute, which was the bug. Six combinations now have both bounds. A device waits up to 1 s, or 4 s after a closed connection |
+| `three_relays_need_a_recovery_after_an_absence_and_a_new_machine` | Not current after `recover`, and current after the absent relay's removal | As strict, for a changed rule | The old expectation was the wrong answer that `recover_claims_current` shows. Both states are asserted, with the same timeouts |
+| `a_substitute_that_reaches_the_homes_finishes_a_long_copy_for_a_save` | It counts handoffs at the save, not 30 s after the post | As strict | The limits are still 15 s and 40 s. A handoff after the save is correct, and one before it still fails the test |
+| `a_relay_that_was_off_brings_no_expired_copy_back` | The returning relay must have its copy before its start, and may lack it afterwards | As strict | It now erases the copy when a peer reports the expiry. No other relay may have it, and none may an hour later |
+| `a_few_missed_posts_share_their_write_with_synced` | It selects a follower whose own tangles have other homes, and expects `[1, 1]` | Stricter | Any two equal counts passed before |
+| `a_revoked_keys_restore_releases_no_file_that_it_lacks_and_the_authors_own_does` | The laptop gets the deletion by a direct sync | As strict | Online it would now fetch the file, which the test needs absent. The assertions are unchanged |
+| `start_conversation` in the device's tests | It follows and waits before it opens | As strict | It does what the product's call does. Returning a feed before its download was the bug, and `a_requested_feed_takes_no_message_before_its_members_are_known` covers that state |
+| The push test's text without a mention | `a@吴林.cn` in place of `a@吴林` | As strict | The old text contradicts `mention_boundaries`, where `OK@王伟` must notify. An email address must still notify nobody |
+| `recovery_without_a_network_is_incomplete_until_it_is_repeated_in_place` | It passes `--format 1` | As strict | That was the default. A second test has the new default |
+| `a_roster_that_a_device_has_reported_as_lost_hides_no_post`, `a_killed_leader_is_excluded_while_messages_are_delayed` | No longer expected failures | Stricter | Their steps and limits are unchanged |
+| `a_matching_text_has_a_gram_in_each_range` | Three more characters | As strict | The seed, the 50,000 draws and the least number of matches are unchanged |
+| Three tests that look for the search index | The key is `search/2/` | As strict | They wait for the present index |
+| The fleet's model and test network | New kinds of walk, a further invariant, and optional delays | As strict | The old walks keep their weights, lengths, seeds and planted bugs. The delays default to none and draw no random number |
+| The simulator's `check_removal_allowed` | It calls `find_removal_blocker` in place of a copy | As strict | The function has each old condition, and further ones |
+| The simulator's contacts | A block counts as an unfollow, `standard` keys lose their exemption, and requests to resume are accepted | Stricter | An unfollow permits less than leaving. A request to resume must name a conversation of the two people |
+| The simulator's invites | Leaving covers both tangles, and the copy of a departure is no removal | As strict | Both are the documented rules. The copy's original is looked up in the reference model |
+| The simulator's evictions | No post of the device's person may be evicted | Stricter | It covered only the device's own keys |
+| The simulator's purges and workloads | One call purges, and a tenth of the seeds add `own-copies` | As strict | The checks are unchanged. The new workload is drawn last, so the others are drawn as before |
+| Two planted bugs in `receipts.rs` | Context lines | As strict | The planted lines are unchanged, and all patches apply |
+| The upgrade cases, the rolling upgrade, `messages.test.js`, `.ci/run` | Variants for 5e1c89f8, and further assertions | Stricter | Each earlier variant runs as before |
+| `tests/cases/run` | A case with `# Cores: N` runs last, on cores of its own | As strict | Only new cases have that header. A machine with fewer cores skips them, and says so |
+| `leader_alert_misses_first_view` | It reads the metric's name from `alerts.yml` | As strict | The script had the old rule's metric built in. It still requires a positive value without a leader |
+| The other 88 scripts that showed the bugs at 5e1c89f8 | Headers, imports and formatting | As strict | Their syntax trees are otherwise equal |
+
+After this review, the test of a relay's exclusion got its equality back, and the test of the substitutes requires a passing status
+if there is no gap. Neither change was reviewed again.

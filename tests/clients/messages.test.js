@@ -44,11 +44,11 @@ test("a member writes from the member list, and the recipient accepts, answers a
   await clickButton(ownerPage, "黑名单");
   await clickButton(ownerPage, "取消屏蔽");
   await clickButton(ownerPage, "关闭");
-  await ownerPage.getByRole("button", { name: "1 个新请求" }).waitFor();
-  await takeScreenshot(ownerPage, "request-count");
-  await ownerPage.locator("a", { has: ownerPage.locator(".badge", { hasText: "私信" }) }).click();
+  // The address still names the conversation, which returns with its history.
   await findPost(ownerPage, "May I borrow your ladder?").waitFor();
   await ownerPage.locator("a.back").click();
+  await ownerPage.getByRole("button", { name: "1 个新请求" }).waitFor();
+  await takeScreenshot(ownerPage, "request-count");
   await ownerPage.getByRole("link", { name: "Garden" }).click();
   await clickButton(ownerPage, "成员");
   await ownerPage.getByRole("button", { name: "联系" }).waitFor();

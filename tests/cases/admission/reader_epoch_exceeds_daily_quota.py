@@ -1,5 +1,5 @@
 # Expected failure: reaction \d+ of the reader is not saved
-"""In a large members-only feed, a few reactions use up a reader's daily quota (B5, AGREE-5, REACT-1).
+"""In a large members-only feed, a few reactions use up a reader's daily quota.
 
 Steps: a feed has 500 writers and a reader. Twelve times, the owner removes a writer and the reader sets one reaction.
 Expected: each reaction is saved, and reaches the owner within 10 s.

@@ -1,5 +1,5 @@
 # Expected failure: the writer's post is not saved
-"""A writer who brings 2,000 offline grants to the relays is refused as a reader (LAN-2, B8, B5).
+"""A writer who brings 2,000 offline grants to the relays is refused as a reader.
 
 Steps: in an outage, the owner grants 2,000 people a role, and then the writer, who gets the feed by a direct sync and
 publishes a post. The owner stops, and the writer connects.

@@ -1,5 +1,5 @@
 # Expected failure: the saved post did not return to the relays
-"""In a feed of 2,000 writers, a late member cannot upload a saved post again after a disk loss (B1, SAVE-5).
+"""In a feed of 2,000 writers, a late member cannot upload a saved post again after a disk loss.
 
 Steps: the owner grants 2,000 people a role, and then the author, for whom the operator has vouched. The author saves a
 post. The owner stops. Both relays restart with empty disks.

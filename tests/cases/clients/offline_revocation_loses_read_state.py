@@ -3,7 +3,7 @@
 
 Steps: while the laptop is offline, the person reads and mutes a feed on the phone, which is then lost. The laptop
 revokes the phone, and connects. With --control it connects first.
-Expected (MARK-1): the laptop has the marks and the muting, which precede the revocation.
+Expected: the laptop has the marks and the muting, which precede the revocation.
 Actual: the feed is unread and unmuted. No device reads the old mailbox again, since the revoked key can write there.
 """
 

@@ -4,7 +4,7 @@
 Steps: five people with four devices each subscribe at one service, and one post mentions them. The service holds its
 responses for 3 s, so that the 8 threads of one of the two relays are busy. It answers each subscription's first
 request with 503.
-Expected (PUSH-1): a server error is retried, so the service accepts a notification for each subscription.
+Expected: a server error is retried, so the service accepts a notification for each subscription.
 Actual: a request that fails while the relay's queue is not empty is dropped.
 With --control, the post mentions one person, so no request is queued.
 """

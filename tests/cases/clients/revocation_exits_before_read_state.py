@@ -2,7 +2,7 @@
 
 Steps: while the phone is off, the laptop mutes and reads a feed, and runs `tangle sync`. It then revokes an app, and
 runs `tangle sync` twice, all without a daemon. The phone starts. --control first runs the laptop's daemon for 4 s.
-Expected (MARK-1): the phone has the muting and the marks, which the relays had confirmed.
+Expected: the phone has the muting and the marks, which the relays had confirmed.
 Actual: the feed stays unmuted and unread, however often the laptop syncs. A revocation replaces the mailbox of the read
 state, and a device fills the new one only after 2 s on one connection, which no short command reaches.
 """

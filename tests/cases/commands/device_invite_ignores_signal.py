@@ -2,7 +2,7 @@
 
 Steps: without a daemon, run `tangle device invite`, and `tangle log --all` into a pipe that is not read, as with a
 pager. Send SIGINT and SIGTERM to the invite.
-Expected (CLI-3): it stops within 10 s. It did so after 5 s before it began to wait for other commands without a timeout.
+Expected: it stops within 10 s. It did so after 5 s before it began to wait for other commands without a timeout.
 With the bug: it runs for as long as the pager, and `init --link` with the ticket succeeds.
 --control runs no `log`.
 """

@@ -1,7 +1,7 @@
 """SIGTERM makes `log --follow --json` exit 0 in the middle of a line, although its consumer keeps reading.
 
 Steps: a feed has 1,000 posts. A consumer of `log --follow --json` takes 2 ms for each line. Send SIGTERM after the first.
-Expected (CLI-1, CLI-3): every line is JSON.
+Expected: every line is JSON.
 With the bug: the last line is a truncated object. --control sends SIGTERM after the last line.
 """
 

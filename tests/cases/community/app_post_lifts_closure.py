@@ -2,7 +2,7 @@
 
 Steps: Ana gives her conversation with Bo to an app with its own data directory, and later unfollows it on her device.
 The app posts there. Bo then writes to Ana. --control leaves out the app's post.
-Expected (issue 50, rule 2): Ana gets Bo's saved message, or a request for it.
+Expected: Ana gets Bo's saved message, or a request for it.
 Actual: she gets neither, also for later messages, and Bo's device does not show the conversation as ended.
 """
 

@@ -3,7 +3,7 @@
 Steps: a feed has invites for `reader` (one use) and `admin`, and both need an approval. Bo and Cy ask with the first,
 and the owner lists both as readers. Bo then asks with the second. The owner approves Cy, which takes the use, and then
 Bo. With --control the `reader` invite has two uses.
-Expected (MOD-1): nobody gets a role that the approver has not seen or named.
+Expected: nobody gets a role that the approver has not seen or named.
 Actual: the command prints "Approved 1 request", and Bo is an admin.
 """
 

@@ -2,7 +2,7 @@
 
 Steps: Bo asks to join with an invite that needs an approval, on his phone and then on his laptop. He retires the laptop.
 The admin, whose list has one request of Bo, approves it. All live devices stay online. --control keeps the laptop.
-Expected (INV-3, MOD-5): the phone's request gets the role within 10 s of the approval.
+Expected: the phone's request gets the role within 10 s of the approval.
 Actual: the command prints "Approved 1 request. Still waiting: 0", and Bo gets no role. The admin's device keeps one
 request for each person, refuses that of the revoked key, and forgets the approval. The phone's request returns to the
 list only when the phone repeats it, after 5 s to 10 minutes, and then needs a second approval.

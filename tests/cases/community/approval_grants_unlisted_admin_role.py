@@ -3,7 +3,7 @@
 Steps: a feed has two invites that need an approval, for `reader` and for `admin`. Bo has both codes. He asks with the
 first, and the owner lists that request. He then asks with the second, and the owner approves him. --control leaves out
 the second request.
-Expected (MOD-1): nobody gets a role unapproved. The command approves the listed request, or fails as ambiguous.
+Expected: nobody gets a role unapproved. The command approves the listed request, or fails as ambiguous.
 Actual: it prints "Approved 1 request", and Bo is an admin. No option selects an invite or a role.
 """
 

@@ -3,7 +3,7 @@
 
 Steps: Ana gives her conversation with Bo to an app with its own data directory. She blocks Bo with her `manage` device.
 Bo posts, and then the app posts. With --control Ana leaves the conversation instead of blocking.
-Expected (MSG-4; issue 50, rule 2), and so with 5e1c89f8: the app gets no new message, and its post does not reach Bo.
+Expected, and so with 5e1c89f8: the app gets no new message, and its post does not reach Bo.
 Actual: the app shows Bo's message, Bo reads its answer, and his device no longer shows the conversation as ended.
 """
 

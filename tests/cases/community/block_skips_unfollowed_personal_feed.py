@@ -2,7 +2,7 @@
 
 Steps: Bo follows Ana's personal feed. Ana unfollows that feed, and blocks Bo, which succeeds without a warning. Five
 seconds later she follows it again, and posts at once. --control does not unfollow the feed.
-Expected (MSG-4, docs/guide/messages.md): the block takes Bo's role, so he cannot read the post.
+Expected (docs/guide/messages.md): the block takes Bo's role, so he cannot read the post.
 Actual: he keeps the role while the feed is unfollowed, and for 2 s after the follow. He decrypts the post.
 """
 

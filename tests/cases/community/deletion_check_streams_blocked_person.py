@@ -4,7 +4,7 @@
 Steps: Ana sends a file to Bo from her laptop. Her phone, which has not downloaded that file, blocks Bo. Bo then posts.
 The phone's retention period is 7 s instead of 7 days, so its daily deletion check runs every second.
 With --control the laptop sends a text instead of a file.
-Expected (MSG-4), and so with 5e1c89f8: the phone announces no later post of the blocked person.
+Expected, and so with 5e1c89f8: the phone announces no later post of the blocked person.
 Actual: each check syncs the unfollowed conversation, and `/v1/events` has a `post` event with each of Bo's new texts.
 """
 

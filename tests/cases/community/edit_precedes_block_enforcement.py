@@ -2,7 +2,7 @@
 
 Steps: as in post_precedes_block_enforcement. Ana's offline laptop accepts Bo as a follower, and her phone blocks him.
 The laptop syncs. Five seconds later the phone edits an earlier post. With --control it publishes a new post instead.
-Expected (MSG-4): Bo cannot read the new text, since the phone has both the block and the grant when it signs.
+Expected: Bo cannot read the new text, since the phone has both the block and the grant when it signs.
 Actual: he decrypts the edit, and keeps the role.
 """
 

@@ -2,7 +2,7 @@
 
 Steps: Bo asks to follow Ana. Her offline laptop accepts, and her phone blocks him. The laptop runs `tangle sync`. Five
 seconds later the phone posts in the personal feed. Neither has a daemon. --control runs the laptop's daemon meanwhile.
-Expected (MSG-4): the block ends a role that was accepted concurrently. Both devices have the block and the grant
+Expected: the block ends a role that was accepted concurrently. Both devices have the block and the grant
 before the post is signed, so Bo cannot read it.
 Actual: `sync` and `post` succeed, Bo keeps the role, and he decrypts the post. A device enforces blocks at its start,
 before it has caught up, and then 2 s after a change, by when the command has ended.

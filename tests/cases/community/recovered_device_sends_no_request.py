@@ -3,7 +3,7 @@
 Steps: an offline laptop starts a conversation with Bo. The person believes it lost, and revokes it on the phone. The
 laptop connects, uploads its posts, and is recovered in its own data directory. It then writes to Bo again.
 --control lets the laptop connect before its revocation.
-Expected (MSG-2, MSG-3): the live key's message gives Bo a request.
+Expected: the live key's message gives Bo a request.
 Actual: the command succeeds and both messages are saved, but Bo has no request, now or after later messages. He
 ignores the first request as concurrent with a revocation, and the laptop remembers that it has sent one.
 """

@@ -2,7 +2,7 @@
 
 Steps: Ana and Bo have a conversation. Bo unfollows the feed in which they met, and Ana unfollows the conversation. Bo
 writes to her. --control leaves out Bo's unfollow.
-Expected (issue 50, rule 2): Ana gets the message or a request for it, or the command fails.
+Expected: Ana gets the message or a request for it, or the command fails.
 Actual: it exits 0 and says that they "get a new message only if they accept it", but Ana has nothing to accept.
 """
 

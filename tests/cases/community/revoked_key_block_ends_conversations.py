@@ -4,7 +4,7 @@
 Steps: Bo has a conversation with Ana. Ana revokes her stolen laptop, which is offline; with --recover she recovers with
 the 24 words instead. Only then does the thief run `tangle block Bo`, and connect. Ana later undoes the block.
 With --control the thief unfollows the conversation instead, which the live device ignores.
-Expected (REC-2, AUTH-1): like the key's unfollows and leaves, a block that is concurrent with its revocation ends no
+Expected: like the key's unfollows and leaves, a block that is concurrent with its revocation ends no
 role. A `standard` key cannot leave a feed even while it is live.
 Actual: the live device enforces the block with its own `manage` key. It gives up Ana's role, and deletes the feed.
 Nothing warns of that, `undo` lists nothing, and unblocking brings back neither the role nor the messages.

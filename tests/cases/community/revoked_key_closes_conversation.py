@@ -2,7 +2,7 @@
 
 Steps: Ana revokes her stolen laptop, which is offline. The thief then unfollows her conversation with Bo, and connects.
 --control leaves out the unfollow.
-Expected (REC-2, AUTH-1, AGREE-6), and so with 5e1c89f8: the unfollow has no effect.
+Expected, and so with 5e1c89f8: the unfollow has no effect.
 Actual: Ana's device ignores it, but Bo's has `has_ended: true` until Ana writes. `tangle message` tells him "They have
 ended it, and get a new message only if they accept it", while she reads each message.
 """

@@ -2,7 +2,7 @@
 
 Steps: Ana has unfollowed her conversation with Bo. She revokes her stolen laptop, which is offline. The thief then
 writes to Bo, and connects. Bo writes to Ana. --control leaves out the thief's message.
-Expected (issue 50, rule 2): Ana gets Bo's saved message, or a request for it.
+Expected: Ana gets Bo's saved message, or a request for it.
 Actual: she gets neither. The thief's message lifts her closure, while the follow that comes with it is ignored.
 """
 

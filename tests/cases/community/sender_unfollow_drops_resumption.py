@@ -2,7 +2,7 @@
 
 Steps: Bo is offline. Ana unfollows their conversation. Bo writes to her, unfollows it too, and connects.
 --control leaves out Bo's unfollow.
-Expected (issue 50, rule 2: concurrent unfollows change nothing): Ana gets the saved message, or a request for it.
+Expected: Ana gets the saved message, or a request for it.
 Actual: she gets neither, and Bo is told that all of his posts are saved.
 """
 

@@ -2,7 +2,7 @@
 
 Steps: the owner runs `feed revoke --remove-posts`, and then unfollows the feed, which keeps the role. The spammer's
 device connects, and uploads a post that it wrote offline. --control does not unfollow.
-Expected (MOD-3): late posts are removed for 30 days, "unless the person gets a role again or you lose yours".
+Expected: late posts are removed for 30 days, "unless the person gets a role again or you lose yours".
 Actual: the other members go on showing the post, while the owner's daemon is online.
 """
 

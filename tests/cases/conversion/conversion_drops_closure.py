@@ -3,7 +3,7 @@
 
 Steps: Ana unfollows her conversation with Bo. He converts it to post format 2, and writes to her. --control leaves out
 the conversion.
-Expected (issue 50, rule 2; FMT-1): Ana gets the saved message, or a request for it.
+Expected: Ana gets the saved message, or a request for it.
 Actual: she gets neither, also for later messages, and Bo's device no longer shows the conversation as ended.
 """
 

@@ -1,7 +1,7 @@
 """A declined conversation is requested again after its sender has converted it.
 
 Steps: six members decline a conversation. The sender converts each, and writes again.
-Expected: no member lists a request (MSG-3).
+Expected: no member lists a request.
 Actual: the new request names the successor if that has the lower ID, and the dismissal names only the predecessor.
 --control leaves the conversion out.
 """

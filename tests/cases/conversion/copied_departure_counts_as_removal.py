@@ -2,7 +2,7 @@
 
 Steps: a writer is offline while the owner converts the feed. The writer leaves, and reconnects. The owner lists the removed
 people, and reinstates the writer.
-Expected: the list is empty, and the reinstatement gets 409 `member_not_removed` (MOD-4, FMT-5).
+Expected: the list is empty, and the reinstatement gets 409 `member_not_removed`.
 Actual: the writer is listed, and gets the role back that it gave up.
 --control leaves the conversion out.
 """

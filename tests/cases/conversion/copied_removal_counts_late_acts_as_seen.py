@@ -3,7 +3,7 @@
 
 Steps: the owner's laptop is offline while the phone converts the feed. The laptop removes an admin. That admin then publishes a
 post and removes a writer. The laptop reconnects, and the phone restores all.
-Expected: the post has `concurrent_with_revocation`, and the writer is restored (AUTH-4, AUTH-8).
+Expected: the post has `concurrent_with_revocation`, and the writer is restored.
 Actual: the post has no label. The writer's cause is `removed_earlier`, so `feed restore --all` skips the writer.
 --control leaves the conversion out.
 """

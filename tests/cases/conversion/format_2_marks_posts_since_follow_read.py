@@ -1,7 +1,7 @@
 """In a public feed of post format 2, the first download marks no post as read that was published after the follow.
 
 Steps: a feed has 300 posts. A reader follows it while offline, the owner posts three more, and the reader connects.
-Expected (MARK-2): exactly those three are unread, although the download brings the newest posts first.
+Expected: exactly those three are unread, although the download brings the newest posts first.
 """
 
 import time

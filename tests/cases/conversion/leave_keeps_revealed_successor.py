@@ -3,7 +3,7 @@
 
 Steps: a writer's device is offline while the owner converts the feed and publishes. It reconnects to relays that hang for 0.5 s,
 and the writer leaves the feed at once.
-Expected: the feed is unfollowed and deleted (ATT-5; "Following, unfollowing and leaving apply to both tangles").
+Expected: the feed is unfollowed and deleted ("Following, unfollowing and leaving apply to both tangles").
 Actual: the request succeeds, but the device goes on listing the feed and keeps its later posts.
 --control leaves the conversion out.
 """

@@ -4,7 +4,7 @@
 
 Steps: a spammer posts and leaves. The owner converts the feed, issues an invite, and removes the spammer with `remove_posts`.
 The spammer uses the invite. With --offline-admin the spammer leaves after the conversion, and an admin who lacks both purges.
-Expected: the join fails with `invite_predates_removal` (INV-2, FMT-5).
+Expected: the join fails with `invite_predates_removal`.
 Actual: the `revoke` is only in the predecessor, and the invite reads only the successor. The spammer is a writer again.
 --control leaves the conversion out.
 """

@@ -3,7 +3,7 @@
 
 Steps: the owner's laptop is offline while the phone converts the feed. The laptop removes an admin, and then makes that person
 an admin again. Concurrently the admin appoints another admin. The laptop reconnects.
-Expected: the appointment lapses with the removed grant, and the owner has the warning `lapsed_members` (AUTH-3, FMT-3).
+Expected: the appointment lapses with the removed grant, and the owner has the warning `lapsed_members`.
 Actual: the appointee stays an admin, and there is no warning.
 --control leaves the conversion out.
 """

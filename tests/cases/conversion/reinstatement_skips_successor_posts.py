@@ -3,7 +3,7 @@
 
 Steps: an admin is offline while the owner converts the feed. A writer posts before and after that, and leaves. The admin
 removes the writer with `remove_posts`, and reconnects. Both posts are removed. The owner reinstates the writer.
-Expected: the writer is among the removed people, and both posts return (MOD-4).
+Expected: the writer is among the removed people, and both posts return.
 Actual: the writer is not listed. Only the first post returns, with `missing_post_count` 0, and a repetition gets 409.
 --control leaves the conversion out.
 """

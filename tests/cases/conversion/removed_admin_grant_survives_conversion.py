@@ -2,7 +2,7 @@
 
 Steps: the owner's laptop is offline. The owner's phone converts the feed and removes a writer. The laptop removes an admin.
 That admin adds the writer again. The laptop reconnects, and the phone publishes a post.
-Expected: the grant lapses, since the admin's removal had not seen it. The writer cannot read the post (AUTH-3, ENC-2, FMT-3).
+Expected: the grant lapses, since the admin's removal had not seen it. The writer cannot read the post.
 Actual: the removed writer keeps the role and reads the post. The owner has no warning.
 --control leaves the conversion out.
 """

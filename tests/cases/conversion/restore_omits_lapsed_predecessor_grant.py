@@ -2,7 +2,7 @@
 
 Steps: an offline admin adds a writer. Meanwhile the owner converts the feed and removes that admin, who then reconnects.
 The owner's status warns of the lapsed member, and the owner restores all.
-Expected: the writer has its role again, and the warning ends (AUTH-8; "offers the roles that have lapsed in either tangle").
+Expected: the writer has its role again, and the warning ends ("offers the roles that have lapsed in either tangle").
 Actual: nobody is listed or restored, and the warning `lapsed_members` stays.
 --control leaves the conversion out.
 """

@@ -4,7 +4,7 @@
 Steps: the owner's laptop is offline while the phone converts the feed. An admin adds a writer. The laptop removes that admin
 with a cascade, and reconnects. The phone restores the writer by name. With --demoted there is no cascade, and the phone has
 earlier added the writer and demoted it to reader.
-Expected: the writer is listed as lapsed, and gets the role back (AUTH-8).
+Expected: the writer is listed as lapsed, and gets the role back.
 Actual: the list is empty and the restoration is refused, while the warning `lapsed_members` asks for it.
 --control leaves the conversion out.
 """

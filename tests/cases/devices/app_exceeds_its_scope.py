@@ -2,7 +2,7 @@
 
 Steps: the owner has a shared feed with a member, a reaction, a report and an invite, and a feed outside the app's
 scope. The routes come from the OpenAPI document, and each gets a valid body, for both feeds.
-Expected (APP-2): nothing that the owner or the member sees changes, and no answer has the other feed's name or text.
+Expected: nothing that the owner or the member sees changes, and no answer has the other feed's name or text.
 An app can still post, and set and clear a reaction of its own.
 """
 

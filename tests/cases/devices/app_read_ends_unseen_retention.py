@@ -4,7 +4,7 @@ Steps, with a retention period of 2 s instead of 7 days: a stolen laptop deletes
 the phone's daemon lists one post with its app token, as examples/python/bot.py does on its first run. The person reads
 only the newest post, with `tangle log -n 1`. After the period they revoke the laptop, and run `tangle undo --yes`.
 --control leaves out the bot's request.
-Expected (ERASE-3, docs/guide/erasure.md): the phone's period starts only once the person has seen the deletion, so the
+Expected (docs/guide/erasure.md): the phone's period starts only once the person has seen the deletion, so the
 post returns.
 Actual: the undo fails, because no relay or device retains the text.
 """

@@ -5,7 +5,7 @@ Steps, with 3 relays and a quota of 2 MB for a stranger:
 1. In an outage, a vouched person publishes a file of 8 MB in a public feed. A stranger imports an export of it.
 2. The stranger's device connects first, and the homes fetch the file from it. The stranger then publishes 1.2 MB.
 
-Expected (ADM-1, LAN-2): the stranger's own posts are saved.
+Expected: the stranger's own posts are saved.
 Actual: they are refused. A home charges the bodies and parts that it fetches to the uploader's own account.
 --control lets the vouched person's device connect first.
 """

@@ -1,7 +1,7 @@
 # Requires: TANGLE_RELEASED_BINARY
 """An app on 5e1c89f8, which signs them unchecked, files a report and clears its person's reaction.
 
-Expected (APP-2): the person's device ignores both, and still honours the app's clearing of its own reaction.
+Expected: the person's device ignores both, and still honours the app's clearing of its own reaction.
 """
 
 import json

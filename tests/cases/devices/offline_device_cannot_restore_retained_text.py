@@ -7,7 +7,7 @@ Steps, with 3 relays and a retention period of 2 s instead of 7 days:
 1. The laptop publishes a saved post with a file. The phone shows its text, and goes offline.
 2. The stolen laptop deletes the post. After 5 s the phone connects, revokes the laptop, and runs `undo --yes`.
 
-Expected (ERASE-3): at least the text returns, since the phone still stores it.
+Expected: at least the text returns, since the phone still stores it.
 With the bug: `undo --yes` exits 1, and the post stays deleted.
 --control keeps the phone online.
 """

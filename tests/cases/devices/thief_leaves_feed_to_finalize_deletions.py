@@ -7,7 +7,7 @@ Steps, with a retention period of 3 s instead of 7 days on the relays and the ph
 3. With the copy, the thief deletes the posts offline, and connects. The relays' retention period ends.
 4. The phone revokes the laptop, gets its role again, and runs `undo --yes`.
 
-Expected (ERASE-3, and docs/guide/devices.md, which limits the loss to a person with one device): the posts return.
+Expected (and docs/guide/devices.md, which limits the loss to a person with one device): the posts return.
 Actual: the phone has deleted its copy of the feed, so no copy of the texts is left.
 With --control, the laptop does not leave.
 """

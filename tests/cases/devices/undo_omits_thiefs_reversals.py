@@ -3,7 +3,7 @@
 Steps: on her phone Ana edits a door code out of one post, and deletes another. Her `standard` laptop is stolen. She
 recovers with the 24 words, which revokes both keys. Only then does the thief edit the code back in, restore the deleted
 post, and connect. Ana runs `undo --key LAPTOP --yes`. With --control she revokes only the laptop instead of recovering.
-Expected (AUTH-9, REC-2), and so with 5e1c89f8: both changes are undone.
+Expected, and so with 5e1c89f8: both changes are undone.
 Actual: "No revoked device or admin has a change in effect that you can undo", and members read both texts.
 """
 

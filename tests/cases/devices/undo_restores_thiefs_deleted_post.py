@@ -3,7 +3,7 @@
 
 Steps: a stolen `manage` laptop posts a scam. Ana revokes it and deletes the post on her phone. She then recovers with
 the 24 words, as `device revoke` advises, and runs `undo --yes`. --control leaves out the recovery.
-Expected (issue 50, rule 6: an undo never republishes a thief's text unasked): the post stays deleted.
+Expected: the post stays deleted.
 Actual: her deletion is listed like a thief's, without the post's text or signer. After the undo, members read the scam.
 """
 

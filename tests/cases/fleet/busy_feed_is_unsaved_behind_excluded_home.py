@@ -5,7 +5,7 @@
 Steps: six relays store a feed of 20 MB. Two members use a gateway that is neither a home nor a substitute. The two
 substitutes receive 2 Mbit/s. The author publishes 40 kB four times a second. The first home, which serves the feed to
 that gateway, is cut off from both others, and the fleet log excludes it. The author publishes a short post.
-Expected (FLEET-1, FLEET-2): it is saved within 10 s, by the two included homes.
+Expected: it is saved within 10 s, by the two included homes.
 Actual: the gateway keeps a busy feed on the excluded home, so nothing is saved until a substitute has the whole feed.
 With --control, the repeated posts have 100 bytes.
 """

@@ -4,7 +4,7 @@
 
 Steps: five relays store a feed of 10 MB, and the two that are not homes receive 1 Mbit/s. One home crashes six times,
 and then runs. The fleet log delays its inclusion by 20 s. A second home stops, and the author publishes a short post.
-Expected (FLEET-1, OPS-4): it is saved within 10 s, by the two running homes.
+Expected: it is saved within 10 s, by the two running homes.
 Actual: it is unsaved until the delay ends, or a substitute has copied the whole feed.
 With --control, the first home crashes once.
 """

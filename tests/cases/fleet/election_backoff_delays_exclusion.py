@@ -1,4 +1,4 @@
-"""After a few stalls of its leaders, the fleet log keeps a frozen relay included for many seconds (FLEET-2).
+"""After a few stalls of its leaders, the fleet log keeps a frozen relay included for many seconds.
 
 Steps: 5 relays, without any delay of the network or the disks. Seven times, the leader is paused for 2.2 s (--control:
 never). Each election succeeds at once. After 10 s without a fault, the leader freezes, and 1 s later the voter that is

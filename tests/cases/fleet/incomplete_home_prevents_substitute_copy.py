@@ -4,7 +4,7 @@
 
 Steps: with one home of five relays down, 4,000 posts of 1 kB are saved. That home returns over 256 kbit/s. The two
 other homes then fail 15 s apart, and a new reader follows the feed.
-Expected (FLEET-2): a substitute copies the feed between the failures, and the reader gets all posts.
+Expected: a substitute copies the feed between the failures, and the reader gets all posts.
 Actual: the log includes the incomplete home, and no substitute copies. The reader gets only a part of the posts.
 With --control, the first home stays down, which is the greater fault.
 """

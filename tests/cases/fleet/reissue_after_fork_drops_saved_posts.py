@@ -3,7 +3,7 @@
 Steps: 5 relays. While only 0 and 1 run, the first network directory removes relay 4. Its copy replaces relays 0 and 1,
 always with a majority. An author saves a post in each of 60 feeds, and stops. All 7 relays run. `network status` in the
 first directory recommends `reissue-roster`, and the operator runs it.
-Expected (CUR-1): no feed is current without its saved post. Relays 0 and 1 return only with --force.
+Expected: no feed is current without its saved post. Relays 0 and 1 return only with --force.
 With the bug: the feeds whose homes were relay 4 and the added two are current without it, and `status --wait` passes.
 """
 

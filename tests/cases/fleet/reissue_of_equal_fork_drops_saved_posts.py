@@ -3,7 +3,7 @@
 Steps: 4 relays. While only 0 and 1 run, the first network directory adds two relays with `--without-majority`. While only
 2 and 3 run, its copy adds two others, and an author saves a post in each of 60 feeds and stops. All 8 relays run, and the
 operator reissues the first directory's roster.
-Expected (CUR-1): no feed is current without its saved post, and no other roster change replaces the fork.
+Expected: no feed is current without its saved post, and no other roster change replaces the fork.
 With the bug: the feeds whose running homes were the copy's added relays are current without it.
 """
 

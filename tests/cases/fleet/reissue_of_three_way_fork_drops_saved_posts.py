@@ -4,7 +4,7 @@
 Steps: 6 relays and three copies of the network directory. Each pair of relays runs alone, and its copy adds two relays
 without a majority. On the second and third side, an author saves a post in each of 80 feeds. All 12 relays run, and the
 operator reissues the first roster.
-Expected (CUR-1, docs/operations/recovery.md): the added relays stay as draining, and no feed is current without its
+Expected (docs/operations/recovery.md): the added relays stay as draining, and no feed is current without its
 saved post. With the bug: two running relays leave without a handoff. --control adds no relays on the third side.
 --merge runs `network status`, which merges the fork, in place of reissue-roster.
 """

@@ -3,7 +3,7 @@
 Steps: the relays are down. A person recovers without a network, and syncs with a member who has a small and a large
 shared feed. The member's daemon is killed during the download, and restarts. The error says "what was transferred is
 kept, so try again", and the person repeats `tangle sync PEER_TICKET`. --control does not kill the member's daemon.
-Expected (REC-3, docs/guide/devices.md): the sync brings the shared feeds.
+Expected (docs/guide/devices.md): the sync brings the shared feeds.
 Actual: it exits 0, and the device follows no feed, not even the small one. The feed search omits every feed that is in
 the store, also if the interrupted sync has not followed it.
 """

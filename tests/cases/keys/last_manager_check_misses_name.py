@@ -2,7 +2,7 @@
 
 Steps: a `manage` device is paired with --name "laptop " (a trailing space), and revokes the first device. It then runs
 `tangle device revoke laptop`. --control pairs it with the name "laptop". A decomposed accent has the same effect.
-Expected (AUTH-10): the command fails and asks for --force.
+Expected: the command fails and asks for --force.
 Actual: it succeeds. The check compares names byte for byte, whereas the lookup trims and normalizes them.
 """
 

@@ -1,7 +1,7 @@
 """Without a daemon, the end of a pairing interrupts an export that uses the server of `device invite`.
 
 Steps: run `tangle device invite`. While it waits, export 30 MB to a consumer that is slow for 10 s, and link a device.
-Expected (CLI-3): the export succeeds, as it does beside a `sync`.
+Expected: the export succeeds, as it does beside a `sync`.
 With the bug: 5 s after the pairing, it exits 1 with "the transfer was interrupted". --control links no device.
 """
 

@@ -1,7 +1,7 @@
 """On a network of one relay, a recovery that has taken effect exits 1 and says that the earlier keys still work.
 
 Steps: a person on a network of one relay runs `init --recover --network TICKET`. --control uses two relays.
-Expected (REC-1), and so with 5e1c89f8: the command succeeds, and lists the revoked keys.
+Expected, and so with 5e1c89f8: the command succeeds, and lists the revoked keys.
 Actual: "the recovery is not in effect, and the earlier keys still work", while the earlier device is revoked. The
 hint is to upgrade the relay or to recover again with `--format 1`, neither of which helps.
 """

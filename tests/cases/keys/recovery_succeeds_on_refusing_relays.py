@@ -2,7 +2,7 @@
 """A recovery reports success although the relays, which lack post format 2, never take its key.
 
 Steps: the relays run 90e0eba8. A person recovers with --format 2, and then with --format 1 in a new data directory.
-Expected (REC-1): the first command fails and names the remedy, since the stolen key still works. The remedy revokes it.
+Expected: the first command fails and names the remedy, since the stolen key still works. The remedy revokes it.
 With the bug: the first command exits 0, and lists the stolen key as revoked.
 """
 

@@ -1,7 +1,7 @@
 """Revoking a stolen `manage` device says nothing of the 24 words, and the recovery then refuses the data directory.
 
 Steps: a person revokes a `standard` device and a `manage` device, and follows the command's advice.
-Expected (AUTH-10, REC-1): only the second revocation names `init --recover`, which works in place and keeps the posts.
+Expected: only the second revocation names `init --recover`, which works in place and keeps the posts.
 With the bug: the command reports plain success, although the thief can revoke this device in return.
 """
 

@@ -3,7 +3,7 @@
 
 Steps: the admin has the lowest key and an open invite. It unfollows, and evicts 5 texts. The uplink fails.
 A newcomer joins and shows them as `missing`. Their author starts 8 s later on the same LAN.
-Expected (B5): the newcomer shows the texts within 10 s of the author's start.
+Expected: the newcomer shows the texts within 10 s of the author's start.
 With the bug, in most runs: they are still `missing` after 30 s.
 --control keeps the feed followed.
 """

@@ -3,7 +3,7 @@
 Steps: 4 relays, a backup key and a block. A thief of the operator key adds two relays and removes the real ones. The
 holder of the backup key runs `network status`, which adopts that roster, and then `create-key operator` with
 `--keep-relay` for three of the real relays.
-Expected (KEY-2): the roster has exactly those three, with the saved post and the block, and the stolen key has no effect.
+Expected: the roster has exactly those three, with the saved post and the block, and the stolen key has no effect.
 """
 
 import base64

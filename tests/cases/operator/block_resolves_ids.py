@@ -2,7 +2,7 @@
 
 Steps: 5 relays. An owner converts a feed. The operator passes its ID as an identity's, and the owner's as a feed's. The
 operator then blocks the feed by its earlier ID, and unblocks it by the later one.
-Expected (ADM-3): the first commands fail and change nothing. The others apply to both IDs.
+Expected: the first commands fail and change nothing. The others apply to both IDs.
 """
 
 from conversions import convert_feed

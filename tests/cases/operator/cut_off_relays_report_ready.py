@@ -2,7 +2,7 @@
 
 Steps: 5 relays, two of them at one site. The site's uplink fails, and the routers answer with ICMP "host unreachable"
 (--control: they drop the packets). The two relays restart, as after a power failure.
-Expected (OPS-3): `/readyz` answers 503 for a relay that is "cut off", as it does if packets are dropped.
+Expected: `/readyz` answers 503 for a relay that is "cut off", as it does if packets are dropped.
 Actual: it answers 200 "ready" for good, while the relay reaches 2 of 5 relays, itself included.
 """
 

@@ -3,7 +3,7 @@
 Steps: 3 relays. The operator vouches for an organizer, who adds Wu Lin to a feed. Wu Lin adds Zhao Min to another one.
 Later the organizer adds Zhao Min to a second feed, Zhao Min adds Wu Lin to an own feed, and Wu Lin is removed from the
 first feed. Both are vouched for. One relay restarts with an empty disk (--control: with its disk), up to 5 times.
-Expected (ADM-2, OPS-4): both stay vouched for. "An identity stays vouched for when it leaves the feed or is removed."
+Expected: both stay vouched for. "An identity stays vouched for when it leaves the feed or is removed."
 Actual: the relay derives sponsors from the refilled grants before it has copied the sponsors' table, and its records
 win on all relays. Each of the two is then the other's sponsor, and both have only a stranger's quota.
 """

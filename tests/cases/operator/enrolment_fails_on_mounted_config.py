@@ -2,7 +2,7 @@
 
 Steps: 3 relays. A volunteer runs `relay init`, and the operator adds the key. The relay starts with its configuration
 file as a writable bind mount in a private mount namespace (--control: without the mount).
-Expected (OPS-11): it "appends [the roster] to its configuration file, which must be writable", and starts. The run
+Expected: it "appends [the roster] to its configuration file, which must be writable", and starts. The run
 file and the first-start line support such a mount.
 Actual: it exits 1 with "Device or resource busy" at every start, although the roster lists it.
 """

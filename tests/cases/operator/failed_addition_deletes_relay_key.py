@@ -3,7 +3,7 @@
 Steps: 3 relays, of which one follower is paused, so each round of the command takes 4 s. The operator runs `add-relay`.
 The other follower answers the first round, and is then paused until the command has ended (--control: it is not).
 The followers resume in turn.
-Expected (OPS-4, FLEET-4): the roster is unchanged, or the command keeps the configuration and says that the change may
+Expected: the roster is unchanged, or the command keeps the configuration and says that the change may
 still be committed, as it does for `NotCommitted`.
 Actual: it says that "a roster change needs a majority", and deletes the only copy of the secret key. The fleet log
 commits the proposal afterwards, so the roster has a relay that nobody can start, and a repeat of the command fails.

@@ -2,7 +2,7 @@
 
 Steps: 3 relays of the previous release, of which two are upgraded. An upgraded device saves a post in a new feed of
 format 2 (--control: format 1). The operator runs `network status --wait`, as the upgrade steps require.
-Expected (UPG-4, OPS-2): it passes, or `is_awaiting_upgrade` and the text say that the next relay may be upgraded.
+Expected: it passes, or `is_awaiting_upgrade` and the text say that the next relay may be upgraded.
 Actual: it fails for good, with `is_awaiting_upgrade` false and "Keep all relays running". Only restarting the last
 relay, which that forbids, ends it. Any user can cause this, and the operator cannot tell it from a missing copy.
 """

@@ -2,7 +2,7 @@
 
 Steps: 5 relays, of which one follower is paused, so each round of a command takes 4 s. One operator runs
 `create-key backup`. While that runs (--control: afterwards), another runs `add-relay` from a copy of the directory.
-Expected (FLEET-4): the commands take turns. A roster forks "only without a majority, or by simultaneous commands while
+Expected: the commands take turns. A roster forks "only without a majority, or by simultaneous commands while
 the log has no leader".
 Actual: `add-relay` succeeds, and the last step of `create-key` then forks the roster. No feed of the network is current
 until somebody runs `network status`.

@@ -3,7 +3,7 @@
 Steps: 3 relays and a read-only key. One follower is paused, so each round of a command takes 4 s. One operator runs
 `create-key backup`. While that runs (--control: afterwards), another runs `remove-key` from a copy of the directory.
 Both commands exit 0.
-Expected (FLEET-4, KEY-2): the commands take turns, and the removed key reads no status.
+Expected: the commands take turns, and the removed key reads no status.
 Actual: the last step of `create-key` signs its outdated roster again with a higher version, without the fleet log. No
 fork is reported, the roster names the read-only key again, and that key reads the status.
 """

@@ -2,7 +2,7 @@
 
 Steps: 3 relays. The operator blocks a feed. A writer who never posted there runs `feed leave`, which succeeds
 (--control: unfollows it). The writer then runs `tangle sync`, and follows its advice to unfollow the feed.
-Expected (ADM-3, CLI-4): the device is rid of the feed, and `sync` succeeds.
+Expected: the device is rid of the feed, and `sync` succeeds.
 Actual: the post with which it left stays unsaved for as long as the block lasts, so `sync` always exits 1 and
 `delivery_problem` never clears. Unlike `blocked_feed_fails_sync_for_good`, this needs no key revocation.
 """

@@ -2,7 +2,7 @@
 
 Steps: 3 relays, and two vouched people with a feed. All relays stop. The operator adds a provisional relay, and both
 devices connect to it. The author publishes 36 MB (--control: 10 MB), and the operator follows the refusal's advice.
-Expected (OPS-10, ADM-1): the relay forwards a vouched person's posts, or does so once the operator has vouched again.
+Expected: the relay forwards a vouched person's posts, or does so once the operator has vouched again.
 Actual: it refuses all posts past 32 MiB with "nobody has vouched for this identity", and `network vouch` fails with
 "no relay answered". The whole site shares the strangers' 1 GiB for the outage of up to 30 days.
 """

@@ -3,7 +3,7 @@
 Steps: 5 relays, two of them at one site with an author. The two stop in turn for maintenance. The site's firewall then
 rejects all traffic with the outside (--control: it drops that traffic), and they start again. The author saves a post
 with the two, and its device is lost. The operator removes both unreachable relays without --force, and shuts them down.
-Expected (OPS-5, B1): the command waits, because the two may have the only copies of a saved post.
+Expected: the command waits, because the two may have the only copies of a saved post.
 Actual: both removals succeed, since the others take a refused connection as proof that a relay has not run. A new
 reader is current without the saved post.
 """

@@ -3,7 +3,7 @@
 Steps: 3 relays and a backup key. One relay is down while the backup key replaces the stolen operator key, and
 `network policy` then shows no block. That relay starts, and has not yet met the others, which are paused
 (--control: they are not, and it meets them first). The replaced key runs `network block`. The others resume.
-Expected (KEY-1): the relay drops what the replaced key has given it, as it does with a roster, and the relays that
+Expected: the relay drops what the replaced key has given it, as it does with a roster, and the relays that
 know of the replacement accept nothing new from that key.
 Actual: they copy the block, and refuse the person until the operator notices and withdraws it.
 """

@@ -2,7 +2,7 @@
 
 Steps: 3 relays. Two copies of the network directory each add a relay with --without-majority, one while only relay 0
 runs, and one while only the others do (--control: the first adds two, so the versions differ). All relays then run.
-Expected (OPS-3): TangleRostersDiffer, whose remedy is for forks, has a true condition.
+Expected: TangleRostersDiffer, whose remedy is for forks, has a true condition.
 Actual: no feed is current, but the alert compares only the versions, which are equal.
 """
 

@@ -3,7 +3,7 @@
 Steps: 3 relays. The operator vouches for an organizer, who adds Wu Lin to a feed. The operator blocks the organizer.
 Wu Lin adds Zhao Min to an own feed as a reader. The relays restart in turn (--control: they do not; the same state
 also expires every 10 minutes). The operator unblocks the organizer.
-Expected (ADM-2, ADM-3): Wu Lin is vouched for again, and so Zhao Min is: a stranger's grant vouches for somebody "once
+Expected: Wu Lin is vouched for again, and so Zhao Min is: a stranger's grant vouches for somebody "once
 that stranger is vouched for".
 Actual: Wu Lin is vouched for, and Zhao Min keeps a stranger's quota.
 """

@@ -1,6 +1,6 @@
 # Expected failure: the reader lacks one saved post 10 s after healing
 # Requires: root
-"""A device in the background converges within 10 s of the end of an outage, also if nobody reads its status (AGREE-5).
+"""A device in the background converges within 10 s of the end of an outage, also if nobody reads its status.
 
 Steps: as in background_device_converges_late_after_outage, with an outage of 30 s. Only the reader's timeline is read.
 Expected: the reader has the post within 10 s.

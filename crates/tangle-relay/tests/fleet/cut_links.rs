@@ -85,25 +85,16 @@ fn a_device_stops_moving_if_every_relay_is_isolated() {
 
 #[test]
 fn healing_a_partition_moves_no_device() {
-    run_partitions(&[20_000, 2_100, 20_700], |partition_ms, previous, gateways| {
-        assert_eq!(gateways, previous, "after a partition of {partition_ms} ms");
-    });
+    assert_healings_move_no_device(&[20_000, 2_100, 20_700]);
 }
 
 /// Which relay of the smaller side is connected first depends on the duration.
 #[test]
 fn a_relay_that_hears_of_its_exclusion_from_its_own_side_keeps_its_devices() {
-    run_partitions(&[20_000, 20_310, 20_620], |partition_ms, previous, gateways| {
-        let is_kept = |gateway| gateways.contains(gateway);
-        assert!(
-            previous[..8].iter().all(is_kept),
-            "a relay has lost all devices after {partition_ms} ms: {gateways:?}"
-        );
-    });
+    assert_healings_move_no_device(&[20_000, 20_310, 20_620]);
 }
 
-/// `check_gateways` gets each duration, and the readers' gateways before and after that partition.
-fn run_partitions(partition_durations_ms: &[u64], check_gateways: impl Fn(u64, &[Option<String>], &[Option<String>])) {
+fn assert_healings_move_no_device(partition_durations_ms: &[u64]) {
     let latency = Duration::from_millis(4)..=Duration::from_millis(6);
     let mut fleet = Fleet::create_with(40, 5, NetworkOptions { latency, ..NetworkOptions::default() });
     fleet.start_relays();
@@ -128,7 +119,7 @@ fn run_partitions(partition_durations_ms: &[u64], check_gateways: impl Fn(u64, &
         fleet.network.run_for(Duration::from_millis(partition_ms));
         fleet.network.heal_links();
         fleet.network.run_for(Duration::from_secs(15));
-        check_gateways(partition_ms, &gateways, &list_gateways(&mut fleet));
+        assert_eq!(list_gateways(&mut fleet), gateways, "after a partition of {partition_ms} ms");
         assert!(readers.iter().all(|&reader| fleet.get_device(reader).is_current()));
     }
 }

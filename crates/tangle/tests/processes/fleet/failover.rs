@@ -66,7 +66,8 @@ fn substitutes_take_over_from_two_homes_and_then_from_the_third() -> Result<()> 
         assert!(!has_gap || status["is_fully_replicated"] == false, "two homes may have saved a post alone");
         Ok((ready_count, &status["under_replicated_count"]) == (4, &0.into())
             && status["may_have_unreachable_tangles"] == false
-            && status["fleet_log"]["is_settled"] == true)
+            && status["fleet_log"]["is_settled"] == true
+            && (has_gap || status["is_fully_replicated"] == true))
     })?;
     kill_relay(&mut scenario.fleet, homes[2])?;
     let follower = scenario.assert_readable(&feeds)?;
