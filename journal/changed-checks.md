@@ -136,5 +136,5 @@ The verdicts are model-labelled.
 | `leader_alert_misses_first_view` | It reads the metric's name from `alerts.yml` | As strict | The script had the old rule's metric built in. It still requires a positive value without a leader |
 | The other 88 scripts that showed the bugs at 5e1c89f8 | Headers, imports and formatting | As strict | Their syntax trees are otherwise equal |
 
-After this review, the test of a relay's exclusion got its equality back, and the test of the substitutes requires a passing status
+After this review, CI also runs the burst of posts with devices of 5e1c89f8. The test of a relay's exclusion got its equality back, and the test of the substitutes requires a passing status
 if there is no gap. Neither change was reviewed again.
