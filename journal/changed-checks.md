@@ -136,5 +136,8 @@ The verdicts are model-labelled.
 | `leader_alert_misses_first_view` | It reads the metric's name from `alerts.yml` | As strict | The script had the old rule's metric built in. It still requires a positive value without a leader |
 | The other 88 scripts that showed the bugs at 5e1c89f8 | Headers, imports and formatting | As strict | Their syntax trees are otherwise equal |
 
-After this review, CI also runs the burst of posts with devices of 5e1c89f8. The test of a relay's exclusion got its equality back, and the test of the substitutes requires a passing status
-if there is no gap. Neither change was reviewed again.
+After this review, CI also runs the burst of posts with devices of 5e1c89f8, and the test of a relay's exclusion got its equality back.
+
+The test of the substitutes has its earlier text again. It and the chaos run wait for a repair by `is_fully_replicated`, which now stays false while an
+absent relay may have an only copy. Chaos seed 1, with a relay that never returns, timed out on that condition. So the status lists its `stop_blockers`, and the
+harness waits for all but `unreachable_copies` and `damped_relay`: what it waited for at 5e1c89f8, and the tables. These three changes were not reviewed.

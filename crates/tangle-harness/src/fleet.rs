@@ -79,7 +79,7 @@ impl Fleet {
     pub fn wait_until_replicated(&self, timeout: Duration) -> Result<Value> {
         self.harness.wait_for_value("the network is fully replicated", timeout, || {
             match self.run_network_command(&["status"])? {
-                status if status["is_fully_replicated"] == true => Ok(Some(status)),
+                status if has_all_copies(&status) => Ok(Some(status)),
                 status => Err(Error::UnexpectedState(status.to_string())),
             }
         })
@@ -149,4 +149,12 @@ impl Relay {
         let value = text.lines().find_map(|line| line.strip_prefix(&prefix)?.parse().ok());
         value.ok_or_else(|| Error::UnexpectedState(format!("no metric {name} in:\n{text}")))
     }
+}
+
+/// Tells whether the result `status` of `network status` has no copy in progress. Copying cannot end a relay's damping, or
+/// tell what a relay saved that stays absent.
+pub fn has_all_copies(status: &Value) -> bool {
+    let is_unrelated = |blocker: &Value| blocker == "unreachable_copies" || blocker == "damped_relay";
+    status["is_fully_replicated"] == true
+        || status["stop_blockers"].as_array().is_some_and(|blockers| blockers.iter().all(is_unrelated))
 }

@@ -32,7 +32,7 @@ pub use client::{ApiClient, Response};
 pub use device::{Account, Device};
 pub use error::{Error, Result};
 pub use events::{Event, EventStream};
-pub use fleet::Fleet;
+pub use fleet::{Fleet, has_all_copies};
 pub use harness::Harness;
 pub use namespace::{LanHost, rerun_test_in_namespace};
 pub use network::{Network, Relay};

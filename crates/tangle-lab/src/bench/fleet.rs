@@ -128,7 +128,7 @@ fn wait_for_copies(fleet: &Fleet, tangle_count: u64) -> Result<()> {
         let status = fleet.run_network_command(&["status"])?;
         // A query of an overloaded machine may miss relays, and with them the only copies.
         let running_count = fleet.network.relays.iter().filter(|relay| relay.process.get_pid().is_some()).count();
-        if status["is_fully_replicated"] == true && status["reachable_count"] == running_count {
+        if tangle_harness::has_all_copies(&status) && status["reachable_count"] == running_count {
             let relays = status["relays"].as_array().into_iter().flatten();
             let copy_count: u64 = relays.filter_map(|relay| relay["status"]["tangle_count"].as_u64()).sum();
             ensure!(copy_count >= 3 * tangle_count, "the status says fully replicated at {copy_count} copies");

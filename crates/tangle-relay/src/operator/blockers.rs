@@ -7,7 +7,8 @@ use crate::RelayStatus;
 use crate::limits::QUORUM_COUNT;
 
 /// A reason for which no relay may stop yet.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
 pub enum StopBlocker {
     /// The unreachable relays and those with new disks can be all homes of a tangle.
     UncountedTangles,
@@ -36,6 +37,10 @@ fn list_unmerged_relays(report: &RelayReport) -> &[PublicKey] {
 impl NetworkStatus {
     /// Returns the first reason for which the loss of one more relay could lose something or make it unavailable.
     pub fn find_stop_blocker(&self) -> Option<StopBlocker> {
+        self.list_stop_blockers().first().copied()
+    }
+
+    pub(super) fn list_stop_blockers(&self) -> Vec<StopBlocker> {
         let statuses = || self.relays.iter().filter_map(|report| report.status.as_ref());
         let log = self.fleet_log.as_ref();
         let lacks_only_upgrade = |status: &RelayStatus| {
@@ -56,7 +61,7 @@ impl NetworkStatus {
             (StopBlocker::Upgrade, self.under_replicated_count > 0),
             (StopBlocker::DampedRelay, self.relays.iter().any(|report| self.is_excluded_home(report))),
         ];
-        checks.into_iter().find_map(|(blocker, is_present)| is_present.then_some(blocker))
+        checks.into_iter().filter_map(|(blocker, is_present)| is_present.then_some(blocker)).collect()
     }
 
     /// Returns the first reason for which the disk of the draining relay of `report` is still needed.

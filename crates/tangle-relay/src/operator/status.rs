@@ -100,6 +100,8 @@ pub struct NetworkStatus {
     pub may_have_unreachable_tangles: bool,
     /// Whether another relay may stop now, by [`Self::find_stop_blocker`].
     pub is_fully_replicated: bool,
+    /// The reasons for which `is_fully_replicated` is false.
+    pub stop_blockers: Vec<super::StopBlocker>,
     /// Whether relays of an earlier release store feeds with deleted posts, so that no disk may be replaced.
     pub has_unverified_retained_copies: bool,
     /// Whether `is_fully_replicated` is false only for the retained copies that those relays cannot exchange.
@@ -179,13 +181,15 @@ impl NetworkStatus {
             under_replicated_count,
             may_have_unreachable_tangles,
             is_fully_replicated: false,
+            stop_blockers: Vec::new(),
             has_unverified_retained_copies: statuses().any(|status| status.details.has_unverified_retained_copies),
             is_awaiting_upgrade: false,
             fleet_log,
             duplicates: statuses().flat_map(|status| &status.duplicates).cloned().collect(),
             relays,
         };
-        let blocker = status.find_stop_blocker();
+        status.stop_blockers = status.list_stop_blockers();
+        let blocker = status.stop_blockers.first().copied();
         status.is_fully_replicated = blocker.is_none();
         status.is_awaiting_upgrade = blocker == Some(StopBlocker::Upgrade);
         status

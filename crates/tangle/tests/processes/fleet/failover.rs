@@ -58,17 +58,7 @@ fn substitutes_take_over_from_two_homes_and_then_from_the_third() -> Result<()> 
     homes[..2].iter().try_for_each(|&home| kill_relay(&mut scenario.fleet, home))?;
     ids.insert(scenario.owner.api.publish_saved(feed, "with two homes down")?.id);
     scenario.stop_devices();
-    scenario.fleet.harness.wait_until("the substitutes have their copies", REPAIR_TIMEOUT, || {
-        let status = scenario.fleet.run_network_command(&["status"])?;
-        let relays = status["relays"].as_array().into_iter().flatten().map(|report| &report["status"]);
-        let ready_count = relays.filter(|relay| relay["problem"].is_null() && relay["linked_relay_count"] == 4).count();
-        let has_gap = status["fleet_log"]["gap_count"] != 0;
-        assert!(!has_gap || status["is_fully_replicated"] == false, "two homes may have saved a post alone");
-        Ok((ready_count, &status["under_replicated_count"]) == (4, &0.into())
-            && status["may_have_unreachable_tangles"] == false
-            && status["fleet_log"]["is_settled"] == true
-            && (has_gap || status["is_fully_replicated"] == true))
-    })?;
+    scenario.fleet.wait_until_replicated(REPAIR_TIMEOUT)?;
     kill_relay(&mut scenario.fleet, homes[2])?;
     let follower = scenario.assert_readable(&feeds)?;
     assert!(!follower.api.get_feed(&feeds[0].0)?.is_current, "the homes may be saving posts behind a partition");
