@@ -8,7 +8,7 @@ use crate::frame::{FrameError, encode_frame, locate_frame};
 #[derive(Default)]
 pub(super) struct SendQueue {
     frames: BytesMut,
-    /// The rest of a partly taken frame, at the start of `frames`.
+    /// The rest of a partly taken frame, or an urgent frame that was alone, at the start of `frames`.
     started_bytes: usize,
     urgent_frames: BytesMut,
 }
@@ -25,8 +25,13 @@ impl SendQueue {
         encode_frame(parts, &mut self.frames)
     }
 
+    /// Urgent frames keep their order.
     pub fn prioritize_last_frame(&mut self, encoded_length: usize) {
-        if let start @ 1.. = self.frames.len() - encoded_length {
+        let start = self.frames.len() - encoded_length;
+        if start == 0 && self.urgent_frames.is_empty() {
+            // It needs no copy, and nothing overtakes a started frame.
+            self.started_bytes = encoded_length;
+        } else {
             self.urgent_frames.extend_from_slice(&self.frames[start..]);
             self.frames.truncate(start);
         }
@@ -60,5 +65,29 @@ impl SendQueue {
         }
         self.started_bytes = boundary - length;
         self.frames.advance(length);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn urgent_frames_keep_their_order() {
+        for ordinary_index in 0..4 {
+            let (mut queue, mut pool) = (SendQueue::default(), BufferPool::default());
+            for index in 0..4 {
+                let previous_length = queue.len();
+                queue.push_frame(&[&[b'a' + index]], &mut pool).unwrap();
+                if index != ordinary_index {
+                    queue.prioritize_last_frame(queue.len() - previous_length);
+                }
+            }
+            let mut bytes = Vec::new();
+            queue.take_bytes(queue.len(), &mut pool, |part| bytes.extend_from_slice(part));
+            bytes.retain(u8::is_ascii_lowercase);
+            let urgent_indexes = (0..4).filter(|index| *index != ordinary_index);
+            assert_eq!(bytes, Vec::from_iter(urgent_indexes.chain([ordinary_index]).map(|index| b'a' + index)));
+        }
     }
 }
