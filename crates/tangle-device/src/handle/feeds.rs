@@ -67,11 +67,18 @@ impl Device {
             people if people.is_empty() => node.publish(now, feed, first_request).map(Ok),
             people => Ok(Err(people)),
         };
-        let identities = match self.call_and_commit(try_publish).await? {
-            Ok(ids) => return Ok(ids),
-            Err(people) => people,
-        };
-        self.remove_followers(feed, identities).await?;
+        match self.call_and_commit(try_publish).await {
+            Ok(Ok(ids)) => return Ok(ids),
+            Ok(Err(people)) => self.remove_followers(feed, people).await?,
+            // The relay's answer decides most rejections, so only a long download leaves one open.
+            Err(Error::Feed(crate::error::FeedError::StillDownloading { feed })) => {
+                let is_answered = move |node: &mut DeviceNode| {
+                    node.is_tangle_synced(&feed) || node.is_feed_refused(&feed) || node.get_backlog_count(&feed) > 0
+                };
+                self.catch_up(is_answered).await?;
+            }
+            Err(error) => return Err(error),
+        }
         self.call_and_commit(move |node, now| node.publish(now, feed, request)).await
     }
 
