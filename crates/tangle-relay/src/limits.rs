@@ -353,6 +353,8 @@ pub const EXPIRY_INTERVAL: Duration = Duration::from_secs(600);
 
 /// A tangle that absent homes leave with a single copy gets substitutes after this long. New posts go to those at once.
 pub const SINGLE_COPY_DELAY: Duration = Duration::from_secs(1);
+/// A failure of more than one in this many relays is a mass failure. Up to that, at most a tenth of the tangles have one copy.
+pub const MASS_FAILURE_DIVISOR: usize = 5;
 /// A tangle of up to this size gets a substitute for its third copy after this long.
 pub const SMALL_TANGLE_BYTES: u64 = 64 << 10;
 pub const SMALL_COPY_DELAY: Duration = Duration::from_secs(10);
@@ -462,9 +464,11 @@ pub const SCRUB_INTERVAL: Duration = Duration::from_secs(3600);
 /// The most tangles that a home repairs at one time, and the most further ones whose bytes are paced.
 pub const MAX_BACKGROUND_TRANSFERS: usize = 64;
 pub const MAX_PACED_REPAIRS: usize = 256;
-/// A relay that has been catching up for this long may be included while it lacks at most this many posts.
+/// A relay that has been catching up for this long may be included while it lacks at most this many posts, and at most
+/// this many bytes of any one tangle. A save may wait for those, which takes a saturated relay 2 s.
 pub const EARLY_INCLUSION_DELAY: Duration = Duration::from_secs(5);
 pub const MAX_EARLY_INCLUSION_POSTS: usize = 16_384;
+pub const MAX_EARLY_INCLUSION_TANGLE_BYTES: u64 = 2 * MIN_URGENT_BYTES_PER_SECOND;
 /// A substitute's copy starts only while fewer transfers than this run.
 pub const MAX_SUBSTITUTE_TRANSFERS: usize = 56;
 /// An included home does not pace the fetch of this many posts from the only other available home.
@@ -495,6 +499,8 @@ pub const TARGET_IDLE_SHARE: f64 = 0.25;
 pub const MIN_BACKGROUND_BYTES_PER_SECOND: u64 = 64 << 10;
 /// The same while a save or a read waits for a copy. The repairs of homes move as much again in each second.
 pub const MIN_URGENT_BYTES_PER_SECOND: u64 = 512 << 10;
+/// What the copies of tangles with one copy left move in each direction. That takes up to a quarter of the loop's time.
+pub const MIN_SECOND_COPY_BYTES_PER_SECOND: u64 = 3 << 20;
 /// The period at which a relay wakes while a background transfer waits for those bytes.
 pub const BACKGROUND_GRANT_INTERVAL: Duration = Duration::from_millis(2);
 /// What the start of a background transfer costs for each post that it lacks, up to its first window.

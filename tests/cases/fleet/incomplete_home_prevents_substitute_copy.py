@@ -1,4 +1,3 @@
-# Expected failure: the reader has \d+ of 4000 saved texts
 # Requires: root nft tc
 """A returning home that is still incomplete prevents a substitute's copy, so two later failures block the feed.
 

@@ -1,9 +1,10 @@
 //! The leader's choice of the next view. The rule is safe with any choice; this one keeps the acting stores reachable.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tangle_core::{PublicKey, RelayInfo};
+use tangle_sync::placement::HOME_COUNT;
 
 use super::FleetLog;
 use crate::group::Command;
@@ -87,6 +88,20 @@ impl FleetLog {
     pub(super) fn is_damped(&self, key: &PublicKey, now: Duration) -> bool {
         self.history.get_membership().find_member(key).is_some_and(|member| member.has_checkpoint)
             && self.inclusion.is_damped(key, now)
+            && !self.may_replace_running_copy(key)
+    }
+
+    /// Tells whether a substitute may be copying a tangle of which the relay `key` and another excluded one are homes.
+    /// A checkpoint shows that all substitutes have their copies.
+    fn may_replace_running_copy(&self, key: &PublicKey) -> bool {
+        let membership = self.history.get_membership();
+        let Some(zone) = membership.get_roster().find_relay(key).map(|relay| &relay.zone) else { return false };
+        let in_service = || membership.iterate_members().filter(|(relay, _)| !relay.is_draining);
+        let zone_count = || BTreeSet::from_iter(in_service().map(|(relay, _)| &relay.zone)).len();
+        let may_share_tangle =
+            |other: &RelayInfo| other.key != *key && (other.zone != *zone || zone_count() < HOME_COUNT);
+        self.history.count_pending_memberships() > 0
+            && in_service().any(|(other, member)| !member.is_included && may_share_tangle(other))
     }
 
     /// Tells whether the relay `key` has just become unavailable, so that a view without it may be about to follow.

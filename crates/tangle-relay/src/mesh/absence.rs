@@ -6,7 +6,7 @@ use tangle_core::PublicKey;
 use tangle_sync::Io;
 
 use super::Mesh;
-use crate::limits::{ABSENCE_PERIOD, SINGLE_COPY_DELAY, SMALL_COPY_DELAY, STARTUP_COPY_DELAY};
+use crate::limits::{ABSENCE_PERIOD, EARLY_INCLUSION_DELAY, SINGLE_COPY_DELAY, SMALL_COPY_DELAY, STARTUP_COPY_DELAY};
 use crate::message::RelayMessage;
 use crate::placement::RelayId;
 
@@ -32,6 +32,8 @@ pub(super) struct Absence {
     earlier_duration: Duration,
     period_start_time: Duration,
     expected_return_time: Duration,
+    /// Whether the present absence began with the start of the local relay.
+    is_start_awaited: bool,
     /// Whether another relay has called the present absence long.
     pub is_reported_long: bool,
 }
@@ -44,6 +46,7 @@ impl Absence {
         }
         self.end(now);
         (self.start_time, self.period_start_time) = (Some(now + STARTUP_COPY_DELAY), now);
+        self.is_start_awaited = true;
     }
 
     /// Gives a relay that shuts down cleanly, or is only late, the time to return.
@@ -53,7 +56,7 @@ impl Absence {
 
     pub fn end(&mut self, now: Duration) {
         self.earlier_duration += self.start_time.take().map_or(Duration::ZERO, |time| now.saturating_sub(time));
-        (self.stage, self.is_reported_long) = (AbsenceStage::None, false);
+        (self.stage, self.is_reported_long, self.is_start_awaited) = (AbsenceStage::None, false, false);
     }
 
     /// Starts or continues an absence, and returns the time of its next stage.
@@ -81,6 +84,25 @@ impl Absence {
 impl Mesh {
     pub(super) fn get_absence(&self, relay: RelayId) -> AbsenceStage {
         if self.is_available(relay) { AbsenceStage::None } else { self.get_peer(relay).absence.stage }
+    }
+
+    /// Tells whether `relay` may be starting with the local one, or has just connected and has yet to catch up.
+    pub fn is_starting(&self, relay: RelayId, now: Duration) -> bool {
+        let peer = self.get_peer(relay);
+        match self.is_available(relay) {
+            true => !peer.health.is_caught_up && now < peer.connect_time + EARLY_INCLUSION_DELAY,
+            false => peer.absence.is_start_awaited && peer.absence.stage == AbsenceStage::None,
+        }
+    }
+
+    /// Tells whether `relay` is excluded, and has yet to fetch the inventories.
+    pub fn is_catching_up(&self, relay: RelayId) -> bool {
+        !self.is_included(relay) && !self.get_health(relay).is_caught_up
+    }
+
+    /// Tells whether `relay` has timed out, or has just returned from that.
+    pub fn has_timed_out(&self, relay: RelayId) -> bool {
+        self.get_peer(relay).is_silent || self.get_peer(relay).rejoin_time.is_some()
     }
 
     pub fn announce_shutdown(&self, io: &mut dyn Io) {

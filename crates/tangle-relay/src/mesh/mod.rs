@@ -374,7 +374,7 @@ impl Mesh {
         2 * self.count_silent_relays() >= self.get_relay_count()
     }
 
-    fn count_silent_relays(&self) -> usize {
+    pub fn count_silent_relays(&self) -> usize {
         self.peers.iter().filter(|peer| peer.is_silent && peer.address.is_some()).count()
     }
 

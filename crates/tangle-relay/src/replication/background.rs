@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tangle_sync::Engine;
+use tangle_sync::{Engine, Pacing};
 
 use super::Replication;
 use super::scan::Scope;
@@ -20,7 +20,7 @@ impl Replication {
             self.scan.request_scan(Scope::AntiEntropy);
             self.retained.start_recheck();
         }
-        self.pacer.grant_budget(context, has_traffic);
+        self.pacer.grant_budget(context, has_traffic, self.transfers.has_due_second_copy());
         self.transfers.slots.is_paced = self.pacer.is_pacing();
         let has_work = self.schedule.has_background_tangles() || self.get_batch_time().is_some_and(|time| time <= now);
         let batch_size = self.pacer.take_batch_size(has_work);
@@ -48,14 +48,13 @@ impl Replication {
         }
         let is_partitioned = self.epoch.is_isolated || context.mesh.is_healing();
         let cost_factor = if is_partitioned { ISOLATED_COST_FACTOR } else { 1 };
-        while let Some((tangle, kind)) = self
-            .transfers
-            .start_next(now, cost_factor, |is_preferred| context.engine.can_start_background_channel(is_preferred))
+        while let Some((tangle, kind)) =
+            self.transfers.start_next(now, cost_factor, |pacing| context.engine.can_start_background_channel(pacing))
         {
             context.counters.repair_count += u64::from(kind != TransferKind::Handoff);
             if let Some(state) = self.tangles.find_state(&tangle).filter(|_| kind.is_background()) {
                 let stored_count = context.engine.get_store().get_committed_log(&tangle).len();
-                context.engine.charge_background_start(kind.is_preferred(), state.estimate_first_window(stored_count));
+                context.engine.charge_background_start(kind.get_pacing(), state.estimate_first_window(stored_count));
             }
             self.schedule.mark_due(&tangle);
         }
@@ -70,9 +69,10 @@ impl Replication {
 
     /// Returns when the background work must run next; [`Duration::ZERO`] if at once.
     pub fn get_next_timeout(&self, engine: &Engine) -> Option<Duration> {
-        let has_budget = |is_preferred| engine.can_start_background_channel(is_preferred);
+        let has_budget = |pacing| engine.can_start_background_channel(pacing);
         let awaits_grant = engine.has_waiting_background_channel()
-            || (!(has_budget(false) && has_budget(true)) && self.transfers.get_next_timeout(|_| true).is_some());
+            || (!(has_budget(Pacing::Background) && has_budget(Pacing::Repair))
+                && self.transfers.get_next_timeout(|_| true).is_some());
         let timeouts = [
             self.schedule.get_next_timeout(),
             self.get_batch_time(),

@@ -1,4 +1,4 @@
-//! Ending the copy to a substitute that no absence needs any more. The part that it has is handed off like any copy.
+//! Ending a copy that no absence needs any more, or that a second channel repeats. A substitute hands off the part that it has.
 
 use tangle_core::TangleId;
 
@@ -6,7 +6,7 @@ use super::Replication;
 use super::message::OfferKind;
 use super::tangles::{Direction, Replica, TangleState};
 use crate::context::Context;
-use crate::limits::HANDOFF_DELAY;
+use crate::limits::{HANDOFF_DELAY, MAX_EARLY_INCLUSION_TANGLE_BYTES};
 use crate::mesh::Mesh;
 use crate::placement::RelayId;
 
@@ -20,6 +20,11 @@ impl TangleState {
 }
 
 impl Replica {
+    /// Tells whether this relay has offered far more than the `stored_bytes` of the local copy.
+    pub fn has_large_backlog(&self, stored_bytes: u64) -> bool {
+        self.offer.as_ref().is_some_and(|offer| offer.byte_count > stored_bytes + MAX_EARLY_INCLUSION_TANGLE_BYTES)
+    }
+
     /// Tells whether this relay has opened the channel for a copy, and still receives its first transfer.
     pub fn has_running_fetch(&self) -> bool {
         self.channel.is_some_and(|channel| channel.is_opener)
@@ -30,6 +35,29 @@ impl Replica {
 }
 
 impl Replication {
+    /// Ends this relay's fetch of a large backlog while a channel that another relay has opened brings the same.
+    /// The offer stays, and is fetched afterwards if it has more.
+    pub(super) fn cancel_duplicate_fetch(&mut self, context: &mut Context, tangle: &TangleId) {
+        let state = self.tangles.get_or_add_state(tangle);
+        let is_sending_backlog = |peer: &Replica| {
+            peer.channel.is_some_and(|channel| !channel.is_opener)
+                && (peer.direction, peer.is_synced) == (Direction::Both, false)
+                && peer.has_large_backlog(context.engine.get_store().get_stored_bytes(tangle))
+                && context.mesh.has_included_store(peer.relay)
+        };
+        if state.peers.len() < 2
+            || context.mesh.is_included(RelayId::LOCAL)
+            || !state.peers.iter().any(is_sending_backlog)
+        {
+            return;
+        }
+        let fetches = state.peers.iter().filter(|peer| peer.offer.is_some() && peer.has_running_fetch());
+        for (relay, channel) in Vec::from_iter(fetches.filter_map(|peer| Some((peer.relay, peer.channel?)))) {
+            self.close_channel(context, tangle, channel);
+            self.offer_update(context, relay, tangle);
+        }
+    }
+
     /// Discards the offers of `tangle` and then ends its fetches, each once nobody has asked for it in [`HANDOFF_DELAY`].
     /// A relay that sees other absences repeats its offer in between.
     pub(super) fn cancel_obsolete_copy(&mut self, context: &mut Context, tangle: &TangleId) {

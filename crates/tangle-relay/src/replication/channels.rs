@@ -59,7 +59,8 @@ impl Replication {
             let homes = context.mesh.get_homes(&tangle.0, &mut state.homes);
             // A channel between two substitutes would bring each of them the whole copy twice, and echo it to the home.
             if relays.iter().any(|relay| homes.contains(relay) && context.mesh.is_included(*relay)) {
-                relays.retain(|relay| homes.contains(relay));
+                // A home that is catching up would get its backlog from each substitute too.
+                relays.retain(|relay| homes.contains(relay) && !context.mesh.is_catching_up(*relay));
             }
             self.open_channels(context, tangle, &relays, None);
             self.schedule.mark_due(tangle);

@@ -16,7 +16,7 @@ use super::message::{Ballot, Vote};
 use super::reads::StampedVote;
 use super::tangles::{LocalCopy, Replica};
 use crate::context::Context;
-use crate::limits::SYNCING_TIMEOUT;
+use crate::limits::{QUORUM_COUNT, SYNCING_TIMEOUT};
 use crate::mesh::Mesh;
 use crate::placement::{RelayId, RelaySet};
 
@@ -34,7 +34,7 @@ struct Request {
     state: RequestState,
 }
 
-/// Exists while this store acts for a tangle, and is not complete.
+/// Exists while this store acts for a tangle or has a copy beside its acting substitutes, and is not complete.
 #[derive(Default)]
 struct Check {
     requests: Vec<Request>,
@@ -60,10 +60,6 @@ impl CompletenessChecks {
             self.checks.get_mut(tangle).into_iter().for_each(|check| check.requests.clear());
             self.scheduled_tangles.insert(*tangle);
         }
-    }
-
-    pub fn repeat_check(&mut self, tangle: &TangleId) {
-        self.scheduled_tangles.extend(self.checks.contains_key(tangle).then_some(*tangle));
     }
 
     pub fn repeat_all_checks(&mut self) {
@@ -138,7 +134,7 @@ impl Replication {
             }
             None => self.complete_views.remove_view(store, tangle),
         }
-        if is_check_needed(mesh, &intervals, view) {
+        if self.is_check_needed(mesh, tangle, &intervals, view) {
             self.request_votes(context, tangle, &mut check);
             self.completeness.checks.insert(*tangle, check);
             return;
@@ -177,8 +173,13 @@ impl Replication {
         let (mesh, now) = (&*context.mesh, context.now.monotonic);
         let intervals = self.get_intervals(mesh, tangle);
         let find_replica = |relay| self.tangles.find_state(tangle).and_then(|state| state.find_replica(relay));
+        let is_acting = intervals.get_acting_stores().contains(&mesh.fleet.get_store());
+        // The copy to a relay that does not act follows other offers than those of listings.
+        let is_copying = !is_acting
+            && self.tangles.find_state(tangle).is_some_and(|state| state.peers.iter().any(|peer| peer.offer.is_some()));
         for relay in intervals.list_sources().0.iter().filter_map(|key| mesh.find_listed_relay(key)) {
-            let is_due = check.requests.iter().all(|request| request.relay != relay)
+            let is_due = !is_copying
+                && check.requests.iter().all(|request| request.relay != relay)
                 && self.find_listing(mesh, relay).is_some_and(|listing| listing.view >= intervals.get_first_view())
                 && !find_replica(relay).is_some_and(Replica::has_inventory_offer);
             let connection =
@@ -197,6 +198,13 @@ impl Replication {
                 RequestState::Sent(time) => now >= *time + SYNCING_TIMEOUT,
                 RequestState::Voted(_, view) if Some(*view) <= recorded_view => {
                     *state = RequestState::Finished;
+                    continue;
+                }
+                // Only an offer starts the paced copy to a relay that does not act, and its end repeats this check.
+                RequestState::Voted(..)
+                    if !is_acting
+                        && !self.tangles.find_state(tangle).is_some_and(|state| state.is_synced_with(*relay)) =>
+                {
                     continue;
                 }
                 RequestState::Voted(vote, _) => {
@@ -218,7 +226,7 @@ impl Replication {
     pub(super) fn create_complete_view_stamp(&mut self, mesh: &Mesh, requester: RelayId, tangle: &TangleId) -> Stamp {
         let intervals = self.get_intervals(mesh, tangle);
         let view = self.find_complete_view(mesh, tangle, &intervals).filter(|_| !self.damaged_tangles.contains(tangle));
-        if is_check_needed(mesh, &intervals, view) && self.tangles.find_state(tangle).is_some() {
+        if self.is_check_needed(mesh, tangle, &intervals, view) && self.tangles.find_state(tangle).is_some() {
             let requesters = &mut self.completeness.checks.entry(*tangle).or_default().requesters;
             requesters.extend((!requesters.contains(&requester)).then_some(requester));
             self.completeness.scheduled_tangles.insert(*tangle);
@@ -227,17 +235,41 @@ impl Replication {
         Stamp { store: mesh.fleet.get_store(), first_view: view, view, is_acting: false, is_complete }
     }
 
-    pub(super) fn handle_complete_view_vote(&mut self, voter: RelayId, (vote, stamp): StampedVote) {
+    pub(super) fn handle_complete_view_vote(&mut self, mesh: &Mesh, voter: RelayId, (vote, stamp): StampedVote) {
         let tangle = vote.tangle;
         let mut requests = self.completeness.checks.get_mut(&tangle).into_iter().flat_map(|check| &mut check.requests);
         let Some(request) = requests.find(|request| request.relay == voter) else { return };
         request.state =
             if stamp.is_complete { RequestState::Voted(Box::new(vote), stamp.view) } else { RequestState::Finished };
-        self.completeness.scheduled_tangles.insert(tangle);
+        self.repeat_completeness_check(mesh, &tangle);
     }
-}
 
-/// Tells whether the local store acts in the present interval, and `complete_view` is not in that.
-fn is_check_needed(mesh: &Mesh, intervals: &Intervals, complete_view: Option<u64>) -> bool {
-    intervals.get_acting_stores().contains(&mesh.fleet.get_store()) && complete_view < Some(intervals.get_first_view())
+    /// Follows the end of an offer, or a vote. A substitute waits for no tick, since its only source may be about to fail.
+    pub(super) fn repeat_completeness_check(&mut self, mesh: &Mesh, tangle: &TangleId) {
+        if self.completeness.checks.contains_key(tangle) {
+            match self.tangles.list_homes(mesh, tangle).contains(&RelayId::LOCAL) {
+                true => self.completeness.scheduled_tangles.insert(*tangle),
+                false => self.completeness.due_tangles.insert(*tangle),
+            };
+        }
+    }
+
+    /// Tells whether `complete_view` is not in the present interval, and the local store acts in that or may act next.
+    /// The copy of a second substitute may be the only whole one by then.
+    fn is_check_needed(
+        &self,
+        mesh: &Mesh,
+        tangle: &TangleId,
+        intervals: &Intervals,
+        complete_view: Option<u64>,
+    ) -> bool {
+        let may_act_next = || {
+            let homes = self.tangles.list_homes(mesh, tangle);
+            !homes.contains(&RelayId::LOCAL)
+                && homes.iter().filter(|&&home| mesh.is_available(home)).count() < QUORUM_COUNT
+                && !mesh.list_acting_substitutes(&tangle.0, &homes).is_empty()
+        };
+        complete_view < Some(intervals.get_first_view())
+            && (intervals.get_acting_stores().contains(&mesh.fleet.get_store()) || may_act_next())
+    }
 }

@@ -158,6 +158,8 @@ impl Replication {
 
     /// Runs once a tick. A home that lacks a few posts acts at a far lower cost than a substitute that needs whole tangles,
     /// so the slowest source does not decide its inclusion. The rule calls it complete for each tangle that it has fetched.
+    ///
+    /// The inclusion ends the substitutes' part. So the home must lack little of each tangle, whose saves may wait for it.
     pub(super) fn check_early_inclusion(&mut self, context: &Context) {
         let epoch = &self.epoch;
         let is_due = epoch.is_settled() && context.now.monotonic >= epoch.start_time + EARLY_INCLUSION_DELAY;
@@ -171,8 +173,15 @@ impl Replication {
             offered_count.saturating_sub(context.engine.get_store().get_committed_log(tangle).len()) as usize
         };
         let tangles = BTreeSet::from_iter(self.peers.iter().flat_map(|peer| &peer.inventory_tangles));
-        let missing_count: usize = tangles.into_iter().map(count_missing_posts).sum();
-        if missing_count <= MAX_EARLY_INCLUSION_POSTS && context.mesh.is_available(RelayId::LOCAL) {
+        let missing_count: usize = tangles.iter().copied().map(count_missing_posts).sum();
+        let has_large_backlog = |tangle| {
+            let mut replicas = self.tangles.find_state(tangle).into_iter().flat_map(|state| &state.peers);
+            replicas.any(|replica| replica.has_large_backlog(context.engine.get_store().get_stored_bytes(tangle)))
+        };
+        if missing_count <= MAX_EARLY_INCLUSION_POSTS
+            && !tangles.into_iter().any(has_large_backlog)
+            && context.mesh.is_available(RelayId::LOCAL)
+        {
             (self.epoch.is_nearly_caught_up, self.epoch.is_progress_stale) = (true, true);
         }
     }

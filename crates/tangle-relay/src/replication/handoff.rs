@@ -10,7 +10,7 @@ use super::Replication;
 use super::channels::has_delivered_log;
 use super::message::{OfferKind, RepairMessage};
 use super::retained::{RetainedMessage, accepts_retained_copies};
-use super::tangles::{ChangeFetch, Direction, LocalCopy, TangleState};
+use super::tangles::{ChangeFetch, Direction, LocalCopy, TangleState, TangleTable};
 use crate::context::Context;
 use crate::limits::{HANDOFF_DELAY, QUORUM_COUNT};
 use crate::mesh::{Mesh, Targets};
@@ -39,10 +39,27 @@ impl Replication {
         if state.peers.iter().any(|peer| peer.channel.is_some_and(|channel| !channel.is_opener)) {
             state.demand_time = now;
         }
+        // The fetch from a relay with a disk fault may never end.
+        let is_healthy = context.mesh.is_available(RelayId::LOCAL) && self.damaged_tangles.is_empty();
         now >= state.demand_time + HANDOFF_DELAY
             && matches!(state.copy, LocalCopy::Empty | LocalCopy::Stored)
             && context.engine.get_store().contains_tangle(tangle)
-            && state.list_recipients(context.mesh, tangle).is_some()
+            && state.list_recipients(context.mesh, tangle).is_some_and(|recipients| {
+                // Such a relay is fetching the tangle from one source, and a handoff would send it all again.
+                let is_fetching = |relay: &RelayId| {
+                    !context.mesh.get_health(*relay).is_caught_up && state.unconfirmed.contains(relay)
+                };
+                let awaited = recipients.into_iter().filter(|_| is_healthy).find(is_fetching);
+                awaited.inspect(|&relay| _ = self.awaited_recipients.insert(relay)).is_none()
+            })
+    }
+
+    /// Runs once a tick, and checks the handoffs again if a relay that held some up has caught up.
+    pub(super) fn resume_handoffs(&mut self, mesh: &Mesh) {
+        if self.awaited_recipients.extract_if(.., |&relay| mesh.get_health(relay).is_caught_up).count() > 0 {
+            let tangles = self.tangles.list_dependents([TangleTable::ANY_RELAY].into_iter());
+            tangles.iter().for_each(|tangle| self.schedule.mark_due_in_background(tangle));
+        }
     }
 
     pub(super) fn hand_off(&mut self, context: &mut Context, tangle: &TangleId) {

@@ -47,7 +47,9 @@ impl Replication {
             replica.late_offer_time = replica.channel.and(replica.late_offer_time.or(Some(context.now.monotonic)));
         }
         let kind = offer.kind;
-        offer.kind = replica.offer.as_ref().map_or(kind, |earlier| earlier.kind.min(kind));
+        if let Some(earlier) = &replica.offer {
+            (offer.kind, offer.byte_count) = (earlier.kind.min(kind), earlier.byte_count.max(offer.byte_count));
+        }
         replica.offer = Some(offer);
         self.add_content_fetch(context.now.monotonic, (relay, &tangle), Some(kind));
         self.resolve_offers(context, &tangle);
@@ -65,17 +67,19 @@ impl Replication {
     /// Ends the first stage of the offers whose posts are here, or that a synced channel is bringing, and then the second.
     pub(super) fn resolve_offers(&mut self, context: &mut Context, tangle: &TangleId) {
         let Some(state) = self.tangles.find_state_mut(tangle) else { return };
+        let mut has_resolved_offer = false;
         for replica in &mut state.peers {
             let store = context.engine.get_store_mut();
             let is_fetched = replica.is_synced && replica.late_offer_time.is_none();
             let offer = replica.offer.take_if(|offer| is_fetched || has_offered_posts(store, offer));
             replica.late_offer_time.take_if(|_| replica.offer.is_none());
-            if offer.is_some() {
-                self.completeness.repeat_check(tangle);
-            }
+            has_resolved_offer |= offer.is_some();
             let peer = &mut self.peers[replica.relay.to_index()];
             self.epoch.is_progress_stale |=
                 offer.is_some() && peer.inventory_tangles.remove(tangle) && peer.inventory_tangles.is_empty();
+        }
+        if has_resolved_offer {
+            self.repeat_completeness_check(context.mesh, tangle);
         }
         self.resolve_content_fetches(context, tangle);
     }
@@ -177,14 +181,14 @@ impl Replication {
         };
         let homes =
             self.tangles.find_state_mut(tangle).map(|state| context.mesh.get_homes(&tangle.0, &mut state.homes));
-        let is_paced = matches!(kind, OfferKind::Copy(_)) || homes.is_some_and(|homes| !homes.contains(&relay));
+        let needs_size = kind != OfferKind::Update || homes.is_some_and(|homes| !homes.contains(&relay));
         Some(Offer {
             tangle: *tangle,
             kind,
             count: checkpoint.count,
             digest: checkpoint.digest,
             heads: heads.unwrap_or_default(),
-            byte_count: if is_paced { store.get_stored_bytes(tangle) } else { 0 },
+            byte_count: if needs_size { store.get_stored_bytes(tangle) } else { 0 },
             is_current: false,
         })
     }

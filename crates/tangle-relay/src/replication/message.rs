@@ -121,7 +121,7 @@ pub(crate) struct Offer {
     pub digest: [u8; 32],
     /// All heads of the set, or none. With them, a receiver that has more in another order needs no channel.
     pub heads: Box<[PostId]>,
-    /// The size of the copy, for [`OfferKind::Copy`].
+    /// The size of the copy. It is 0 in an [`OfferKind::Update`] to a home, and in all that 5e1c89f8 offers to a home.
     pub byte_count: u64,
     /// Only the release before the fleet log sets or reads it.
     pub is_current: bool,

@@ -15,6 +15,7 @@ mod channels;
 mod complete_views;
 mod completeness;
 mod content;
+mod copy_plan;
 mod currentness;
 mod disk;
 mod epoch;
@@ -101,6 +102,8 @@ pub(crate) struct Replication {
     retained: RetainedCopies,
     /// The tangles whose posts from a lost relay await their commit. No other reachable home may have those.
     ingest_barriers: BTreeMap<TangleId, SubmissionId>,
+    /// The relays whose catch-up has held up a handoff.
+    awaited_recipients: BTreeSet<RelayId>,
     scan: Scan,
     schedule: Schedule,
     transfers: Transfers,
@@ -135,6 +138,7 @@ impl Replication {
             reads: ReadTable::default(),
             retained: RetainedCopies::load(store),
             ingest_barriers: BTreeMap::new(),
+            awaited_recipients: BTreeSet::new(),
             scan: Scan::default(),
             schedule: Schedule::default(),
             transfers: Transfers::default(),
@@ -372,6 +376,7 @@ impl Replication {
         self.reads.queueing_delay = context.mesh.queueing.get_delay();
         self.retained.handle_tick();
         self.check_early_inclusion(context);
+        self.resume_handoffs(context.mesh);
         self.schedule_completeness_checks(context.mesh);
         // The tangles of a home may have arrived while those of a substitute have not.
         self.epoch.is_progress_stale |= self.peers.iter().any(|peer| !peer.inventory_content_tangles.is_empty());

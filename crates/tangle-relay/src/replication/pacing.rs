@@ -9,12 +9,13 @@ use tangle_core::TangleId;
 use tangle_sync::{BackgroundGrant, ChannelId, ChannelPacing, Features, Pacing};
 
 use super::Replication;
+use super::copy_plan::{CopyPriority, get_copy_priority};
 use super::message::RepairMessage;
 use crate::context::Context;
 use crate::limits::{
     BACKGROUND_BYTES_PER_IDLE_SECOND, BACKGROUND_GRANT_INTERVAL, BATCH_TANGLES, BUSY_BATCH_TANGLES,
-    IDLE_TIME_PER_TANGLE, MIN_BACKGROUND_BYTES_PER_SECOND, MIN_URGENT_BYTES_PER_SECOND, QUORUM_COUNT,
-    TARGET_IDLE_SHARE, TICK_INTERVAL,
+    IDLE_TIME_PER_TANGLE, MIN_BACKGROUND_BYTES_PER_SECOND, MIN_SECOND_COPY_BYTES_PER_SECOND,
+    MIN_URGENT_BYTES_PER_SECOND, QUORUM_COUNT, TARGET_IDLE_SHARE, TICK_INTERVAL,
 };
 use crate::mesh::Mesh;
 use crate::placement::RelayId;
@@ -45,7 +46,7 @@ impl Default for Pacer {
 
 impl Pacer {
     /// Runs once between two polls of the sockets. A relay without `has_traffic` of devices paces nothing.
-    pub fn grant_budget(&mut self, context: &mut Context, has_traffic: bool) {
+    pub fn grant_budget(&mut self, context: &mut Context, has_traffic: bool, has_due_second_copy: bool) {
         let idle_time = context.io.get_idle_time().filter(|_| has_traffic);
         let sample = idle_time.map(|idle_time| Sample { time: context.now.monotonic, idle_time });
         let previous = std::mem::replace(&mut self.last_grant, sample);
@@ -67,11 +68,14 @@ impl Pacer {
             false => MIN_BACKGROUND_BYTES_PER_SECOND,
         };
         let elapsed_seconds = (sample.time - previous.time).as_secs_f64();
+        let cpu_seconds = elapsed_seconds * context.io.get_cpu_share();
         context.engine.grant_background_bytes(Some(BackgroundGrant {
             shared_bytes: (idle_time.as_secs_f64() * self.bytes_per_idle_second).ceil() as u64,
             // Until a home has caught up, substitutes do its work at a far higher cost.
             repair_bytes: (elapsed_seconds * MIN_URGENT_BYTES_PER_SECOND as f64).ceil() as u64,
-            copy_bytes: (elapsed_seconds * context.io.get_cpu_share() * copy_rate as f64).ceil() as u64,
+            copy_bytes: (cpu_seconds * copy_rate as f64).ceil() as u64,
+            second_copy_bytes: (cpu_seconds * MIN_SECOND_COPY_BYTES_PER_SECOND as f64).ceil() as u64,
+            has_due_second_copy,
         }));
     }
 
@@ -104,7 +108,8 @@ impl Replication {
         (relay, channel): (RelayId, ChannelId),
         is_background: bool,
     ) -> Option<bool> {
-        let homes = self.tangles.list_homes(context.mesh, &context.engine.get_tangle(channel)?);
+        let tangle = context.engine.get_tangle(channel)?;
+        let homes = self.tangles.list_homes(context.mesh, &tangle);
         // What a substitute sends to a home that has caught up is mostly an echo of its own copy.
         let is_preferred = |receiver| {
             homes.contains(&receiver)
@@ -115,10 +120,13 @@ impl Replication {
             (true, false) => Pacing::Unlimited,
             (true, true) => Pacing::Repair,
             (false, false) => Pacing::Urgent,
-            (false, true) => Pacing::Background,
+            (false, true) => match get_copy_priority(context, &tangle, &homes, receiver) {
+                CopyPriority::SecondCopy => Pacing::SecondCopy,
+                CopyPriority::Immediate | CopyPriority::Deferred => Pacing::Background,
+            },
         });
         let previous = context.engine.set_pacing(channel, ChannelPacing { input, output })?;
-        Some(matches!(previous.input, Pacing::Repair | Pacing::Background))
+        Some(!matches!(previous.input, Pacing::Unlimited | Pacing::Urgent))
     }
 
     /// Sets whether no device waits for the channel to `relay`, at both ends.
@@ -167,6 +175,10 @@ impl Replication {
             let may_change = if is_background { !open_relays.contains(&replica.relay) } else { is_served };
             if may_change {
                 self.set_background(context, (tangle, replica.relay), is_background);
+            } else if let Some(channel) = replica.channel.filter(|&channel| context.engine.is_background_copy(channel))
+            {
+                // A further failure or a return may have changed the priority of the copy.
+                self.set_local_pacing(context, (replica.relay, channel), true);
             }
         }
     }

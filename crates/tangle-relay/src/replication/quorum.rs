@@ -109,7 +109,7 @@ impl Replication {
     pub(super) fn handle_vote(&mut self, context: &mut Context, voter: RelayId, mut vote: StampedVote) {
         let (tangle, ballot) = (vote.0.tangle, vote.0.ballot);
         if ballot == Ballot::CompleteView {
-            return self.handle_complete_view_vote(voter, vote);
+            return self.handle_complete_view_vote(context.mesh, voter, vote);
         }
         if let Some(reads) = self.reads.find_reads(&tangle) {
             reads.unanswered_voters.retain(|other| *other != voter);

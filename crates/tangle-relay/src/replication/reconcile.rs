@@ -7,6 +7,7 @@ use tangle_sync::Readiness;
 use tangle_sync::limits::BACKGROUND_WINDOW_BYTES;
 
 use super::Replication;
+use super::copy_plan::{CopyPriority, SourceRank, get_copy_priority};
 use super::message::OfferKind;
 use super::tangles::{ChangeFetch, Direction, LocalCopy, Replica, TangleState};
 use super::transfers::TransferKind;
@@ -15,7 +16,7 @@ use crate::limits::{
     ESTIMATED_POST_BYTES, FOLLOWED_REPLICA_IDLE_TIMEOUT, HANDOFF_DELAY, MAX_URGENT_REPAIR_POSTS, MIN_LIVE_FOLLOWERS,
     REPLICA_IDLE_TIMEOUT, REPLICA_RETRY_DELAY, SMALL_COPY_DELAY, SYNCING_TIMEOUT,
 };
-use crate::mesh::{CopyReason, Mesh};
+use crate::mesh::CopyReason;
 use crate::placement::{RelayId, RelaySet};
 
 /// What a tangle needs channels for.
@@ -38,6 +39,7 @@ impl Replication {
         self.resolve_offers(context, tangle);
         self.close_late_channels(context, tangle);
         self.cancel_obsolete_copy(context, tangle);
+        self.cancel_duplicate_fetch(context, tangle);
         self.finish_repair(context, tangle);
         self.raise_readiness(context, tangle);
         let need = self.find_need(context, tangle);
@@ -51,13 +53,13 @@ impl Replication {
             state.change_fetch = Some(ChangeFetch::Needed);
         }
         let deferral_end_time = state
-            .find_deferral_end(context.mesh, tangle)
+            .find_deferral_end(context, tangle)
             .filter(|time| need == Need::Repair && context.now.monotonic < *time);
         let has_slot = match need {
             // Large files must not keep the slots from the posts of other tangles.
             Need::Repair if deferral_end_time.is_none() && state.peers.iter().any(Replica::needs_transfer) => {
                 let stored_count = context.engine.get_store().get_committed_log(tangle).len();
-                let (kind, byte_count) = state.classify_repair(context.mesh, tangle, stored_count);
+                let (kind, byte_count) = state.classify_repair(context, tangle, stored_count);
                 self.transfers.request_slot(tangle, kind, byte_count)
             }
             Need::Handoff => self.transfers.request_slot(tangle, TransferKind::Handoff, 0),
@@ -70,12 +72,7 @@ impl Replication {
         let is_idle = !state.is_fetching(context.mesh);
         let homes = context.mesh.get_homes(&tangle.0, &mut state.homes);
         let sources = state.peers.iter().filter(|peer| peer.needs_transfer() && peer.channel.is_none() && is_idle);
-        // Sources that have failed take turns, since each may have the only readable copy.
-        let get_rank = |peer: &&Replica| {
-            let has_disk_fault = !context.mesh.is_available(peer.relay);
-            (peer.is_fallback_source(context.mesh), peer.failure_time, has_disk_fault, !homes.contains(&peer.relay))
-        };
-        let source = sources.min_by_key(get_rank).map(|peer| peer.relay);
+        let source = sources.min_by_key(|peer| SourceRank::new(context.mesh, homes, peer)).map(|peer| peer.relay);
         let open_relays =
             RelaySet::from_iter(state.peers.iter().filter(|peer| peer.channel.is_some()).map(|peer| peer.relay));
         match (need, source) {
@@ -220,14 +217,17 @@ impl Replication {
 }
 
 impl TangleState {
-    /// Returns when the copy starts, if only listings offer the tangle to this substitute, and the homes' absence justifies
-    /// no copy yet. Once it does, a holder's offer makes the tangle due.
-    fn find_deferral_end(&mut self, mesh: &Mesh, tangle: &TangleId) -> Option<Duration> {
+    /// Returns when the copy starts, if only listings offer the tangle to this substitute, its copy is deferred, and the homes'
+    /// absence justifies none yet. Once it does, a holder's offer makes the tangle due.
+    fn find_deferral_end(&mut self, context: &Context, tangle: &TangleId) -> Option<Duration> {
+        let mesh = &*context.mesh;
         let fetches = || self.peers.iter().filter_map(|peer| peer.content.as_ref());
         let start_time = fetches().map(|content| content.start_time).min()?;
         let is_deferred = self.copy == LocalCopy::Empty
             && fetches().all(|content| content.kind == OfferKind::Inventory && !content.is_copy_requested)
-            && !mesh.list_targets(&tangle.0, &mut self.homes, || false).relays.contains(&RelayId::LOCAL);
+            && !mesh.list_targets(&tangle.0, &mut self.homes, || false).relays.contains(&RelayId::LOCAL)
+            && get_copy_priority(context, tangle, mesh.get_homes(&tangle.0, &mut self.homes), RelayId::LOCAL)
+                == CopyPriority::Deferred;
         is_deferred.then_some(start_time + SMALL_COPY_DELAY)
     }
 
@@ -238,13 +238,17 @@ impl TangleState {
     }
 
     /// Returns the kind and the size of the transfer that the open offers call for.
-    fn classify_repair(&mut self, mesh: &Mesh, tangle: &TangleId, stored_count: u32) -> (TransferKind, u64) {
+    fn classify_repair(&mut self, context: &Context, tangle: &TangleId, stored_count: u32) -> (TransferKind, u64) {
+        let mesh = &*context.mesh;
         let homes = mesh.get_homes(&tangle.0, &mut self.homes);
         let offer = self.peers.iter().filter_map(|peer| peer.offer.as_ref()).min_by_key(|offer| offer.kind);
         // A substitute that has most of the tangle is only keeping up with it.
         if let Some(offer) = offer.filter(|offer| !homes.contains(&RelayId::LOCAL) && stored_count <= offer.count / 2)
             && offer.kind != OfferKind::Update
         {
+            if get_copy_priority(context, tangle, homes, RelayId::LOCAL) == CopyPriority::SecondCopy {
+                return (TransferKind::SecondCopy, offer.byte_count);
+            }
             let reason = if let OfferKind::Copy(reason) = offer.kind { reason } else { CopyReason::SingleCopy };
             return (TransferKind::Copy(reason), offer.byte_count);
         }

@@ -4,7 +4,7 @@ use tangle_core::TangleId;
 
 use super::Replication;
 use super::message::OfferKind;
-use super::tangles::{LocalCopy, TangleState, TangleTable};
+use super::tangles::{LocalCopy, Replica, TangleState, TangleTable};
 use crate::context::Context;
 use crate::limits::SMALL_TANGLE_BYTES;
 use crate::mesh::CopyReason;
@@ -96,6 +96,18 @@ impl Replication {
         }
         relays.extend(state.targets.relays.iter().copied().filter(|_| state.targets.reason.is_some()));
         relays.retain(|relay| *relay != RelayId::LOCAL && state.get_channel(*relay).is_none());
+        // A channel to a partial copy would repeat the backlog: that of a home from the relay whose inventory has more, and
+        // that of a substitute to the next substitute. A later commit, or the fetch from that relay, follows.
+        let count = context.engine.get_store().get_committed_log(tangle).len();
+        let is_ahead =
+            |peer: &Replica| peer.has_inventory_offer() && peer.offer.as_ref().is_some_and(|offer| offer.count > count);
+        if state.peers.iter().any(is_ahead) {
+            let homes = RelaySet::from_slice(context.mesh.get_homes(&tangle.0, &mut state.homes));
+            relays.retain(|relay| match homes.contains(&RelayId::LOCAL) {
+                true => !state.find_replica(*relay).is_some_and(is_ahead),
+                false => homes.contains(relay),
+            });
+        }
         relays.into_iter().for_each(|relay| self.offer_update(context, relay, tangle));
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use tangle_core::TangleId;
-use tangle_sync::{Rate, TokenBucket};
+use tangle_sync::{Pacing, Rate, TokenBucket};
 
 use crate::limits::{
     HANDOFF_RATE, MAX_BACKGROUND_TRANSFERS, MAX_PACED_REPAIRS, MAX_PACED_TRANSFERS, MAX_SUBSTITUTE_TRANSFERS,
@@ -30,7 +30,9 @@ pub(super) enum TransferKind {
     InventoryRepair,
     /// A home fetches new posts, or content that it has lost.
     Repair,
-    /// A substitute does so.
+    /// An acting substitute fetches a tangle of which one copy is left.
+    SecondCopy,
+    /// A substitute fetches new posts.
     SubstituteRepair,
     Copy(CopyReason),
     Handoff,
@@ -42,9 +44,13 @@ impl TransferKind {
         !matches!(self, Self::UrgentRepair | Self::Repair)
     }
 
-    /// Tells whether the transfer is the repair of a home, whose bytes do not wait for those of the copies.
-    pub fn is_preferred(self) -> bool {
-        self.get_pool() != Pool::Copies
+    /// Returns the pacing whose budget a background transfer needs for its start.
+    pub fn get_pacing(self) -> Pacing {
+        match self.get_pool() {
+            Pool::Repairs | Pool::BackgroundRepairs => Pacing::Repair,
+            Pool::SecondCopies => Pacing::SecondCopy,
+            Pool::Copies => Pacing::Background,
+        }
     }
 
     /// Returns the rate limit, and what a transfer of `byte_count` bytes costs against it.
@@ -54,6 +60,7 @@ impl TransferKind {
             | Self::SingleCopyRepair
             | Self::InventoryRepair
             | Self::Repair
+            | Self::SecondCopy
             | Self::SubstituteRepair => return None,
             // One large tangle must not hold up the others that have a single copy.
             Self::Copy(CopyReason::SingleCopy) => {
@@ -69,42 +76,45 @@ impl TransferKind {
         match self {
             Self::UrgentRepair | Self::Repair => Pool::Repairs,
             Self::SingleCopyRepair | Self::InventoryRepair => Pool::BackgroundRepairs,
+            Self::SecondCopy => Pool::SecondCopies,
             Self::SubstituteRepair | Self::Copy(_) | Self::Handoff => Pool::Copies,
         }
     }
 }
 
-/// A copy may hold its slot for minutes, so the repairs of a home have slots of their own.
+/// A copy may hold its slot for minutes, so the repairs of a home and the second copies have slots of their own.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Pool {
     Repairs,
     BackgroundRepairs,
+    SecondCopies,
     Copies,
 }
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Slots {
     /// Indexed by [`Pool`].
-    running_counts: [usize; 3],
+    running_counts: [usize; 4],
     /// Whether background transfers have small windows, and a budget limits their starts.
     pub is_paced: bool,
 }
 
 impl Slots {
-    fn can_start(self, kind: TransferKind, has_budget: impl Fn(bool) -> bool) -> bool {
+    fn can_start(self, kind: TransferKind, has_budget: impl Fn(Pacing) -> bool) -> bool {
         let (pool, total_count) = (kind.get_pool(), self.running_counts.iter().sum());
         let (running_count, slot_count) = match pool {
             Pool::BackgroundRepairs if self.is_paced => (self.running_counts[pool as usize], MAX_PACED_REPAIRS),
             Pool::Repairs if self.is_paced => (self.running_counts[pool as usize], MAX_BACKGROUND_TRANSFERS),
             Pool::Repairs | Pool::BackgroundRepairs => {
-                (total_count - self.running_counts[Pool::Copies as usize], MAX_BACKGROUND_TRANSFERS)
+                (self.running_counts[..=Pool::BackgroundRepairs as usize].iter().sum(), MAX_BACKGROUND_TRANSFERS)
             }
+            Pool::SecondCopies => (self.running_counts[pool as usize], MAX_SUBSTITUTE_TRANSFERS),
             Pool::Copies if kind <= TransferKind::Copy(CopyReason::SingleCopy) => {
                 (total_count, MAX_SUBSTITUTE_TRANSFERS)
             }
             Pool::Copies => (total_count, MAX_PACED_TRANSFERS),
         };
-        running_count < slot_count && (!kind.is_background() || has_budget(kind.is_preferred()))
+        running_count < slot_count && (!kind.is_background() || has_budget(kind.get_pacing()))
     }
 }
 
@@ -138,6 +148,12 @@ impl Transfers {
         self.positions.contains_key(tangle)
     }
 
+    /// Tells whether a second copy has a free slot, and so waits only for its budget.
+    pub fn has_due_second_copy(&self) -> bool {
+        self.queues.get(&TransferKind::SecondCopy).is_some_and(|queue| !queue.tangles.is_empty())
+            && self.slots.can_start(TransferKind::SecondCopy, |_| true)
+    }
+
     /// Tells whether `tangle` holds a slot. Otherwise it waits for one.
     pub fn request_slot(&mut self, tangle: &TangleId, kind: TransferKind, byte_count: u64) -> bool {
         if !self.is_running(tangle) && self.positions.get(tangle).is_none_or(|(queued_kind, _)| *queued_kind != kind) {
@@ -160,12 +176,12 @@ impl Transfers {
     }
 
     /// Gives a slot to the next tangle that may have one. A paced copy costs `cost_factor` times its size.
-    /// A background transfer also needs `has_budget`, whose argument tells whether it goes ahead of the running ones.
+    /// A background transfer also needs `has_budget` for its pacing.
     pub fn start_next(
         &mut self,
         now: Duration,
         cost_factor: u64,
-        has_budget: impl Fn(bool) -> bool + Copy,
+        has_budget: impl Fn(Pacing) -> bool + Copy,
     ) -> Option<(TangleId, TransferKind)> {
         let slots = self.slots;
         for (&kind, queue) in self.queues.iter_mut().filter(|(kind, _)| slots.can_start(**kind, has_budget)) {
@@ -183,7 +199,7 @@ impl Transfers {
         None
     }
 
-    pub fn get_next_timeout(&self, has_budget: impl Fn(bool) -> bool + Copy) -> Option<Duration> {
+    pub fn get_next_timeout(&self, has_budget: impl Fn(Pacing) -> bool + Copy) -> Option<Duration> {
         let waiting = self.queues.iter().filter(|(_, queue)| !queue.tangles.is_empty());
         let get_start_time = |(kind, queue): (&TransferKind, &Queue)| {
             kind.get_rate_and_cost(0)
@@ -209,6 +225,7 @@ mod tests {
             std::iter::from_fn(|| transfers.start_next(Duration::ZERO, 1, |_| true)).count()
         };
         assert_eq!(count_starts(TransferKind::SubstituteRepair, 0), MAX_SUBSTITUTE_TRANSFERS);
+        assert_eq!(count_starts(TransferKind::SecondCopy, 3), MAX_SUBSTITUTE_TRANSFERS);
         assert_eq!(count_starts(TransferKind::InventoryRepair, 1), MAX_PACED_REPAIRS);
         assert_eq!(count_starts(TransferKind::Repair, 2), MAX_BACKGROUND_TRANSFERS);
     }

@@ -167,27 +167,28 @@ fn a_relay_catches_up_and_is_included_while_no_relay_has_idle_time() {
 
 #[test]
 fn a_home_that_lacks_few_posts_is_included_while_their_bytes_are_still_on_their_way() {
+    const POST_COUNT: usize = 112;
     let mut fleet = Fleet::start(RELAY_COUNT);
     let (author, mut feeds) = fleet.start_author(8);
     feeds.retain(|feed| fleet.rank_relays(feed)[..3].contains(&0));
     let follower = fleet.start_follower(&feeds[1..2]);
     fleet.network.cut_links(fleet.hosts[1..].iter().map(|&relay| (follower, relay)));
     fleet.kill_and_exclude_relay(0);
-    (0..5 * FEED_POST_COUNT).for_each(|_| _ = fleet.publish_post(author, feeds[0], POST_BYTES));
+    (0..POST_COUNT).for_each(|_| _ = fleet.publish_post(author, feeds[0], POST_BYTES));
     fleet.wait_until_saved(author);
     fleet.network.set_work_cost(fleet.hosts[0], Some(WorkCost { is_saturated: true, ..WORK_COST }));
-    fleet.network.set_bandwidth(fleet.hosts[0], 500_000);
+    fleet.network.set_bandwidth(fleet.hosts[0], 70_000);
     fleet.start_relay(0);
     for _ in 0..32 {
         fleet.publish_post(author, feeds[1], 100);
         fleet.network.run_for(Duration::from_millis(250));
     }
     let post_count = fleet.get_post_count(0, &feeds[0]) as usize;
-    assert!(fleet.get_status(0).fleet.unwrap().is_included && post_count < 5 * FEED_POST_COUNT, "{post_count} posts");
+    assert!(fleet.get_status(0).fleet.unwrap().is_included && post_count < POST_COUNT, "{post_count} posts");
     assert!(!fleet.is_current(0, &feeds[0]));
     let reader = fleet.start_follower(&feeds[..1]);
     fleet.wait_until_device_is_current(reader);
-    assert_eq!(fleet.count_shown_posts(reader, &feeds[..1]) as usize, 5 * FEED_POST_COUNT);
+    assert_eq!(fleet.count_shown_posts(reader, &feeds[..1]) as usize, POST_COUNT);
 }
 
 #[test]

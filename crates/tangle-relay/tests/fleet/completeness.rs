@@ -12,7 +12,7 @@ const SATURATED: WorkCost =
 const RELAY_COUNT: usize = 12;
 const FAILOVER_TIME: Duration = Duration::from_secs(3);
 
-/// A saturated fleet in which a small feed has the homes A, B and C, and a feed of 1 MiB has the homes A and D. The paced
+/// A saturated fleet in which a small feed has the homes A, B and C, and a feed of 30 MB has the homes A and D. The paced
 /// copy of the latter prevents a checkpoint once D and A have failed.
 struct Scenario {
     fleet: Fleet,
@@ -42,7 +42,7 @@ impl Scenario {
         let (small_feed, large_feed, failing_relays) = pairs.find_map(find_failing_relays).unwrap();
         let is_spared = |feed: &&TangleId| list_homes(feed).iter().all(|home| !failing_relays.contains(home));
         let live_feeds = feeds.iter().filter(is_spared).copied().collect();
-        (0..128).for_each(|_| _ = fleet.publish_post(author, large_feed, 8 << 10));
+        (0..500).for_each(|_| _ = fleet.publish_post(author, large_feed, 60_000));
         fleet.publish_post(author, small_feed, 100);
         fleet.wait_until_saved(author);
         fleet.network.run_for(Duration::from_secs(5));

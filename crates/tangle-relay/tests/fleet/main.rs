@@ -36,6 +36,7 @@ mod saturated_copies;
 mod saturation;
 mod saves;
 mod search;
+mod second_copies;
 mod shards;
 mod slow_relays;
 mod stalls;

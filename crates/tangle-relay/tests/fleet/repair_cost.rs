@@ -108,15 +108,15 @@ fn a_relay_that_returns_gets_the_new_posts_of_the_tangles_whose_first_substitute
 }
 
 #[test]
-fn a_clean_restart_copies_no_idle_tangle_even_while_another_home_is_absent() {
+fn a_clean_shutdown_beside_an_absent_home_delays_no_copy() {
     let (mut fleet, _, feeds) = start_with_large_feeds();
     let ranked = fleet.rank_relays(&feeds[0]);
     fleet.kill_relay(ranked[0]);
     fleet.network.call_node(fleet.hosts[ranked[1]], |node: &mut RelayNode, _, io| node.announce_shutdown(io));
     fleet.network.run_for(Duration::from_millis(50));
     fleet.kill_relay(ranked[1]);
-    fleet.network.run_for(Duration::from_secs(8));
-    assert_eq!(count_copies(&mut fleet, ranked[2..].iter().copied(), &feeds[0]), 1);
+    fleet.network.run_for(Duration::from_secs(1));
+    assert!(count_copies(&mut fleet, ranked[2..].iter().copied(), &feeds[0]) >= 2);
     fleet.wait_until(|fleet| count_copies(fleet, ranked[2..].iter().copied(), &feeds[0]) == 3);
 }
 

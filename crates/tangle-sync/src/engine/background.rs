@@ -24,7 +24,9 @@ pub enum Pacing {
     Repair,
     /// Somebody waits for the copy. Such channels finish one after the other, the oldest first.
     Urgent,
-    /// Such channels take turns with what the urgent ones leave.
+    /// The sender has the only available copy. Such channels take turns with what the urgent ones leave.
+    SecondCopy,
+    /// Such channels take turns with what all others leave.
     Background,
 }
 
@@ -41,6 +43,10 @@ pub struct BackgroundGrant {
     pub shared_bytes: u64,
     pub repair_bytes: u64,
     pub copy_bytes: u64,
+    /// Only for a direction in which a channel with [`Pacing::SecondCopy`] waits.
+    pub second_copy_bytes: u64,
+    /// Whether the owner waits to open such a channel, whose start is charged to the input.
+    pub has_due_second_copy: bool,
 }
 
 /// The pacing of the two directions of a channel.
@@ -76,7 +82,7 @@ impl Account {
         let first_copy_rank = (Pacing::Urgent, 0);
         let mut waiting = match pacing {
             Pacing::Unlimited | Pacing::Repair => self.waiting.range(..first_copy_rank),
-            Pacing::Urgent | Pacing::Background => self.waiting.range(first_copy_rank..),
+            Pacing::Urgent | Pacing::SecondCopy | Pacing::Background => self.waiting.range(first_copy_rank..),
         };
         waiting.next().map(|(rank, key)| (*rank, *key))
     }
@@ -89,6 +95,10 @@ impl Account {
         self.find_first_waiting(pacing).is_some_and(|(rank, _)| rank.0 == pacing)
     }
 
+    fn has_waiting_second_copy(&self) -> bool {
+        self.waiting.range((Pacing::SecondCopy, 0)..(Pacing::Background, 0)).next().is_some()
+    }
+
     fn has_urgent_channel(&self) -> bool {
         self.has_waiting_channel(Pacing::Repair) || self.has_waiting_channel(Pacing::Urgent)
     }
@@ -99,11 +109,15 @@ impl Account {
         pacings.find_map(|pacing| Some(self.find_first_waiting(pacing)?.1))
     }
 
-    /// `divisor` applies to all but the bytes that are reserved for repairs.
+    /// `divisor` applies to all but the bytes that are reserved for repairs and for second copies.
     fn add_grant(&mut self, grant: BackgroundGrant, divisor: u64) {
         let shared_copy_bytes = if self.has_waiting_channel(Pacing::Repair) { 0 } else { grant.shared_bytes };
-        let byte_counts =
-            [grant.repair_bytes + grant.shared_bytes / divisor, (grant.copy_bytes + shared_copy_bytes) / divisor];
+        let has_second_copy = grant.has_due_second_copy || self.has_waiting_second_copy();
+        let second_copy_bytes = if has_second_copy { grant.second_copy_bytes } else { 0 };
+        let byte_counts = [
+            grant.repair_bytes + grant.shared_bytes / divisor,
+            second_copy_bytes + (grant.copy_bytes + shared_copy_bytes) / divisor,
+        ];
         for (balance, byte_count) in
             self.balance_bytes.get_or_insert([BACKGROUND_BURST_BYTES; 2]).iter_mut().zip(byte_counts)
         {
@@ -197,7 +211,8 @@ impl Engine {
     pub fn grant_background_bytes(&mut self, grant: Option<BackgroundGrant>) {
         let has_urgent_channel =
             self.background.output.has_urgent_channel() || self.background.input.has_urgent_channel();
-        for account in [&mut self.background.output, &mut self.background.input] {
+        let output_grant = grant.map(|grant| BackgroundGrant { has_due_second_copy: false, ..grant });
+        for (account, grant) in [(&mut self.background.output, output_grant), (&mut self.background.input, grant)] {
             // Both directions share one thread, so the one without an urgent copy yields to the other.
             let divisor = if has_urgent_channel && !account.has_urgent_channel() { YIELDING_GRANT_DIVISOR } else { 1 };
             match grant {
@@ -207,14 +222,21 @@ impl Engine {
         }
     }
 
-    /// Tells whether a further background channel may be opened. The running ones go first, unless it `is_preferred`.
-    pub fn can_start_background_channel(&self, is_preferred: bool) -> bool {
-        self.background.input.is_free(if is_preferred { (Pacing::Repair, 0) } else { (Pacing::Background, u64::MAX) })
+    /// Tells whether `channel` is a copy that no save or read waits for, and no repair of a home.
+    pub fn is_background_copy(&self, channel: ChannelId) -> bool {
+        let is_copy = |account: &Account, key| account.ranks.get(&key).is_some_and(|rank| rank.0 > Pacing::Urgent);
+        let accounts = [&self.background.output, &self.background.input];
+        self.channels.find_key(channel).is_some_and(|key| accounts.iter().all(|account| is_copy(account, key)))
+    }
+
+    /// Tells whether a further channel with `pacing` may be opened. Only [`Pacing::Background`] waits for its running ones.
+    pub fn can_start_background_channel(&self, pacing: Pacing) -> bool {
+        self.background.input.is_free((pacing, if pacing == Pacing::Background { u64::MAX } else { 0 }))
     }
 
     /// Charges the first window of a new background channel, of which the peer will use `byte_count`.
-    pub fn charge_background_start(&mut self, is_preferred: bool, byte_count: u64) {
-        self.background.input.charge_turn(if is_preferred { Pacing::Repair } else { Pacing::Background }, byte_count);
+    pub fn charge_background_start(&mut self, pacing: Pacing, byte_count: u64) {
+        self.background.input.charge_turn(pacing, byte_count);
     }
 
     pub fn has_waiting_background_channel(&self) -> bool {
@@ -283,7 +305,13 @@ impl Engine {
 mod tests {
     use super::*;
 
-    const GRANT: BackgroundGrant = BackgroundGrant { shared_bytes: 0, repair_bytes: 4 << 10, copy_bytes: 4 << 10 };
+    const GRANT: BackgroundGrant = BackgroundGrant {
+        shared_bytes: 0,
+        repair_bytes: 4 << 10,
+        copy_bytes: 4 << 10,
+        second_copy_bytes: 0,
+        has_due_second_copy: false,
+    };
 
     /// Counts the turns of 3 KiB that a channel with `pacing` gets in 100 grants, beside one that has `debt_bytes` and waits.
     fn count_turns(pacing: Pacing, other_pacing: Pacing, debt_bytes: u64) -> usize {
