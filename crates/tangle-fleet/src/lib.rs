@@ -15,7 +15,7 @@ mod rule;
 mod unobserved;
 
 pub use history::{Change, History};
-pub use log::{FleetLog, FleetStatus, LocalState};
+pub use log::{FleetLog, FleetStatus, LocalState, get_max_starved_count};
 pub use membership::{Member, Membership, StoreId};
 pub use message::{Adoption, FleetMessage, LogId, Origin, Position};
 pub use rule::{Intervals, SourceCopy, Stamp, is_save_counted};

@@ -24,6 +24,8 @@ pub(crate) const MIN_EXCLUSION_WAIT: Duration = Duration::from_millis(750);
 pub(crate) const MAX_EXCLUSION_WAIT: Duration = Duration::from_secs(4);
 /// How long two included relays may lack a connection before one of them is excluded.
 pub(crate) const CUT_LINK_DELAY: Duration = Duration::from_secs(5);
+/// The log excludes at most one in this many relays for a lack of CPU.
+pub(crate) const RELAYS_PER_STARVED_EXCLUSION: usize = 20;
 pub(crate) const VOTER_REPLACEMENT_DELAY: Duration = Duration::from_secs(1);
 /// The period in which a relay's exclusions delay its next inclusion.
 pub(crate) const FLAP_WINDOW: Duration = Duration::from_secs(3600);

@@ -139,6 +139,15 @@ pub const STALL_LATENESS: Duration = Duration::from_millis(750);
 /// After a stall within this period of another, the fleet log includes the relay only once it has run steadily for a while.
 pub const STALL_PERIOD: Duration = Duration::from_secs(60);
 pub const STEADY_TIME: Duration = Duration::from_secs(15);
+/// A relay whose ticks have been late for this long is starved. The exclusions of starved relays within the window double
+/// that time, up to this many times.
+pub const MIN_STARVATION_TIME: Duration = Duration::from_secs(2);
+pub const STARVED_EXCLUSION_WINDOW: Duration = Duration::from_secs(600);
+pub const MAX_STARVATION_DOUBLINGS: usize = 6;
+/// A starved relay cannot keep up until most of its devices have left. They cost the others less than after its crash.
+pub const STARVED_SHED_SESSIONS_PER_TICK: usize = 2048;
+/// A gateway asks the devices with stale feeds to try the other relays once it has been in a minority for this long.
+pub const MINORITY_PROBE_DELAY: Duration = Duration::from_secs(4);
 /// No work starts to move for this long after many relays were busy or slow.
 pub const CONGESTION_HOLD_TIME: Duration = Duration::from_secs(10);
 /// In a congested fleet of at least this many relays, a connection to an included relay has this many times its timeout.

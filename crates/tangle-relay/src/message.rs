@@ -97,6 +97,7 @@ pub(crate) enum RelayMessage {
     /// Precedes `Roster` to a relay that may have another log. It can precede the receiver's `PeerHello`, so it has no feature
     /// bit: earlier releases skip it.
     RosterWithViews(SignedRoster, FleetMessage),
+    Impairment(Impairment),
     /// A message of a later release, which the receiver skips.
     #[serde(other)]
     Unknown,
@@ -143,6 +144,17 @@ impl Health {
     pub fn is_slow_gateway(&self) -> bool {
         self.slow_resource.is_some_and(|resource| resource != SlowResource::Disk)
     }
+}
+
+/// Why a running relay should serve no tangle. It applies until the next one, or the end of the connection.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Impairment {
+    /// Whether it stays short of CPU, and gives up its devices and channels.
+    pub is_starved: bool,
+    /// Whether it is starved, and has the only reachable copy of a tangle. The fleet log then does not exclude it for that.
+    pub has_last_copy: bool,
+    /// Whether it is excluded, and lacks a connection to a relay that the log goes on including.
+    pub has_cut_link: bool,
 }
 
 /// From a gateway to a home, on behalf of a device.

@@ -26,6 +26,10 @@ pub(crate) struct LocalLoad {
     pub has_session_burst: bool,
     /// Whether a tick was late enough to count towards a slow CPU, a moment ago.
     pub has_late_tick: bool,
+    /// The time from the first to the last late tick, while those keep recurring.
+    pub late_tick_duration: Duration,
+    /// Whether the verdict from late ticks holds.
+    pub is_cpu_slow: bool,
     /// Whether it has stalled repeatedly, and not run steadily since.
     pub is_stalling: bool,
 }
@@ -88,6 +92,12 @@ impl SlownessDetector {
 
     pub fn has_recent_delay(&self, now: Duration) -> bool {
         self.series.is_some_and(|(_, last_time)| now <= last_time + MAX_DELAY_GAP)
+    }
+
+    /// Returns the time from the first to the last delay of a series that has not ended.
+    pub fn get_series_duration(&self, now: Duration) -> Duration {
+        let series = self.series.filter(|_| self.has_recent_delay(now));
+        series.map_or(Duration::ZERO, |(first_time, last_time)| last_time - first_time)
     }
 
     pub fn is_slow(&self, now: Duration) -> bool {

@@ -1,4 +1,3 @@
-# Expected failure: the post is unsaved after 10 s, although the gateway reaches two included homes
 # Requires: root nft tc
 """A busy feed saves no post while its serving home is cut off from the two other homes.
 

@@ -188,12 +188,14 @@ impl FleetLog {
         let voters = self.log.as_ref().map_or(&[][..], |log| log.group.get_voters());
         let voter_reports = voters.iter().filter_map(|&voter| reports.get(&self.find_voter_key(voter)?).copied());
         let voter_reports = Vec::from_iter(voter_reports);
+        let mut unfit_relays = self.list_starved_exclusions();
+        unfit_relays.extend(cut_relay);
         let mut choices = Vec::new();
         for (relay, member) in membership.iterate_members() {
             let key = &relay.key;
             let store = self.find_position(key).map_or(member.store, |position| position.store);
             let is_included = match member.is_included && store == member.store {
-                true => cut_relay != Some(*key) && !self.is_exclusion_due(now, key, &voter_reports, voters.len()),
+                true => !unfit_relays.contains(key) && !self.is_exclusion_due(now, key, &voter_reports, voters.len()),
                 false => self.is_inclusion_due(now, key, reports),
             };
             choices.push(Choice { relay, store, is_available: self.find_available(key).is_some(), is_included });

@@ -13,10 +13,11 @@ mod learning;
 mod observation;
 mod priority;
 mod rosters;
+mod starvation;
 mod status;
 mod voters;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use indexmap::IndexMap;
@@ -29,6 +30,7 @@ use self::founding::Founding;
 use self::inclusion::InclusionState;
 use self::priority::SentIdentity;
 use self::rosters::RosterChanges;
+pub use self::starvation::get_max_starved_count;
 pub use self::status::FleetStatus;
 use crate::group::{Group, MemberId, RaftMessage, RaftStorage};
 use crate::limits::TICKS_PER_PEER_TIMEOUT;
@@ -104,6 +106,8 @@ pub struct FleetLog {
     local: LocalState,
     /// See [`Self::set_steady`].
     is_steady: bool,
+    /// See [`Self::set_starved`].
+    starved_relays: BTreeSet<PublicKey>,
     /// The other relays of `roster`, ascending.
     peers: IndexMap<PublicKey, Peer, foldhash::fast::RandomState>,
     /// `None` until the first state is durable.
@@ -147,6 +151,7 @@ impl FleetLog {
             log: None,
             local: LocalState::default(),
             is_steady: true,
+            starved_relays: BTreeSet::new(),
             peers: IndexMap::default(),
             durable_position: None,
             lost_adoption: stored.as_ref().and_then(|stored| stored.lost_adoption),

@@ -11,8 +11,9 @@ use tangle_sync::{ChannelId, ConnectionId, KeyedSlab};
 
 use super::rate_limit::Traffic;
 use super::urgency::Pace;
-use crate::limits::{FLOOD_TIMEOUT, MOVED_ROUTES_PER_TICK_FOR_OPENS, MOVED_TANGLE_PERIOD};
+use crate::limits::{FLOOD_TIMEOUT, MOVED_ROUTES_PER_TICK_FOR_OPENS, MOVED_TANGLE_PERIOD, QUORUM_COUNT};
 use crate::mesh::{CachedHomes, Mesh};
+use crate::message::Impairment;
 use crate::placement::RelayId;
 use crate::slowness::SlowResource;
 
@@ -108,6 +109,10 @@ pub(super) struct RouteTable {
     /// The routes that have left a working home in this tick, and its budget.
     moved_count: usize,
     max_moved_count: usize,
+    /// Those of them that have moved for a device's new channel.
+    awaited_moved_count: usize,
+    /// When the first of the floods ends that have kept a tangle at its home.
+    flood_end_time: Option<Duration>,
     /// Their tangles in the present period and in the one before, and the end of the present period.
     moved_tangles: [HashSet<TangleId>; 2],
     rotation_time: Duration,
@@ -224,6 +229,16 @@ impl RouteTable {
         connections
     }
 
+    /// Tells whether the device follows a tangle of which this gateway reaches too few acting relays for a current read.
+    pub fn has_stale_route(&self, mesh: &Mesh, connection: ConnectionId) -> bool {
+        self.device_routes.get(&connection).into_iter().flatten().any(|&index| {
+            let subscription_index = self.routes[index].subscription_index;
+            let name = &self.subscriptions.get_key(subscription_index).0;
+            let homes = mesh.list_homes(name, Some(&self.subscriptions[subscription_index].homes));
+            mesh.count_available_voters(name, &homes) < QUORUM_COUNT
+        })
+    }
+
     /// Returns the relay that serves `tangle`, and the tangle's homes.
     pub fn find_relays(&mut self, mesh: &Mesh, tangle: &TangleId) -> Option<(RelayId, &[RelayId])> {
         let subscription = self.subscriptions.get_mut(tangle)?;
@@ -289,7 +304,10 @@ impl RouteTable {
             self.rotation_time = now + MOVED_TANGLE_PERIOD;
             self.moved_tangles[1] = std::mem::take(&mut self.moved_tangles[0]);
         }
+        self.awaited_moved_count = 0;
+        let has_flood_ended = self.flood_end_time.take_if(|time| now >= *time).is_some();
         std::mem::take(&mut self.moved_count) >= std::mem::replace(&mut self.max_moved_count, max_moved_count)
+            || has_flood_ended
     }
 
     /// Lists the routes that must move after a change of `changed_relays`, or with `None` of all relays.
@@ -318,11 +336,12 @@ impl RouteTable {
         routes
     }
 
-    /// Lists the routes of `tangle` that must leave a slow home, so that a device's new channel does not wait for that.
+    /// Lists the routes of `tangle` that must leave a slow or impaired home, so that a device's new channel does not wait for that.
     pub fn list_routes_on_slow_home(&mut self, now: Duration, mesh: &Mesh, tangle: TangleId) -> Vec<RouteId> {
-        let is_moving = self.moved_count < MOVED_ROUTES_PER_TICK_FOR_OPENS
+        let is_unfit = |server| mesh.is_avoided(server) || mesh.get_impairment(server) != Impairment::default();
+        let is_moving = self.awaited_moved_count < MOVED_ROUTES_PER_TICK_FOR_OPENS
             && self.provisional_tangles.contains(&tangle)
-            && self.subscriptions.get(&tangle).is_some_and(|subscription| mesh.is_avoided(subscription.server))
+            && self.subscriptions.get(&tangle).is_some_and(|subscription| is_unfit(subscription.server))
             && self.start_move(now, mesh, tangle, true);
         if is_moving { self.iterate_followers(&tangle).map(|(id, _)| id).collect() } else { Vec::new() }
     }
@@ -334,20 +353,28 @@ impl RouteTable {
         let is_flooding = subscription.flood_end_time > now;
         let is_home = mesh.get_homes(&tangle.0, &mut subscription.homes).contains(&subscription.server);
         // No flood delays a relay's timers.
-        let is_starved = mesh.get_health(subscription.server).slow_resource == Some(SlowResource::Cpu);
-        let is_optional = is_home && mesh.is_available(subscription.server);
+        let is_cpu_slow = mesh.get_health(subscription.server).slow_resource == Some(SlowResource::Cpu);
+        // A starved home falls behind without bound, so its channels leave like those of a lost one.
+        let is_optional = is_home && mesh.is_available(subscription.server) && !mesh.is_starved(subscription.server);
         // Each move costs a read, and may make the next home slow. A device in the background waits 5 s in any case.
         let is_worth_moving = || {
             (is_awaited || subscription.followers.iter().any(|&index| self.routes[index].pace == Pace::Foreground))
                 && !self.moved_tangles.iter().any(|moved| moved.contains(&tangle))
         };
+        // An excluded home may get no votes, and pass no post to the acting stores.
+        let is_included = mesh.is_included(subscription.server);
         let is_pinned = is_optional
-            && ((is_flooding && !is_starved)
-                || self.moved_count >= self.max_moved_count
-                || (mesh.is_included(subscription.server) && !is_worth_moving()));
-        if !is_pinned && mesh.is_server_obsolete(subscription.server, &tangle.0, &mut subscription.homes) {
+            && ((self.moved_count >= self.max_moved_count && !is_awaited) || (is_included && !is_worth_moving()));
+        let mut is_moving =
+            !is_pinned && mesh.is_server_obsolete(subscription.server, &tangle.0, &mut subscription.homes);
+        if is_moving && is_optional && is_included && is_flooding && !is_cpu_slow {
+            self.flood_end_time = self.flood_end_time.into_iter().chain([subscription.flood_end_time]).min();
+            is_moving = false;
+        }
+        if is_moving {
             if is_optional {
                 self.moved_count += subscription.followers.len();
+                self.awaited_moved_count += if is_awaited { subscription.followers.len() } else { 0 };
                 self.moved_tangles[0].insert(tangle);
             }
             return true;

@@ -2,6 +2,8 @@
 //!
 //! Each device that leaves costs the fleet a reconnect, so only a few are asked in each tick.
 
+use std::time::Duration;
+
 use foldhash::HashSet;
 use tangle_sync::{ConnectionId, ControlMessage, Refusal, RefusalCode, send_control_message};
 
@@ -10,7 +12,8 @@ use super::session::Session;
 use super::urgency::Pace;
 use crate::context::Context;
 use crate::limits::{
-    MAX_PROBED_SESSIONS_PER_TICK, MIN_SHED_SESSIONS_PER_TICK, MIN_SLOW_HOLD_TIME, RELAY_PROBE_LIFETIME, TICK_INTERVAL,
+    MAX_PROBED_SESSIONS_PER_TICK, MIN_SHED_SESSIONS_PER_TICK, MIN_SLOW_HOLD_TIME, MINORITY_PROBE_DELAY,
+    RELAY_PROBE_LIFETIME, STARVED_SHED_SESSIONS_PER_TICK, TICK_INTERVAL,
 };
 use crate::mesh::{Cut, Reach};
 use crate::placement::RelayId;
@@ -25,6 +28,8 @@ pub(super) struct Shedder {
     connections_to_reset: Vec<ConnectionId>,
     /// The sessions that were asked to try other relays since this one was cut off.
     probed_sessions: HashSet<ConnectionId>,
+    /// Since when this relay has been on the smaller side of a partition.
+    minority_time: Option<Duration>,
 }
 
 impl Gateway {
@@ -39,7 +44,10 @@ impl Gateway {
         }
         // The batches grow, so that a short delay moves few devices.
         let batch_size = MIN_SHED_SESSIONS_PER_TICK + shedder.shed_sessions.len() / 4;
-        shedder.remaining_count = context.mesh.get_shedding_limit(now).min(batch_size);
+        shedder.remaining_count = match context.mesh.is_starved(RelayId::LOCAL) {
+            true => STARVED_SHED_SESSIONS_PER_TICK,
+            false => context.mesh.get_shedding_limit(now).min(batch_size),
+        };
         if !context.mesh.has_recent_delay() {
             return;
         }
@@ -76,9 +84,15 @@ impl Gateway {
     }
 
     /// Has each device of a relay that is cut off try a few included relays, once. One that reaches none stays.
+    ///
+    /// In a minority that concerns only the devices with a stale feed. They then all meet on the larger side.
     fn probe_other_relays(&mut self, context: &mut Context) {
-        let (probed_sessions, now) = (&mut self.shedder.probed_sessions, context.now.monotonic);
-        let Some(cut) = context.mesh.find_cut(now) else { return *probed_sessions = HashSet::default() };
+        let (Shedder { probed_sessions, minority_time, .. }, now) = (&mut self.shedder, context.now.monotonic);
+        *minority_time = minority_time.or(Some(now)).filter(|_| context.mesh.is_in_minority());
+        let cut = context.mesh.find_cut(now);
+        if cut.is_none() && minority_time.is_none_or(|time| now < time + MINORITY_PROBE_DELAY) {
+            return *probed_sessions = HashSet::default();
+        }
         probed_sessions.retain(|connection| self.sessions.contains_key(connection));
         // A device ignores the request before its `Welcome`.
         let is_due = |id: &&ConnectionId| !probed_sessions.contains(*id) && !self.pending_sessions.contains_key(*id);
@@ -86,13 +100,14 @@ impl Gateway {
         connections.sort_unstable();
         // An isolated relay knows nothing of the fleet's load, and can serve none of its devices.
         let max_count = match cut {
-            Cut::Isolated => MAX_PROBED_SESSIONS_PER_TICK,
-            Cut::Excluded => context.mesh.get_shedding_limit(now),
+            Some(Cut::Isolated) => MAX_PROBED_SESSIONS_PER_TICK,
+            Some(Cut::Excluded) | None => context.mesh.get_shedding_limit(now),
         };
         for connection in connections.into_iter().take(max_count) {
             probed_sessions.insert(connection);
-            let Some(session) = self.sessions.get_mut(&connection) else { continue };
-            request_probes(context, connection, session, cut);
+            let is_needed = cut.is_some() || self.routes.has_stale_route(context.mesh, connection);
+            let Some(session) = self.sessions.get_mut(&connection).filter(|_| is_needed) else { continue };
+            request_probes(context, connection, session, cut.unwrap_or(Cut::Isolated));
         }
     }
 }

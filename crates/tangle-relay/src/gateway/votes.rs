@@ -8,7 +8,7 @@ use tangle_core::{PublicKey, TangleId};
 
 use crate::context::Context;
 use crate::limits::BATCH_TANGLES;
-use crate::mesh::Mesh;
+use crate::mesh::{Mesh, Voters};
 use crate::placement::{RelayId, RelaySet};
 use crate::replication::{Ballot, RepairMessage};
 
@@ -35,23 +35,11 @@ impl VoteRequests {
         let Some(peer_connection) = mesh.get_connection(server).filter(|_| homes != [server]) else { return };
         let request = (mesh.get_key(server), *tangle, Ballot::Read(peer_connection.get_read_id(channel_number)));
         self.servers.insert(server);
-        let voters = || homes.iter().copied().filter(|&home| home != server);
-        let is_healthy = |home| {
-            let health = mesh.get_health(home);
-            mesh.is_available(home)
-                && mesh.is_included(home)
-                && health.is_caught_up
-                && health.fetched_roster_version == mesh.get_roster_version()
-                && health.slow_resource.is_none()
-                && !health.has_damage
-                && !mesh.is_avoided(home)
-        };
-        let healthy_voters = RelaySet::from_iter(voters().filter(|&home| is_healthy(home)));
-        if !healthy_voters.is_empty() && homes.contains(&server) && is_healthy(server) {
-            return self.unassigned.push((request, healthy_voters));
-        }
-        for home in voters().filter(|&home| healthy_voters.is_empty() || !mesh.is_avoided(home)) {
-            self.requests.entry(home).or_default().push(request);
+        match mesh.choose_voters(server, &tangle.0, homes) {
+            Voters::AnyOf(voters) => self.unassigned.push((request, voters)),
+            Voters::AllOf(voters) => {
+                voters.iter().for_each(|&home| self.requests.entry(home).or_default().push(request))
+            }
         }
     }
 

@@ -241,6 +241,7 @@ impl Mesh {
             self.send_hello(io, connection);
         }
         self.next_timeout = Some(Duration::ZERO);
+        self.restart_impairment(io, relay);
         self.restart_probes(now, io, relay);
         self.events.push_back(MeshEvent::Connected(relay));
         true

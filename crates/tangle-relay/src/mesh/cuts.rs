@@ -60,9 +60,17 @@ impl Mesh {
         (!self.is_included(RelayId::LOCAL) && self.has_cut_link(now)).then_some(Cut::Excluded)
     }
 
+    /// Tells whether this relay reaches no leader, and fewer relays than have fallen silent.
+    pub fn is_in_minority(&self) -> bool {
+        self.count_silent_relays() > self.get_connected_count()
+            && self.is_isolated()
+            && !self.fleet.has_leader()
+            && self.get_health(RelayId::LOCAL).slow_resource != Some(SlowResource::Cpu)
+    }
+
     /// After a partition the links return one by one. So a link is cut only if it has failed since the oldest of the
     /// present connections to the included relays began. A relay that was included again may have been on this side.
-    fn has_cut_link(&self, now: Duration) -> bool {
+    pub(super) fn has_cut_link(&self, now: Duration) -> bool {
         let membership = self.fleet.get_history().get_membership();
         let find_change_view = |relay| membership.find_member(&self.get_key(relay)).map(|member| member.change_view);
         let local_view = find_change_view(RelayId::LOCAL);
@@ -96,22 +104,30 @@ impl Mesh {
         })
     }
 
-    /// Tells whether this excluded relay reaches only one of the relays that act for `name`. That one reaches the others.
-    pub(super) fn lacks_voters(&self, name: &[u8; 32], homes: &[RelayId]) -> bool {
-        let count_available = || {
-            let acting = self.list_acting_with_homes(name, homes);
-            acting.into_iter().filter(|&relay| self.is_available(relay)).count()
-        };
-        !self.is_included(RelayId::LOCAL) && (1..QUORUM_COUNT).contains(&count_available())
+    /// Counts the relays that act for `name`, which has `homes`, and that this one can use.
+    pub fn count_available_voters(&self, name: &[u8; 32], homes: &[RelayId]) -> usize {
+        self.list_acting_with_homes(name, homes).into_iter().filter(|&relay| self.is_available(relay)).count()
+    }
+
+    /// Tells whether `relay` is excluded, and may not reach the relays that act for `name`. The local one lacks them
+    /// only if it reaches exactly one, which reaches the others.
+    pub(super) fn lacks_voters(&self, relay: RelayId, name: &[u8; 32], homes: &[RelayId]) -> bool {
+        !self.is_included(relay)
+            && match relay {
+                RelayId::LOCAL => (1..QUORUM_COUNT).contains(&self.count_available_voters(name, homes)),
+                _ => self.get_impairment(relay).has_cut_link,
+            }
     }
 
     /// Runs once a tick. The gateway leaves a relay that stays excluded, since that may lack a connection to a voter.
-    pub fn update_excluded_relays(&mut self) {
+    pub fn update_excluded_relays(&mut self, now: Duration) {
         for (peer, relay) in self.peers.iter_mut().zip((0..).map(RelayId)) {
             let is_counted = !peer.is_included && peer.peer_connection.is_some();
             peer.excluded_tick_count = if is_counted { peer.excluded_tick_count.saturating_add(1) } else { 0 };
-            self.events
-                .extend((peer.excluded_tick_count == EXCLUDED_SERVER_TICKS).then_some(MeshEvent::Avoided(relay)));
+            let is_newly_starved = peer.excluded_tick_count == 1 && peer.impairment.is_starved;
+            self.starved_exclusions.0.extend(is_newly_starved.then_some(now));
+            let is_due = is_newly_starved || peer.excluded_tick_count == EXCLUDED_SERVER_TICKS;
+            self.events.extend(is_due.then_some(MeshEvent::Avoided(relay)));
         }
     }
 }

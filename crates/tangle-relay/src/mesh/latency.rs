@@ -147,6 +147,10 @@ impl Mesh {
         self.peers.iter().filter(|peer| peer.peer_connection.is_some() && peer.health.slow_resource.is_some()).count()
     }
 
+    pub(super) fn has_few_slow_relays(&self) -> bool {
+        self.count_slow_relays() <= get_max_slow_count(self.get_relay_count())
+    }
+
     fn update_congestion(&mut self, now: Duration) {
         let slow_count = self.count_slow_relays();
         let has_many_slow_relays = slow_count > get_max_slow_count(self.get_connected_count());
@@ -216,9 +220,7 @@ impl Mesh {
                 && (peer.health.slow_resource.is_some() || peer.latency.detector.is_slow(now))
         };
         self.update_congestion(now);
-        self.latency.is_outlier = load.is_stalling
-            && load.has_late_tick
-            && self.count_slow_relays() <= get_max_slow_count(self.get_relay_count());
+        self.latency.is_outlier = load.is_stalling && load.has_late_tick && self.has_few_slow_relays();
         let max_slow_count = get_max_slow_count(self.get_connected_count());
         let has_spare_capacity = self.peers.iter().filter(|peer| is_slow(peer)).count() <= max_slow_count;
         let can_move_work = has_spare_capacity && !self.is_congested(now);
@@ -242,17 +244,17 @@ impl Mesh {
     }
 
     pub fn is_avoided(&self, relay: RelayId) -> bool {
-        self.get_peer(relay).latency.is_avoided
+        self.get_peer(relay).latency.is_avoided || self.is_starved(relay)
     }
 
     pub fn has_shed_work(&self) -> bool {
         self.is_avoided(RelayId::LOCAL)
-            && (self.latency.is_shedding || !self.get_health(RelayId::LOCAL).is_slow_gateway())
+            && (self.should_shed_devices() || !self.get_health(RelayId::LOCAL).is_slow_gateway())
     }
 
     /// Tells whether this relay's devices would be served faster by other relays.
     pub fn should_shed_devices(&self) -> bool {
-        self.latency.is_shedding
+        self.latency.is_shedding || self.is_starved(RelayId::LOCAL)
     }
 
     pub fn has_recent_delay(&self) -> bool {

@@ -2,9 +2,11 @@
 
 mod absence;
 mod acting;
+mod choice;
 mod connections;
 mod cuts;
 mod duplicates;
+mod impairment;
 mod latency;
 mod queueing;
 mod roster_wait;
@@ -22,15 +24,17 @@ use tangle_fleet::{FleetLog, Membership};
 use tangle_sync::{ConnectionId, Features, Io, Salt, send_relay_message};
 
 use self::absence::Absence;
+pub(crate) use self::choice::Voters;
 pub(crate) use self::cuts::{Cut, Reach};
 use self::duplicates::DuplicateDetector;
+use self::impairment::StarvedExclusions;
 use self::latency::{LocalLatency, PeerLatency};
 use self::queueing::QueueingMeter;
 use self::roster_wait::RosterWait;
 pub(crate) use self::selection::{CachedHomes, CopyReason, Targets};
 use self::silence::Silences;
 use crate::limits::{HOME_COUNT, MAX_FORMER_PLACEMENTS};
-use crate::message::{Health, RelayMessage};
+use crate::message::{Health, Impairment, RelayMessage};
 use crate::placement::{Placement, RelayId};
 
 /// An established connection to another relay, or the loopback connection.
@@ -92,6 +96,7 @@ struct Peer {
     roster_index: u16,
     peer_connection: Option<PeerConnection>,
     health: Health,
+    impairment: Impairment,
     /// Whether the view of the fleet log includes a store of the relay.
     is_included: bool,
     /// The ticks for which the relay has been connected and excluded.
@@ -145,6 +150,7 @@ pub(crate) struct Mesh {
     next_timeout: Option<Duration>,
     events: VecDeque<MeshEvent>,
     silences: Silences,
+    starved_exclusions: StarvedExclusions,
 }
 
 impl Peer {
@@ -158,6 +164,7 @@ impl Peer {
             roster_index: 0,
             peer_connection: None,
             health: Health::default(),
+            impairment: Impairment::default(),
             is_included: false,
             excluded_tick_count: 0,
             attempt: None,
@@ -208,6 +215,7 @@ impl Mesh {
             next_timeout: None,
             events: VecDeque::new(),
             silences: Silences::default(),
+            starved_exclusions: StarvedExclusions::default(),
         };
         mesh.index_roster(Duration::ZERO);
         mesh

@@ -3,9 +3,11 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::Mesh;
 use super::absence::AbsenceStage;
+use super::choice::{self, Candidate, Voters};
 use crate::limits::{HOME_COUNT, QUORUM_COUNT};
 use crate::placement::{Placement, RelayId, RelaySet};
 
@@ -155,56 +157,89 @@ impl Mesh {
         Targets { relays, reason }
     }
 
-    /// Chooses the relay that serves `name` to this gateway: an active one, by preference a home that has caught up and
-    /// is not slow, then the local relay, then by rank. If no relay can store posts, any connected one can still be
-    /// read. An excluded relay counts as not caught up, and the local one is the last choice if it lacks its voters.
-    pub fn choose_server(&self, name: &[u8; 32], cache: &mut CachedHomes) -> RelayId {
-        let mut candidates = self.list_active(name, cache);
-        if candidates.is_empty() {
-            candidates = self.placement.select_relays(name, |relay| self.get_connection(relay).is_some());
+    /// Describes `relay` for `name`, which has `homes`. `substitutes` are the acting ones.
+    fn create_candidate(
+        &self,
+        relay: RelayId,
+        name: &[u8; 32],
+        homes: &[RelayId],
+        substitutes: &[RelayId],
+    ) -> Candidate {
+        let (is_home, is_included) = (homes.contains(&relay), self.is_included(relay));
+        let (health, is_avoided) = (self.get_health(relay), self.is_avoided(relay));
+        Candidate {
+            relay,
+            is_home,
+            is_included,
+            is_acting: (is_home && is_included) || substitutes.contains(&relay),
+            lacks_voters: self.lacks_voters(relay, name, homes),
+            is_starved: self.is_excluded_for_starvation(relay),
+            is_silent: self.has_long_silence(relay),
+            is_behind: self.is_behind(relay, name),
+            is_avoided,
+            is_healthy: self.is_available(relay)
+                && is_included
+                && health.is_caught_up
+                && health.fetched_roster_version == self.get_roster_version()
+                && health.slow_resource.is_none()
+                && !health.has_damage
+                && !is_avoided,
         }
-        let homes = self.get_homes(name, cache);
-        // Another substitute would copy the whole tangle from the homes that this relay is still dialling.
-        let awaits_home =
-            !candidates.iter().any(|relay| homes.contains(relay)) && homes.iter().any(|&home| !self.is_resolved(home));
-        if awaits_home
-            && self.is_available(RelayId::LOCAL)
-            && self.is_in_service(RelayId::LOCAL)
-            && !self.lacks_voters(name, homes)
-        {
-            return RelayId::LOCAL;
-        }
-        let get_penalty = |&relay: &RelayId| {
-            let (is_local, is_home) = (relay == RelayId::LOCAL, homes.contains(&relay));
-            let is_blocked = is_local && self.lacks_voters(name, homes);
-            (
-                is_blocked,
-                !is_home,
-                self.has_long_silence(relay),
-                self.is_behind(relay, name),
-                self.is_avoided(relay),
-                !is_local,
-            )
-        };
-        candidates.into_iter().min_by_key(get_penalty).unwrap_or(RelayId::LOCAL)
     }
 
-    /// Tells whether a gateway must stop using `server` for `name`. It keeps one that is merely no longer the best, and
-    /// keeps a working substitute until a home returns: the rank of substitutes changes with each relay that returns.
-    pub fn is_server_obsolete(&self, server: RelayId, name: &[u8; 32], cache: &mut CachedHomes) -> bool {
-        let homes = self.get_homes(name, cache);
-        if self.is_available(server) && self.is_in_service(server) {
-            let is_blocked = |relay| relay == RelayId::LOCAL && self.lacks_voters(name, homes);
-            let is_better = |home| {
-                (!self.is_included(server) || (self.is_avoided(server) && !self.is_avoided(home)))
-                    && !self.is_behind(home, name)
-            };
-            let is_replacement = |&home: &RelayId| {
-                self.is_available(home) && (!homes.contains(&server) || is_better(home)) && !is_blocked(home)
-            };
-            return is_blocked(server) || homes.iter().any(is_replacement);
+    /// Applies [`choice::choose_server`] to the active relays. If no relay can store posts, any connected one can still be read.
+    fn choose_candidate(&self, name: &[u8; 32], cache: &mut CachedHomes) -> Candidate {
+        let homes = RelaySet::from_slice(self.get_homes(name, cache));
+        let best_home = self.choose_home(name, &homes);
+        if let Some(home) = best_home.filter(|home| !home.is_impaired()) {
+            return home;
         }
-        self.choose_server(name, cache) != server
+        let substitutes = self.list_acting_substitutes(name, &homes);
+        let create_candidate = |relay| self.create_candidate(relay, name, &homes, &substitutes);
+        let local = create_candidate(RelayId::LOCAL);
+        // Another substitute would copy the whole tangle from the homes that this relay is still dialling.
+        let awaits_home = best_home.is_none() && homes.iter().any(|&home| !self.is_resolved(home));
+        if awaits_home && self.is_available(RelayId::LOCAL) && self.is_in_service(RelayId::LOCAL) && !local.lacks_voters
+        {
+            return local;
+        }
+        let mut relays = self.list_active(name, cache);
+        if relays.is_empty() {
+            relays = self.placement.select_relays(name, |relay| self.get_connection(relay).is_some());
+        }
+        choice::choose_server(relays.into_iter().map(create_candidate)).unwrap_or(local)
+    }
+
+    /// An unimpaired result is the best of all relays, and needs no ranking of those.
+    fn choose_home(&self, name: &[u8; 32], homes: &[RelayId]) -> Option<Candidate> {
+        let available = homes.iter().filter(|&&home| self.is_available(home));
+        choice::choose_server(available.map(|&home| self.create_candidate(home, name, homes, &[])))
+    }
+
+    /// Chooses the relay that serves `name` to this gateway.
+    pub fn choose_server(&self, name: &[u8; 32], cache: &mut CachedHomes) -> RelayId {
+        self.choose_candidate(name, cache).relay
+    }
+
+    /// Chooses the relays that this gateway asks to vote on a read of `name` at `server`.
+    pub fn choose_voters(&self, server: RelayId, name: &[u8; 32], homes: &[RelayId]) -> Voters {
+        let candidates = homes.iter().map(|&home| self.create_candidate(home, name, homes, &[]));
+        choice::choose_voters(server, &SmallVec::<[_; HOME_COUNT]>::from_iter(candidates))
+    }
+
+    /// Tells whether a gateway must stop using `server` for `name`.
+    pub fn is_server_obsolete(&self, server: RelayId, name: &[u8; 32], cache: &mut CachedHomes) -> bool {
+        if !self.is_available(server) || !self.is_in_service(server) {
+            return self.choose_server(name, cache) != server;
+        }
+        let homes = self.get_homes(name, cache);
+        let server = self.create_candidate(server, name, homes, &[]);
+        let best = match server.is_impaired() {
+            true => Some(self.choose_candidate(name, cache)),
+            false if server.is_acting && !server.is_avoided => None,
+            false => self.choose_home(name, homes),
+        };
+        best.is_some_and(|best| choice::is_move_needed(&server, &best))
     }
 
     fn select_relays(

@@ -245,6 +245,7 @@ impl Roles {
                 let (now, load) = (context.now.monotonic, self.monitor.get_load(context.now.monotonic));
                 context.mesh.answer_probe(now, context.io, relay, load);
             }
+            RelayMessage::Impairment(impairment) => _ = context.mesh.set_impairment(relay, impairment),
             RelayMessage::Busy => context.mesh.record_busy_relay(context.now.monotonic, relay),
             RelayMessage::ProbeAnswer { typical_round_trip } => {
                 context.mesh.handle_probe_answer(context.now.monotonic, relay, typical_round_trip);

@@ -116,6 +116,8 @@ impl ResourceMonitor {
             is_loop_busy: now < self.busy_expiry_time || now >= self.tick_time + BUSY_LOOP_LATENESS,
             has_session_burst: self.session_rate >= BUSY_SESSION_RATE,
             has_late_tick: self.cpu_detector.has_recent_delay(now),
+            late_tick_duration: self.cpu_detector.get_series_duration(now),
+            is_cpu_slow: self.cpu_detector.is_slow(now),
             is_stalling: !self.is_steady(now),
         }
     }

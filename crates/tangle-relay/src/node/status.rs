@@ -66,8 +66,11 @@ impl Roles {
         }
         mesh.set_health(context.io, RelayId::LOCAL, Health { slow_resource, ..health });
         mesh.update_avoided_relays(now, self.monitor.get_load(now));
-        mesh.update_excluded_relays();
-        mesh.fleet.set_steady(self.monitor.is_steady(now));
+        mesh.update_excluded_relays(now);
+        mesh.update_impairment(now, context.io, self.monitor.get_load(now), |mesh| {
+            self.replication.has_last_copy(mesh)
+        });
+        mesh.fleet.set_steady(self.monitor.is_steady(now) && !mesh.is_starved(RelayId::LOCAL));
     }
 
     fn list_reached_limits(&self, limits: &RelayLimits, send_queue_bytes: usize) -> Vec<String> {

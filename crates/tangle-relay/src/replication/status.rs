@@ -34,6 +34,16 @@ impl Replication {
         self.tangles.find_state(tangle).is_some_and(|state| state.peers.iter().any(Replica::has_inventory_offer))
     }
 
+    /// Tells whether a stored tangle has no other available home, and no available substitute that has confirmed its copy.
+    pub fn has_last_copy(&self, mesh: &Mesh) -> bool {
+        self.listings.substituted_tangles.iter().any(|tangle| {
+            let Some(state) = self.tangles.find_state(tangle) else { return false };
+            let confirmed = state.targets.relays.iter().copied().filter(|relay| !state.unconfirmed.contains(relay));
+            let mut holders = self.tangles.list_homes(mesh, tangle).into_iter().chain(confirmed);
+            state.copy == LocalCopy::Stored && !holders.any(|relay| relay != RelayId::LOCAL && mesh.is_available(relay))
+        })
+    }
+
     /// Lists the unreachable relays that may have the only copy of a saved post.
     pub fn list_irreplaceable_relays(&self, mesh: &Mesh) -> Vec<PublicKey> {
         if mesh.fleet.has_lost_quorum() {

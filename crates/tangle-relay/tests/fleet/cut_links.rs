@@ -5,7 +5,7 @@ use std::time::Duration;
 use tangle_core::TangleId;
 use tangle_virtual::{HostId, NetworkOptions};
 
-use crate::fleet::Fleet;
+use crate::fleet::{Fleet, create_relay_info};
 
 /// Returns a current reader of `feeds` whose gateway is relay `gateway`, and which reaches no other.
 fn start_pinned_reader(fleet: &mut Fleet, feeds: &[TangleId], gateway: usize) -> HostId {
@@ -13,6 +13,16 @@ fn start_pinned_reader(fleet: &mut Fleet, feeds: &[TangleId], gateway: usize) ->
     let others = fleet.hosts.iter().enumerate().filter(|(index, _)| *index != gateway);
     fleet.network.cut_links(others.map(|(_, &relay)| (reader, relay)));
     fleet.wait_until_device_is_current(reader);
+    reader
+}
+
+/// Like [`start_pinned_reader`], also for a `gateway` that the ticket does not name.
+fn start_reader_at(fleet: &mut Fleet, feeds: &[TangleId], gateway: usize) -> HostId {
+    let reader = fleet.start_follower(feeds);
+    fleet.wait_until_device_is_current(reader);
+    let others = fleet.hosts.iter().enumerate().filter(|(index, _)| *index != gateway);
+    fleet.network.cut_links(others.map(|(_, &relay)| (reader, relay)));
+    measure_reconnect(fleet, reader);
     reader
 }
 
@@ -54,6 +64,52 @@ fn a_device_leaves_an_excluded_gateway_that_lacks_two_links() {
     fleet.network.run_for(Duration::from_secs(10));
     assert_eq!(fleet.get_status(0).connection_count, 0);
     measure_reconnect(&mut fleet, reader);
+}
+
+#[test]
+fn substitutes_serve_a_feed_whose_last_home_is_excluded_for_a_cut_link() {
+    let mut fleet = Fleet::start(8);
+    let (_, feeds) = fleet.start_author(1);
+    let (ranks, substitutes) = (fleet.rank_relays(&feeds[0]), fleet.rank_substitutes(&feeds[0]));
+    let others = Vec::from_iter(ranks[3..].iter().copied().filter(|index| !substitutes.contains(index)));
+    let readers = [(); 2].map(|()| start_reader_at(&mut fleet, &feeds, others[0]));
+    for &index in &ranks[..2] {
+        fleet.kill_relay(index);
+        fleet.network.run_for(Duration::from_secs(5));
+    }
+    [substitutes[0], others[1]].into_iter().for_each(|other| cut_link(&mut fleet, ranks[2], other));
+    fleet.network.run_for(Duration::from_secs(12));
+    assert!(!fleet.get_status(ranks[2]).fleet.unwrap().is_included);
+    assert!(measure_reconnect(&mut fleet, readers[1]) < Duration::from_secs(1));
+}
+
+#[test]
+fn only_devices_with_a_stale_feed_leave_the_smaller_side_of_a_partition() {
+    let mut fleet = Fleet::start(9);
+    let (_, feeds) = fleet.start_author(40);
+    let log = fleet.get_status(0).fleet.unwrap();
+    let mut side = Vec::from_iter(0..9);
+    side.sort_by_key(|&index| log.voters.contains(&fleet.keys[index]));
+    side.truncate(4);
+    let count_homes = |feed: &TangleId| fleet.rank_relays(feed)[..3].iter().filter(|home| side.contains(home)).count();
+    let [near_feed, far_feed] = [2, 0].map(|count| *feeds.iter().find(|feed| count_homes(feed) == count).unwrap());
+    let start_reader = |index: usize| start_reader_at(&mut fleet, &[near_feed, far_feed][..1 + index % 2], side[0]);
+    let readers = Vec::from_iter((0..60).map(start_reader));
+    fleet.network.run_for(Duration::from_secs(60));
+    fleet.network.heal_links();
+    let others = Vec::from_iter((0..9).filter(|index| !side.contains(index)));
+    side.iter().for_each(|&first| others.iter().for_each(|&second| cut_link(&mut fleet, first, second)));
+    fleet.network.run_for(Duration::from_secs(10));
+    let list_addresses = |fleet: &mut Fleet| {
+        Vec::from_iter(readers.iter().map(|&reader| fleet.get_device(reader).get_status().relay_address.unwrap()))
+    };
+    let addresses = list_addresses(&mut fleet);
+    let is_on_side = |address: &String| side.iter().any(|&index| create_relay_info(index).address == *address);
+    // The homes of a reader's identity log may be on the larger side too.
+    assert!(!addresses.iter().skip(1).step_by(2).any(is_on_side), "{addresses:?}");
+    assert!(addresses.iter().step_by(2).any(is_on_side), "{addresses:?}");
+    fleet.network.run_for(Duration::from_secs(30));
+    assert_eq!(list_addresses(&mut fleet), addresses);
 }
 
 #[test]

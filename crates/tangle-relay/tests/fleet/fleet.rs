@@ -267,6 +267,14 @@ impl Fleet {
         indexes
     }
 
+    /// Returns the three relays that follow the homes of `tangle` in its rank, in a fleet of one zone.
+    pub fn rank_substitutes(&self, tangle: &TangleId) -> Vec<usize> {
+        let (homes, mut relays) = (list_homes(&self.roster.roster, &tangle.0), self.roster.roster.relays.clone());
+        relays.retain(|relay| !homes.contains(&relay.key));
+        let keys = list_homes(&Roster::new(1, relays), &tangle.0);
+        keys.iter().map(|key| self.keys.iter().position(|other| other == key).unwrap()).collect()
+    }
+
     /// Stores `posts` on one relay, which then replicates them.
     pub fn insert_posts(&mut self, index: usize, posts: Vec<VerifiedPost>) {
         self.network.call_node(self.hosts[index], |node: &mut RelayNode, _, _| {

@@ -40,4 +40,5 @@ mod second_copies;
 mod shards;
 mod slow_relays;
 mod stalls;
+mod starved_relays;
 mod stop_blockers;

@@ -59,8 +59,12 @@ struct Workload {
 
 impl Workload {
     fn start() -> Self {
+        Self::start_with_relays(10)
+    }
+
+    fn start_with_relays(relay_count: usize) -> Self {
         let latency = Duration::from_millis(19)..=Duration::from_millis(21);
-        let mut fleet = Fleet::create_with(10, 1, NetworkOptions { latency, ..NetworkOptions::default() });
+        let mut fleet = Fleet::create_with(relay_count, 1, NetworkOptions { latency, ..NetworkOptions::default() });
         fleet.start_relays();
         let start_author = |_| {
             let author = fleet.start_device();
@@ -192,6 +196,30 @@ fn a_delay_of_400_ms() {
 fn a_starved_cpu() {
     let duty_cycle = DutyCycle { run_time: Duration::from_millis(50), period: Duration::from_millis(800) };
     check_fault(|network, host| network.set_duty_cycle(host, Some(duty_cycle)));
+}
+
+/// The first feed has no other home than the starved one, and the second has one.
+#[test]
+fn a_starved_cpu_while_a_tenth_of_the_relays_are_down() {
+    let mut workload = Workload::start_with_relays(20);
+    let healthy = workload.run_phase("healthy", Duration::from_secs(6));
+    let homes = Vec::from_iter(workload.authors.iter().map(|(_, feed)| workload.fleet.rank_relays(feed)[..3].to_vec()));
+    let count_shared = |first: &[usize], second: &[usize]| first.iter().filter(|home| second.contains(home)).count();
+    let victims = homes
+        .iter()
+        .find(|first| homes.iter().any(|second| second.contains(&first[2]) && count_shared(first, second) == 2));
+    let [first_dead, second_dead, starved] = victims.unwrap()[..] else { unreachable!() };
+    for index in [first_dead, second_dead] {
+        workload.fleet.kill_relay(index);
+        workload.fleet.network.run_for(Duration::from_secs(15));
+    }
+    let duty_cycle = DutyCycle { run_time: Duration::from_millis(50), period: Duration::from_millis(800) };
+    workload.fleet.network.set_duty_cycle(workload.fleet.hosts[starved], Some(duty_cycle));
+    workload.max_latency = 2 * MAX_LATENCY;
+    workload.run_phase("before the exclusion", Duration::from_secs(5));
+    for (name, p99) in workload.run_phase("degraded", Duration::from_secs(15)) {
+        assert!(p99 <= healthy[name] * 3 / 2, "the p99 of {name} rose from {:?} to {p99:?}", healthy[name]);
+    }
 }
 
 /// The added relay does not answer at first, as when its operator has yet to start it.

@@ -53,6 +53,8 @@ impl Features {
     pub const RECEIPT_WATCHES: Self = Self(1 << 47);
     /// A relay votes with a tangle's complete view. It is set in `PeerHello` alone.
     pub const COMPLETE_VIEWS: Self = Self(1 << 52);
+    /// A relay takes `Impairment`. It is set in `PeerHello` alone.
+    pub const IMPAIRMENTS: Self = Self(1 << 55);
     /// The opener, a device, takes a long backlog of post format 2 with the newest page first. A gateway need not have it.
     pub const PAGES: Self = Self(1 << 58);
     /// That page has more messages.
@@ -73,6 +75,7 @@ impl Features {
         .union(Self::BACKGROUND_CHANNELS)
         .union(Self::COMPLETE_VIEWS)
         .union(Self::DIAL_CHECKS)
+        .union(Self::IMPAIRMENTS)
         .union(Self::NETWORK_POLICY)
         .union(Self::PUSH_NOTICES)
         .union(Self::MAILBOX_CONFIRMATIONS)

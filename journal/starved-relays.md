@@ -1,0 +1,1 @@
+# Taking starved relays out of reads and saves
