@@ -13,7 +13,7 @@ Heartbeats every 10 s would take six times the budget of packets. A flag that ex
 
 **Cost.** Such a request takes a round trip, or 3 s behind a dead gateway. An app that polls keeps the radio awake.
 
-**Still open.** A device whose status nobody reads gets a post late after an outage of its link, since TCP's retransmissions back off. The case
-`background_device_converges_late_after_outage` now passes only because it reads the feed's status. `unpolled_background_device_converges_late` does not.
+**What it left.** A device whose status nobody reads gets a post late after an outage of its link, since TCP's retransmissions back off. The case
+`background_device_converges_late_after_outage` now passes only because it reads the feed's status. [Another fix](unpolled_background_device_converges_late.md) covers that.
 
 **Tests.** The case, `a_status_request_ends_is_current_behind_a_dead_gateway` and `a_status_request_confirms_a_live_gateway_at_most_once_in_5_s`.

@@ -40,6 +40,8 @@ mod pool;
 mod quic;
 #[cfg(unix)]
 mod resolver;
+#[cfg(target_os = "linux")]
+mod retransmission;
 #[cfg(unix)]
 mod runtime_waiter;
 mod session;

@@ -108,6 +108,12 @@ pub const WRITE_CHUNK_BYTES: usize = 128 << 10;
 /// this much of a backlog in the kernel, instead of a send buffer of several megabytes.
 pub const KERNEL_UNSENT_BYTES: u32 = 128 << 10;
 
+/// The longest delay of a retransmission on an inbound TCP connection. It exceeds every round trip that a device's
+/// timeouts allow for.
+pub const MAX_RETRANSMISSION_DELAY: Duration = Duration::from_secs(6);
+/// Such a connection ends once its data has had no acknowledgement for this long. A device has given it up by then.
+pub const RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(120);
+
 /// The most memory kept in unused send queues, and the largest queue that is kept.
 pub const MAX_POOLED_BYTES: usize = 16 << 20;
 pub const MAX_POOLED_BUFFER_BYTES: usize = 128 << 10;

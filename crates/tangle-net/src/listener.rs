@@ -80,6 +80,10 @@ fn bind_socket(address: SocketAddr) -> io::Result<TcpListener> {
     socket.set_reuse_address(true)?;
     socket.set_nonblocking(true)?;
     socket.bind(&address.into())?;
+    #[cfg(target_os = "linux")]
+    if let Err(error) = crate::retransmission::limit_retransmission_delay(&socket) {
+        tracing::debug!(%error, "cannot set TCP_RTO_MAX_MS");
+    }
     socket.listen(LISTEN_BACKLOG)?;
     Ok(TcpListener::from_std(socket.into()))
 }

@@ -1,4 +1,3 @@
-# Expected failure: the reader lacks one saved post 10 s after healing
 # Requires: root
 """A device in the background converges within 10 s of the end of an outage, also if nobody reads its status.
 
