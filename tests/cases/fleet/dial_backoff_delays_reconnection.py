@@ -1,5 +1,3 @@
-# Expected failure: devices had no relay 10 s after
-# Racy: each device tries the addresses in a random order
 """After an outage, devices need over 10 s to find the first relays that have returned.
 
 Steps: 28 relays and 24 devices. All relays are killed, so that their machines refuse connections. After 6 s, two relays

@@ -97,6 +97,10 @@ fn gateway_backs_off_with_jitter_after_every_kind_of_failed_attempt() {
     ];
     for ((is_background, reason, expected), relay_count) in cases.iter().flat_map(|case| [(case, 1), (case, 40)]) {
         let [times, other_times] = [1, 2].map(|seed| list_attempt_times(seed, relay_count, *is_background, reason));
+        // With 40 stopped relays, each address has its own backoff, and a pass over all takes under 10 s.
+        let is_pass = relay_count == 40 && !is_background && reason.is_refusal();
+        let expected = if is_pass { &(150..=310) } else { expected };
+        assert!(!is_pass || times.windows(40).all(|pass| pass[39] - pass[0] < Duration::from_secs(10)));
         let intervals = Vec::from_iter(times.windows(2).map(|pair| (pair[1] - pair[0]).as_millis()));
         assert!(
             intervals.len() > 14 && intervals[8..].iter().all(|ms| expected.contains(ms)),

@@ -2,7 +2,11 @@
 
 use std::time::Duration;
 
-use tangle_core::{Role, TangleId};
+use bytes::Bytes;
+use tangle_core::{PublicKey, Role, TangleId};
+use tangle_sync::{
+    ConnectionId, ControlMessage, Event, Io, Keepalive, Node, Refusal, RefusalCode, send_control_message,
+};
 use tangle_virtual::HostId;
 
 use crate::support::{ROUND_TRIP, World};
@@ -140,6 +144,40 @@ fn a_status_request_confirms_a_live_gateway_at_most_once_in_5_s() {
         world.network.run_for(60 * SECOND);
         assert!(world.get_status(reader).is_current && world.find_gateway(reader) == gateway);
     }
+}
+
+/// Keeps the last frame that is sent, with its connection.
+#[derive(Default)]
+struct FrameInterceptor(Option<(ConnectionId, Bytes)>);
+
+impl Io for FrameInterceptor {
+    fn connect(&mut self, address: &str, _: Option<PublicKey>) -> ConnectionId {
+        panic!("the device has dialled {address}")
+    }
+    fn send(&mut self, connection: ConnectionId, parts: &[&[u8]]) {
+        self.0 = Some((connection, parts.concat().into()));
+    }
+    fn get_queued_bytes(&self, _: ConnectionId) -> usize {
+        0
+    }
+    fn set_keepalive(&mut self, _: ConnectionId, _: Keepalive) {}
+    fn close(&mut self, _: ConnectionId) {}
+    fn spawn_job(&mut self, _: tangle_store::Job) {}
+}
+
+#[test]
+fn a_confirmation_that_the_gateway_refuses_ends_and_can_be_repeated() {
+    let ((mut world, _, reader, _), mut io) = (start_world(), FrameInterceptor::default());
+    world.call(reader, |node, now| {
+        node.request_gateway_confirmation(now).unwrap();
+        node.flush(now, &mut io);
+    });
+    let (connection, _) = io.0.take().unwrap();
+    let refusal = Refusal::new(RefusalCode::UploadRate, "the address exceeds the upload rate", SECOND);
+    send_control_message(&mut io, connection, &ControlMessage::Refused(refusal));
+    world.network.deliver_event(reader, Event::Frame { connection, frame: io.0.unwrap().1 });
+    assert!(!world.get_node(reader).is_confirming_gateway());
+    assert!(confirm_gateway(&mut world, reader).is_some_and(|duration| duration < 2 * ROUND_TRIP));
 }
 
 #[test]

@@ -12,12 +12,17 @@ const MIN_OVERLOAD_BACKOFF: Duration = Duration::from_millis(250);
 const MAX_OVERLOAD_BACKOFF: Duration = Duration::from_secs(4);
 /// Its bound after an attempt that has reached no relay. The device must still find the few relays of its partition.
 const MAX_UNREACHABLE_BACKOFF: Duration = Duration::from_secs(1);
+/// A machine without a running relay says nothing about the others. So that bound then applies to each address, and the
+/// attempts at different ones have this.
+const MAX_STOPPED_BACKOFF: Duration = Duration::from_millis(300);
 /// The mean time between the attempts of a device in the background that reaches no relay. A round takes under 10 s.
 pub const BACKGROUND_ATTEMPT_INTERVAL: Duration = Duration::from_secs(2);
 
 /// How an attempt has failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum AttemptFailure {
+    /// The machine has answered that nothing listens at the address, which is one of `address_count`.
+    Stopped { address_count: u32 },
     /// No relay has answered, or one has refused for another cause than its load.
     Unreachable,
     /// A listener has closed the connection, or the relay has before its `Welcome`.
@@ -61,9 +66,16 @@ impl BackoffRule for Backoff {
         self.max_delay = match failure {
             _ if self.max_delay.is_zero() => FIRST_BACKOFF,
             AttemptFailure::Unreachable => (2 * self.max_delay).min(MAX_UNREACHABLE_BACKOFF),
+            AttemptFailure::Stopped { .. } => (2 * self.max_delay).min(MAX_UNREACHABLE_BACKOFF).max(self.max_delay),
             _ => (2 * self.max_delay).clamp(MIN_OVERLOAD_BACKOFF, MAX_OVERLOAD_BACKOFF),
         };
-        self.delay = self.max_delay.mul_f64(rng.random_range(0.5..1.0));
+        let max_delay = match failure {
+            AttemptFailure::Stopped { address_count } => {
+                self.max_delay.min(MAX_STOPPED_BACKOFF.max(MAX_UNREACHABLE_BACKOFF / address_count.max(1)))
+            }
+            _ => self.max_delay,
+        };
+        self.delay = max_delay.mul_f64(rng.random_range(0.5..1.0));
         match saves_radio {
             true => self.delay.max(BACKGROUND_ATTEMPT_INTERVAL.mul_f64(rng.random_range(0.9..1.1))),
             false => self.delay,

@@ -273,7 +273,11 @@ impl<Rule: BackoffRule> Dialer<Rule> {
         self.record_failure(now, &address, &reason.to_string(), backoff, rng);
         self.failure_count += 1;
         self.failed_addresses.extend((self.failed_addresses.len() < ROUND_LENGTH).then_some(address));
-        self.back_off(now, AttemptFailure::from_reason(reason), rng);
+        let failure = match reason.is_refusal() {
+            true => AttemptFailure::Stopped { address_count: self.candidates.len() as u32 },
+            false => AttemptFailure::from_reason(reason),
+        };
+        self.back_off(now, failure, rng);
         true
     }
 

@@ -417,6 +417,8 @@ impl Gateway {
             ControlMessage::Refused(refusal) => {
                 tracing::debug!(%refusal, "the relay refused a request");
                 session.refusal = Some(refusal);
+                session.cancel_probe(now, io);
+                context.record_change();
             }
             message => return Some(message),
         }

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use tangle_sync::limits::BACKGROUND_DELIVERY_INTERVAL;
-use tangle_sync::{ControlMessage, Io, Time, send_control_message};
+use tangle_sync::{ControlMessage, Io, KeyStatus, Time, send_control_message};
 
 use super::Session;
 use super::timeouts::PROBE_INTERVAL;
@@ -25,10 +25,15 @@ pub(super) enum Probe {
 }
 
 impl Session {
+    /// Tells whether the gateway answers a probe. It serves no request of an unknown key.
+    fn is_probe_answered(&self) -> bool {
+        self.key_status.is_some_and(|status| status != KeyStatus::Unknown)
+    }
+
     pub(super) fn get_probe_time(&self) -> Option<Duration> {
         match self.probe {
             Probe::Due(time) => {
-                (self.key_status.is_some() && !self.is_background && self.timeouts.needs_probe()).then_some(time)
+                (self.is_probe_answered() && !self.is_background && self.timeouts.needs_probe()).then_some(time)
             }
             Probe::Requested => Some(Duration::ZERO),
             Probe::Sent(_) => None,
@@ -50,6 +55,14 @@ impl Session {
         self.apply_timeouts(io);
     }
 
+    /// The refusal may be that of the probe, which then gets no answer.
+    pub(super) fn cancel_probe(&mut self, now: Time, io: &mut dyn Io) {
+        if matches!(self.probe, Probe::Sent(_)) {
+            self.probe = Probe::Due(now.monotonic + PROBE_INTERVAL);
+            self.apply_timeouts(io);
+        }
+    }
+
     /// A session that awaits an answer has the timeouts of the foreground.
     pub(super) fn apply_timeouts(&self, io: &mut dyn Io) {
         let is_idle = self.is_background && !matches!(self.probe, Probe::Sent(_));
@@ -61,8 +74,7 @@ impl DeviceNode {
     /// In the background, the device hears of a dead gateway only after two minutes. Call this before reporting that it is
     /// current, and then wait while [`Self::is_confirming_gateway`]. Returns the timeout of that wait, if one is needed.
     pub fn request_gateway_confirmation(&mut self, now: Time) -> Option<Duration> {
-        let session =
-            self.gateway.session.as_mut().filter(|found| found.is_background && found.key_status.is_some())?;
+        let session = self.gateway.session.as_mut().filter(|found| found.is_background && found.is_probe_answered())?;
         if now.monotonic < session.confirmation_time + CONFIRMATION_LIFETIME {
             return None;
         }
