@@ -157,7 +157,9 @@ impl Client {
         progress.counts.incomplete_count = (self.unstarted_sessions.len() + self.schedule.len()) as u64;
         let entry_count = self.population.feeds.iter().map(|feed| u64::from(feed.get_entry_count())).sum();
         let have_feeds_grown = std::mem::replace(&mut self.entry_count, entry_count) != entry_count;
+        let now = tangle_net::get_time().monotonic;
         for session in &mut self.sessions {
+            progress.counts.overdue_count += session.count_overdue(now);
             session.incomplete_count.take_if(|_| have_feeds_grown);
             progress.counts.stale_count += session.count_stale();
             progress.counts.incomplete_count += session.count_incomplete(&self.population);

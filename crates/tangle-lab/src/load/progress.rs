@@ -95,6 +95,8 @@ pub struct Counts {
     pub missed_post_count: u64,
     /// The subscriptions of online devices that are not current.
     pub stale_count: u64,
+    /// Those of them whose devices have not been current for 10 s.
+    pub overdue_count: u64,
     /// The subscriptions of online readers that lack a post, and the sessions with unsaved uploads or further actions.
     pub incomplete_count: u64,
     /// The posts that a channel carried twice, or although its checkpoint covered them.
@@ -117,6 +119,7 @@ impl Counts {
         self.upload_count += other.upload_count;
         self.missed_post_count += other.missed_post_count;
         self.stale_count += other.stale_count;
+        self.overdue_count += other.overdue_count;
         self.incomplete_count += other.incomplete_count;
         self.duplicate_count += other.duplicate_count;
         self.false_current_count += other.false_current_count;

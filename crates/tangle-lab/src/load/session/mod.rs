@@ -24,6 +24,8 @@ use super::progress::{Metric, Recorder};
 
 /// A post that is scheduled this soon after a device's reconnect is one of its missed posts.
 const RECONNECT_WINDOW: Duration = Duration::from_secs(1);
+/// The time in which a device must become current again.
+const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
 pub enum Action {
@@ -106,6 +108,8 @@ pub(super) struct Session {
     subscription_indexes: Vec<u32>,
     /// The subscriptions without a current channel.
     stale_count: usize,
+    /// Since when the device has been online with such subscriptions.
+    stale_time: Option<Duration>,
     /// The earliest `open_time` of the subscriptions without a channel.
     open_time: Option<Duration>,
     /// The subscriptions that send `Synced` once their queued uploads have left.
@@ -144,6 +148,7 @@ impl Session {
             gateway: Gateway::new(spec.relay_index, spec.is_background),
             was_welcomed: false,
             stale_count: subscriptions.len(),
+            stale_time: None,
             subscriptions,
             subscription_indexes: Vec::new(),
             open_time: None,
@@ -264,6 +269,7 @@ impl Session {
         if self.presence == Presence::Leaving && !is_waiting && self.subscriptions.iter().all(is_complete) {
             self.disconnect(context, false);
         }
+        self.stale_time = self.stale_time.or(Some(now)).filter(|_| self.count_stale() > 0);
         if self.presence == Presence::Offline {
             return None;
         }
@@ -324,6 +330,10 @@ impl Session {
 
     pub fn count_stale(&self) -> u64 {
         if self.presence == Presence::Offline { 0 } else { self.stale_count as u64 }
+    }
+
+    pub fn count_overdue(&self, now: Duration) -> u64 {
+        if self.stale_time.is_some_and(|time| now >= time + CONVERGENCE_TIMEOUT) { self.count_stale() } else { 0 }
     }
 
     /// Counts an online reader's subscriptions that lack a post, and one more for unsaved posts, a reconnect or a departure.

@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use super::{Assignment, EmulationResult, read_line, write_line};
 use crate::bench::city::clock::LoadClock;
 use crate::load::district::District;
-use crate::load::{Load, LoadOptions, Timeline};
+use crate::load::{Counts, Load, LoadOptions, Timeline};
 use crate::process_usage::{get_own_cpu_time, read_process_usage};
 
 /// One thread completes about 1,000 handshakes a second. While it lags, the relays take its devices for a slow network.
@@ -76,7 +76,16 @@ fn measure_load(load: Load, assignment: &Assignment, clock: LoadClock, result: &
     while clock.get_time_s() < (duration + assignment.drain_timeout).as_secs_f64() && !is_complete()? {
         std::thread::sleep(DRAIN_POLL_INTERVAL);
     }
+    // Channels move between homes at any time. Such a move gets its time, but one that is overdue fails the check.
+    let is_moving = |counts: Counts| counts.stale_count > 0 && counts.overdue_count == 0;
+    let mut counts = load.get_progress()?.counts;
+    while clock.get_time_s() < (duration + assignment.drain_timeout).as_secs_f64() && is_moving(counts) {
+        std::thread::sleep(DRAIN_POLL_INTERVAL);
+        counts = load.get_progress()?.counts;
+    }
     (result.progress, result.timeline) = load.finish()?;
+    (result.progress.counts.stale_count, result.progress.counts.overdue_count) =
+        (counts.stale_count, counts.overdue_count);
     // Until the load has ended, its connections may hold every file descriptor.
     result.usage.add_process(cpu_s, read_process_usage(std::process::id())?.peak_rss_bytes);
     Ok(())
