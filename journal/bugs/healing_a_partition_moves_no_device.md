@@ -14,3 +14,6 @@ devices within the budget of a slow one. [Other rules](../reconnect-loops.md) we
 the devices that stall.
 
 **Test.** The one in the title.
+
+**Later.** The test passed only for some traces. A gateway had a stalled device probe the other side again after a gap of 10 s, and that probe could overlap the healing.
+It now probes once in each view, and not while silent relays are returning.

@@ -18,6 +18,9 @@ pub(crate) trait RelayIo: Io {
     /// Has the deferred frames of a peer connection written within the budget for reads.
     fn request_write_turn(&mut self, connection: ConnectionId);
 
+    /// Returns how long a connection that requests a turn now waits for it.
+    fn get_write_turn_delay(&self) -> Duration;
+
     fn get_shards(&mut self) -> &mut ShardRouter {
         self.split_shards().0
     }
@@ -39,6 +42,10 @@ impl RelayIo for RoutingIo<'_> {
         if connection != ConnectionId::LOOPBACK {
             self.read_batcher.add_connection(connection);
         }
+    }
+
+    fn get_write_turn_delay(&self) -> Duration {
+        self.read_batcher.get_turn_delay()
     }
 }
 

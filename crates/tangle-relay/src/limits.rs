@@ -211,6 +211,8 @@ pub const MIN_CONCURRENT_SETUPS: usize = 64;
 pub const MAX_CONCURRENT_SETUPS: usize = 1024;
 /// Between those bounds, the limit is the number of setups that have finished within this time.
 pub const TARGET_SETUP_TIME: Duration = Duration::from_millis(500);
+/// That time and the timeouts of setups grow by the time that their frames are in transit, up to this.
+pub const MAX_SETUP_TRANSIT_TIME: Duration = Duration::from_secs(4);
 /// An unfinished setup stops counting against the limit after this long.
 pub const SETUP_TIMEOUT: Duration = Duration::from_secs(2);
 /// The transport starts few handshakes while as many sessions wait as start in this time, and at least this many.
@@ -424,12 +426,11 @@ pub const MAX_COUNTED_COPY_LAG: Duration = Duration::from_millis(500);
 pub const RETAINED_CATCH_UP_DURATION: Duration = Duration::from_secs(10);
 /// A home asks the other homes for their votes on a read if they have not come after this long.
 pub const VOTE_RETRY_DELAY: Duration = Duration::from_millis(250);
-/// It asks a relay that has not answered its own last request again only after this long.
-pub const UNANSWERED_VOTE_TIMEOUT: Duration = Duration::from_secs(1);
-/// The most votes that wait for the load of a checkpoint. The homes ask for the others again.
+/// The most votes that wait for the load of a checkpoint. Further requests are refused.
 pub const MAX_PARKED_VOTES: usize = 16_384;
-/// The most votes of one tick that wait for their reads, and of one tangle that wait for their posts.
-pub const MAX_EARLY_VOTES: usize = 65_536;
+/// A vote waits for its read until one to two times this many further reads have had early votes.
+pub const MAX_EARLY_VOTES: usize = MAX_UNREAD_OPENS;
+/// The most votes of one tangle that wait for their posts.
 pub const MAX_PENDING_VOTES: usize = 64;
 /// A relay stops waiting for the inventories of relays that are not homes of a tangle after this long.
 pub const INVENTORY_TIMEOUT: Duration = Duration::from_secs(10);

@@ -46,6 +46,11 @@ impl ReadBatcher {
         (!self.queue.is_empty()).then(|| self.budget.get_ready_time(self.get_rate()))
     }
 
+    /// Returns the time in which the budget serves the waiting connections.
+    pub fn get_turn_delay(&self) -> Duration {
+        self.get_rate().get_refill_time(self.queue.len() as u64)
+    }
+
     fn get_rate(&self) -> Rate {
         let turn_time_us = (READ_TURN_QUEUEING_FACTOR * self.queueing_delay).as_micros() as u64;
         let write_count = (READ_WRITES_PER_RELAY * self.relay_count as u64)

@@ -183,6 +183,11 @@ impl Network {
         self.transport.get_access_link(host).extra_delay = delay;
     }
 
+    /// Adds `delay` to the frames between any two of `hosts`, until `heal_links`.
+    pub fn set_delay_among(&mut self, hosts: &[HostId], delay: Duration) {
+        hosts.iter().for_each(|&host| self.transport.get_access_link(host).group_delay = delay);
+    }
+
     /// Loses `fraction` of the packets to and from `host`, until `heal_links`. Each loss delays its frame and the later
     /// ones by a retransmission timeout.
     pub fn set_packet_loss(&mut self, host: HostId, fraction: f64) {

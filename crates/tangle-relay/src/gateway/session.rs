@@ -54,8 +54,8 @@ pub(super) struct Session {
     deferred_bytes: usize,
     /// The relays that were asked for receipts since the last `ReceiptsOutdated`.
     pub receipt_relays: BTreeSet<RelayId>,
-    /// The time of its last `Stalled`, if that was answered in a large partition.
-    pub partition_stall_time: Option<Duration>,
+    /// The view at its last `Stalled`, if that was answered in a large partition.
+    pub partition_view: Option<u64>,
     /// Its entries in the table of saves.
     pub save_count: usize,
     /// `None` if the device answers no `ProbeRelays`.
@@ -109,7 +109,7 @@ impl Gateway {
             held_answers: HeldAnswers::default(),
             deferred_bytes: proof_bytes,
             receipt_relays: BTreeSet::new(),
-            partition_stall_time: None,
+            partition_view: None,
             save_count: 0,
             relay_probes: features.contains(Features::RELAY_PROBES).then(RelayProbes::default),
             mailboxes: BTreeMap::new(),

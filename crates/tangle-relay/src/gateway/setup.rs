@@ -3,6 +3,8 @@
 //! Further sessions wait before they cost any home anything. A refused device would dial its next relay at once, and so
 //! would one without an answer after 0.75 s. So a gateway whose setups finish tells its waiting devices to stay, and
 //! serves them in order, those in the foreground first: each then costs one handshake, however long it waits.
+//!
+//! Only the wait at the homes shows saturation. The time that a setup spends in transit extends all limits here.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -12,8 +14,9 @@ use tangle_sync::{ConnectionId, ControlMessage, RefusalCode, Salt, send_control_
 use super::Gateway;
 use crate::context::Context;
 use crate::limits::{
-    AUTHENTICATION_TIMEOUT, MAX_CONCURRENT_SETUPS, MAX_SETUP_WAIT, MIN_CONCURRENT_SETUPS, MIN_SETUP_QUEUE_LENGTH,
-    OVERLOAD_RETRY_DELAY, SETUP_QUEUE_TIME, SETUP_QUEUE_TIMEOUT, SETUP_TIMEOUT, TARGET_SETUP_TIME,
+    AUTHENTICATION_TIMEOUT, MAX_CONCURRENT_SETUPS, MAX_SETUP_TRANSIT_TIME, MAX_SETUP_WAIT, MIN_CONCURRENT_SETUPS,
+    MIN_SETUP_QUEUE_LENGTH, OVERLOAD_RETRY_DELAY, SETUP_QUEUE_TIME, SETUP_QUEUE_TIMEOUT, SETUP_TIMEOUT,
+    TARGET_SETUP_TIME,
 };
 
 const MIN_ANSWER_TIMEOUT: Duration = Duration::from_millis(100);
@@ -31,6 +34,8 @@ struct Setup {
     /// The `Open`s that have left for their homes.
     sent_count: usize,
     answer_count: usize,
+    /// Whether the device has been told to stay since the setup started.
+    is_announced: bool,
 }
 
 impl Setup {
@@ -56,6 +61,8 @@ pub(super) struct SetupLimiter {
     answered_start_time: Duration,
     /// When sessions were last told that they are queued.
     announcement_time: Duration,
+    /// The time that a setup's frames spend in the network and wait for their writes, which more setups do not lengthen.
+    transit_time: Duration,
 }
 
 impl SetupLimiter {
@@ -134,23 +141,30 @@ impl SetupLimiter {
         self.finish_times.push_back(now);
     }
 
-    /// By Little's law, this limit makes a setup take [`TARGET_SETUP_TIME`] when the homes are saturated.
+    /// Returns how long a setup takes when the homes are saturated.
+    fn get_target_time(&self) -> Duration {
+        TARGET_SETUP_TIME + self.transit_time
+    }
+
+    /// By Little's law, this limit makes a setup take the target time. Its minimum permits the same rate at any transit time.
     fn has_capacity(&self, now: Duration) -> bool {
-        self.running.len() < MIN_CONCURRENT_SETUPS.max(self.count_recent_finishes(now))
+        let factor = self.get_target_time().div_duration_f64(TARGET_SETUP_TIME);
+        let min_count = (MIN_CONCURRENT_SETUPS * factor.round() as usize).min(MAX_CONCURRENT_SETUPS);
+        self.running.len() < min_count.max(self.count_recent_finishes(now))
     }
 
     /// Tells whether as many sessions wait as start within [`SETUP_QUEUE_TIME`]. A further handshake might be wasted.
     fn is_queue_full(&self, now: Duration) -> bool {
-        let factor = SETUP_QUEUE_TIME.div_duration_f64(TARGET_SETUP_TIME) as usize;
+        let factor = SETUP_QUEUE_TIME.div_duration_f64(self.get_target_time()) as usize;
         self.queued.len() >= MIN_SETUP_QUEUE_LENGTH && self.queued.len() >= factor * self.count_recent_finishes(now)
     }
 
     fn count_recent_finishes(&self, now: Duration) -> usize {
-        self.finish_times.len() - self.finish_times.partition_point(|time| *time + TARGET_SETUP_TIME < now)
+        self.finish_times.len() - self.finish_times.partition_point(|time| *time + self.get_target_time() < now)
     }
 
-    /// Returns the sessions that have reached one of [`ANNOUNCED_WAITS`], and none while no setup finishes: the gateway may
-    /// be cut off from the homes.
+    /// Returns the sessions that have reached one of [`ANNOUNCED_WAITS`], and those whose authentication is in transit for
+    /// that long. It returns none while no setup finishes: the gateway may be cut off from the homes.
     fn take_unannounced_sessions(&mut self, now: Duration) -> BTreeSet<ConnectionId> {
         if self.count_recent_finishes(now) == 0 {
             return BTreeSet::new();
@@ -158,7 +172,13 @@ impl SetupLimiter {
         let previous_time = std::mem::replace(&mut self.announcement_time, now);
         let get_bound = |time: Duration, wait| (time.saturating_sub(wait), ConnectionId(0));
         let list_sessions = |wait| self.arrival_order.range(get_bound(previous_time, wait)..get_bound(now, wait));
-        ANNOUNCED_WAITS.into_iter().flat_map(list_sessions).map(|(_, connection)| *connection).collect()
+        let mut sessions = BTreeSet::from_iter(ANNOUNCED_WAITS.into_iter().flat_map(list_sessions).map(|(_, id)| *id));
+        if self.transit_time >= 2 * ANNOUNCED_WAITS[0] {
+            for (connection, setup) in self.running.iter_mut().filter(|(_, setup)| setup.answer_deadline.is_none()) {
+                sessions.extend((!std::mem::replace(&mut setup.is_announced, true)).then_some(*connection));
+            }
+        }
+        sessions
     }
 
     fn start_next_setup(&mut self, now: Duration) -> Option<ConnectionId> {
@@ -175,10 +195,12 @@ impl SetupLimiter {
         let finished_count = self.running.extract_if(.., |_, setup| setup.is_finished(now)).count();
         (0..finished_count).for_each(|_| self.record_finish(now));
         let is_overtaken = |setup: &Setup| setup.start_time + OVERTAKING_TIME < self.answered_start_time;
-        self.running.retain(|_, setup| now < setup.start_time + SETUP_TIMEOUT && !is_overtaken(setup));
+        let timeout = SETUP_TIMEOUT + self.transit_time;
+        self.running.retain(|_, setup| now < setup.start_time + timeout && !is_overtaken(setup));
         let finish_time = self.finish_times.back().copied().unwrap_or_default();
         let is_expired = |(time, jitter): &(Duration, f64)| {
-            now >= (*time + MAX_SETUP_WAIT).min(finish_time.max(*time) + SETUP_QUEUE_TIMEOUT.mul_f64(*jitter))
+            let stall_time = finish_time.max(*time) + self.transit_time + SETUP_QUEUE_TIMEOUT.mul_f64(*jitter);
+            now >= (*time + MAX_SETUP_WAIT).min(stall_time)
         };
         let expired = self.queued.iter().filter(|(_, entry)| is_expired(entry));
         expired.map(|(connection, (_, jitter))| (*connection, OVERLOAD_RETRY_DELAY.mul_f64(*jitter))).collect()
@@ -198,6 +220,10 @@ impl Gateway {
     }
 
     pub(super) fn expire_setups(&mut self, context: &mut Context) {
+        // Every relay is a home too. So while this one has idle time, the round trips are the network's, and not the homes'.
+        let round_trip = context.mesh.get_typical_round_trip().mul_f64(self.spare_time.get_idle_factor());
+        // A read has three hops, and the slowest of a device's homes takes longer than the typical one.
+        self.setups.transit_time = (2 * round_trip + 3 * context.io.get_write_turn_delay()).min(MAX_SETUP_TRANSIT_TIME);
         for (connection, retry_after) in self.setups.handle_tick(context.now.monotonic) {
             let reason = "too many devices are connecting at once";
             self.refuse_session(context, connection, RefusalCode::Overloaded, reason, retry_after);
@@ -216,7 +242,15 @@ mod tests {
     /// Queues `session_count` sessions at once, each of which takes `get_setup_time` of its number. Returns the order of
     /// their starts, the time of the last, and how many were refused.
     fn run_burst(session_count: u64, get_setup_time: impl Fn(u64) -> Duration) -> (Vec<u64>, Duration, usize) {
-        let (mut limiter, start_time) = (SetupLimiter::default(), Duration::from_secs(100));
+        run_burst_with(SetupLimiter::default(), session_count, get_setup_time)
+    }
+
+    fn run_burst_with(
+        mut limiter: SetupLimiter,
+        session_count: u64,
+        get_setup_time: impl Fn(u64) -> Duration,
+    ) -> (Vec<u64>, Duration, usize) {
+        let start_time = Duration::from_secs(100);
         (0..session_count).for_each(|index| limiter.add_session(start_time, ConnectionId(index), &[index as u8; 32]));
         let mut started = Vec::from_iter(limiter.running.keys().map(|connection| (start_time, *connection)));
         let (mut now, mut refusal_count) = (start_time, 0);
@@ -242,6 +276,16 @@ mod tests {
         let (order, duration, refusal_count) = run_burst(1000, |_| Duration::from_millis(600));
         assert!(order.is_sorted() && duration > 2 * SETUP_QUEUE_TIMEOUT, "{duration:?}");
         assert_eq!((order.len(), refusal_count), (1000, 0));
+    }
+
+    #[test]
+    fn the_transit_time_does_not_lower_the_rate_of_setups() {
+        for transit_ms in [600, 1000, 3000] {
+            let transit_time = Duration::from_millis(transit_ms);
+            let limiter = SetupLimiter { transit_time, ..SetupLimiter::default() };
+            let (_, duration, refusal_count) = run_burst_with(limiter, 1500, |_| transit_time + TARGET_SETUP_TIME / 5);
+            assert!(duration < Duration::from_secs(10) && refusal_count == 0, "{duration:?}, {refusal_count}");
+        }
     }
 
     #[test]

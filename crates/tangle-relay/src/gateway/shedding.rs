@@ -13,7 +13,7 @@ use super::urgency::Pace;
 use crate::context::Context;
 use crate::limits::{
     MAX_PROBED_SESSIONS_PER_TICK, MIN_SHED_SESSIONS_PER_TICK, MIN_SLOW_HOLD_TIME, MINORITY_PROBE_DELAY,
-    RELAY_PROBE_LIFETIME, STARVED_SHED_SESSIONS_PER_TICK, TICK_INTERVAL,
+    STARVED_SHED_SESSIONS_PER_TICK, TICK_INTERVAL,
 };
 use crate::mesh::{Cut, Reach};
 use crate::placement::RelayId;
@@ -57,7 +57,9 @@ impl Gateway {
         sessions.truncate(shedder.remaining_count);
         sessions.iter().for_each(|&(_, connection)| self.shed_session(context, connection));
         if context.mesh.get_health(RelayId::LOCAL).slow_resource == Some(SlowResource::Network) {
-            self.shedder.connections_to_reset.extend(sessions.iter().map(|(_, connection)| connection));
+            // A reset may be lost, which a device in the background would notice only after two minutes.
+            let foreground = sessions.iter().filter(|(is_background, _)| !is_background);
+            self.shedder.connections_to_reset.extend(foreground.map(|(_, connection)| connection));
         }
         // A reset is not retransmitted, so the request to leave gets one tick if it can arrive in that time.
         if context.mesh.get_typical_round_trip() >= 2 * TICK_INTERVAL {
@@ -125,10 +127,8 @@ pub(super) fn advise_stalled_device(context: &mut Context, connection: Connectio
     let reach = context.mesh.get_reach(context.now.monotonic);
     send_control_message(context.io, connection, &ControlMessage::ShouldStay(reach != Reach::Impaired));
     // Each further probe of one stall may overlap the healing, and then moves a device whose gateway is about to recover.
-    let now = context.now.monotonic;
-    let previous_time =
-        std::mem::replace(&mut session.partition_stall_time, (reach == Reach::LargePartition).then_some(now));
-    if reach == Reach::LargePartition && previous_time.is_none_or(|time| now >= time + RELAY_PROBE_LIFETIME) {
+    let view = (reach == Reach::LargePartition).then(|| context.mesh.fleet.get_history().get_view());
+    if std::mem::replace(&mut session.partition_view, view) != view && view.is_some() && !context.mesh.is_healing() {
         request_probes(context, connection, session, Cut::Isolated);
     }
 }

@@ -34,6 +34,11 @@ impl SpareTime {
         self.cpu_share = context.io.get_cpu_share();
     }
 
+    /// Returns 1 if the event loop has had enough idle time in the last tick, and 0 if it has had none.
+    pub fn get_idle_factor(&self) -> f64 {
+        (self.idle_share / TARGET_IDLE_SHARE).min(1.0)
+    }
+
     /// Returns the part of `budget` for this tick, and at least 1. With `is_throttled`, idle time adds nothing to it.
     pub fn scale_budget(&self, budget: usize, is_throttled: bool) -> usize {
         let idle_share = if is_throttled { 0.0 } else { self.idle_share };

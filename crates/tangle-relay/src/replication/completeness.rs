@@ -13,10 +13,11 @@ use tangle_sync::{ConnectionId, Features};
 
 use super::Replication;
 use super::message::{Ballot, Vote};
+use super::quorum::is_request_lost;
 use super::reads::StampedVote;
 use super::tangles::{LocalCopy, Replica};
 use crate::context::Context;
-use crate::limits::{QUORUM_COUNT, SYNCING_TIMEOUT};
+use crate::limits::QUORUM_COUNT;
 use crate::mesh::Mesh;
 use crate::placement::{RelayId, RelaySet};
 
@@ -69,6 +70,12 @@ impl CompletenessChecks {
     /// Follows a change of the log, whose views the votes name.
     pub fn discard_votes(&mut self) {
         self.checks.values_mut().for_each(|check| check.requests.clear());
+    }
+
+    /// Follows a request that `relay` has refused. The next check asks again.
+    pub fn remove_request(&mut self, relay: RelayId, tangle: &TangleId) {
+        self.checks.get_mut(tangle).into_iter().for_each(|check| check.requests.retain(|found| found.relay != relay));
+        self.scheduled_tangles.extend(self.checks.contains_key(tangle).then_some(*tangle));
     }
 
     /// Tells whether a vote of `relay` may name an offset in the channel to it, which must then stay open.
@@ -194,8 +201,7 @@ impl Replication {
         for Request { relay, state, .. } in &mut check.requests {
             let is_repeated = match state {
                 RequestState::Finished => continue,
-                // A voter drops the votes that wait for its disk.
-                RequestState::Sent(time) => now >= *time + SYNCING_TIMEOUT,
+                RequestState::Sent(time) => is_request_lost(context, *relay, *time),
                 RequestState::Voted(_, view) if Some(*view) <= recorded_view => {
                     *state = RequestState::Finished;
                     continue;

@@ -80,6 +80,8 @@ pub(crate) enum RepairMessage {
     DeviceRoster(SignedRoster),
     /// The relays that a lost roster adds, and that the sender's log has not heard from.
     UnheardRelays(Vec<PublicKey>),
+    /// Answers the `RequestVotes` for which the sender cannot read its log now. It needs `Features::RELIABLE_VOTES`.
+    VotesRefused(Vec<(TangleId, Ballot)>),
     #[serde(other)]
     Unknown,
 }

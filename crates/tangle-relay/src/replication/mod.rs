@@ -170,6 +170,7 @@ impl Replication {
             self.discard_offer(relay, &tangle, |_| true);
         }
         self.outbox.remove_relay(relay);
+        self.reads.remove_relay(relay);
         self.retained.handle_disconnected(relay);
         self.scan.cancel_request(relay);
         self.history.remove_recipient(relay);
@@ -285,9 +286,19 @@ impl Replication {
                 }
             }
             // The views of another log say nothing about those of the local one.
-            RepairMessage::StampedVotes(_)
+            RepairMessage::StampedVotes(votes)
                 if context.mesh.fleet.find_position(&context.mesh.get_key(relay)).is_none()
-                    && relay != RelayId::LOCAL => {}
+                    && relay != RelayId::LOCAL =>
+            {
+                for (vote, _) in votes {
+                    self.handle_refused_vote(context.now.monotonic, relay, &vote.tangle, vote.ballot);
+                }
+            }
+            RepairMessage::VotesRefused(requests) => {
+                for (tangle, ballot) in requests {
+                    self.handle_refused_vote(context.now.monotonic, relay, &tangle, ballot);
+                }
+            }
             RepairMessage::StampedVotes(votes) => {
                 votes.into_iter().for_each(|vote| self.handle_vote(context, relay, vote))
             }
@@ -372,7 +383,6 @@ impl Replication {
 
     pub fn handle_tick(&mut self, context: &mut Context) {
         self.history.exchange_progress(context);
-        self.reads.expire_early_votes();
         self.reads.queueing_delay = context.mesh.queueing.get_delay();
         self.retained.handle_tick();
         self.check_early_inclusion(context);

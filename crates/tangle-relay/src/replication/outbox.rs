@@ -47,6 +47,7 @@ pub(super) struct Batch {
     pub discards: Vec<TangleId>,
     pub vote_requests: Vec<(TangleId, Ballot)>,
     pub votes: Vec<(Vote, Stamp)>,
+    pub refused_votes: Vec<(TangleId, Ballot)>,
 }
 
 #[derive(Default)]
@@ -101,6 +102,7 @@ impl Outbox {
                 }
             });
             let messages = votes
+                .chain(split_items(&batch.refused_votes).map(RepairMessage::VotesRefused))
                 .chain(split_items(&batch.vote_requests).map(RepairMessage::RequestVotes))
                 .chain(split_items(&batch.confirmations).map(RepairMessage::Confirm))
                 .chain(split_items(&batch.releases).map(RepairMessage::Release))

@@ -5,16 +5,19 @@
 //! voter has.
 
 use std::task::Poll;
+use std::time::Duration;
 
+use smallvec::SmallVec;
 use tangle_core::{PublicKey, TangleId};
 use tangle_sync::{AcceptOptions, ChannelId, Features, Open, Reader, Readiness, Salt};
 
 use super::Replication;
 use super::inventory::has_prefix;
 use super::message::{Ballot, ChannelOffset, Currentness, Vote};
-use super::reads::{Read, StampedVote, VoteList};
+use super::reads::{StampedVote, VoteList, VoteRequest};
 use crate::context::Context;
-use crate::limits::{MAX_PENDING_VOTES, QUORUM_COUNT, SYNCING_TIMEOUT, UNANSWERED_VOTE_TIMEOUT};
+use crate::limits::{MAX_PENDING_VOTES, QUORUM_COUNT, SYNCING_TIMEOUT};
+use crate::mesh::Mesh;
 use crate::placement::RelayId;
 
 const MAX_INSUFFICIENT_VOTE_LISTS: usize = 8;
@@ -75,8 +78,11 @@ impl Replication {
         let store = context.engine.get_store_mut();
         let checkpoint = match store.try_read(|store| store.get_durable_checkpoint(tangle)) {
             Poll::Ready(Ok(checkpoint)) => checkpoint,
-            Poll::Ready(Err(_)) => return,
-            Poll::Pending => return self.reads.park_vote(tangle, server, ballot),
+            Poll::Pending if self.reads.park_vote(tangle, server, ballot) => return,
+            Poll::Ready(Err(_)) | Poll::Pending => {
+                let is_reported = has_reliable_votes(context.mesh, server) && !matches!(ballot, Ballot::Read(_));
+                return self.outbox.get_batch(server).refused_votes.extend(is_reported.then_some((*tangle, ballot)));
+            }
         };
         let mut stamp = match ballot {
             Ballot::CompleteView => self.create_complete_view_stamp(context.mesh, server, tangle),
@@ -106,14 +112,45 @@ impl Replication {
         }
     }
 
-    pub(super) fn handle_vote(&mut self, context: &mut Context, voter: RelayId, mut vote: StampedVote) {
+    /// Follows an answer of `voter` that has no usable vote. The next retry asks again.
+    pub(super) fn handle_refused_vote(&mut self, now: Duration, voter: RelayId, tangle: &TangleId, ballot: Ballot) {
+        if ballot == Ballot::CompleteView {
+            return self.completeness.remove_request(voter, tangle);
+        }
+        self.reads.finish_request(voter, tangle, ballot);
+        self.reads.start_retry_timer(now, tangle);
+    }
+
+    pub(super) fn handle_vote(&mut self, context: &mut Context, voter: RelayId, vote: StampedVote) {
         let (tangle, ballot) = (vote.0.tangle, vote.0.ballot);
         if ballot == Ballot::CompleteView {
             return self.handle_complete_view_vote(context.mesh, voter, vote);
         }
-        if let Some(reads) = self.reads.find_reads(&tangle) {
-            reads.unanswered_voters.retain(|other| *other != voter);
+        let is_outdated = self.reads.finish_request(voter, &tangle, ballot);
+        self.apply_vote(context, voter, vote);
+        let view = context.mesh.fleet.get_history().get_view();
+        let reads = is_outdated.then(|| self.reads.find_reads(&tangle)).flatten();
+        if reads.is_some_and(|found| found.reads.values().any(|read| !read.has_final_vote(voter, view))) {
+            self.request_vote(context, voter, &tangle, true);
         }
+    }
+
+    /// Asks `voter` for a vote on all reads of `tangle`, unless it has yet to answer the last such request. With `has_changed`,
+    /// the request then follows that answer.
+    fn request_vote(&mut self, context: &Context, voter: RelayId, tangle: &TangleId, has_changed: bool) {
+        let (now, read_count) = (context.now.monotonic, self.reads.get_read_count());
+        let Some(reads) = self.reads.find_reads(tangle) else { return };
+        reads.requests.retain(|found| found.voter != voter || !is_request_lost(context, voter, found.send_time));
+        if let Some(request) = reads.requests.iter_mut().find(|request| request.voter == voter) {
+            return request.is_outdated |= has_changed;
+        }
+        reads.requests.push(VoteRequest { voter, read_count, send_time: now, is_outdated: false });
+        reads.request_time = now;
+        self.outbox.get_batch(voter).vote_requests.push((*tangle, Ballot::UpTo(read_count)));
+    }
+
+    fn apply_vote(&mut self, context: &mut Context, voter: RelayId, mut vote: StampedVote) {
+        let (tangle, ballot) = (vote.0.tangle, vote.0.ballot);
         if self.reads.list_channels(&tangle, ballot).is_empty() {
             return self.reads.keep_early_vote(voter, vote);
         }
@@ -200,7 +237,7 @@ impl Replication {
         self.count_pending_votes(context, tangle);
         let Some(votes) = self.reads.find_reads(tangle).map(|reads| &mut reads.pending_votes) else { return };
         if votes.extract_if(.., |(relay, _)| *relay == voter).count() > 0 {
-            self.outbox.get_batch(voter).vote_requests.push((*tangle, self.reads.get_ballot()));
+            self.request_vote(context, voter, tangle, true);
         }
     }
 
@@ -260,7 +297,7 @@ impl Replication {
             read.local_readiness = read.local_readiness.max(local_readiness);
         }
         let mut evaluation = Evaluation::default();
-        for channel in self.reads.list_channels(tangle, self.reads.get_ballot()) {
+        for channel in self.reads.list_channels(tangle, Ballot::UpTo(self.reads.get_read_count())) {
             self.update_read(context, tangle, channel, &mut evaluation);
         }
     }
@@ -268,7 +305,7 @@ impl Replication {
     /// Asks the acting stores whose votes are missing or outdated, or were not complete. The gateway may have another view.
     pub(super) fn retry_reads(&mut self, context: &mut Context, tangle: &TangleId) {
         self.update_reads(context, tangle, Readiness::Syncing);
-        let (mesh, ballot, now) = (&*context.mesh, self.reads.get_ballot(), context.now.monotonic);
+        let (mesh, now) = (&*context.mesh, context.now.monotonic);
         let retry_delay = self.reads.get_retry_delay();
         let Some(reads) = self.reads.find_reads(tangle) else { return };
         let mut voters = mesh.list_acting_with_homes(&tangle.0, &self.tangles.list_homes(mesh, tangle));
@@ -279,26 +316,21 @@ impl Replication {
         );
         // The reads of a tangle that waits for an absent relay may last for hours.
         let is_overdue = now >= reads.request_time + if is_recent { retry_delay } else { SYNCING_TIMEOUT / 2 };
-        if now >= reads.request_time + UNANSWERED_VOTE_TIMEOUT {
-            reads.unanswered_voters.clear();
-        }
+        // The gateway's request takes one hop more than the `Open`, so a delay of all relays makes no vote late.
+        let late_delay = retry_delay.max(mesh.get_typical_round_trip());
+        let mut due_voters = SmallVec::<[_; 4]>::new();
         for &voter in voters.iter().filter(|&&voter| voter != RelayId::LOCAL && voters.len() >= QUORUM_COUNT) {
             let voter_view =
                 mesh.fleet.find_position(&mesh.get_key(voter)).map_or(0, |position| position.view.min(view));
-            // A further request would only lengthen the queue of a voter that is behind.
-            let is_unanswered = reads.unanswered_voters.contains(&voter);
-            let is_due = |read: &Read| {
-                let has_changed = read.request_view != view || read.has_outdated_vote(voter, voter_view);
-                !read.has_final_vote(voter, view)
-                    && (has_changed || (is_overdue && !is_unanswered && now >= read.start_time + retry_delay))
-            };
-            if reads.reads.values().any(is_due) {
-                self.outbox.get_batch(voter).vote_requests.push((*tangle, ballot));
-                reads.request_time = now;
-                reads.unanswered_voters.extend((!is_unanswered).then_some(voter));
+            let iterate_waiting = || reads.reads.values().filter(|read| !read.has_final_vote(voter, view));
+            let has_changed =
+                iterate_waiting().any(|read| read.request_view != view || read.has_outdated_vote(voter, voter_view));
+            if has_changed || (is_overdue && iterate_waiting().any(|read| now >= read.start_time + late_delay)) {
+                due_voters.push((voter, has_changed));
             }
         }
         reads.reads.values_mut().for_each(|read| read.request_view = view);
+        due_voters.into_iter().for_each(|(voter, has_changed)| self.request_vote(context, voter, tangle, has_changed));
         if is_recent || voters.len() >= QUORUM_COUNT.min(mesh.get_expected_copy_count()) {
             self.reads.start_retry_timer(now, tangle);
         }
@@ -308,4 +340,13 @@ impl Replication {
 /// Returns the readiness of a read that awaits its votes, at a copy with `local_readiness`.
 fn get_unconfirmed_readiness(local_readiness: Readiness) -> Readiness {
     local_readiness.min(if local_readiness == Readiness::Current { Readiness::Unconfirmed } else { Readiness::Behind })
+}
+
+fn has_reliable_votes(mesh: &Mesh, relay: RelayId) -> bool {
+    mesh.get_connection(relay).is_some_and(|found| found.features.contains(Features::RELIABLE_VOTES))
+}
+
+/// Tells whether `voter` may have dropped a request of `send_time`. An earlier release drops those that wait for its disk.
+pub(super) fn is_request_lost(context: &Context, voter: RelayId, send_time: Duration) -> bool {
+    !has_reliable_votes(context.mesh, voter) && context.now.monotonic >= send_time + SYNCING_TIMEOUT / 2
 }

@@ -11,11 +11,13 @@ use tangle_sync::{ChannelId, Readiness};
 
 use super::message::{Ballot, Vote};
 use crate::limits::{MAX_EARLY_VOTES, MAX_PARKED_VOTES, VOTE_RETRY_DELAY, VOTE_RETRY_QUEUEING_FACTOR};
-use crate::placement::{RelayId, RelaySet};
+use crate::placement::RelayId;
 
 pub(super) type StampedVote = (Vote, Stamp);
 /// The stamps of the votes on one read, each with whether the voter's log is committed here.
 pub(super) type VoteList = SmallVec<[(Stamp, bool); 4]>;
+
+type EarlyVotes = SmallVec<[(RelayId, StampedVote); 1]>;
 
 pub(super) struct Read {
     id: u64,
@@ -54,6 +56,16 @@ impl Read {
     }
 }
 
+/// A request for a vote that has had no answer. A tangle has at most one for each voter.
+pub(super) struct VoteRequest {
+    pub voter: RelayId,
+    /// That of its [`Ballot::UpTo`].
+    pub read_count: u64,
+    pub send_time: Duration,
+    /// Whether the answer may predate a change, so that a further request follows it.
+    pub is_outdated: bool,
+}
+
 #[derive(Default)]
 pub(super) struct TangleReads {
     pub reads: BTreeMap<ChannelId, Read>,
@@ -61,8 +73,7 @@ pub(super) struct TangleReads {
     pub pending_votes: Vec<(RelayId, StampedVote)>,
     /// When this relay last asked for votes.
     pub request_time: Duration,
-    /// The relays that have sent no vote since this relay asked them.
-    pub unanswered_voters: RelaySet,
+    pub requests: Vec<VoteRequest>,
     retry_time: Option<Duration>,
 }
 
@@ -70,8 +81,8 @@ pub(super) struct TangleReads {
 pub(super) struct ReadTable {
     tangles: HashMap<TangleId, TangleReads>,
     channels: HashMap<u64, ChannelId>,
-    /// The votes that overtook their read, by its ID: those since the last tick, then those of the tick before.
-    early_votes: [HashMap<u64, Vec<(RelayId, StampedVote)>>; 2],
+    /// The votes without a read, by its ID. They have overtaken it, or were not needed. A full first map replaces the second.
+    early_votes: [HashMap<u64, EarlyVotes>; 2],
     /// [`VOTE_RETRY_DELAY`] is at least [`VOTE_RETRY_QUEUEING_FACTOR`] times this.
     pub queueing_delay: Duration,
     /// Ascending.
@@ -136,9 +147,9 @@ impl ReadTable {
         tangles
     }
 
-    /// Returns the ballot of all present reads.
-    pub fn get_ballot(&self) -> Ballot {
-        Ballot::UpTo(self.read_count)
+    /// Returns the count of the [`Ballot::UpTo`] that names all present reads.
+    pub fn get_read_count(&self) -> u64 {
+        self.read_count
     }
 
     /// Lists the channels of the reads of `tangle` that `ballot` names.
@@ -155,20 +166,31 @@ impl ReadTable {
 
     /// Keeps a vote whose read may be about to arrive.
     pub fn keep_early_vote(&mut self, relay: RelayId, vote: StampedVote) {
-        if let Ballot::Read(id) = vote.0.ballot
-            && self.early_votes[0].len() < MAX_EARLY_VOTES
-        {
-            let votes = self.early_votes[0].entry(id).or_default();
-            votes.retain(|(voter, _)| *voter != relay);
-            votes.push((relay, vote));
+        let Ballot::Read(id) = vote.0.ballot else { return };
+        if self.early_votes[0].len() >= MAX_EARLY_VOTES {
+            self.early_votes[1] = std::mem::take(&mut self.early_votes[0]);
         }
+        let votes = self.early_votes[0].entry(id).or_default();
+        votes.retain(|(voter, _)| *voter != relay);
+        votes.push((relay, vote));
     }
 
-    pub fn park_vote(&mut self, tangle: &TangleId, server: RelayId, ballot: Ballot) {
-        if self.parked_vote_count < MAX_PARKED_VOTES {
+    /// Ends the request to `voter` that `ballot` answers. Returns whether that was outdated.
+    pub fn finish_request(&mut self, voter: RelayId, tangle: &TangleId, ballot: Ballot) -> bool {
+        let Ballot::UpTo(count) = ballot else { return false };
+        let is_answered = |request: &mut VoteRequest| request.voter == voter && request.read_count <= count;
+        let requests = self.tangles.get_mut(tangle).map(|reads| &mut reads.requests);
+        requests.and_then(|found| found.extract_if(.., is_answered).next()).is_some_and(|found| found.is_outdated)
+    }
+
+    /// Returns whether there was room for the vote.
+    pub fn park_vote(&mut self, tangle: &TangleId, server: RelayId, ballot: Ballot) -> bool {
+        let has_room = self.parked_vote_count < MAX_PARKED_VOTES;
+        if has_room {
             self.parked_vote_count += 1;
             self.parked_votes.entry(*tangle).or_default().push((server, ballot));
         }
+        has_room
     }
 
     pub fn take_parked_votes(&mut self, tangle: &TangleId) -> Vec<(RelayId, Ballot)> {
@@ -177,10 +199,19 @@ impl ReadTable {
         votes
     }
 
-    /// Runs once a tick. It also drops the parked votes, for which their homes are about to ask again.
-    pub fn expire_early_votes(&mut self) {
-        (self.parked_votes, self.parked_vote_count) = Default::default();
-        self.early_votes[1] = std::mem::take(&mut self.early_votes[0]);
+    /// Follows the end of the connection to `relay`. Ballots and offsets are valid only on the connection that named them.
+    pub fn remove_relay(&mut self, relay: RelayId) {
+        self.tangles.values_mut().for_each(|reads| reads.requests.retain(|request| request.voter != relay));
+        for early_votes in &mut self.early_votes {
+            early_votes.retain(|_, votes| {
+                votes.retain(|(voter, _)| *voter != relay);
+                !votes.is_empty()
+            });
+        }
+        self.parked_votes.retain(|_, votes| {
+            self.parked_vote_count -= votes.extract_if(.., |(server, _)| *server == relay).count();
+            !votes.is_empty()
+        });
     }
 
     pub fn start_retry_timer(&mut self, now: Duration, tangle: &TangleId) {
@@ -191,7 +222,7 @@ impl ReadTable {
         }
     }
 
-    /// Returns the time after which a vote is late.
+    /// Returns the period at which the waiting reads of a tangle are evaluated again.
     pub fn get_retry_delay(&self) -> Duration {
         VOTE_RETRY_DELAY.max(VOTE_RETRY_QUEUEING_FACTOR * self.queueing_delay)
     }

@@ -21,6 +21,7 @@ mod noisy_fleet;
 mod overload;
 mod policy;
 mod read_cost;
+mod read_delays;
 mod reads;
 mod receipt_watches;
 mod recovery;

@@ -6,12 +6,12 @@ use tangle_core::TangleId;
 use tangle_relay::{RelayLimits, RelayNode, RelayOptions, SlowResource};
 use tangle_virtual::{DutyCycle, HostId, NetworkOptions};
 
-use crate::fleet::{Fleet, create_posts};
+use crate::fleet::{Fleet, create_posts, create_relay_info};
 
 const MIN_CONCURRENT_SETUPS: u64 = 64;
 const FEED_COUNT: usize = 4;
 
-fn start_fleet(relay_count: usize) -> Fleet {
+pub fn start_fleet(relay_count: usize) -> Fleet {
     let latency = Duration::from_millis(4)..=Duration::from_millis(6);
     let mut fleet = Fleet::create_with(relay_count, 1, NetworkOptions { latency, ..NetworkOptions::default() });
     fleet.start_relays();
@@ -60,6 +60,27 @@ fn no_relay_sheds_its_devices_when_half_of_the_networks_become_slow_at_once() {
 }
 
 #[test]
+fn a_device_in_the_background_that_is_shed_during_its_outage_converges() {
+    let mut fleet = start_fleet(10);
+    let run_traffic = start_traffic(&mut fleet);
+    let (author, feeds) = fleet.start_author(1);
+    let reader = fleet.start_follower(&feeds);
+    fleet.wait_until_device_is_current(reader);
+    fleet.call_device(reader, |node, now| node.set_background(now, true));
+    run_traffic(&mut fleet, Duration::from_secs(1));
+    let address = fleet.get_device(reader).get_status().relay_address;
+    let index = (0..10).find(|&index| Some(create_relay_info(index).address) == address).unwrap();
+    fleet.network.partition_hosts(&[reader]);
+    fleet.network.set_extra_delay(fleet.hosts[index], Duration::from_millis(200));
+    run_traffic(&mut fleet, Duration::from_secs(4));
+    let status = fleet.get_status(index);
+    assert!(status.slow_resource == Some(SlowResource::Network) && status.counters.shed_session_count > 0);
+    fleet.network.heal_links();
+    fleet.publish_post(author, feeds[0], 100);
+    fleet.wait_until(|fleet| fleet.count_shown_posts(reader, &feeds) == 1);
+}
+
+#[test]
 fn one_relay_with_a_busy_event_loop_sheds_its_devices_and_names_the_cpu() {
     let mut fleet = start_fleet(10);
     let run_traffic = start_traffic(&mut fleet);
@@ -83,7 +104,7 @@ fn a_commit_does_not_count_as_hung_while_the_event_loop_is_late() {
 }
 
 /// Returns `device_count` offline devices that reach only relay 0, and their feeds, of which that relay is no home.
-fn start_offline_devices(fleet: &mut Fleet, device_count: usize) -> (Vec<HostId>, Vec<TangleId>) {
+pub fn start_offline_devices(fleet: &mut Fleet, device_count: usize) -> (Vec<HostId>, Vec<TangleId>) {
     let (_, mut feeds) = fleet.start_author(4 * FEED_COUNT);
     feeds.retain(|feed| !fleet.rank_relays(feed)[..3].contains(&0));
     feeds.truncate(FEED_COUNT);

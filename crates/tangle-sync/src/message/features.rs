@@ -51,6 +51,8 @@ impl Features {
     pub const ANSWER_LEASES: Self = Self(1 << 45);
     /// A relay takes `WatchReceipts`, and answers or refuses each. It is set in `PeerHello` alone.
     pub const RECEIPT_WATCHES: Self = Self(1 << 47);
+    /// A relay answers or refuses each request for a vote. It is set in `PeerHello` alone.
+    pub const RELIABLE_VOTES: Self = Self(1 << 49);
     /// A relay votes with a tangle's complete view. It is set in `PeerHello` alone.
     pub const COMPLETE_VIEWS: Self = Self(1 << 52);
     /// A relay takes `Impairment`. It is set in `PeerHello` alone.
@@ -80,6 +82,7 @@ impl Features {
         .union(Self::PUSH_NOTICES)
         .union(Self::MAILBOX_CONFIRMATIONS)
         .union(Self::RECEIPT_WATCHES)
+        .union(Self::RELIABLE_VOTES)
         .union(Self::RETAINED_COPIES)
         .union(Self::FLEET_LOG)
         .union(Self::ROSTER_FORMAT_2)

@@ -213,7 +213,14 @@ impl Transport {
         }
     }
 
+    /// A reset is sent once, so a peer behind a cut link notices only the silence.
     pub fn reset_connection(&mut self, id: ConnectionId) {
+        if let Some(&Endpoint { host, peer_host: Some(peer_host), dial: None, .. }) = self.endpoints.get(&id)
+            && !self.is_link_up(host, peer_host)
+        {
+            self.endpoints.remove(&id);
+            return self.refresh_endpoint(get_peer_id(id));
+        }
         if self.endpoints.contains_key(&id)
             && let Some(peer) = self.endpoints.get_mut(&get_peer_id(id))
         {
@@ -394,7 +401,7 @@ impl Transport {
         let Some(&Endpoint { host, peer_host: Some(sender_host), .. }) = self.endpoints.get(&receiver) else { return };
         let length = if let Packet::Frame(frame) = &packet { frame.len() } else { 0 };
         let delay = self.draw_latency(sender_host) + self.draw_loss_delay([sender_host, host], length);
-        let earliest_time = self.schedule.get_now() + delay;
+        let earliest_time = self.schedule.get_now() + delay + self.get_group_delay(sender_host, host);
         let transfer_time = Duration::from_nanos(length as u64 * 1_000_000_000 / self.get_bandwidth(receiver));
         let Some(endpoint) = self.endpoints.get_mut(&receiver) else { return };
         let time = endpoint.inbox.back().map_or(earliest_time, |(time, _)| earliest_time.max(*time)) + transfer_time;

@@ -32,6 +32,8 @@ struct Machine {
 pub(crate) struct AccessLink {
     /// Applies only to what the machine sends.
     pub extra_delay: Duration,
+    /// Applies to the packets that it sends to a machine that has such a delay too.
+    pub group_delay: Duration,
     pub loss_fraction: f64,
     pub bytes_per_second: Option<u64>,
     /// Whether it drops the dials of other machines.
@@ -161,6 +163,10 @@ impl Transport {
 
     fn draw_latency(&mut self, sender: HostId) -> Duration {
         self.rng.random_range(self.options.latency.clone()) + self.machines[sender.0].access_link.extra_delay
+    }
+
+    fn get_group_delay(&self, sender: HostId, receiver: HostId) -> Duration {
+        self.machines[sender.0].access_link.group_delay.min(self.machines[receiver.0].access_link.group_delay)
     }
 
     /// Returns whether packets from `sender` reach `receiver`.
