@@ -99,7 +99,7 @@ impl Noise {
         };
         // The prologue authenticates the preamble's version.
         let preamble = config.create_preamble();
-        let builder = Builder::with_resolver(name.parse()?, Box::new(Resolver(config.static_pair.clone())));
+        let builder = Builder::with_resolver(name.parse()?, Box::new(Resolver::new(config.static_pair.clone())));
         let builder = builder.prologue(&preamble)?.local_private_key(&*config.static_pair.secret)?;
         Ok(Self { state: finish(builder)?, kind, public_key: config.public_key })
     }
