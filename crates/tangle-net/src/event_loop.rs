@@ -298,7 +298,6 @@ impl<N: Node> EventLoop<N> {
             }
             Notification::Resolved(name, result) => self.network.handle_resolved(&name, result),
             Notification::Decoded(id, output) => self.network.resume_session(id, output.0, output.1),
-            Notification::Joined(id, socket) => self.network.handle_joined(id, socket),
             Notification::Discovered(address) => {
                 self.network.events.push_back(Event::Discovered { address: address.to_string() });
             }

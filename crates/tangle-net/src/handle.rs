@@ -17,8 +17,6 @@ pub(crate) type Call<N> = Box<dyn FnOnce(&mut N, Time, &mut dyn Io) + Send>;
 pub(crate) enum Notification {
     JobDone(FinishedJob),
     Resolved(String, Result<Vec<SocketAddr>, String>),
-    /// The TCP socket of a connection that has started on QUIC.
-    Joined(ConnectionId, mio::net::TcpStream),
     /// A session that the handshake pool returns.
     Decoded(ConnectionId, Box<(Session, DecodedInput)>),
     Discovered(SocketAddr),

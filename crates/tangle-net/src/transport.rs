@@ -13,7 +13,7 @@ use crate::event_loop::{EventLoop, LISTENER_TOKEN, WAKER_TOKEN};
 use crate::handle::LoopSender;
 use crate::limits::RESERVED_FILE_DESCRIPTORS;
 use crate::listener::{InboundLimiter, bind_sockets};
-use crate::network::{Network, NetworkSettings, QuicSettings};
+use crate::network::{Network, NetworkSettings};
 use crate::{NetError, NodeHandle, RunningNode, SessionConfig, TrafficCounters, TransportOptions};
 
 /// A bound transport that has no node yet, so that the node can be built with the listen address.
@@ -126,7 +126,7 @@ impl Transport {
 
         let settings = NetworkSettings {
             session_config,
-            quic: QuicSettings::new(options.select_outbound_key.is_some()),
+            quic: crate::quic::QuicConfig::new(options.select_outbound_key.is_some()),
             accepts_remote_ipv6: options.accepts_remote_ipv6,
             select_outbound_key: options.select_outbound_key,
             protocol_version: options.protocol_version,

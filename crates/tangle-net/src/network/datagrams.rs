@@ -7,7 +7,6 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use quinn_proto::Incoming;
 use tangle_sync::{ConnectionId, TokenBucket};
@@ -16,10 +15,9 @@ use super::Network;
 use super::fast_start::QuicPath;
 use crate::LoopCounter;
 use crate::connection::Connection;
-use crate::handle::{LoopSender, Notification};
 use crate::limits::{DATAGRAM_BATCH_COUNT, MAX_QUIC_CONNECTIONS, QUIC_PAUSE_DURATION, UNVALIDATED_QUIC_RATE};
-use crate::quic::{Arrival, JoinRegistration, JoinTable, QuicConfig, QuicEndpoint, QuicStream, Route};
-use crate::session::{JoinToken, Role, Session};
+use crate::quic::{Arrival, JoinTable, QuicConfig, QuicEndpoint, QuicStream, Route};
+use crate::session::{Role, Session};
 
 /// Marks the poll token of a UDP socket. The other bits are its endpoint's ID.
 pub(super) const UDP_TOKEN_BIT: usize = 1 << (usize::BITS - 2);
@@ -30,22 +28,9 @@ pub(super) fn get_endpoint_id(id: ConnectionId, is_inbound: bool) -> ConnectionI
     if is_inbound { LISTENER_ID } else { id }
 }
 
-/// What the event loops of one listener share.
-#[derive(Clone)]
-pub(crate) struct QuicSettings {
-    config: QuicConfig,
-    join_table: JoinTable,
-}
-
-impl QuicSettings {
-    pub fn new(has_many_clients: bool) -> Self {
-        Self { config: QuicConfig::new(has_many_clients), join_table: JoinTable::default() }
-    }
-}
-
 pub(super) struct QuicSockets {
-    settings: QuicSettings,
-    notifier: LoopSender<Notification>,
+    config: QuicConfig,
+    pub join_table: JoinTable,
     pub endpoints: HashMap<ConnectionId, QuicEndpoint>,
     pub readable_endpoints: BTreeSet<ConnectionId>,
     /// The connections that may have datagrams to send.
@@ -60,10 +45,10 @@ pub(super) struct QuicSockets {
 }
 
 impl QuicSockets {
-    pub fn new(settings: QuicSettings, notifier: LoopSender<Notification>) -> Self {
+    pub fn new(config: QuicConfig) -> Self {
         Self {
-            settings,
-            notifier,
+            config,
+            join_table: JoinTable::default(),
             endpoints: HashMap::default(),
             readable_endpoints: BTreeSet::new(),
             scheduled_writes: BTreeSet::new(),
@@ -90,7 +75,7 @@ impl QuicSockets {
         address: SocketAddr,
         registry: &Registry,
     ) -> io::Result<QuicStream> {
-        let (endpoint, stream) = QuicEndpoint::connect(&self.settings.config, now, id, address)?;
+        let (endpoint, stream) = QuicEndpoint::connect(&self.config, now, id, address)?;
         self.insert_endpoint(id, endpoint, registry).map(|()| stream)
     }
 
@@ -116,20 +101,12 @@ impl QuicSockets {
         }
         sent_bytes
     }
-
-    pub fn register_join_token(&self, token: JoinToken, id: ConnectionId) -> JoinRegistration {
-        self.settings.join_table.register_token(token, self.notifier.clone(), id)
-    }
-
-    pub fn deliver_socket(&self, token: JoinToken, socket: TcpStream) {
-        self.settings.join_table.deliver_socket(token, socket);
-    }
 }
 
 impl Network {
     /// Accepts connections that start on QUIC.
     pub fn listen_on_udp(&mut self, socket: socket2::Socket) -> io::Result<()> {
-        let endpoint = QuicEndpoint::listen(&self.quic.settings.config, socket)?;
+        let endpoint = QuicEndpoint::listen(&self.quic.config, socket)?;
         self.quic.insert_endpoint(LISTENER_ID, endpoint, &self.registry)
     }
 
@@ -173,7 +150,15 @@ impl Network {
     ) -> Option<()> {
         let length = range.len();
         let endpoint = self.quic.endpoints.get_mut(&endpoint_id)?;
-        let (id, event) = match endpoint.route_datagram(self.now, arrival, &self.read_buffer[range])? {
+        let datagram = &self.read_buffer[range];
+        // `accept_quic` would ignore it too, after parsing it and checking its token.
+        if endpoint_id == LISTENER_ID
+            && self.arrivals.has_backlog(self.now)
+            && endpoint.is_from_new_client(arrival, datagram)
+        {
+            return None;
+        }
+        let (id, event) = match endpoint.route_datagram(self.now, arrival, datagram)? {
             Route::Existing(id, event) => (id, Some(event)),
             Route::New(incoming) => (self.accept_quic(*incoming)?, None),
         };

@@ -9,13 +9,13 @@ use std::net::SocketAddr;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use mio::net::TcpStream;
+use mio::{Interest, Token};
 use tangle_sync::{ConnectionId, DisconnectReason};
 
 use super::Network;
 use super::datagrams::get_endpoint_id;
 use crate::connection::Phase;
-use crate::dial::{Dial, register_socket};
+use crate::dial::Dial;
 use crate::limits::{
     MAX_QUIC_DURATION, MAX_TCP_RACE_DELAY, MIN_TCP_RACE_DELAY, QUIC_ANSWER_TIMEOUT, QUIC_WRITE_CHUNK_BYTES,
     WORKING_QUIC_RACE_DELAY,
@@ -131,28 +131,26 @@ impl Network {
             if let Some((client, endpoint)) = early_client.zip(self.quic.endpoints.get(&get_endpoint_id(id, true))) {
                 path.stream.identify_client(self.now, client.key, endpoint);
             }
-            path.join_registration.get_or_insert_with(|| self.quic.register_join_token(token, id));
+            path.join_registration.get_or_insert_with(|| self.quic.join_table.register_token(token, id));
         }
     }
 
-    /// Passes the socket of `id`, which has sent a join message, to the connection that it names.
-    pub(super) fn forward_join(&mut self, id: ConnectionId, token: JoinToken) {
-        if let Some(socket) = self.take_connection(id) {
-            self.quic.deliver_socket(token, socket);
-        }
-    }
-
-    pub fn handle_joined(&mut self, id: ConnectionId, socket: TcpStream) {
-        let Some(connection) = self.connections.get_mut(&id) else { return };
-        if let Some(path) = &mut connection.quic
-            && let Ok(socket) = register_socket(socket, id, &self.registry)
+    /// Passes the socket of `joining_id`, which has sent a join message, to the connection that it names, or closes it.
+    pub(super) fn forward_join(&mut self, joining_id: ConnectionId, token: JoinToken) {
+        let Some(mut joining) = self.unlist_connection(joining_id) else { return };
+        if let Some(socket) = &mut joining.socket
+            && let Some(id) = self.quic.join_table.redeem_token(token)
+            && let Some(connection) = self.connections.get_mut(&id)
+            && let Some(path) = &mut connection.quic
+            && self.registry.reregister(socket, Token(id.0 as usize), Interest::READABLE | Interest::WRITABLE).is_ok()
             && self.limiter.try_acquire(connection.remote_ip)
         {
             // The token shows that the client has received the answer at its UDP address.
             path.stream.mark_address_validated();
-            (connection.socket, path.tcp_state) = (Some(socket), TcpState::Joined);
+            (connection.socket, path.tcp_state) = (joining.socket.take(), TcpState::Joined);
             self.schedule_write(id);
         }
+        joining.take_socket(&self.registry);
     }
 
     /// Reads from the QUIC path if it has input, and ends the path once it has no more.

@@ -25,7 +25,6 @@ use tangle_sync::{
 };
 
 use self::arrivals::Arrivals;
-pub(crate) use self::datagrams::QuicSettings;
 use self::datagrams::QuicSockets;
 pub(crate) use self::fast_start::QuicPath;
 pub(crate) use self::handshakes::DecodedInput;
@@ -46,7 +45,7 @@ use crate::{LoopCounter, TrafficCounters};
 
 pub(crate) struct NetworkSettings {
     pub session_config: Arc<SessionConfig>,
-    pub quic: QuicSettings,
+    pub quic: crate::quic::QuicConfig,
     pub select_outbound_key: Option<crate::options::OutboundKeySelector>,
     pub protocol_version: u32,
     pub accepts_remote_ipv6: bool,
@@ -116,7 +115,7 @@ impl Network {
             jobs: JobRunner::new(notifier.clone()),
             handshakes: HandshakePool::new(notifier.clone()),
             discovery: None,
-            quic: QuicSockets::new(settings.quic.clone(), notifier.clone()),
+            quic: QuicSockets::new(settings.quic.clone()),
             settings,
             registry,
             limiter,
@@ -175,15 +174,19 @@ impl Network {
         self.take_connection(id);
     }
 
-    /// Removes the connection, and returns its TCP socket.
+    /// Removes the connection, and returns its TCP socket, which is no longer polled.
     fn take_connection(&mut self, id: ConnectionId) -> Option<mio::net::TcpStream> {
+        self.unlist_connection(id)?.take_socket(&self.registry)
+    }
+
+    fn unlist_connection(&mut self, id: ConnectionId) -> Option<Box<Connection>> {
         self.end_quic(id);
-        let mut connection = self.connections.remove(&id)?;
+        let connection = self.connections.remove(&id)?;
         self.counters.connection_count.fetch_sub(1, Ordering::Relaxed);
         if connection.is_inbound && connection.socket.is_some() {
             self.limiter.release(connection.remote_ip);
         }
-        connection.take_socket(&self.registry)
+        Some(connection)
     }
 
     /// Queues [`Event::Closed`], unless the node has closed the connection or has never seen it.

@@ -14,7 +14,7 @@ use super::{DecodedInput, Network};
 use crate::LoopCounter;
 use crate::connection::{Phase, WriteState};
 use crate::limits::MAX_STORED_TICKETS;
-use crate::session::{Received, Session, describe_failure};
+use crate::session::{Received, Session, describe_failure, is_join_message};
 use crate::web_socket::unwrap_input;
 
 /// Each has its own time budget. Thousands of arriving devices then delay no established connection, and thousands of
@@ -179,7 +179,9 @@ impl Network {
             Ok(input) => input,
             Err(reason) => return self.abort_connection(id, reason),
         };
-        let is_key_exchange = connection.is_inbound && connection.phase == Phase::Handshaking;
+        let is_key_exchange = connection.is_inbound
+            && connection.phase == Phase::Handshaking
+            && !input.first_chunk().is_some_and(is_join_message);
         if !(is_key_exchange && self.handshakes.try_start(id, &mut connection.session, &input)) {
             let decoded = DecodedInput::from_input(&mut connection.session, &input);
             self.apply_input(id, decoded);

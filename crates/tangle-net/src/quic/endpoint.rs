@@ -28,6 +28,8 @@ pub(crate) struct QuicEndpoint {
     socket_state: UdpSocketState,
     pub(super) endpoint: Endpoint,
     connection_ids: HashMap<ConnectionHandle, ConnectionId>,
+    /// The number of those connections with each remote address.
+    address_counts: HashMap<SocketAddr, usize>,
     pub(super) narrow_links: NarrowLinks,
 }
 
@@ -50,7 +52,7 @@ impl QuicEndpoint {
         // The name only selects the address validation token.
         let result = this.endpoint.connect(to_instant(now), config.client.clone(), address, &address.to_string());
         let (handle, connection) = result.map_err(io::Error::other)?;
-        this.connection_ids.insert(handle, id);
+        this.add_connection(handle, id, address);
         Ok((this, QuicStream::new(handle, connection, now, true)))
     }
 
@@ -63,6 +65,7 @@ impl QuicEndpoint {
             socket_state,
             endpoint,
             connection_ids: HashMap::default(),
+            address_counts: HashMap::default(),
             narrow_links: NarrowLinks::default(),
         })
     }
@@ -76,6 +79,13 @@ impl QuicEndpoint {
         let mut arrivals = [Arrival::default()];
         self.socket_state.recv((&self.socket).into(), &mut [IoSliceMut::new(buffer)], &mut arrivals)?;
         Ok(arrivals[0])
+    }
+
+    /// Tells whether `datagram` has the long header of a first flight, and no connection has its sender's address.
+    pub fn is_from_new_client(&self, arrival: &Arrival, datagram: &[u8]) -> bool {
+        const LONG_HEADER_BIT: u8 = 0x80;
+        datagram.first().is_some_and(|byte| byte & LONG_HEADER_BIT != 0)
+            && !self.address_counts.contains_key(&arrival.addr)
     }
 
     pub fn route_datagram(&mut self, now: Duration, arrival: &Arrival, datagram: &[u8]) -> Option<Route> {
@@ -97,7 +107,7 @@ impl QuicEndpoint {
     pub fn accept_connection(&mut self, now: Duration, id: ConnectionId, incoming: Incoming) -> Option<QuicStream> {
         let is_address_validated = incoming.remote_address_validated();
         let (handle, connection) = self.endpoint.accept(incoming, to_instant(now), &mut Vec::new(), None).ok()?;
-        self.connection_ids.insert(handle, id);
+        self.add_connection(handle, id, connection.remote_address());
         Some(QuicStream::new(handle, connection, now, is_address_validated))
     }
 
@@ -105,8 +115,16 @@ impl QuicEndpoint {
         self.endpoint.ignore(incoming);
     }
 
-    pub(super) fn remove_connection(&mut self, handle: ConnectionHandle) {
+    fn add_connection(&mut self, handle: ConnectionHandle, id: ConnectionId, address: SocketAddr) {
+        self.connection_ids.insert(handle, id);
+        *self.address_counts.entry(address).or_default() += 1;
+    }
+
+    pub(super) fn remove_connection(&mut self, handle: ConnectionHandle, address: SocketAddr) {
         self.connection_ids.remove(&handle);
+        if let Some(count @ 2..) = self.address_counts.remove(&address) {
+            self.address_counts.insert(address, count - 1);
+        }
         self.endpoint.handle_event(handle, EndpointEvent::drained());
     }
 

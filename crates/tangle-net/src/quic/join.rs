@@ -1,15 +1,13 @@
-//! Finds the connection that a new TCP socket joins, which may belong to another event loop of the same listener.
+//! Finds the connection that a new TCP socket joins.
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use foldhash::HashMap;
-use mio::net::TcpStream;
 use tangle_sync::ConnectionId;
 
-use crate::handle::{LoopSender, Notification};
 use crate::session::JoinToken;
 
-type Entries = HashMap<JoinToken, (LoopSender<Notification>, ConnectionId)>;
+type Entries = HashMap<JoinToken, ConnectionId>;
 
 #[derive(Clone, Default)]
 pub(crate) struct JoinTable(Arc<Mutex<Entries>>);
@@ -18,23 +16,14 @@ pub(crate) struct JoinTable(Arc<Mutex<Entries>>);
 pub(crate) struct JoinRegistration(JoinTable, JoinToken);
 
 impl JoinTable {
-    pub fn register_token(
-        &self,
-        token: JoinToken,
-        notifier: LoopSender<Notification>,
-        id: ConnectionId,
-    ) -> JoinRegistration {
-        self.lock_entries().insert(token, (notifier, id));
+    pub fn register_token(&self, token: JoinToken, id: ConnectionId) -> JoinRegistration {
+        self.lock_entries().insert(token, id);
         JoinRegistration(self.clone(), token)
     }
 
-    /// Closes `socket` if `token` is unknown or has been used.
-    pub fn deliver_socket(&self, token: JoinToken, socket: TcpStream) {
-        let entry = self.lock_entries().remove(&token);
-        if let Some((notifier, id)) = entry {
-            // The send fails only after the event loop has stopped.
-            let _ = notifier.send(Notification::Joined(id, socket));
-        }
+    /// Returns `None` if `token` is unknown or has been used.
+    pub fn redeem_token(&self, token: JoinToken) -> Option<ConnectionId> {
+        self.lock_entries().remove(&token)
     }
 
     fn lock_entries(&self) -> MutexGuard<'_, Entries> {

@@ -246,7 +246,7 @@ impl QuicStream {
     pub fn close(mut self, now: Duration, endpoint: &mut QuicEndpoint, buffer: &mut Vec<u8>) -> usize {
         self.connection.close(to_instant(now), 0_u8.into(), Bytes::new());
         let sent_bytes = if self.is_lost { 0 } else { self.send_packets(now, endpoint, buffer) };
-        endpoint.remove_connection(self.handle);
+        endpoint.remove_connection(self.handle, self.connection.remote_address());
         if let (rate @ 1.., Some(key)) = (self.rates.overflow.load(Ordering::Relaxed), self.client_key) {
             endpoint.narrow_links.record_overflow(now, (self.connection.remote_address().ip(), key), rate);
         }
