@@ -77,8 +77,8 @@ fn check_files(disk: &Arc<dyn Disk>, files: &[FileName], depth: CheckDepth) -> R
         problems,
         ..CheckReport::default()
     };
-    for (&number, indexed) in &index.tangles {
-        let Some(reader) = TangleReader::new(index.tree.get_reader(), number, *indexed.clone()) else { continue };
+    for (number, indexed) in index.tangles.iter() {
+        let Some(reader) = TangleReader::new(index.tree.get_reader(), number, indexed.clone()) else { continue };
         let reader = TangleReader {
             erasures: index.list_durable_erasures(number),
             own_identity: index.get_own_identity(),

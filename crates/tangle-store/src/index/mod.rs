@@ -12,9 +12,10 @@ mod rebuild;
 pub(crate) mod recovery;
 mod replay;
 pub(crate) mod schema;
+mod tangle_map;
 mod values;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::io;
 
 use tangle_core::{IdentityId, PostId, TangleId};
@@ -23,6 +24,7 @@ use self::arrivals::ArrivalRun;
 use self::blob_listings::BlobListings;
 use self::change::{Change, Effect, NewEntries};
 use self::schema::*;
+pub(crate) use self::tangle_map::TangleMap;
 use self::values::ValueMap;
 use crate::log::frame::LogPosition;
 use crate::log::record::{LogFile, TangleNumber};
@@ -32,8 +34,7 @@ use crate::tree::{Cell, GLOBAL_SPACE, Memtable, MergeOutcome, MergeTask, Tree, b
 
 pub(crate) struct Index {
     pub header: Header,
-    /// Boxed, because ascending insertions leave the tree's nodes half empty.
-    pub tangles: BTreeMap<TangleNumber, Box<IndexedTangle>>,
+    pub tangles: TangleMap,
     pub values: ValueMap,
     /// The size of all `Held` records.
     pub held_bytes: u64,
@@ -64,7 +65,7 @@ impl Index {
             flushed_end: header.end,
             flushed_sequence: 0,
             header,
-            tangles: BTreeMap::new(),
+            tangles: TangleMap::default(),
             values: ValueMap::default(),
             held_bytes: 0,
             tree,
@@ -85,7 +86,7 @@ impl Index {
             let indexed: IndexedTangle = decode_row(value)?;
             self.held_bytes += indexed.held_records.iter().map(|location| u64::from(location.length)).sum::<u64>();
             self.tree.add_space(get_space(number));
-            self.tangles.insert(number, indexed.into());
+            *self.tangles.get_or_insert_with(number, IndexedTangle::default) = indexed;
         } else if let [VALUE_PREFIX, key @ ..] = key {
             self.values.insert(key, value.to_vec());
         }
@@ -199,10 +200,10 @@ impl Index {
     /// Returns the tangle for a change that the next flush stores, creating it if needed.
     pub fn change_tangle(&mut self, tangle: TangleNumber) -> &mut IndexedTangle {
         self.dirty_tangles.insert(tangle);
-        self.tangles.entry(tangle).or_insert_with(|| {
+        self.tangles.get_or_insert_with(tangle, || {
             self.header.next_tangle_number.0 = self.header.next_tangle_number.0.max(tangle.0.saturating_add(1));
             self.tree.add_space(get_space(tangle));
-            Box::default()
+            IndexedTangle::default()
         })
     }
 

@@ -33,10 +33,10 @@ impl Index {
         self.tree.finish_successor(rebuilt.tree, result.is_ok());
         self.blob_listings = Default::default();
         result?;
-        for (number, indexed) in &mut self.tangles {
+        for (number, indexed) in self.tangles.iter_mut() {
             // The rebuilt tree lists fulfilled demands and unreadable bodies, which earlier scans have not seen.
             (indexed.complete_ranges, indexed.missing_end_index) = Default::default();
-            self.dirty_tangles.extend(indexed.has_detached_entries.then_some(*number));
+            self.dirty_tangles.extend(indexed.has_detached_entries.then_some(number));
         }
         (self.frozen_header, self.flushed_end) = (None, rebuilt.header.end);
         for (file, rebuilt_usage) in rebuilt.header.files {
@@ -44,13 +44,13 @@ impl Index {
             usage.garbage_bytes = usage.garbage_bytes.max(rebuilt_usage.garbage_bytes);
             usage.has_stale_posts |= rebuilt_usage.has_stale_posts;
         }
-        Ok(rebuilt.tangles.into_iter().filter(|(_, indexed)| indexed.has_gap).map(|(number, _)| number).collect())
+        Ok(rebuilt.tangles.iter().filter(|(_, indexed)| indexed.has_gap).map(|(number, _)| number).collect())
     }
 
     /// Lists the tangles with rows in [`Table::Missing`], each with the lowest and the highest log index of those.
     pub fn list_missing_bounds(&self) -> io::Result<Vec<(TangleNumber, Vec<u32>)>> {
         let (tree, mut tangles) = (self.tree.get_reader().pin_version(), Vec::new());
-        for (&number, indexed) in self.tangles.iter().filter(|(_, indexed)| indexed.has_detached_entries) {
+        for (number, indexed) in self.tangles.iter().filter(|(_, indexed)| indexed.has_detached_entries) {
             let mut indexes = Vec::new();
             for row in Table::Missing.scan_rows::<u32>(&tree, number, 0) {
                 let (key, epoch) = row?;
@@ -68,9 +68,9 @@ impl Index {
     /// Fills the empty tree, and sets each file's usage and each tangle's `has_gap`.
     pub(super) fn rebuild_rows(&mut self, disk: &dyn Disk, max_memtable_bytes: usize) -> io::Result<()> {
         self.recent_arrivals.clear();
-        self.dirty_tangles = self.tangles.keys().copied().collect();
+        self.dirty_tangles = self.tangles.keys().collect();
         self.dirty_values = self.values.iterate_prefix(&[]).map(|(key, _)| key.to_vec()).collect();
-        self.tangles.keys().for_each(|tangle| self.tree.add_space(get_space(*tangle)));
+        self.tangles.keys().for_each(|tangle| self.tree.add_space(get_space(tangle)));
         let mut rebuild = Rebuild { index: self, max_memtable_bytes, live_bytes: BTreeMap::new() };
         // Segments come before packs, and old packs before new ones, so a merged record replaces its sources.
         for (file, FileUsage { length, .. }) in rebuild.index.header.files.clone() {

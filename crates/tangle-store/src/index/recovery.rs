@@ -164,7 +164,7 @@ impl Recovery {
         let mut ids = BTreeSet::new();
         let tangles = self.index.tangles.iter().rev();
         let unusable = tangles.filter(|(_, indexed)| indexed.id.is_none_or(|id| !ids.insert(id)));
-        for number in unusable.map(|(number, _)| *number).collect::<Vec<_>>() {
+        for number in unusable.map(|(number, _)| number).collect::<Vec<_>>() {
             self.report_damage(format!("the description of tangle number {} is lost", number.0));
             self.index.remove_tangle(number);
         }

@@ -8,8 +8,9 @@ use tangle_core::PostId;
 
 use crate::disk::Overwrite;
 use crate::entry::{Entry, EntryDecoder};
+use crate::index::TangleMap;
 use crate::index::change::{Change, Effect};
-use crate::index::schema::{Blob, Extent, Header, IndexedTangle, Table, decode_row, get_space};
+use crate::index::schema::{Blob, Extent, Header, Table, decode_row, get_space};
 use crate::log::reader::ReadMode;
 use crate::log::record::{LogFile, Record, Slot, TangleNumber};
 use crate::log::scanner::RecordScanner;
@@ -112,7 +113,7 @@ pub(crate) fn erase_stale_records(
     index: &TreeReader,
     file: LogFile,
     header: &Header,
-    tangles: &BTreeMap<TangleNumber, Box<IndexedTangle>>,
+    tangles: &TangleMap,
 ) -> io::Result<()> {
     let mut scanner = RecordScanner::new(file, header.marker, 0..header.files[&file].length);
     let (disk, mut overwrites) = (&*index.get_disk().disk, Vec::new());

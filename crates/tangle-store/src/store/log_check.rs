@@ -105,7 +105,7 @@ impl Store {
                 .index
                 .tangles
                 .keys()
-                .filter_map(|number| self.create_checking_reader(*number))
+                .filter_map(|number| self.create_checking_reader(number))
                 .collect(),
             report: LogReport::default(),
         }

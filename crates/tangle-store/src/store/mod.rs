@@ -296,7 +296,7 @@ impl Store {
 
     /// Returns `None` if nothing of the tangle is durable.
     fn get_indexed(&self, tangle: &TangleId) -> Option<&IndexedTangle> {
-        self.index.tangles.get(&self.tangles.get(tangle)?.number?).map(Box::as_ref)
+        self.index.tangles.get(&self.tangles.get(tangle)?.number?)
     }
 
     /// Returns `None` if nothing of the tangle is durable.

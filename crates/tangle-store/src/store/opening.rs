@@ -90,7 +90,7 @@ impl Store {
                 options.get_tree_options(TreeName::Rows, ROW_VERSION),
             )?),
             writer: Some(LogWriter::new(header.end, header.marker, tail, &options)),
-            tangles: index.tangles.iter().filter_map(|(&number, indexed)| get_state(number, indexed)).collect(),
+            tangles: index.tangles.iter().filter_map(|(number, indexed)| get_state(number, indexed)).collect(),
             next_tangle_number: header.next_tangle_number,
             graph_cache: Default::default(),
             loads: Default::default(),

@@ -172,7 +172,7 @@ impl Store {
     /// Repairs what recovery found, so that no durable count covers a post that is known to be lost.
     pub(super) fn repair_recovered_tangles(&mut self, suspect_extents: Vec<(TangleNumber, Extent)>) -> io::Result<()> {
         let with_gaps = self.index.tangles.iter().filter(|(_, indexed)| indexed.has_gap);
-        let mut numbers: Vec<_> = with_gaps.map(|(number, _)| *number).collect();
+        let mut numbers: Vec<_> = with_gaps.map(|(number, _)| number).collect();
         if self.open_report.is_damaged {
             // The end of a log can be lost without a gap.
             numbers.extend(self.copies.list_tangles().iter().filter_map(|tangle| self.tangles.get(tangle)?.number));

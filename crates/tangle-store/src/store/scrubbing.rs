@@ -74,10 +74,10 @@ impl Store {
     /// `finish` gets the cursor of the next step, or `None` at the end of the pass.
     fn create_scrub_task(&self, cursor: ScrubCursor, finish: fn(&mut Self, Option<ScrubCursor>)) -> MaintenanceTask {
         let (disk, marker) = (self.disk.clone(), self.index.header.marker);
-        let numbers = self.index.tangles.range(cursor.tangle..).map(|(number, _)| *number);
+        let numbers = self.index.tangles.iterate_from(cursor.tangle).map(|(number, _)| number);
         let readers: Vec<_> =
             numbers.filter_map(|number| self.create_checking_reader(number)).take(MAX_SCRUB_STEP_TANGLES).collect();
-        let last_tangle = self.index.tangles.last_key_value().map(|(number, _)| *number);
+        let last_tangle = self.index.tangles.keys().next_back();
         let work = move || {
             let (cursor, damaged_tangles) = scrub_records(&readers, cursor);
             let check_catalog = || Catalog::read_file(&*disk, marker).map(|catalog| catalog.is_intact);

@@ -50,7 +50,7 @@ pub(super) struct WatchedEntries {
 impl WatchedEntries {
     /// Watches all entries of `index`.
     pub fn from_index(index: &Index) -> Self {
-        let initial_counts = index.tangles.iter().map(|(number, indexed)| (*number, indexed.count)).collect();
+        let initial_counts = index.tangles.iter().map(|(number, indexed)| (number, indexed.count)).collect();
         Self { initial_counts, ranges: BTreeMap::new() }
     }
 
