@@ -155,6 +155,27 @@ pub(super) fn iterate_decisions(records: &[u8]) -> impl Iterator<Item = Decision
     records.chunks_exact(LAYOUT.record_bytes).filter_map(Decision::decode)
 }
 
+/// The prefixes of all blocked IDs, and of some unblocked ones. Most IDs then need no search among the vouchings.
+#[derive(Default)]
+pub(super) struct BlockFilter(foldhash::HashSet<IdPrefix>);
+
+impl BlockFilter {
+    pub fn load(store: &Store) -> Self {
+        let mut filter = Self::default();
+        (0..LAYOUT.bucket_count).for_each(|index| filter.add_records(LAYOUT.read_bucket(store, index)));
+        filter
+    }
+
+    pub fn add_records(&mut self, records: &[u8]) {
+        let is_block = |decision: &Decision| decision.is_listed && decision.list != PolicyList::VouchedIdentities;
+        self.0.extend(iterate_decisions(records).filter(is_block).map(|decision| decision.id.get_prefix()));
+    }
+
+    pub fn may_be_blocked(&self, id: &TangleId) -> bool {
+        self.0.contains(&id.get_prefix())
+    }
+}
+
 /// Tells whether `list` has an ID that starts with `prefix`.
 fn is_listed(store: &Store, list: PolicyList, prefix: &[u8]) -> bool {
     let mut decisions = LAYOUT.iterate_records(store, prefix).filter_map(Decision::decode);

@@ -75,6 +75,7 @@ pub struct TableStatus {
 
 pub(crate) struct NetworkPolicy {
     decisions: Exchange,
+    block_filter: decision::BlockFilter,
     sponsors: Exchange,
     ledger: Ledger,
     granters: UnvouchedGranters,
@@ -109,6 +110,7 @@ impl NetworkPolicy {
     pub fn load(store: &mut Store) -> Self {
         Self {
             decisions: Exchange::load(store, &decision::LAYOUT, PolicyMessage::Decisions),
+            block_filter: decision::BlockFilter::load(store),
             sponsors: Exchange::load(store, &sponsors::LAYOUT, PolicyMessage::Sponsors),
             ledger: Ledger::default(),
             granters: UnvouchedGranters::load(store),
@@ -132,7 +134,7 @@ impl NetworkPolicy {
 
     /// Refuses a blocked identity, and a blocked feed.
     pub fn check_blocks(&self, store: &Store, identity: &IdentityId, tangle: &TangleId) -> Result<(), Refusal> {
-        if self.decisions.table.record_count == 0 {
+        if !self.block_filter.may_be_blocked(identity) && !self.block_filter.may_be_blocked(tangle) {
             return Ok(());
         }
         check_identity(store, identity).and_then(|()| decision::check_feed(store, tangle))
@@ -238,9 +240,12 @@ impl NetworkPolicy {
             tracing::info!(?new_floor, "dropping the operator's earlier decisions");
             self.decisions.table.retain_records(store, |record| new_floor.admits(record));
             merged.retain(|record| new_floor.admits(record));
+            self.block_filter = decision::BlockFilter::load(store);
             (self.has_new_decisions, self.has_restored_chains) = (true, true);
         }
-        for Decision { id, list, is_listed, .. } in decision::iterate_decisions(&merged.concat()) {
+        let merged = merged.concat();
+        self.block_filter.add_records(&merged);
+        for Decision { id, list, is_listed, .. } in decision::iterate_decisions(&merged) {
             tracing::info!(%id, ?list, is_listed, "applied a decision of the operator");
             self.has_new_decisions = true;
             match list {

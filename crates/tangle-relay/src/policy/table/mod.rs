@@ -51,7 +51,7 @@ impl Layout {
     }
 
     /// Returns the records of the bucket's value, ascending.
-    fn read_bucket<'a>(&self, store: &'a Store, index: u16) -> &'a [u8] {
+    pub fn read_bucket<'a>(&self, store: &'a Store, index: u16) -> &'a [u8] {
         store.get_value(&self.get_bucket_name(index)).unwrap_or_default()
     }
 
