@@ -59,7 +59,7 @@ fn check_alphabet(text: &str) -> Result<(), ParseError> {
 macro_rules! define_byte_array {
     ($(#[$attribute:meta])* $name:ident, $length:literal) => {
         $(#[$attribute])*
-        #[derive(Clone, Copy, PartialEq, Eq, Hash)]
+        #[derive(Clone, Copy, PartialEq, Eq)]
         pub struct $name(pub [u8; $length]);
 
         impl $name {
@@ -69,6 +69,15 @@ macro_rules! define_byte_array {
 
             pub const fn as_bytes(&self) -> &[u8; $length] {
                 &self.0
+            }
+        }
+
+        /// A hasher takes whole words without a call, a length prefix or a branch.
+        impl std::hash::Hash for $name {
+            #[inline]
+            fn hash<H: std::hash::Hasher>(&self, hasher: &mut H) {
+                const { assert!($length % 16 == 0) };
+                self.0.as_chunks().0.iter().for_each(|word| hasher.write_u128(u128::from_le_bytes(*word)));
             }
         }
 

@@ -9,19 +9,19 @@ use hashbrown::HashTable;
 use crate::slab::Slab;
 
 /// An entry keeps its index until it is removed. Indexes and the iteration order do not depend on the hasher.
-pub struct KeyedSlab<K, V> {
+pub struct KeyedSlab<K, V, S = RandomState> {
     entries: Slab<(K, V)>,
     indexes: HashTable<u32>,
-    hasher: RandomState,
+    hasher: S,
 }
 
-impl<K, V> Default for KeyedSlab<K, V> {
+impl<K, V, S: Default> Default for KeyedSlab<K, V, S> {
     fn default() -> Self {
-        Self { entries: Slab::default(), indexes: HashTable::new(), hasher: RandomState::default() }
+        Self { entries: Slab::default(), indexes: HashTable::new(), hasher: S::default() }
     }
 }
 
-impl<K: Hash + Eq, V> KeyedSlab<K, V> {
+impl<K: Hash + Eq, V, S: BuildHasher> KeyedSlab<K, V, S> {
     pub fn len(&self) -> usize {
         self.entries.len()
     }
@@ -67,7 +67,7 @@ impl<K: Hash + Eq, V> KeyedSlab<K, V> {
     }
 }
 
-impl<K, V> Index<u32> for KeyedSlab<K, V> {
+impl<K, V, S> Index<u32> for KeyedSlab<K, V, S> {
     type Output = V;
 
     fn index(&self, index: u32) -> &V {
@@ -75,7 +75,7 @@ impl<K, V> Index<u32> for KeyedSlab<K, V> {
     }
 }
 
-impl<K, V> IndexMut<u32> for KeyedSlab<K, V> {
+impl<K, V, S> IndexMut<u32> for KeyedSlab<K, V, S> {
     fn index_mut(&mut self, index: u32) -> &mut V {
         &mut self.entries[index as usize].1
     }
@@ -87,7 +87,7 @@ mod tests {
 
     #[test]
     fn indexes_survive_growth_and_removals_and_are_reused() {
-        let mut slab = KeyedSlab::default();
+        let mut slab = KeyedSlab::<_, _>::default();
         (0..1000_u32).for_each(|key| assert_eq!(slab.find_or_insert(key, || 2 * key), key));
         assert_eq!((slab.remove(&7), slab.remove(&7), slab.get(&7)), (Some(14), None, None));
         assert_eq!(slab.find_or_insert(999, || 0), 999);

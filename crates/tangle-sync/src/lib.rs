@@ -14,6 +14,7 @@ mod node;
 pub mod pair;
 pub mod placement;
 pub mod reconcile;
+mod sequence_hash;
 mod slab;
 mod split_mix;
 mod token_bucket;
@@ -35,5 +36,6 @@ pub use node::{
     ConnectionId, ConnectionInfo, DeferringIo, DetachedConnection, DisconnectReason, Event, Io, Keepalive, LinkOffsets,
     Node, Salt, Time, round_down_time,
 };
+pub use sequence_hash::SequenceState;
 pub use split_mix::mix_bits;
 pub use token_bucket::{Rate, TokenBucket};

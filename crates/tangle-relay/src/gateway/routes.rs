@@ -7,7 +7,7 @@ use std::time::Duration;
 use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;
 use tangle_core::TangleId;
-use tangle_sync::{ChannelId, ConnectionId, KeyedSlab};
+use tangle_sync::{ChannelId, ConnectionId, KeyedSlab, SequenceState};
 
 use super::rate_limit::Traffic;
 use super::urgency::Pace;
@@ -96,9 +96,11 @@ impl Subscription {
     }
 }
 
+type Routes = KeyedSlab<RouteId, Route, SequenceState>;
+
 #[derive(Default)]
 pub(super) struct RouteTable {
-    routes: KeyedSlab<RouteId, Route>,
+    routes: Routes,
     /// The indexes of each device's routes, ascending by the device's channel number.
     device_routes: HashMap<ConnectionId, Vec<u32>>,
     subscriptions: KeyedSlab<TangleId, Subscription>,
@@ -387,7 +389,7 @@ impl RouteTable {
 }
 
 /// Searches `indexes`, the routes of one device, for its channel `device`. Most searches are for a new or the last one.
-fn search_channel(routes: &KeyedSlab<RouteId, Route>, indexes: &[u32], device: ChannelId) -> Result<usize, usize> {
+fn search_channel(routes: &Routes, indexes: &[u32], device: ChannelId) -> Result<usize, usize> {
     let compare = |&index: &u32| routes[index].device.number.cmp(&device.number);
     match indexes.last().map(compare) {
         None | Some(Ordering::Less) => Err(indexes.len()),

@@ -226,9 +226,14 @@ impl Engine {
     /// Handles the `body` of a [`Frame::Channel`](crate::Frame::Channel) that is not an `Open`. A message for an
     /// unknown channel is ignored, since it may have crossed a `Close`.
     pub fn handle_message(&mut self, io: &mut dyn Io, channel: ChannelId, body: &Bytes, admission: &mut Admission) {
-        if let Some(key) = self.channels.find_key(channel) {
-            self.run_channel(io, key, |channel, context| channel.handle_message(context, body, admission));
+        let Some(key) = self.channels.find_key(channel) else { return };
+        // Nearly all channels of a relay end this way, and need not be expanded for it.
+        if self.channels.get_idle(key).is_some()
+            && let Ok(ChannelMessage::Close(reason)) = ChannelMessage::decode(body)
+        {
+            return self.fail_channel(io, key, ChannelError::ClosedByPeer(reason));
         }
+        self.run_channel(io, key, |channel, context| channel.handle_message(context, body, admission));
     }
 
     pub fn complete_job(&mut self, io: &mut dyn Io, result: JobResult, admission: &mut Admission) {

@@ -1,6 +1,5 @@
 //! The channels of each tangle. The caught-up ones behind one gateway form a group, which shares one frame for each post.
 
-use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
 use std::ops::Range;
 
@@ -27,11 +26,43 @@ pub(super) enum Broadcast {
 }
 
 #[derive(Default)]
-pub(super) struct Subscribers(KeyedSlab<TangleId, TangleSubscribers>);
+pub(super) struct Subscribers {
+    tangles: KeyedSlab<TangleId, TangleSubscribers>,
+    positions: Positions,
+}
+
+/// Channels in no order.
+type KeyList = SmallVec<[ChannelKey; 2]>;
+
+/// By slot index, the position of each channel in its [`KeyList`], so that a removal neither searches nor shifts the list.
+#[derive(Default)]
+struct Positions(Vec<u32>);
+
+impl Positions {
+    fn push_key(&mut self, list: &mut KeyList, key: ChannelKey) {
+        let slot_index = key.get_slot_index() as usize;
+        self.0.resize(self.0.len().max(slot_index + 1), 0);
+        self.0[slot_index] = list.len() as u32;
+        list.push(key);
+    }
+
+    /// Returns whether `list` had `key`. The last key takes its position.
+    fn remove_key(&mut self, list: &mut KeyList, key: ChannelKey) -> bool {
+        let position = self.0[key.get_slot_index() as usize];
+        if list.get(position as usize) != Some(&key) {
+            return false;
+        }
+        list.swap_remove(position as usize);
+        if let Some(moved) = list.get(position as usize) {
+            self.0[moved.get_slot_index() as usize] = position;
+        }
+        true
+    }
+}
 
 #[derive(Default)]
 struct TangleSubscribers {
-    ungrouped: BTreeSet<ChannelKey>,
+    ungrouped: KeyList,
     /// In no order. A feed of a large fleet has one for most relays, and nearly every reconnect adds or removes one.
     groups: Vec<BroadcastGroup>,
     /// The connection of each group, so that a search reads few cache lines.
@@ -39,6 +70,15 @@ struct TangleSubscribers {
 }
 
 impl TangleSubscribers {
+    fn remove_ungrouped(&mut self, positions: &mut Positions, key: ChannelKey) -> bool {
+        let is_removed = positions.remove_key(&mut self.ungrouped, key);
+        // After a burst of `Open`s, only the replica channels remain.
+        if self.ungrouped.capacity() > 4 * self.ungrouped.inline_size().max(self.ungrouped.len()) {
+            self.ungrouped.shrink_to_fit();
+        }
+        is_removed
+    }
+
     fn find_group(&self, connection: ConnectionId) -> Option<usize> {
         self.connections.iter().position(|other| *other == connection)
     }
@@ -46,10 +86,9 @@ impl TangleSubscribers {
 
 pub(super) struct BroadcastGroup {
     pub connection: ConnectionId,
-    /// Ascending.
-    members: SmallVec<[ChannelKey; 4]>,
-    /// After a control post, the members from this key on have yet to pass the read check again.
-    first_unchecked: Option<ChannelKey>,
+    members: KeyList,
+    /// After a control post, only the members before this position may have yet to pass the read check again.
+    unchecked_count: u32,
     /// Consecutive log ranges to send, each with the number of the member that uploaded it. A home in a large fleet has a
     /// group for nearly every channel, and each has at most one range unless its connection is blocked.
     queue: SmallVec<[(Range<u32>, Option<u64>); 1]>,
@@ -59,64 +98,66 @@ pub(super) struct BroadcastGroup {
 
 impl Subscribers {
     pub fn contains(&self, tangle: &TangleId) -> bool {
-        self.0.find_index(tangle).is_some()
+        self.tangles.find_index(tangle).is_some()
     }
 
     pub fn has_group_members(&self, tangle: &TangleId, min_count: usize) -> bool {
-        let groups = self.0.get(tangle).into_iter().flat_map(|subscribers| &subscribers.groups);
+        let groups = self.tangles.get(tangle).into_iter().flat_map(|subscribers| &subscribers.groups);
         groups.flat_map(|group| &group.members).take(min_count).count() == min_count
     }
 
     pub fn add_channel(&mut self, tangle: TangleId, key: ChannelKey) {
-        let index = self.0.find_or_insert(tangle, TangleSubscribers::default);
-        self.0[index].ungrouped.insert(key);
+        let index = self.tangles.find_or_insert(tangle, TangleSubscribers::default);
+        self.positions.push_key(&mut self.tangles[index].ungrouped, key);
     }
 
     pub fn remove_channel(&mut self, tangle: &TangleId, connection: ConnectionId, key: ChannelKey) {
-        let Some(subscribers) = self.0.get_mut(tangle) else { return };
-        if !subscribers.ungrouped.remove(&key)
+        let Some(subscribers) = self.tangles.get_mut(tangle) else { return };
+        if !subscribers.remove_ungrouped(&mut self.positions, key)
             && let Some(index) = subscribers.find_group(connection)
         {
-            let members = &mut subscribers.groups[index].members;
-            if let Ok(member_index) = members.binary_search(&key) {
-                members.remove(member_index);
-            }
+            let BroadcastGroup { members, unchecked_count, .. } = &mut subscribers.groups[index];
+            self.positions.remove_key(members, key);
+            *unchecked_count = (*unchecked_count).min(members.len() as u32);
             if members.is_empty() {
                 subscribers.groups.swap_remove(index);
                 subscribers.connections.swap_remove(index);
             }
         }
         if subscribers.ungrouped.is_empty() && subscribers.groups.is_empty() {
-            self.0.remove(tangle);
+            self.tangles.remove(tangle);
         }
     }
 
+    /// Lists the oldest channel first.
     pub fn list_ungrouped(&self, tangle: &TangleId) -> Vec<ChannelKey> {
-        self.0.get(tangle).into_iter().flat_map(|subscribers| &subscribers.ungrouped).copied().collect()
+        let mut keys = self.tangles.get(tangle).map_or(Vec::new(), |subscribers| subscribers.ungrouped.to_vec());
+        keys.sort_unstable();
+        keys
     }
 
     pub fn list_all(&self, tangle: &TangleId) -> Vec<ChannelKey> {
-        let groups = self.0.get(tangle).into_iter().flat_map(|subscribers| &subscribers.groups);
+        let groups = self.tangles.get(tangle).into_iter().flat_map(|subscribers| &subscribers.groups);
         self.list_ungrouped(tangle).into_iter().chain(groups.flat_map(|group| &group.members).copied()).collect()
     }
 
     pub fn iterate_groups(&mut self, tangle: &TangleId) -> impl Iterator<Item = &mut BroadcastGroup> {
-        self.0.get_mut(tangle).into_iter().flat_map(|subscribers| &mut subscribers.groups)
+        self.tangles.get_mut(tangle).into_iter().flat_map(|subscribers| &mut subscribers.groups)
     }
 
     pub fn get_group(&mut self, tangle: &TangleId, connection: ConnectionId) -> Option<&mut BroadcastGroup> {
-        let subscribers = self.0.get_mut(tangle)?;
+        let subscribers = self.tangles.get_mut(tangle)?;
         subscribers.find_group(connection).map(|index| &mut subscribers.groups[index])
     }
 
     /// Moves a channel into the group of `connection`, unless that has posts to send. Returns whether it did.
     pub fn try_join_group(&mut self, tangle: &TangleId, connection: ConnectionId, key: ChannelKey) -> bool {
-        let Some(subscribers) = self.0.get_mut(tangle) else { return false };
+        let Some(subscribers) = self.tangles.get_mut(tangle) else { return false };
         let index = subscribers.find_group(connection).unwrap_or_else(|| {
             let group = BroadcastGroup {
                 connection,
                 members: SmallVec::new(),
-                first_unchecked: None,
+                unchecked_count: 0,
                 bulk_end_index: 0,
                 queue: SmallVec::new(),
             };
@@ -129,23 +170,18 @@ impl Subscribers {
             subscribers.connections.push(connection);
             index
         });
-        let BroadcastGroup { members, queue, .. } = &mut subscribers.groups[index];
-        if !queue.is_empty() {
+        if !subscribers.groups[index].queue.is_empty() {
             return false;
         }
-        members.insert(members.partition_point(|member| *member < key), key);
-        subscribers.ungrouped.remove(&key);
-        if subscribers.ungrouped.is_empty() {
-            // An emptied tree keeps its root node.
-            subscribers.ungrouped.clear();
-        }
+        subscribers.remove_ungrouped(&mut self.positions, key);
+        self.positions.push_key(&mut subscribers.groups[index].members, key);
         true
     }
 }
 
 impl BroadcastGroup {
     pub fn has_work(&self) -> bool {
-        self.first_unchecked.is_some() || !self.queue.is_empty()
+        self.unchecked_count > 0 || !self.queue.is_empty()
     }
 
     /// Queues the committed entries `range`. `uploader` is the channel that brought them, if it is in a group.
@@ -160,7 +196,7 @@ impl BroadcastGroup {
             self.bulk_end_index = range.end;
         }
         if has_control_post {
-            self.first_unchecked = Some(ChannelKey::FIRST);
+            self.unchecked_count = self.members.len() as u32;
         }
         let origin = uploader.filter(|channel| channel.connection == self.connection).map(|channel| channel.number);
         let is_full = self.queue.len() >= MAX_BROADCAST_QUEUE_RANGES;
@@ -179,15 +215,13 @@ impl BroadcastGroup {
         tangle: &TangleId,
         channels: &ChannelTable,
     ) -> Result<Option<ChannelKey>> {
-        let Some(first_unchecked) = self.first_unchecked else { return Ok(None) };
-        for &key in &self.members[self.members.partition_point(|key| *key < first_unchecked)..] {
-            self.first_unchecked = Some(key);
+        for &key in self.members[..self.unchecked_count as usize].iter().rev() {
             let reader = channels.get_reader(key);
             if store.read_graph(tangle, |graph| get_read_access(graph, &reader))? != ReadAccess::Full {
                 return Ok(Some(key));
             }
+            self.unchecked_count -= 1;
         }
-        self.first_unchecked = None;
         Ok(None)
     }
 

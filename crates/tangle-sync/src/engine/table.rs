@@ -3,15 +3,14 @@
 use std::hash::BuildHasher;
 
 use foldhash::HashMap;
-use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use tangle_core::TangleId;
 
 use super::channel::{Channel, ChannelKey, IdleChannel};
-use crate::KeyedSlab;
 use crate::message::{ChannelId, Reader};
 use crate::node::ConnectionId;
 use crate::slab::Slab;
+use crate::{KeyedSlab, SequenceState};
 
 enum Form {
     Active(Box<Channel>),
@@ -46,7 +45,7 @@ pub(super) struct ChannelTable {
     connections: HashMap<ConnectionId, HashTable<u32>>,
     /// The channels' tangles, with their reference counts.
     tangles: KeyedSlab<TangleId, u32>,
-    hasher: RandomState,
+    hasher: SequenceState,
     generation: u32,
 }
 
@@ -149,7 +148,7 @@ impl ChannelTable {
     }
 
     fn find_index(&self, key: ChannelKey) -> Option<usize> {
-        let index = key.0 as u32;
+        let index = key.get_slot_index();
         (self.slots.get(index as usize).is_some() && self.get_key(index) == key).then_some(index as usize)
     }
 

@@ -1,5 +1,7 @@
 //! Frames: one tag byte, then [postcard](https://postcard.jamesmunns.com/wire-format).
 
+use std::cell::Cell;
+
 use bytes::Bytes;
 use serde::Serialize;
 use tangle_core::TangleId;
@@ -13,6 +15,8 @@ const ACCEPTOR_TAG: u8 = 3;
 const BROADCAST_TAG: u8 = 4;
 const RELAY_TAG: u8 = 5;
 const BULK_BROADCAST_TAG: u8 = 6;
+
+const MAX_SPARE_BUFFER_BYTES: usize = 16 << 10;
 
 /// A frame that no honest peer of this protocol version sends.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -89,17 +93,41 @@ pub(crate) fn encode_value(value: &impl Serialize) -> Vec<u8> {
     output
 }
 
+/// A buffer whose allocation the thread's next message reuses. A new one would mostly miss the CPU cache.
+struct EncodedMessage(Vec<u8>);
+
+thread_local! {
+    static SPARE_BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
+
+impl EncodedMessage {
+    fn new(value: &impl Serialize) -> Self {
+        let mut buffer = SPARE_BUFFER.take();
+        buffer.clear();
+        tangle_core::append_serialized(value, &mut buffer);
+        Self(buffer)
+    }
+}
+
+impl Drop for EncodedMessage {
+    fn drop(&mut self) {
+        if self.0.capacity() <= MAX_SPARE_BUFFER_BYTES {
+            SPARE_BUFFER.set(std::mem::take(&mut self.0));
+        }
+    }
+}
+
 pub fn send_control_message(io: &mut dyn Io, connection: ConnectionId, message: &ControlMessage) {
-    io.send(connection, &[&[CONTROL_TAG], &encode_value(message)]);
+    io.send(connection, &[&[CONTROL_TAG], &EncodedMessage::new(message).0]);
 }
 
 /// See [`Io::send_urgent`].
 pub fn send_urgent_message(io: &mut dyn Io, connection: ConnectionId, message: &ControlMessage) {
-    io.send_urgent(connection, &[&[CONTROL_TAG], &encode_value(message)]);
+    io.send_urgent(connection, &[&[CONTROL_TAG], &EncodedMessage::new(message).0]);
 }
 
 pub fn send_channel_message(io: &mut dyn Io, channel: ChannelId, message: &ChannelMessage) {
-    send_channel_body(io, channel, &encode_value(message));
+    send_channel_body(io, channel, &EncodedMessage::new(message).0);
 }
 
 /// Sends an encoded [`ChannelMessage`].
@@ -110,7 +138,10 @@ pub fn send_channel_body(io: &mut dyn Io, channel: ChannelId, body: &[u8]) {
 
 /// See [`Io::send_batched`].
 pub fn send_batched_channel_message(io: &mut dyn Io, channel: ChannelId, message: &ChannelMessage) {
-    io.send_batched(channel.connection, &[encode_channel_header(channel, &mut [0; 11]), &encode_value(message)]);
+    io.send_batched(
+        channel.connection,
+        &[encode_channel_header(channel, &mut [0; 11]), &EncodedMessage::new(message).0],
+    );
 }
 
 #[inline]
@@ -121,17 +152,17 @@ fn encode_channel_header(channel: ChannelId, buffer: &mut [u8; 11]) -> &[u8] {
 
 /// See [`Io::send_urgent`].
 pub fn send_urgent_relay_message(io: &mut dyn Io, connection: ConnectionId, message: &impl Serialize) {
-    io.send_urgent(connection, &[&[RELAY_TAG], &encode_value(message)]);
+    io.send_urgent(connection, &[&[RELAY_TAG], &EncodedMessage::new(message).0]);
 }
 
 /// See [`Io::send_batched`].
 pub fn send_batched_relay_message(io: &mut dyn Io, connection: ConnectionId, message: &impl Serialize) {
-    io.send_batched(connection, &[&[RELAY_TAG], &encode_value(message)]);
+    io.send_batched(connection, &[&[RELAY_TAG], &EncodedMessage::new(message).0]);
 }
 
 /// Sends a [`Frame::Relay`].
 pub fn send_relay_message(io: &mut dyn Io, connection: ConnectionId, message: &impl Serialize) {
-    io.send(connection, &[&[RELAY_TAG], &encode_value(message)]);
+    io.send(connection, &[&[RELAY_TAG], &EncodedMessage::new(message).0]);
 }
 
 pub(crate) fn send_broadcast(
@@ -143,5 +174,5 @@ pub(crate) fn send_broadcast(
     body: &[u8],
 ) {
     let tag = if is_bulk { BULK_BROADCAST_TAG } else { BROADCAST_TAG };
-    io.send(connection, &[&encode_value(&(tag, tangle, origin)), body]);
+    io.send(connection, &[&EncodedMessage::new(&(tag, tangle, origin)).0, body]);
 }

@@ -56,6 +56,11 @@ impl ChannelKey {
     /// Smaller sources belong to the engine's owner.
     pub const FIRST: Self = Self(1 << 63);
 
+    /// Returns an index that no other open channel has. The indexes are dense.
+    pub fn get_slot_index(self) -> u32 {
+        self.0 as u32
+    }
+
     pub fn to_source(self) -> Source {
         Source(self.0)
     }
