@@ -15,6 +15,7 @@ mod key_proof;
 pub mod limits;
 mod paging;
 mod post;
+mod prefetch;
 mod provisional_relay;
 pub mod push;
 mod receipt;
@@ -48,6 +49,7 @@ pub use post::{
     SeenLists, SliceId, Span, UnknownFormat, VerifiedPost, create_identity_root, derive_identity_id, sign_consent,
     sign_post, verify_consent, verify_post_signature,
 };
+pub use prefetch::{PREFETCH_COUNT, PrefetchBatch};
 pub use provisional_relay::{PROVISIONAL_ROSTER_VERSION, ProvisionalCertificate};
 pub use receipt::{Coverage, Receipt};
 pub use roster::{

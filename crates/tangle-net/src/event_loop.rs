@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use mio::net::TcpListener;
 use mio::{Events, Poll, Token};
+use tangle_core::PREFETCH_COUNT;
 use tangle_sync::{ConnectionId, Event, Node, Time};
 
 use crate::LoopCounter;
@@ -216,8 +217,15 @@ impl<N: Node> EventLoop<N> {
     }
 
     fn deliver_events(&mut self) {
-        while let Some(event) = self.network.events.pop_front() {
-            self.node.handle_event(self.now, event, &mut self.network);
+        while !self.network.events.is_empty() {
+            let (events, _) = self.network.events.as_slices();
+            let event_count = events.len().min(PREFETCH_COUNT);
+            self.node.prefetch_events(&events[..event_count]);
+            for _ in 0..event_count {
+                // The node may have closed a connection, which discards its events.
+                let Some(event) = self.network.events.pop_front() else { return };
+                self.node.handle_event(self.now, event, &mut self.network);
+            }
         }
     }
 

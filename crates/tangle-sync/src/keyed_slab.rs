@@ -5,6 +5,7 @@ use std::ops::{Index, IndexMut};
 
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
+use tangle_core::PrefetchBatch;
 
 use crate::slab::Slab;
 
@@ -32,6 +33,20 @@ impl<K: Hash + Eq, V, S: BuildHasher> KeyedSlab<K, V, S> {
 
     pub fn find_index(&self, key: &K) -> Option<u32> {
         self.indexes.find(self.hasher.hash_one(key), |&index| self.get_key(index) == key).copied()
+    }
+
+    /// Loads the entries that probably have the keys of `batch` into the CPU cache. Returns each with the paired value.
+    #[inline]
+    pub fn prefetch_entries<T: Copy>(&self, batch: &PrefetchBatch<(K, T)>) -> PrefetchBatch<(&(K, V), T)>
+    where
+        K: Copy,
+    {
+        let hashes = batch.filter_map(|(key, value)| Some((self.hasher.hash_one(key), value)));
+        let buckets = hashes.filter_map(|(hash, value)| Some((self.indexes.iter_hash(hash).next()?, value)));
+        let indexes = buckets.filter_map(|(index, value)| Some((*index as usize, value)));
+        let entries = indexes.filter_map(|(index, value)| Some((self.entries.get(index)?, value)));
+        entries.load_fields(|((key, _), _)| *key);
+        entries
     }
 
     pub fn get_key(&self, index: u32) -> &K {

@@ -27,10 +27,10 @@ pub use engine::{
 pub use keyed_slab::KeyedSlab;
 pub use message::{
     Access, AnswerLeaseId, BacklogPosition, ChannelId, ChannelMessage, CloseReason, ControlMessage, Features, Frame,
-    FrameError, Hello, HelloError, KeyStatus, LinkOffer, MailboxId, MailboxRemoval, Open, Reader, Refusal, RefusalCode,
-    SyncStatus, Violation, blind_tangle_id, decode_key_proof, hash_mailbox_message, send_batched_channel_message,
-    send_batched_relay_message, send_channel_body, send_channel_message, send_control_message, send_relay_message,
-    send_urgent_message, send_urgent_relay_message,
+    FrameError, FrameSubject, Hello, HelloError, KeyStatus, LinkOffer, MailboxId, MailboxRemoval, Open, Reader,
+    Refusal, RefusalCode, SyncStatus, Violation, blind_tangle_id, decode_key_proof, hash_mailbox_message,
+    send_batched_channel_message, send_batched_relay_message, send_channel_body, send_channel_message,
+    send_control_message, send_relay_message, send_urgent_message, send_urgent_relay_message,
 };
 pub use node::{
     ConnectionId, ConnectionInfo, DeferringIo, DetachedConnection, DisconnectReason, Event, Io, Keepalive, LinkOffsets,

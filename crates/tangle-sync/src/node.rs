@@ -264,6 +264,10 @@ impl Io for DeferringIo<'_> {
 pub trait Node {
     fn handle_event(&mut self, now: Time, event: Event, io: &mut dyn Io);
 
+    /// Names up to [`PREFETCH_COUNT`](tangle_core::PREFETCH_COUNT) events that are probably next, so that the node can load
+    /// their state into the CPU cache together. A driver need not call it.
+    fn prefetch_events(&self, _events: &[Event]) {}
+
     /// Runs due timers and deferred work. The driver calls it at the start, after each batch of events or outside
     /// calls, and when the time from [`Node::get_next_timeout`] is reached.
     fn flush(&mut self, now: Time, io: &mut dyn Io);

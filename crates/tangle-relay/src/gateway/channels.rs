@@ -209,7 +209,7 @@ impl Gateway {
         true
     }
 
-    pub(super) fn deliver_message(&mut self, context: &mut Context, id: RouteId, device: ChannelId, body: &Bytes) {
+    pub(super) fn deliver_message(&mut self, context: &mut Context, id: RouteId, device: ChannelId, body: &[u8]) {
         context.io.get_shards().watch_send_queue(device.connection);
         let message = ChannelMessage::decode(body);
         if let Ok(message @ (ChannelMessage::Live | ChannelMessage::Posts { .. })) = &message

@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use tangle_sync::{ChannelMessage, CloseReason, ConnectionId};
 
 use super::Gateway;
@@ -14,11 +13,15 @@ use super::urgency::Pace;
 use crate::context::Context;
 use crate::limits::{ANSWER_BATCH_BYTES, MAX_PENDING_BYTES};
 
+const MAX_RESERVED_MESSAGES: usize = 64;
+
 /// Those of one session.
 #[derive(Default)]
 pub(super) struct HeldAnswers {
-    /// In the order of their arrival.
-    messages: Vec<(RouteId, Bytes)>,
+    /// In the order of their arrival, each with its length in `bodies`.
+    messages: Vec<(RouteId, usize)>,
+    /// A copy, since the originals would retain one read buffer for each home.
+    bodies: Vec<u8>,
     pub byte_count: usize,
     /// The session's routes with [`Holding::AwaitingSynced`].
     pub unsynced_count: u32,
@@ -28,6 +31,10 @@ pub(super) struct HeldAnswers {
 }
 
 impl HeldAnswers {
+    pub fn prefetch_ends(&self) -> impl Sized {
+        (self.messages.last().map(|(_, length)| *length), self.bodies.last().copied())
+    }
+
     fn is_due(&self) -> bool {
         self.has_urgent_message || self.unsynced_count == 0 || self.byte_count >= ANSWER_BATCH_BYTES
     }
@@ -35,15 +42,21 @@ impl HeldAnswers {
 
 impl Gateway {
     /// Keeps a home's message. Without room for it before the authentication, the device must open the channel again.
-    pub(super) fn hold_message(&mut self, context: &mut Context, id: RouteId, body: &Bytes) {
+    pub(super) fn hold_message(&mut self, context: &mut Context, id: RouteId, body: &[u8]) {
         let Some(route) = self.routes.get_route(id) else { return };
         let connection = route.device.connection;
         let Some(session) = self.sessions.get_mut(&connection) else { return };
         if session.presumed_reader.is_some() && self.pending_bytes >= MAX_PENDING_BYTES / 2 {
             return self.close_route(context, id, Some(CloseReason::Resync), true);
         }
-        let (held, byte_count) = (&mut session.held_answers, body.len() + size_of::<(RouteId, Bytes)>());
-        held.messages.push((id, body.clone()));
+        let (held, byte_count) = (&mut session.held_answers, body.len() + size_of::<(RouteId, usize)>());
+        if held.messages.is_empty() {
+            // Most channels get `Synced` and `Live`.
+            held.messages.reserve((2 * held.unsynced_count as usize).min(MAX_RESERVED_MESSAGES));
+            held.bodies.reserve(4 * held.messages.capacity());
+        }
+        held.messages.push((id, body.len()));
+        held.bodies.extend_from_slice(body);
         held.byte_count += byte_count;
         self.pending_bytes += byte_count;
         match ChannelMessage::decode(body) {
@@ -86,16 +99,23 @@ impl Gateway {
 
     fn release_answers(&mut self, context: &mut Context, connection: ConnectionId) {
         let Some(held) = self.sessions.get_mut(&connection).map(|session| &mut session.held_answers) else { return };
-        let HeldAnswers { messages, byte_count, .. } =
+        let HeldAnswers { messages, bodies, byte_count, .. } =
             std::mem::replace(held, HeldAnswers { unsynced_count: held.unsynced_count, ..HeldAnswers::default() });
         self.pending_bytes -= byte_count;
-        for (id, body) in messages {
+        // A route's messages are mostly adjacent.
+        let mut ids = messages.chunk_by(|left, right| left.0 == right.0).map(|run| run[0].0).peekable();
+        while ids.peek().is_some() {
+            self.routes.prefetch_routes(&ids.by_ref().collect());
+        }
+        let mut rest = &bodies[..];
+        for (id, length) in messages {
+            let body = rest.split_off(..length).expect("`bodies` has every message");
             let Some(route) = self.routes.get_route(id) else { continue };
             if route.holding == Holding::Synced {
                 route.holding = Holding::None;
             }
             let device = route.device;
-            self.deliver_message(context, id, device, &body);
+            self.deliver_message(context, id, device, body);
         }
     }
 }

@@ -8,6 +8,7 @@ mod channels;
 mod delivery;
 mod held_answers;
 mod open_windows;
+mod prefetch;
 mod rate_limit;
 mod relay_probes;
 mod release_schedule;

@@ -5,6 +5,7 @@ mod dial_check;
 mod dispatch;
 mod fleet;
 mod monitor;
+mod prefetch;
 mod provisional;
 mod read_monitor;
 mod revocation_wait;
@@ -339,6 +340,10 @@ impl RelayNode {
 }
 
 impl Node for RelayNode {
+    fn prefetch_events(&self, events: &[Event]) {
+        self.prefetch_frames(events);
+    }
+
     fn handle_event(&mut self, now: Time, event: Event, io: &mut dyn Io) {
         let _guard = Store::forbid_blocking();
         self.run_roles(now, io, |roles, context| match event {

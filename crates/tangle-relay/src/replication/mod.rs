@@ -29,6 +29,7 @@ mod message;
 mod outbox;
 mod pacing;
 mod peers;
+mod prefetch;
 mod quorum;
 mod reads;
 mod reconcile;
@@ -273,9 +274,7 @@ impl Replication {
                 }
             }
             RepairMessage::Release(tangles) => tangles.iter().for_each(|tangle| self.handle_release(relay, tangle)),
-            RepairMessage::ForwardVotes(requests) => {
-                requests.iter().for_each(|(key, tangle, ballot)| self.forward_vote(context, key, tangle, *ballot));
-            }
+            RepairMessage::ForwardVotes(requests) => self.forward_votes(context, &requests),
             RepairMessage::RequestVotes(requests) => {
                 requests.iter().for_each(|(tangle, ballot)| self.send_vote(context, relay, tangle, *ballot));
             }
@@ -299,9 +298,7 @@ impl Replication {
                     self.handle_refused_vote(context.now.monotonic, relay, &tangle, ballot);
                 }
             }
-            RepairMessage::StampedVotes(votes) => {
-                votes.into_iter().for_each(|vote| self.handle_vote(context, relay, vote))
-            }
+            RepairMessage::StampedVotes(votes) => self.handle_votes(context, relay, &votes),
             RepairMessage::Retained(RetainedMessage::HasChanges(tangle)) => self.handle_recipient_changes(&tangle),
             RepairMessage::Retained(message) => {
                 self.retained.handle_message(context, relay, message).inspect(|tangle| self.schedule.mark_due(tangle));

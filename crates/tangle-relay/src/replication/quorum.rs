@@ -182,13 +182,17 @@ impl Replication {
         }
         let replica = self.tangles.find_state(tangle).and_then(|state| state.find_replica(voter));
         let channel = replica.filter(|replica| replica.is_synced).and_then(|replica| replica.channel);
-        let is_received = channel.zip(vote.offset).is_some_and(|(channel, offset)| {
-            offset.is_in_channel(channel)
-                && context
-                    .engine
-                    .get_stream_offsets(channel)
-                    .is_some_and(|own| own.committed_bytes >= offset.sent_bytes)
-        });
+        // Most votes name the local checkpoint, which is cheaper to look up than the channel.
+        let checkpoint = context.engine.get_store_mut().refresh_checkpoint(tangle);
+        let is_equal = checkpoint.is_some_and(|own| own.count == vote.count && own.digest == vote.digest);
+        let is_received = is_equal
+            || channel.zip(vote.offset).is_some_and(|(channel, offset)| {
+                offset.is_in_channel(channel)
+                    && context
+                        .engine
+                        .get_stream_offsets(channel)
+                        .is_some_and(|own| own.committed_bytes >= offset.sent_bytes)
+            });
         (is_received || has_prefix(context.engine.get_store_mut(), tangle, vote.count, &vote.digest))
             && !replica.is_some_and(|replica| replica.awaits_required_content(context.engine, tangle))
     }

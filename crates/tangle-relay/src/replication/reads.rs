@@ -152,6 +152,11 @@ impl ReadTable {
         self.read_count
     }
 
+    /// Returns the channel of the single read that `ballot` names, whatever its tangle is.
+    pub fn find_channel(&self, ballot: Ballot) -> Option<ChannelId> {
+        if let Ballot::Read(id) = ballot { self.channels.get(&id).copied() } else { None }
+    }
+
     /// Lists the channels of the reads of `tangle` that `ballot` names.
     pub fn list_channels(&self, tangle: &TangleId, ballot: Ballot) -> SmallVec<[ChannelId; 1]> {
         let Some(TangleReads { reads, .. }) = self.tangles.get(tangle) else { return SmallVec::new() };

@@ -1,10 +1,12 @@
 //! The record that replication keeps of each tangle, and an index of them by relay.
 
 use std::collections::BTreeSet;
+use std::hash::BuildHasher;
 use std::time::Duration;
 
 use indexmap::IndexMap;
-use tangle_core::TangleId;
+use indexmap::map::RawEntryApiV1;
+use tangle_core::{PrefetchBatch, TangleId};
 use tangle_sync::{ChannelId, Readiness};
 
 use super::content::ContentFetch;
@@ -205,6 +207,17 @@ impl TangleTable {
 
     pub fn find_state(&self, tangle: &TangleId) -> Option<&TangleState> {
         self.states.get(tangle)
+    }
+
+    /// Loads the states that probably belong to `tangles` into the CPU cache, with their replicas.
+    pub fn prefetch_states(&self, tangles: &PrefetchBatch<TangleId>) {
+        let hashes = tangles.filter_map(|tangle| Some(self.states.hasher().hash_one(tangle)));
+        let entries = hashes.filter_map(|hash| self.states.raw_entry_v1().from_hash(hash, |_| true));
+        entries.load_fields(|(tangle, state)| {
+            (tangle.0[0], state.homes.is_home_since(0), state.demand_time, state.readiness, state.peers.len())
+        });
+        let get_fields = |replica: &Replica| (replica.relay, replica.offer.is_some(), replica.channel.is_some());
+        entries.load_fields(|(_, state)| (state.peers.first().map(get_fields), state.peers.last().map(get_fields)));
     }
 
     /// Returns the homes of `tangle`. It ranks the relays only for a tangle without a state.

@@ -30,6 +30,7 @@ mod opening;
 mod page_reader;
 mod page_source;
 mod paged_entries;
+mod prefetch;
 mod read;
 mod reclamation;
 mod repair;

@@ -10,6 +10,7 @@ mod decoding;
 mod dispatch;
 mod downloads;
 mod error;
+mod prefetch;
 mod readers;
 mod refill;
 mod send_budget;

@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 
-use tangle_core::{Graph, IdentityId, KeyLevel, Principal, TangleId};
+use tangle_core::{Graph, IdentityId, KeyLevel, PrefetchBatch, Principal, TangleId};
 use tangle_store::Store;
 
 use crate::KeyedSlab;
@@ -53,6 +53,15 @@ impl ReaderCache {
             };
             readers.identities.as_deref().is_none_or(is_member)
         })
+    }
+
+    /// Precedes [`Self::contains`] for each pair. A binary search has no branches, so several of them overlap too.
+    pub fn prefetch_readers(&self, reads: &PrefetchBatch<(TangleId, IdentityId)>) {
+        let entries = self
+            .tangles
+            .prefetch_entries(&reads.filter_map(|(tangle, identity)| Some((tangle, get_prefix(&identity)))));
+        let searches = entries.filter_map(|((_, readers), prefix)| Some((readers.identities.as_deref()?, prefix)));
+        searches.load_fields(|(identities, prefix)| identities.partition_point(|other| *other < prefix));
     }
 
     /// Follows a read check of `identity` that needed the graph. Adds that identity if it qualifies, and the next members.

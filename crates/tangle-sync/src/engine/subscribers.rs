@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use foldhash::HashMap;
 use smallvec::SmallVec;
-use tangle_core::{Post, ReadAccess, TangleId, encode_posts};
+use tangle_core::{Post, PrefetchBatch, ReadAccess, TangleId, encode_posts};
 use tangle_store::{Audience, Priority, Store};
 
 use super::ChannelError;
@@ -61,7 +61,7 @@ impl Positions {
 }
 
 #[derive(Default)]
-struct TangleSubscribers {
+pub(super) struct TangleSubscribers {
     ungrouped: KeyList,
     /// In no order. A feed of a large fleet has one for most relays, and nearly every reconnect adds or removes one.
     groups: Vec<BroadcastGroup>,
@@ -70,6 +70,13 @@ struct TangleSubscribers {
 }
 
 impl TangleSubscribers {
+    /// Reads what [`Subscribers::try_join_group`] searches or appends to.
+    pub fn prefetch_groups(&self) -> impl Sized {
+        let ends =
+            [self.connections.first(), self.connections.last(), self.groups.last().map(|group| &group.connection)];
+        ends.map(|connection| connection.copied())
+    }
+
     fn remove_ungrouped(&mut self, positions: &mut Positions, key: ChannelKey) -> bool {
         let is_removed = positions.remove_key(&mut self.ungrouped, key);
         // After a burst of `Open`s, only the replica channels remain.
@@ -99,6 +106,13 @@ pub(super) struct BroadcastGroup {
 impl Subscribers {
     pub fn contains(&self, tangle: &TangleId) -> bool {
         self.tangles.find_index(tangle).is_some()
+    }
+
+    pub fn prefetch_tangles(&self, tangles: &PrefetchBatch<TangleId>) -> PrefetchBatch<&TangleSubscribers> {
+        let entries = self.tangles.prefetch_entries(&tangles.filter_map(|tangle| Some((tangle, ()))));
+        let subscribers = entries.filter_map(|((_, subscribers), ())| Some(subscribers));
+        subscribers.load_fields(|subscribers| subscribers.ungrouped.last().copied());
+        subscribers
     }
 
     pub fn has_group_members(&self, tangle: &TangleId, min_count: usize) -> bool {

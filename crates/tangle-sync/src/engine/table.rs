@@ -1,10 +1,11 @@
 //! All open channels, each in its full or its idle form.
 
 use std::hash::BuildHasher;
+use std::hint::black_box;
 
 use foldhash::HashMap;
 use hashbrown::HashTable;
-use tangle_core::TangleId;
+use tangle_core::{PrefetchBatch, TangleId};
 
 use super::channel::{Channel, ChannelKey, IdleChannel};
 use crate::message::{ChannelId, Reader};
@@ -90,6 +91,20 @@ impl ChannelTable {
 
     pub fn get_tangle_count(&self) -> usize {
         self.tangles.len()
+    }
+
+    pub fn prefetch_tangles(&self, tangles: &PrefetchBatch<TangleId>) {
+        self.tangles.prefetch_entries(&tangles.filter_map(|tangle| Some((tangle, ()))));
+    }
+
+    /// Loads the slots that probably have `ids` into the CPU cache, and returns those of their channels that are not idle.
+    pub fn prefetch_slots(&self, ids: &PrefetchBatch<ChannelId>) -> PrefetchBatch<&Channel> {
+        let hashes =
+            ids.filter_map(|id| Some((self.connections.get(&id.connection)?, self.hasher.hash_one(id.number))));
+        hashes.find_candidates().filter_map(|index| match self.slots.get(index as usize)? {
+            Slot { form: Form::Active(channel), number, .. } => Some(&**channel).inspect(|_| _ = black_box(*number)),
+            Slot { form: Form::Idle(_), .. } => None,
+        })
     }
 
     pub fn find_key(&self, id: ChannelId) -> Option<ChannelKey> {

@@ -10,11 +10,11 @@ use super::{ChannelMessage, ControlMessage};
 use crate::node::{ConnectionId, Io};
 
 const CONTROL_TAG: u8 = 1;
-const OPENER_TAG: u8 = 2;
-const ACCEPTOR_TAG: u8 = 3;
-const BROADCAST_TAG: u8 = 4;
+pub(super) const OPENER_TAG: u8 = 2;
+pub(super) const ACCEPTOR_TAG: u8 = 3;
+pub(super) const BROADCAST_TAG: u8 = 4;
 const RELAY_TAG: u8 = 5;
-const BULK_BROADCAST_TAG: u8 = 6;
+pub(super) const BULK_BROADCAST_TAG: u8 = 6;
 
 const MAX_SPARE_BUFFER_BYTES: usize = 16 << 10;
 

@@ -12,6 +12,7 @@ mod features;
 mod frame;
 mod mailbox;
 mod refusal;
+mod subject;
 
 pub use channel::{
     Access, BacklogPosition, ChannelMessage, CloseReason, LinkOffer, Open, PrefixDigest, Reader, ShortDigest,
@@ -26,3 +27,4 @@ pub use frame::{
 pub(crate) use frame::{encode_value, send_broadcast};
 pub use mailbox::{MailboxId, MailboxRemoval, hash_mailbox_message};
 pub use refusal::{Refusal, RefusalCode, Violation};
+pub use subject::FrameSubject;

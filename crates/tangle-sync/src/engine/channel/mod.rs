@@ -155,6 +155,15 @@ impl Channel {
         self.fetch_missing_ancestors(context)
     }
 
+    /// Reads fields from all over the channel, which loads it into the CPU cache.
+    #[inline]
+    pub fn prefetch_fields(&self) -> impl Sized {
+        let (sender, receiver) = (&self.sender, &self.receiver);
+        let counts = (sender.credit.sent_bytes, receiver.credit.committed_bytes, self.bodies.content_bytes);
+        let queues = (receiver.submitted.len(), receiver.decoded.len(), self.parked_messages.len());
+        (self.id.number, self.tangle.0[0], self.delivery, self.shared.count, sender.cursor, counts, queues)
+    }
+
     /// Tells whether both directions have completed their first transfer.
     pub fn is_finished(&self) -> bool {
         self.sender.has_finished() && self.has_finished_receiving()

@@ -1,0 +1,46 @@
+//! Loads the table entries that the next frames need into the CPU cache. See [`PrefetchBatch`].
+
+use tangle_core::PrefetchBatch;
+use tangle_sync::{Event, FrameSubject};
+
+use super::RelayNode;
+
+impl RelayNode {
+    pub(super) fn prefetch_frames(&self, events: &[Event]) {
+        // A single frame has no other to overlap with.
+        if events.len() < 2 {
+            return;
+        }
+        let (mut proxied_opens, mut device_opens, mut broadcasts, mut channels): (
+            PrefetchBatch<_>,
+            PrefetchBatch<_>,
+            PrefetchBatch<_>,
+            PrefetchBatch<_>,
+        ) = Default::default();
+        for event in events {
+            let Event::Frame { connection, frame } = event else { continue };
+            match FrameSubject::from_frame(*connection, frame) {
+                Some(FrameSubject::ProxiedOpen(tangle, identity)) => proxied_opens.push((tangle, identity)),
+                Some(FrameSubject::Open(tangle)) => device_opens.push((tangle, *connection)),
+                Some(FrameSubject::Broadcast(tangle)) => broadcasts.push(tangle),
+                Some(FrameSubject::Channel(channel)) => channels.push(channel),
+                None => {}
+            }
+        }
+        let gateway = &self.roles.gateway;
+        if !device_opens.is_empty() {
+            gateway.prefetch_opens(&device_opens).load_fields(|open| proxied_opens.push(open));
+        }
+        if !proxied_opens.is_empty() {
+            self.roles.replication.prefetch_states(&proxied_opens.filter_map(|(tangle, _)| Some(tangle)));
+            self.engine.prefetch_opens(&proxied_opens);
+        }
+        if broadcasts.len() > 1 {
+            gateway.prefetch_followers(&broadcasts);
+        }
+        if channels.len() > 1 {
+            gateway.prefetch_answers(&channels);
+            self.engine.prefetch_channels(&channels);
+        }
+    }
+}
