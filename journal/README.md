@@ -64,6 +64,7 @@ code of its time; [docs/](../docs/README.md) describes the present. [bugs/](bugs
 - [A second home for each read](quorum-reads.md)
 - [The gateway's share of a reconnect](relay-gateway.md)
 - [The cost of a reconnect, and reconnects past the capacity](reconnect-cost.md)
+- [The cost of a session and its channels](session-cost.md)
 - [Links between relays](relay-links.md)
 - [A relay on several cores](relay-shards.md)
 - [A relay's CPU and memory](relay-cost.md)
