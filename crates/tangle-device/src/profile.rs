@@ -29,6 +29,9 @@ pub(crate) struct ProfileRecord {
     /// In an `identity_merge`, a post of the feed list that unblocks someone.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unblock: Option<PostId>,
+    /// In an `identity_merge`, a sealed value that suspends or resumes a conversation in the person's apps.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub app_access: Option<String>,
 }
 
 impl ProfileRecord {

@@ -1,4 +1,3 @@
-# Expected failure: the stream has events of an unfollowed feed
 """After a purge, the event stream goes on delivering the new posts of a feed that the admin has unfollowed.
 
 Steps: the owner removes a spammer with `remove_posts`, unfollows the feed, and restarts. It opens an event stream. Another

@@ -1,4 +1,3 @@
-# Expected failure: `feed approve` exited 0 and reported 2 approvals for 1 new member
 """`tangle feed approve` reports a request as approved although the used-up invite refuses it.
 
 Steps: an invite needs approvals, and has one use. Two people ask to join. The admin approves both in one command.

@@ -1,4 +1,3 @@
-# Expected failure: the block has not ended the conversation in the app
 """A block no longer ends the conversation in the blocker's app, which shows the blocked person's messages and answers.
 
 Steps: Ana gives her conversation with Bo to an app with its own data directory. She blocks Bo with her `manage` device.

@@ -1,4 +1,3 @@
-# Expected failure: the stream has the blocked person's text
 """After a block, the device keeps downloading the blocked person's messages, and its event stream delivers their texts.
 
 Steps: Ana sends a file to Bo from her laptop. Her phone, which has not downloaded that file, blocks Bo. Bo then posts.

@@ -1,4 +1,3 @@
-# Expected failure: last_post is None after the purge
 """After a purge of many posts, the list of feeds has no preview and no time for that feed.
 
 Steps: the owner publishes a post, and a spammer then publishes 305. The owner removes the spammer with all posts.

@@ -1,4 +1,3 @@
-# Expected failure: Ana has Bo's saved message or a request for it
 """After the conversion of a conversation that its recipient has unfollowed, messages reach nobody.
 
 Steps: Ana unfollows her conversation with Bo. He converts it to post format 2, and writes to her. --control leaves out

@@ -1,4 +1,3 @@
-# Expected failure: has_ended stays true
 """In a converted conversation, a message does not lift its author's closure, so the conversation stays shown as ended.
 
 Steps: Bo converts his conversation with Ana to post format 2. She unfollows it, and later writes to him again.

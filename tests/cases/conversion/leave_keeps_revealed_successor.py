@@ -1,4 +1,3 @@
-# Expected failure: the leaver still lists
 """`feed leave` leaves only the predecessor if its own catch-up reveals the feed's conversion.
 
 Steps: a writer's device is offline while the owner converts the feed and publishes. It reconnects to relays that hang for 0.5 s,

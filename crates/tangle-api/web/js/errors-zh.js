@@ -157,6 +157,7 @@ export const chineseErrors = {
   join_key_not_allowed: () => "此设备已被撤销或只有应用权限，不能加入频道。请使用你的其他设备。",
   join_declined: () => "管理员拒绝了你的申请。",
   join_role_mismatch: () => "此人现在申请的是另一个角色。请刷新页面。",
+  too_few_invite_uses: () => "这个邀请的剩余次数不够。请少批准一些人，或直接授予角色。",
   unknown_join_request: () => "这个加入申请已被处理。请刷新页面。",
   not_a_report: () => "找不到这条举报。请刷新页面。",
   reason_too_large: () => "原因太长。请缩短后重试。",

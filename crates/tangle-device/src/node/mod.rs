@@ -7,6 +7,7 @@
 //! Public methods change state and the store only; `Node::flush` then does the I/O that the new state calls for.
 
 mod access;
+mod app_suspension;
 mod apps;
 mod audit;
 mod clock;
@@ -56,6 +57,7 @@ pub(crate) use self::access::check_identity_count;
 pub use self::access::{
     AccessChange, AccessChangeId, AccessReport, AccessWarning, FeedTangles, Membership, Subjects, Successors,
 };
+pub(crate) use self::app_suspension::AppAccess;
 pub use self::commit::ImportId;
 pub(crate) use self::context::Context;
 pub use self::enrollment::{Enrollment, EnrollmentNode, RecoveryRequest};
@@ -118,6 +120,7 @@ pub struct DeviceNode {
     pub(crate) deferred_events: crate::view::DeferredEvents,
     pub(crate) announced: crate::view::AnnouncedMessages,
     pub(crate) concealed_counts: crate::view::ConcealedCounts,
+    pub(crate) last_posts: crate::view::LastPosts,
     pub(crate) search: crate::view::SearchIndex,
     pub(crate) purges: crate::view::Purges,
     pub(crate) blocks: crate::view::BlockEnforcement,

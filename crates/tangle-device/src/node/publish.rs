@@ -54,7 +54,8 @@ impl DeviceNode {
         self.propagate_changes(now);
         let ids = result.map_err(|error| self.qualify_rejection(feed, error))?;
         if lifts_closure {
-            self.follow_feed(now, feed)?;
+            // A parked step delays the commit of the messages.
+            self.run_step(now, feed, "lift a closure", move |node, now| node.lift_closures(now, feed));
         }
         for position in addressed_positions {
             self.wakes.add_post(&mut self.context, now, (feed, ids[position]), None);

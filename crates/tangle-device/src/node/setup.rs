@@ -180,6 +180,7 @@ impl DeviceNode {
             text_waits: Default::default(),
             deferred_events: crate::view::DeferredEvents::load(context.get_store_mut()),
             concealed_counts: Default::default(),
+            last_posts: Default::default(),
             announced: crate::view::AnnouncedMessages::load(context.get_store_mut()),
             search: crate::view::SearchIndex::load(context.get_store()),
             purges: crate::view::Purges::load(context.get_store()),

@@ -1,4 +1,5 @@
-//! Postpones the event of a message that awaits its key, without holding up other events.
+//! Postpones the event of a message that awaits its key, or whose feed is [unfollowed](super::withheld), without holding up
+//! other events.
 //!
 //! A gap normally closes within seconds. The message then becomes a late arrival, so its one event has its text.
 //!
@@ -14,7 +15,8 @@ use tangle_core::{PostId, TangleId};
 use tangle_store::{Arrival, Store};
 use tangle_sync::Time;
 
-use super::limits::{MAX_DEFERRED_EVENTS, MAX_EVENT_DEFERRAL};
+use super::limits::{MAX_DEFERRED_EVENTS, MAX_EVENT_DEFERRAL, READ_CHUNK_POST_COUNT};
+use super::withheld::WithheldFeeds;
 use super::{EventKind, PostEvent, TextState};
 use crate::node::values::Table;
 use crate::{DeviceNode, Result};
@@ -47,6 +49,7 @@ pub(crate) struct DeferredEvents {
     initial_sequence: u64,
     /// By feed, the highest sequence number that a reader has reached since the start.
     read_sequences: BTreeMap<TangleId, u64>,
+    pub(super) withheld: WithheldFeeds,
 }
 
 impl DeferredEvents {
@@ -58,7 +61,11 @@ impl DeferredEvents {
             }
             LEGACY_DEFERRALS.delete(store, &feed);
         }
-        let mut events = Self { initial_sequence: store.get_last_sequence(), ..Self::default() };
+        let mut events = Self {
+            initial_sequence: store.get_last_sequence(),
+            withheld: WithheldFeeds::load(store),
+            ..Self::default()
+        };
         for (id, (feed, sequence)) in DEFERRALS.list(store) {
             match sequence {
                 Some(sequence) => _ = events.released.insert(sequence, (feed, PostId(id))),
@@ -69,7 +76,8 @@ impl DeferredEvents {
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
-        self.pending.values().map(|pending| pending.deadline.unwrap_or_default()).min()
+        let releasable = self.pending.iter().filter(|(feed, _)| self.withheld.find_unfollow_sequence(feed).is_none());
+        releasable.map(|(_, pending)| pending.deadline.unwrap_or_default()).min()
     }
 
     pub(super) fn delete_feed(&mut self, store: &mut Store, feed: &TangleId) {
@@ -112,7 +120,10 @@ impl DeviceNode {
         let Some(last_sequence) = events.last().map(|event| event.sequence) else { return Ok(()) };
         let awaits_key = |event: &PostEvent| event.post.get_newest_state() == TextState::AwaitingKey;
         let may_defer = events.iter().any(awaits_key) && !self.is_revoked() && self.context.find_role(feed)?.is_some();
-        let DeferredEvents { pending, released, initial_sequence, read_sequences } = &mut self.deferred_events;
+        let DeferredEvents { pending, released, initial_sequence, read_sequences, withheld } =
+            &mut self.deferred_events;
+        let unfollow_sequence = withheld.find_unfollow_sequence(&feed);
+        self.context.has_uncommitted_read |= WithheldFeeds::is_uncommitted(self.context.get_store(), &feed);
         let (context, read_sequence) = (&mut self.context, read_sequences.entry(feed).or_insert(*initial_sequence));
         events.retain_mut(|event| {
             let id = event.post.id;
@@ -120,12 +131,16 @@ impl DeviceNode {
                 event.kind = EventKind::Post;
                 return true;
             }
-            if event.kind != EventKind::Post || (!may_defer && pending.is_empty() && released.is_empty()) {
+            let is_withheld = unfollow_sequence.is_some_and(|sequence| event.sequence > sequence);
+            if event.kind != EventKind::Post {
+                return !is_withheld || event.kind != EventKind::Update;
+            }
+            if !may_defer && !is_withheld && pending.is_empty() && released.is_empty() {
                 return true;
             }
             if !is_deferred(context.get_store(), &id) {
                 let is_full = pending.get(&feed).is_some_and(|pending| pending.posts.len() >= MAX_DEFERRED_EVENTS);
-                if !may_defer || !awaits_key(event) || event.sequence <= *read_sequence || is_full {
+                if !is_withheld && (!may_defer || !awaits_key(event) || event.sequence <= *read_sequence || is_full) {
                     return true;
                 }
                 pending.entry(feed).or_default().posts.insert(id);
@@ -166,7 +181,12 @@ impl DeviceNode {
 
     /// Returns the feeds for [`release_events`](Self::release_events), which is all of them if `may_have_new_keys`.
     pub(crate) fn list_releasable_feeds(&mut self, now: Time, may_have_new_keys: bool) -> Vec<(TangleId, bool)> {
-        let feeds = self.deferred_events.pending.iter_mut().filter_map(|(feed, PendingEvents { deadline, .. })| {
+        let DeferredEvents { pending, withheld, .. } = &mut self.deferred_events;
+        let feeds = pending.iter_mut().filter_map(|(feed, PendingEvents { deadline, .. })| {
+            if withheld.find_unfollow_sequence(feed).is_some() {
+                *deadline = None;
+                return None;
+            }
             let is_timed_out = deadline.take_if(|deadline| *deadline <= now.monotonic).is_some();
             deadline.get_or_insert(now.monotonic + MAX_EVENT_DEFERRAL);
             (is_timed_out || may_have_new_keys).then_some((*feed, is_timed_out))
@@ -179,12 +199,13 @@ impl DeviceNode {
         let Some(pending) = self.deferred_events.pending.get(&feed) else { return Ok(()) };
         let mut indexes: Vec<u32> = (self.context.get_store_mut())
             .read_graph(&feed, |graph| pending.posts.iter().filter_map(|id| graph.get_index(id)).collect())?;
-        if indexes.is_empty() {
-            return Ok(());
-        }
         indexes.sort_unstable();
-        let posts = self.read_feed(feed, |reader| reader.render_posts(&indexes))?;
-        let (indexes, posts): (Vec<_>, Vec<_>) = (indexes.into_iter().zip(posts))
+        indexes.chunks(READ_CHUNK_POST_COUNT).try_for_each(|indexes| self.release_entries(feed, indexes, is_timed_out))
+    }
+
+    fn release_entries(&mut self, feed: TangleId, indexes: &[u32], is_timed_out: bool) -> Result<()> {
+        let posts = self.read_feed(feed, |reader| reader.render_posts(indexes))?;
+        let (indexes, posts): (Vec<_>, Vec<_>) = (indexes.iter().copied().zip(posts))
             .filter(|(_, post)| is_timed_out || post.get_newest_state() != TextState::AwaitingKey)
             .unzip();
         let (store, DeferredEvents { pending, released, .. }) =

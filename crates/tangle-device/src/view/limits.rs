@@ -36,8 +36,6 @@ pub(super) const NEIGHBOR_SEARCH_LENGTH: u32 = 100_000;
 pub const MAX_CURSOR_DELETION_COUNT: usize = 64;
 /// The own deleted or removed posts of which a device remembers that a page has listed them.
 pub const MAX_SHOWN_ERASURE_COUNT: usize = 16_384;
-/// The newest messages among which a feed's last post is sought. It is one that is not deleted, removed or hidden.
-pub(super) const MAX_LAST_POST_CANDIDATES: usize = 64;
 /// The size of a search query, in bytes of UTF-8.
 pub const MAX_QUERY_BYTES: usize = 256;
 /// The keys to which one report is sealed.
@@ -55,7 +53,7 @@ pub(super) const MAX_CACHED_REPORT_COUNT: usize = 16_384;
 pub(super) const PURGE_BATCH_POST_COUNT: usize = 512;
 /// How long a device goes on removing the posts of a purged member that arrive late.
 pub const PURGE_LIFETIME: std::time::Duration = std::time::Duration::from_hours(30 * 24);
-/// The purged posts that one page skips. It shows further ones as removed.
+/// The purged posts that one page skips. It shows further ones as removed. The search for a feed's last post skips as many.
 pub const MAX_SKIPPED_POST_COUNT: usize = 50_000;
 /// The requests for a conversation or to follow that a list has.
 pub const MAX_LISTED_REQUESTS: usize = 200;

@@ -36,6 +36,7 @@ mod text_waits;
 mod types;
 mod undo;
 mod unread;
+mod withheld;
 mod write;
 
 pub use attachments::AttachmentId;
@@ -53,6 +54,7 @@ use tangle_core::{IdentityId, PostId, TangleId};
 pub use types::*;
 pub use write::encode_message;
 
+pub(crate) use self::annotations::SealedValue;
 pub(crate) use self::announced::AnnouncedMessages;
 pub(crate) use self::contacts::{
     BlockAction, BlockEnforcement, Inbox, Resumptions, escape_feed_name, unescape_feed_name,
@@ -60,6 +62,7 @@ pub(crate) use self::contacts::{
 pub(crate) use self::deferred::DeferredEvents;
 pub(crate) use self::index::OutcomeCache;
 pub(crate) use self::moderation::{Purges, ReportTargets};
+pub(crate) use self::overview::LastPosts;
 use self::reader::FeedReader;
 pub(crate) use self::search::SearchIndex;
 pub(crate) use self::shown_erasures::ShownErasures;

@@ -1,10 +1,12 @@
 //! A stored copy of each feed's figures, so that listing feeds opens no unchanged graph.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use tangle_core::{IdPrefix, PageFilter, PostId, Role, TangleId};
 
 use super::RenderedPost;
-use super::limits::MAX_LAST_POST_CANDIDATES;
+use super::limits::{MAX_SKIPPED_POST_COUNT, READ_CHUNK_POST_COUNT};
 use crate::node::values::Table;
 use crate::{DeviceNode, Result};
 
@@ -13,6 +15,10 @@ const OVERVIEWS: Table<(Vec<IdPrefix>, FeedOverview)> = Table::new("overview/5/"
 /// They have earlier layouts, or unread counts that follow earlier rules.
 const OUTDATED_OVERVIEWS: [Table<()>; 3] =
     [Table::new("overview/2/"), Table::new("overview/3/"), Table::new("overview/4/")];
+
+/// The last post of each feed whose newest message is concealed, with the digest of the log that was searched.
+#[derive(Default)]
+pub(crate) struct LastPosts(BTreeMap<TangleId, ([u8; 32], Option<PostId>)>);
 
 /// What a list of feeds shows of one feed's committed posts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,20 +48,41 @@ impl DeviceNode {
     /// since an erasure would have to find that copy.
     pub fn find_last_post(&mut self, feed: TangleId) -> Result<Option<RenderedPost>> {
         let horizon = self.context.clock.get_horizon();
-        let list_newest = |graph: &tangle_core::Graph, count| {
-            Vec::from_iter(graph.iterate_newest_posts(horizon, PageFilter::Content).take(count))
+        let find_newest = |graph: &tangle_core::Graph| graph.iterate_newest_posts(horizon, PageFilter::Content).next();
+        let index = match self.get_store_mut().read_graph(&feed, find_newest)? {
+            Some(index) if self.is_concealed(feed, index)? => self.find_shown_message_before(feed, index)?,
+            index => index,
         };
-        for count in [1, MAX_LAST_POST_CANDIDATES] {
-            for index in self.get_store_mut().read_graph(&feed, |graph| list_newest(graph, count))? {
-                if !self.is_concealed(feed, index)? {
-                    return self.read_feed(feed, |reader| {
-                        reader.waits_for_bodies = true;
-                        Ok(reader.render_posts(&[index])?.pop())
-                    });
+        let Some(index) = index else { return Ok(None) };
+        self.read_feed(feed, |reader| {
+            reader.waits_for_bodies = true;
+            Ok(reader.render_posts(&[index])?.pop())
+        })
+    }
+
+    /// Returns the log index of the last message that is not concealed, given that of the newest one.
+    fn find_shown_message_before(&mut self, feed: TangleId, mut index: u32) -> Result<Option<u32>> {
+        let digest = self.get_store_mut().get_durable_checkpoint(&feed)?.digest;
+        if let Some(&(_, id)) = self.last_posts.0.get(&feed).filter(|(searched_digest, _)| *searched_digest == digest) {
+            return Ok(self.get_store_mut().read_graph(&feed, |graph| graph.get_index(&id?))?);
+        }
+        let mut shown_index = None;
+        'search: for _ in 0..MAX_SKIPPED_POST_COUNT.div_ceil(READ_CHUNK_POST_COUNT) {
+            let indexes = self.get_store_mut().read_graph(&feed, |graph| {
+                graph.list_page_before(Some(index), READ_CHUNK_POST_COUNT, PageFilter::Content)
+            })?;
+            for &candidate in indexes.iter().rev() {
+                if !self.is_concealed(feed, candidate)? {
+                    shown_index = Some(candidate);
+                    break 'search;
                 }
             }
+            let Some(&oldest_index) = indexes.first() else { break };
+            index = oldest_index;
         }
-        Ok(None)
+        let id = self.get_store_mut().read_graph(&feed, |graph| Some(graph.get_id(shown_index?)))?;
+        self.last_posts.0.insert(feed, (digest, id));
+        Ok(shown_index)
     }
 
     /// Stores the overviews of the open graphs, for the next start.

@@ -8,6 +8,8 @@ use tangle_core::{PostFormat, Role, TangleId};
 use tangle_device::view::{PageCursor, RequestKind};
 use tangle_virtual::HostId;
 
+use crate::invites::conversion::convert_feed;
+use crate::own_copies::connect_app;
 use crate::support::{TIMEOUT, World};
 
 fn start_conversation(world: &mut World, host: HostId, peer: HostId) -> tangle_device::Result<TangleId> {
@@ -199,6 +201,75 @@ fn an_unfollowed_conversation_is_requested_again_only_for_a_new_message() {
     let request = tangle_device::PublishRequest { bodies, ..Default::default() };
     let error = world.call(sender, |node, now| node.publish(now, feed, request)).unwrap_err();
     assert_eq!(error.get_cause(), "conversation_ended");
+}
+
+/// Returns a conversation that `sender` owns, and that `recipient` follows.
+fn start_accepted_conversation(world: &mut World, sender: HostId, recipient: HostId) -> TangleId {
+    let feed = start_conversation(world, sender, recipient).unwrap();
+    world.network.run_for(TIMEOUT);
+    accept_requests(world, recipient);
+    world.network.run_for(TIMEOUT);
+    feed
+}
+
+#[test]
+fn a_closure_applies_to_both_tangles_of_a_converted_conversation() {
+    for unfollows_first in [true, false] {
+        let (mut world, _, [sender, recipient]) = World::start_with_feed(PostFormat::V1);
+        let predecessor = start_accepted_conversation(&mut world, sender, recipient);
+        if unfollows_first {
+            unfollow_conversation(&mut world, recipient, predecessor);
+        }
+        let feed = convert_feed(&mut world, sender, predecessor);
+        for text in ["first", "second"] {
+            for tangle in [predecessor, feed] {
+                if world.get_node(recipient).is_feed_followed(&tangle) {
+                    unfollow_conversation(&mut world, recipient, tangle);
+                }
+            }
+            world.network.run_for(TIMEOUT);
+            assert_eq!(world.get_node(sender).has_conversation_ended(feed), Ok(true));
+            world.send_text(sender, feed, text);
+            assert_eq!(list_kinds(&mut world, recipient).len(), 1);
+            accept_requests(&mut world, recipient);
+            world.network.run_for(TIMEOUT);
+            assert!(list_texts(&mut world, recipient, feed).contains(&text.to_owned()));
+            world.send_text(recipient, feed, "reply");
+            assert_eq!(world.get_node(sender).has_conversation_ended(feed), Ok(false));
+        }
+    }
+}
+
+#[test]
+fn a_block_suspends_the_conversation_in_an_app_until_the_unblock() {
+    for (unfollows_first, is_converted) in [(false, false), (true, false), (false, true)] {
+        let (mut world, _, [sender, recipient]) = World::start_with_feed(PostFormat::V1);
+        let mut feed = start_accepted_conversation(&mut world, sender, recipient);
+        let (app, identity) = (connect_app(&mut world, recipient, feed), world.get_node(sender).get_identity());
+        if is_converted {
+            feed = convert_feed(&mut world, sender, feed);
+        }
+        if unfollows_first {
+            unfollow_conversation(&mut world, recipient, feed);
+            world.network.run_for(TIMEOUT);
+        }
+        assert!(world.get_node(app).is_feed_followed(&feed));
+        world.call(recipient, |node, now| node.set_blocked(now, identity, true)).unwrap();
+        world.network.run_for(TIMEOUT);
+        assert_eq!(world.get_node(app).list_followed_feeds(), []);
+        world.restart_device(app, true);
+        world.send_text(sender, feed, "while blocked");
+        world.network.run_for(TIMEOUT);
+        assert_eq!(world.get_node(app).list_followed_feeds(), []);
+        assert!(!list_texts(&mut world, app, feed).contains(&"while blocked".to_owned()));
+
+        world.call(recipient, |node, now| node.set_blocked(now, identity, false)).unwrap();
+        for tangle in world.get_node(recipient).list_suspended_conversations(identity).unwrap() {
+            world.call(recipient, |node, now| node.follow_feed(now, tangle)).unwrap();
+        }
+        world.network.run_for(TIMEOUT);
+        assert!(list_texts(&mut world, app, feed).contains(&"while blocked".to_owned()));
+    }
 }
 
 /// Two people with two devices each write, unfollow, block and unblock at random, online and offline.

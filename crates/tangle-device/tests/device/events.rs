@@ -1,8 +1,8 @@
 //! The events of messages that are downloaded again, after leaving their feed or after a repair.
 
 use tangle_core::{PostId, Role, TangleId};
-use tangle_device::view::EventCursor;
 use tangle_device::view::EventKind::{self, Post, Update};
+use tangle_device::view::{EventCursor, PostChange};
 use tangle_store::{Disk, FileName};
 use tangle_virtual::{HostId, Stop};
 
@@ -197,4 +197,37 @@ fn messages_that_a_repair_removed_get_their_events_after_a_crash() {
     cursor = batch.cursor;
     fixture.restart_member(false);
     assert_eq!(fixture.read_events(&mut cursor), [Post, Post]);
+}
+
+#[test]
+fn the_events_of_an_unfollowed_feed_wait_for_a_follow() {
+    for (reads_while_unfollowed, restarts) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut fixture, mut cursor) = (Fixture::start(), EventCursor::default());
+        let (feed, owner, member) = (fixture.feed, fixture.owner, fixture.member);
+        fixture.publish_message();
+        fixture.world.call(member, |node, now| node.unfollow_feed(now, feed)).unwrap();
+        // A client that lags behind the unfollow gets the earlier message.
+        assert_eq!(fixture.read_events(&mut cursor), [Post]);
+        fixture.publish_message();
+        let target = fixture.posts[0];
+        fixture.world.call(owner, |node, now| node.change_post(now, feed, target, PostChange::Delete, None)).unwrap();
+        fixture.world.call(member, |node, now| node.look_up_unfollowed_feeds(now, None)).unwrap();
+        fixture.world.network.run_for(TIMEOUT);
+        let graph_has_post = |graph: &tangle_core::Graph| graph.get_index(&fixture.posts[1]).is_some();
+        assert!(fixture.world.get_node(member).get_store_mut().read_graph(&feed, graph_has_post).unwrap());
+        if restarts {
+            fixture.restart_member(true);
+        }
+        if reads_while_unfollowed {
+            assert_eq!(fixture.read_events(&mut cursor), []);
+            fixture.world.network.run_for(TIMEOUT);
+            assert_eq!(fixture.read_events(&mut cursor), []);
+        }
+        fixture.world.call(member, |node, now| node.follow_feed(now, feed)).unwrap();
+        fixture.world.network.run_for(TIMEOUT);
+        let events = fixture.world.call(member, |node, _| node.list_events(cursor, None)).unwrap().events;
+        let count_events = |kind, id| events.iter().filter(|event| (event.kind, event.post.id) == (kind, id)).count();
+        assert_eq!([target, fixture.posts[1]].map(|id| count_events(Post, id)), [0, 1]);
+        assert!(count_events(Update, target) > 0);
+    }
 }

@@ -46,7 +46,7 @@ fn publish_text(world: &mut World, host: HostId, feed: TangleId, text: &str) -> 
 }
 
 /// Starts an app with its own data directory.
-fn connect_app(world: &mut World, approver: HostId, feed: TangleId) -> HostId {
+pub fn connect_app(world: &mut World, approver: HostId, feed: TangleId) -> HostId {
     let (app, ticket) = (world.add_host(), world.ticket.clone());
     let (key, disk): (SecretKey, _) = world.devices[&app].clone();
     let request = AppRequest::new(&key, "Rota", &ticket).unwrap();

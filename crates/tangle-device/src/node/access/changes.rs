@@ -30,6 +30,8 @@ enum Phase {
         unsynced: Vec<TangleId>,
         /// Other people's identity logs, which are synced only for this change.
         lookups: Vec<IdentityId>,
+        /// Whether the change named its feed's ID, and so applies to a successor that the catch-up reveals.
+        covers_successor: bool,
     },
     Confirming {
         report: AccessReport,
@@ -146,10 +148,12 @@ impl DeviceNode {
             _ => {}
         }
         unsynced.extend(&lookups);
+        let covers_successor = self.get_successors().resolve_feed(named_tangle) == named_tangle;
         let changes = &mut self.access.changes;
         changes.start_lookups(&lookups);
         changes.started_count += 1;
-        let (id, phase) = (AccessChangeId(changes.started_count), Phase::CatchingUp { change, unsynced, lookups });
+        let (id, phase) =
+            (AccessChangeId(changes.started_count), Phase::CatchingUp { change, unsynced, lookups, covers_successor });
         changes.operations.insert(id, Operation::new(phase, now.monotonic + CATCH_UP_TIMEOUT));
         Ok(id)
     }
@@ -222,14 +226,22 @@ impl DeviceNode {
             return None;
         }
         match operation.phase {
-            Phase::CatchingUp { change, lookups, .. } => {
+            Phase::CatchingUp { mut change, lookups, covers_successor, .. } => {
+                use AccessChange::{Leave, Purge, Remove, Restore};
+                // A grant has not waited for the successor. This device copies it there.
+                if covers_successor
+                    && let Remove { feed, .. } | Purge { feed, .. } | Leave { feed } | Restore { feed, .. } =
+                        &mut change
+                {
+                    *feed = self.get_successors().resolve_feed(*feed);
+                }
                 let result = tangle_store::Store::try_step(self, |node| node.apply_access_change(now, change.clone()));
                 // A stolen key's posts can fill the write queue, which must not fail a revocation.
                 let Some(result) = result.filter(|result| !matches!(result, Err(Error::Disk(DiskError::Busy)))) else {
-                    return self
-                        .access
-                        .changes
-                        .park_operation(id, Phase::CatchingUp { change, unsynced: Vec::new(), lookups });
+                    return self.access.changes.park_operation(
+                        id,
+                        Phase::CatchingUp { change, unsynced: Vec::new(), lookups, covers_successor },
+                    );
                 };
                 self.access.changes.end_lookups(&lookups);
                 let tangle = self.get_changed_tangles(&change).id;

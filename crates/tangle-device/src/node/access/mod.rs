@@ -33,6 +33,7 @@ use tangle_core::{Graph, IdentityId, LapsedGrant, PostId, PublicKey, Role, Tangl
 use tangle_store::Store;
 use tangle_sync::Time;
 
+pub(super) use self::conversion::find_claimed_predecessor;
 pub use self::conversion::{FeedTangles, Successors};
 pub(super) use self::members::check_grantable;
 pub(crate) use self::members::check_identity_count;

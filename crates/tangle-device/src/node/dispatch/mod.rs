@@ -68,6 +68,9 @@ impl Node for DeviceNode {
             self.flush_keys(now, io);
             self.update_text_waits(now);
             self.feed_list.flush(&mut self.context, now);
+            for feed in self.take_refollowed_feeds() {
+                self.run_step(now, feed, "release withheld events", move |node, _| node.release_withheld_events(feed));
+            }
             self.flush_access(now);
             crate::view::Purges::flush(self, now);
             self.enforce_blocks(now);
@@ -176,6 +179,7 @@ impl DeviceNode {
         while let Some(tangle) = self.feed_list.poll_changed_tangle() {
             self.access.conversions.schedule_review(tangle);
             self.search.handle_following_change(tangle);
+            self.update_withheld_feed(tangle, self.feed_list.unfollowed.contains(&tangle));
             if self.feed_list.is_followed(&tangle) {
                 self.read_state.handle_follow(&mut self.context, now, tangle.get_prefix());
             }

@@ -20,6 +20,8 @@ use self::entries::{Action, Entry, ListEntries};
 use self::intents::Intents;
 pub(super) use self::intents::{Closure, IntentId, IntentKind, Record, find_closure};
 pub(super) use self::root::create_feed_list;
+use super::access::find_claimed_predecessor;
+use super::app_suspension::{AppAccess, list_suspended_tangles};
 use super::values::Table;
 use super::{Context, DeviceNode, take_due_timer};
 use crate::Result;
@@ -59,6 +61,8 @@ pub(crate) struct FeedList {
     entries: BTreeMap<TangleId, ListEntries>,
     /// The feeds of this device's key, if it is an app key.
     scope: Vec<TangleId>,
+    /// Those that a block keeps the app from following.
+    suspended_tangles: BTreeSet<TangleId>,
     local_changes: BTreeMap<TangleId, LocalChange>,
     /// When to read the lists again and to post the local changes.
     retry_time: Option<Duration>,
@@ -243,6 +247,9 @@ impl FeedList {
             !own_key.as_ref().is_some_and(|key| matches!(key.level, KeyLevel::App | KeyLevel::Recovery));
         self.scope = own_key.map(|key| key.scope).unwrap_or_default();
         changed_feeds.extend(&self.scope);
+        if identity.is_app {
+            self.suspended_tangles = list_suspended_tangles(context);
+        }
         if !can_read_lists || self.lists == identity.feed_lists {
             return;
         }
@@ -328,7 +335,11 @@ impl FeedList {
     }
 
     fn update_feed(&mut self, context: &mut Context, feed: TangleId) {
-        let is_followed = (self.local_changes.get(&feed).map(|change| change.action == Action::Follow))
+        let is_suspended = !self.suspended_tangles.is_empty()
+            && self.suspended_tangles.contains(&find_claimed_predecessor(context, &feed).unwrap_or(feed))
+            || self.suspended_tangles.contains(&feed);
+        let is_followed = (is_suspended.then_some(false))
+            .or_else(|| self.local_changes.get(&feed).map(|change| change.action == Action::Follow))
             .or_else(|| self.find_deciding_list(&feed).map(|(_, is_followed)| is_followed))
             .unwrap_or_else(|| self.scope.contains(&feed));
         let Self { followed, unfollowed, .. } = self;
@@ -372,7 +383,11 @@ impl DeviceNode {
 
     /// Follows `feed` on all of the person's devices. An ID that turns out to be an identity's is unfollowed again.
     pub fn follow_feed(&mut self, now: Time, feed: TangleId) -> Result<()> {
+        let was_unfollowed = self.feed_list.unfollowed.contains(&feed);
         let result = self.feed_list.write_follow(&mut self.context, now, feed);
+        if result.is_ok() && was_unfollowed && self.has_app_access_records() {
+            self.set_app_access(now, feed, AppAccess::Resumed);
+        }
         self.propagate_changes(now);
         result
     }
@@ -386,6 +401,7 @@ impl DeviceNode {
         let result = self.feed_list.unfollow(&mut self.context, now, feed);
         if result.is_ok() {
             self.invites.joins.record_leave(&mut self.context, now, &mut self.feed_list, feed, false);
+            self.record_unfollow_for_apps(now, feed);
         }
         self.propagate_changes(now);
         result

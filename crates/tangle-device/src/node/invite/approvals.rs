@@ -3,7 +3,7 @@
 //! Every admin's device stores them, and leaves them in their mailbox. The device on which an admin approves one answers it
 //! like any other request, so the grant has that admin's signature. A decline is a post, so that all devices give it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
@@ -15,6 +15,7 @@ use tangle_sync::Time;
 use super::body::{InviteBody, InviteId, TAGS_PER_POST};
 use super::mailbox::Route;
 use super::policy::is_excluded;
+use super::record::InviteRecord;
 use super::reservations::compute_person_tag;
 use crate::error::ModerationError;
 use crate::limits::MAX_JOIN_APPLICATIONS;
@@ -104,6 +105,19 @@ impl Approvals {
         messages
     }
 
+    /// Fails if the invite of `record` cannot admit the people of `keys` as well as those whose approvals await a use.
+    fn check_unspent_uses(&self, record: &InviteRecord, keys: &[ApplicationKey]) -> Result<()> {
+        let approved = self.iterate_invite(record.compute_id()).filter(|application| application.is_approved);
+        let identities = approved.map(|application| &application.key).chain(keys).map(|(_, identity)| *identity);
+        let approval_count = BTreeSet::from_iter(identities).difference(&record.admitted).count();
+        let unspent_count = record.terms.max_use_count.saturating_sub(record.count_uses()) as usize;
+        if approval_count > unspent_count {
+            let invite = record.format_short_id();
+            return Err(ModerationError::TooFewInviteUses { invite, unspent_count, approval_count }.into());
+        }
+        Ok(())
+    }
+
     fn iterate_invite(&self, id: InviteId) -> impl Iterator<Item = &Application> {
         let [first, last] =
             [[0; 32], [u8::MAX; 32]].map(|bytes| ((id, IdentityId::from_bytes(bytes)), PublicKey(bytes)));
@@ -171,6 +185,10 @@ impl DeviceNode {
             });
         }
         let (context, invites) = (&mut self.context, &mut self.invites);
+        for keys in keys.chunk_by(|first, second| first.0 == second.0).filter(|_| is_approved) {
+            let record = invites.ledger.refresh_record(context, keys[0].0)?;
+            invites.answerer.approvals.check_unspent_uses(record, keys)?;
+        }
         for keys in keys.chunk_by(|first, second| first.0 == second.0).filter(|_| !is_approved) {
             for keys in keys.chunks(TAGS_PER_POST) {
                 let tags = keys.iter().map(|(id, identity)| compute_person_tag(id, identity)).collect();

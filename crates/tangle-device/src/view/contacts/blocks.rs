@@ -6,6 +6,7 @@ use tangle_core::{IdentityId, Kind, PrincipalError, TangleId};
 use tangle_sync::Time;
 
 use crate::error::{AccessError, ConversationError};
+use crate::node::AppAccess;
 use crate::profile::ProfileRecord;
 use crate::view::annotations::{Annotation, Subject};
 use crate::{DeviceNode, Result};
@@ -51,6 +52,8 @@ impl DeviceNode {
             return Ok(());
         }
         let feeds = if is_blocked { self.list_feeds_of(identity)? } else { Vec::new() };
+        // The unfollow of a followed conversation suspends its apps.
+        let unfollowed_feeds = if is_blocked { self.list_suspended_conversations(identity)? } else { Vec::new() };
         let name = feeds.first().map(|&feed| self.read_feed(feed, |reader| reader.get_name(&identity))).transpose()?;
         let registers = self.read_feed(list, |reader| reader.list_registers(Subject::Blocks))?;
         let previous = registers.into_iter().find(
@@ -71,6 +74,7 @@ impl DeviceNode {
             self.context.post_to_identity_log(now, Kind::IdentityMerge, body)?;
             self.propagate_changes(now);
         }
+        unfollowed_feeds.into_iter().for_each(|feed| self.set_app_access(now, feed, AppAccess::Suspended));
         Ok(())
     }
 

@@ -31,6 +31,13 @@ impl Resumptions {
     }
 }
 
+#[derive(Clone, Copy)]
+struct Closure {
+    tangle: TangleId,
+    index: u32,
+    id: PostId,
+}
+
 /// Tells whether the signer of the annotation `closure` had the message `message`.
 fn has_seen(graph: &Graph, closure: u32, message: u32) -> bool {
     // An annotation of format 2 has no messages in its past.
@@ -64,8 +71,10 @@ impl DeviceNode {
             return Ok(true);
         }
         // A revoked key's closure still causes a request, since its unfollow may count.
-        let Some((index, _)) = self.find_last_closure(feed, peer)? else { return Ok(false) };
-        Ok(self.get_store_mut().read_graph(&feed, |graph| !is_labelled(graph, index))?)
+        let Some(Closure { tangle, index, .. }) = self.list_unlifted_closures(feed, peer)?.pop() else {
+            return Ok(false);
+        };
+        Ok(self.get_store_mut().read_graph(&tangle, |graph| !is_labelled(graph, index))?)
     }
 
     /// Answers the requests for the earlier closures of `feed`, which would otherwise be listed after an unfollow.
@@ -92,7 +101,7 @@ impl DeviceNode {
     }
 
     /// Fails if no message in `feed` can reach the other person. Returns whether this person's closure is in force, in which
-    /// case a message must come with a follow: it lifts the closure, whose unfollow may not have arrived yet.
+    /// case [`lift_closures`](Self::lift_closures) must follow a message.
     pub(crate) fn check_conversation_writable(&mut self, feed: TangleId) -> Result<bool> {
         let peer = match self.find_peer(feed) {
             Ok(Some(peer)) => peer,
@@ -107,13 +116,25 @@ impl DeviceNode {
         {
             return Err(ConversationError::Ended { identity: peer }.into());
         }
-        Ok(self.find_last_closure(feed, self.get_identity())?.is_some())
+        Ok(!self.list_unlifted_closures(feed, self.get_identity())?.is_empty())
+    }
+
+    /// Follows `feed`, since the unfollow of a closure may not have arrived yet. A message of format 2 has no closure in its
+    /// past, so there it also dismisses the person's closures.
+    pub(crate) fn lift_closures(&mut self, now: Time, feed: TangleId) -> Result<()> {
+        let is_format_2 = self.get_store_mut().read_graph(&feed, Graph::format)? == PostFormat::V2;
+        let closures = self.list_unlifted_closures(feed, self.get_identity())?;
+        if is_format_2 && !closures.is_empty() && self.context.identity.is_live_device() {
+            let dismissals = Vec::from_iter(closures.iter().map(|closure| Annotation::Dismissal(closure.id)));
+            self.publish_annotations(now, feed, (&dismissals, &[]), None)?;
+        }
+        self.get_successors().resolve_tangles(feed).into_iter().try_for_each(|tangle| self.follow_feed(now, tangle))
     }
 
     /// Takes a `tangle` that has new posts or bodies.
     pub(crate) fn schedule_resumption(&mut self, tangle: TangleId) {
         if self.has_conversation_name(&tangle) && self.get_store().contains_tangle(&tangle) {
-            self.resumptions.due_feeds.insert(tangle);
+            self.resumptions.due_feeds.insert(self.get_successors().resolve_feed(tangle));
         }
     }
 
@@ -143,15 +164,15 @@ impl DeviceNode {
     }
 
     fn request_resumption(&mut self, now: Time, feed: TangleId) -> Result<()> {
-        let is_open = !self.is_feed_left(&feed) && self.get_successors().resolve_feed(feed) == feed;
-        let Some(peer) = (if is_open { self.find_peer(feed)? } else { None }) else { return Ok(()) };
-        let Some((index, closure)) = self.find_last_closure(feed, peer)? else { return Ok(()) };
-        let identity = self.get_identity();
-        if self.has_both_members(feed, peer)?
-            && !self.list_blocked_people()?.contains_key(&peer)
-            && self.get_store_mut().read_graph(&feed, |graph| has_unseen_message(graph, &identity, index))?
-        {
-            self.send_request_once(now, peer, RequestKind::Resumption { feed, closure }, None)?;
+        let feed = self.get_successors().resolve_feed(feed);
+        let Some(peer) = (if self.is_feed_left(&feed) { None } else { self.find_peer(feed)? }) else { return Ok(()) };
+        let Some(Closure { tangle, index, id }) = self.list_unlifted_closures(feed, peer)?.pop() else { return Ok(()) };
+        let (identity, store) = (self.get_identity(), self.get_store_mut());
+        // A closure that is only in the predecessor has seen nothing of the successor, which its signer may not know.
+        let needs_request = store.read_graph(&tangle, |graph| has_unseen_message(graph, &identity, index))?
+            || tangle != feed && store.read_graph(&feed, |graph| !graph.list_content_by(&identity, 0).is_empty())?;
+        if needs_request && self.has_both_members(feed, peer)? && !self.list_blocked_people()?.contains_key(&peer) {
+            self.send_request_once(now, peer, RequestKind::Resumption { feed: tangle, closure: id }, None)?;
         }
         Ok(())
     }
@@ -163,11 +184,23 @@ impl DeviceNode {
         self.find_peer(feed)?.map_or(Ok(false), |peer| self.has_both_members(feed, peer))
     }
 
-    /// Returns the log index and the ID of the last closure by `identity`, unless a message of theirs follows it.
-    fn find_last_closure(&mut self, feed: TangleId, identity: IdentityId) -> Result<Option<(u32, PostId)>> {
-        let Some((index, id)) = self.list_closures(feed, identity)?.pop() else { return Ok(None) };
-        let is_lifted = self.get_store_mut().read_graph(&feed, |graph| has_written_after(graph, &identity, index))?;
-        Ok((!is_lifted).then_some((index, id)))
+    /// Lists the last closure by `identity` in each tangle of `feed`, the successor's last, unless they have lifted it.
+    fn list_unlifted_closures(&mut self, feed: TangleId, identity: IdentityId) -> Result<Vec<Closure>> {
+        let (mut tangles, mut closures) = (self.get_successors().list_tangles(feed), Vec::new());
+        tangles.retain(|tangle| self.get_store().contains_tangle(tangle));
+        for &tangle in &tangles {
+            let Some((index, id)) = self.list_closures(tangle, identity)?.pop() else { continue };
+            let is_lifted = self
+                .get_store_mut()
+                .read_graph(&tangle, |graph| has_written_after(graph, &identity, index))?
+                || self.read_feed(tangles[tangles.len() - 1], |reader| {
+                    let dismissals = reader.list_unlabelled_annotations(Subject::Dismissals(id))?;
+                    reader
+                        .read_graph(|graph| dismissals.iter().any(|entry| graph.get_author(entry.index).0 == identity))
+                })?;
+            closures.extend((!is_lifted).then_some(Closure { tangle, index, id }));
+        }
+        Ok(closures)
     }
 
     fn list_closures(&mut self, feed: TangleId, identity: IdentityId) -> Result<Vec<(u32, PostId)>> {

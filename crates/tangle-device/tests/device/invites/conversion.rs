@@ -372,3 +372,15 @@ fn a_feed_is_converted_without_relays() {
     world.sync_directly(writer, owner).unwrap();
     assert_eq!(list_texts(&mut world, writer, feed), ["later"]);
 }
+
+#[test]
+fn a_leave_covers_a_successor_that_its_catch_up_reveals() {
+    let (mut world, feed, [owner, writer]) = World::start_with_feed(PostFormat::V1);
+    world.set_online(writer, false);
+    let successor = convert_feed(&mut world, owner, feed);
+    world.call(writer, |node, now| node.set_online(now, true));
+    world.change_access(writer, AccessChange::Leave { feed }).unwrap();
+    world.network.run_for(TIMEOUT);
+    assert_eq!(list_roles(&mut world, owner, [feed, successor], writer), [None; 2]);
+    assert_eq!([feed, successor].map(|tangle| world.get_node(writer).is_feed_followed(&tangle)), [false; 2]);
+}

@@ -74,7 +74,7 @@ struct Claim {
 }
 
 /// Returns the predecessor that the root of `feed` names, also once `feed` is deleted.
-pub(super) fn find_claimed_predecessor(context: &crate::node::Context, feed: &TangleId) -> Option<TangleId> {
+pub(in crate::node) fn find_claimed_predecessor(context: &crate::node::Context, feed: &TangleId) -> Option<TangleId> {
     Some(CLAIMS.get(context.get_store(), &feed.0)?.predecessor)
 }
 
