@@ -1,4 +1,3 @@
-# Expected failure: reaction \d+ of the reader is not saved
 """In a large members-only feed, a few reactions use up a reader's daily quota.
 
 Steps: a feed has 500 writers and a reader. Twelve times, the owner removes a writer and the reader sets one reaction.

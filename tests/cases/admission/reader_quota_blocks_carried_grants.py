@@ -1,4 +1,3 @@
-# Expected failure: the writer's post is not saved
 """A writer who brings 2,000 offline grants to the relays is refused as a reader.
 
 Steps: in an outage, the owner grants 2,000 people a role, and then the writer, who gets the feed by a direct sync and

@@ -1,4 +1,3 @@
-# Expected failure: the saved post did not return to the relays
 """In a feed of 2,000 writers, a late member cannot upload a saved post again after a disk loss.
 
 Steps: the owner grants 2,000 people a role, and then the author, for whom the operator has vouched. The author saves a

@@ -1,4 +1,3 @@
-# Expected failure: the late post has is_labelled=False
 """What an admin does in the successor, concurrently with its removal in the predecessor, counts as earlier than that removal.
 
 Steps: the owner's laptop is offline while the phone converts the feed. The laptop removes an admin. That admin then publishes a

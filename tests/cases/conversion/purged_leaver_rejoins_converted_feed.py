@@ -1,5 +1,4 @@
 # Variants: --offline-admin
-# Expected failure: the purged spammer has joined with an earlier invite
 """A spammer who has left a converted feed, and is then purged, rejoins with an invite from before the purge.
 
 Steps: a spammer posts and leaves. The owner converts the feed, issues an invite, and removes the spammer with `remove_posts`.

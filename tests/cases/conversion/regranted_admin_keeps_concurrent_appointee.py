@@ -1,4 +1,3 @@
-# Expected failure: the appointee has the role admin
 """A removal in the predecessor has no effect on the successor if its subject is then granted the same role again.
 
 Steps: the owner's laptop is offline while the phone converts the feed. The laptop removes an admin, and then makes that person

@@ -1,4 +1,3 @@
-# Expected failure: after the reinstatement the owner shows \['first'\]
 """A reinstatement leaves a leaver's purged posts in the successor removed, and reports that none is missing.
 
 Steps: an admin is offline while the owner converts the feed. A writer posts before and after that, and leaves. The admin

@@ -56,7 +56,7 @@ pub(crate) struct Authority {
     control_ids: PrefixIndex,
     subject_names: PrefixIndex,
     /// One more than the control index of the last revocation.
-    revocation_bound: u32,
+    pub revocation_bound: u32,
     pub has_key_revocation: bool,
     /// By stored grant: cancellers that are too costly to compute again after the eviction of its page.
     #[serde(skip)]

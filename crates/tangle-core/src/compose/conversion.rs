@@ -44,8 +44,8 @@ impl Composer<'_> {
         })
     }
 
-    /// Composes a `revoke` for each of `copies`. In format 2 all copies of one revocation share an operation, and they do not keep
-    /// the subjects' grants `dropped_ids`.
+    /// Composes a `revoke` for each of `copies`. In format 2 all copies of one revocation share an operation, and they have seen
+    /// neither the subjects' messages nor their grants and revocations `dropped_ids`.
     pub fn compose_removal_copies(
         &mut self,
         feed: &Graph,
@@ -59,7 +59,7 @@ impl Composer<'_> {
             (kind, marked_body.unwrap_or(body))
         }));
         self.compose_copies(feed, drafts, RequiredAncestors::default(), |sequence, position, (kind, body)| {
-            sequence.sign_revocation(kind, Some(copies[position].source.0), body, dropped_ids)
+            sequence.sign_revocation(kind, Some(copies[position].source.0), body, Some(dropped_ids))
         })
     }
 

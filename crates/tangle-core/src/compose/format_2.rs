@@ -117,10 +117,8 @@ impl<'a> Composer<'a> {
                     },
                     Kind::Content => sequence.sign_content(kind, body, None)?,
                     Kind::Grant { .. } => sequence.sign_grant(kind, Format2Fields::default(), body)?,
-                    Kind::Revoke { .. } => {
-                        sequence.sign_revocation(kind, Some(self.rng.random()), body, &BTreeSet::new())?
-                    }
-                    Kind::KeyNotice => sequence.sign_revocation(kind, None, body, &BTreeSet::new())?,
+                    Kind::Revoke { .. } => sequence.sign_revocation(kind, Some(self.rng.random()), body, None)?,
+                    Kind::KeyNotice => sequence.sign_revocation(kind, None, body, None)?,
                     kind => sequence.sign_dense(kind, Default::default(), body)?,
                 };
                 sequence.signer.composition.ids.push(id);
@@ -226,12 +224,13 @@ impl<'a> Sequence<'a> {
     }
 
     /// Signs a sparse `revoke` with `operation`, or a sparse `key_notice`. A `body` that cannot name a context stays as it is.
+    /// The copy of another tangle's removal has `dropped_ids`, as [`create_listing`] describes.
     pub fn sign_revocation(
         &mut self,
         kind: Kind,
         operation: Option<[u8; 32]>,
         body: Bytes,
-        dropped_ids: &BTreeSet<PostId>,
+        dropped_ids: Option<&BTreeSet<PostId>>,
     ) -> Result<PostId, ComposeError> {
         let context = match self.revocation_context {
             Some(context) => context,

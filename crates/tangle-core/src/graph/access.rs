@@ -94,6 +94,11 @@ impl Graph {
         self.authority.has_key_revocation
     }
 
+    /// Returns the last revocation in log order, visible or not.
+    pub fn find_last_revocation(&self) -> Option<&crate::VerifiedPost> {
+        Some(self.authority.get_post(self.authority.revocation_bound.checked_sub(1)?))
+    }
+
     /// Returns the number of identities that have ever had a role, without reading a page.
     pub fn get_granted_identity_count(&self) -> u32 {
         self.authority.iterate_members().size_hint().0 as u32

@@ -36,7 +36,7 @@ pub use self::cancelled_proofs::CancelledProofs;
 pub use self::cascades::{Addition, CascadeInputs, CascadePlan, CascadeRecord, GrantOrigins, RemovalCause};
 pub use self::chains::Chain;
 use self::chains::ChainIndex;
-pub use self::conversion::{ConversionPlan, GrantCopy, RemovalCopy, RoleCopies, RoleSummary};
+pub use self::conversion::{ConversionPlan, GrantCopy, IssuedChange, RemovalCopy, RoleCopies, RoleSummary};
 use self::held::HeldPool;
 use self::log::{EntryKind, Log};
 pub use self::pages::PAGE_FORMAT_VERSION;

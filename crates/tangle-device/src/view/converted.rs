@@ -97,15 +97,18 @@ impl DeviceNode {
         tangles.rev().find_map(|tangle| self.find_last_post(tangle).transpose()).transpose()
     }
 
-    /// Like [`DeviceNode::list_removed_members`], and ends with those who were removed before the conversion.
+    /// Like [`DeviceNode::list_removed_members`], and ends with those whose removal is only in the predecessor.
     pub fn list_removed_feed_members(&mut self, feed: TangleId) -> Result<Vec<RemovedMember>> {
         let mut members = self.list_removed_members(feed)?;
         if let [predecessor, _] = self.list_feed_tangles(feed)[..]
             && self.get_role(predecessor)? >= Some(Role::Admin)
         {
+            let listed_ids = std::collections::BTreeSet::from_iter(members.iter().map(|member| member.identity));
             let mut earlier_members = self.list_removed_members(predecessor)?;
             self.get_store_mut().read_graph(&feed, |graph| {
-                earlier_members.retain(|member| graph.list_role_changes(&member.identity).is_empty())
+                earlier_members.retain(|member| {
+                    graph.get_role(&member.identity).is_none() && !listed_ids.contains(&member.identity)
+                })
             })?;
             members.extend(earlier_members);
         }

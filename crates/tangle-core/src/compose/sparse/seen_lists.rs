@@ -19,22 +19,25 @@ pub(in crate::compose) struct Listing {
     pub adopted: Option<PostId>,
 }
 
-/// Lists the posts of those keys of `identity` that are `is_selected`. Control posts are kept only of a present or former admin,
-/// and not those in `dropped_ids`.
+/// Lists the posts of those keys of `identity` that are `is_selected`. Control posts are kept only of a present or former admin.
+/// With `dropped_ids`, it omits those posts and all spans, because the original of a copied removal has seen no message here.
 pub(in crate::compose) fn create_listing(
     feed: &Graph,
     identity: &IdentityId,
     is_selected: impl Fn(&PublicKey) -> bool,
-    dropped_ids: &BTreeSet<PostId>,
+    dropped_ids: Option<&BTreeSet<PostId>>,
 ) -> Listing {
-    let mut listing = Listing { spans: feed.list_spans(identity, &is_selected), ..Listing::default() };
+    let spans = if dropped_ids.is_some() { Vec::new() } else { feed.list_spans(identity, &is_selected) };
+    let mut listing = Listing { spans, ..Listing::default() };
     if feed.has_been_admin(identity) {
         // Unless it is kept, a grant lapses and a revocation becomes late.
         let is_kept = |kind: &Kind| kind.is_revocation() || matches!(kind, Kind::Grant { .. });
         crate::visit_past_faults(Vec::from_iter(feed.iterate_posts_by(identity)), |index| {
             let post =
                 feed.get_control_post(index).filter(|post| is_kept(post.kind()) && is_selected(&post.header().key));
-            listing.kept.extend(post.map(|post| post.id()).filter(|id| !dropped_ids.contains(id)));
+            listing
+                .kept
+                .extend(post.map(|post| post.id()).filter(|id| dropped_ids.is_none_or(|ids| !ids.contains(id))));
         });
     }
     if let Some(inherited) = find_adoptable_listing(feed, identity, &listing) {

@@ -7,7 +7,7 @@ mod roles;
 use std::collections::BTreeSet;
 
 pub use self::plan::{ConversionPlan, GrantCopy, RemovalCopy, RoleCopies};
-pub use self::roles::RoleSummary;
+pub use self::roles::{IssuedChange, RoleSummary};
 use super::Graph;
 use crate::{ControlField, IdentityId, Kind, Post, PostFormat, TangleId};
 

@@ -138,26 +138,40 @@ impl Planner<'_> {
     /// Returns whether the predecessor has a revocation that the successor lacks, whoever can copy it.
     fn copy_removal_to_successor(&mut self, Person { identity, old, new }: Person) -> bool {
         let mut has_revocation = false;
-        for grant in new.iterate_live_grants().filter(|grant| Some(grant.role) > old.role) {
+        // What an admin has done under an ended grant lapses although a later grant has restored the role. So that removal is
+        // copied too, and then the later grant, unless its copy has come first.
+        let is_regrant_uncopied = old.role == Some(Role::Admin)
+            && old
+                .iterate_live_grants()
+                .all(|grant| grant.role < Role::Admin || new.iterate_partners(grant).next().is_none());
+        let may_have_ended =
+            |grant: &&GrantSummary| Some(grant.role) > old.role || is_regrant_uncopied && grant.role == Role::Admin;
+        for grant in new.iterate_live_grants().filter(may_have_ended) {
+            let is_regranted = Some(grant.role) <= old.role;
             for partner in old.iterate_partners(grant) {
                 // Whoever signs a copy has seniority over it, and it lapses with that key.
                 let is_original = grant.source == Some(partner.id);
                 let is_decision = |other: &&CancellerSummary| {
                     // All copies of a revocation are one operation, so none cancels a grant that follows the first.
                     let is_copied = new.removals.iter().any(|copy| copy.source == Some(other.id));
-                    other.source.is_none() && !other.is_late && !is_copied && (other.is_direct || is_original)
+                    other.source.is_none()
+                        && !other.is_late
+                        && !is_copied
+                        && (other.is_direct || is_original && !is_regranted)
                 };
                 for canceller in partner.cancellers.iter().filter(is_decision) {
                     let (author, cause_key) = canceller.author;
                     let is_admin = self.new.get_role(&author) >= Some(Role::Admin);
-                    has_revocation = true;
+                    has_revocation |= !is_regranted;
                     if canceller.awaits_notice
                         || !(author == identity || is_admin && (is_original || new.is_junior_to(&author)))
                     {
                         continue;
                     }
                     if identity != self.signer.0 && self.new.may_remove(&self.signer.0, new) {
-                        let lower_grant = old.iterate_live_grants().next();
+                        let removal = old.removals.iter().find(|removal| is_regranted && removal.id == canceller.id);
+                        let kept_role = removal.map_or(old.role, |removal| removal.kept_role);
+                        let lower_grant = old.iterate_live_grants().find(|lower| Some(lower.role) <= kept_role);
                         let lower_grant =
                             lower_grant.filter(|lower| new.iterate_live_grants().all(|other| other.role != lower.role));
                         let copies = &mut self.plan.successor;
@@ -166,7 +180,7 @@ impl Planner<'_> {
                             .extend(lower_grant.map(|lower| GrantCopy { cause_key, ..copy_grant(identity, lower) }));
                         copies.removals.push(RemovalCopy {
                             identity,
-                            kept_role: old.role,
+                            kept_role,
                             source: canceller.id,
                             cause_key,
                             is_departure: author == identity && canceller.is_direct,

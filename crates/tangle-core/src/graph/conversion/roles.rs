@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::compose::Lateness;
-use crate::{ControlField, Graph, IdentityId, Kind, Member, PostId, PublicKey, Role, visit_past_faults};
+use crate::{
+    ControlField, Graph, IdentityId, Kind, PostId, PublicKey, Role, TangleId, VerifiedPost, visit_past_faults,
+};
 
 /// The grants of all members but the owner. A sparse grant is merged into its dense one.
 #[derive(Default)]
@@ -54,6 +56,19 @@ pub(super) struct CancellerSummary {
     pub is_late: bool,
     /// Whether its key is revoked, and no notice has decided yet whether it is late.
     pub awaits_notice: bool,
+}
+
+/// A grant or a `revoke` in a successor.
+pub struct IssuedChange {
+    pub id: PostId,
+    author: IdentityId,
+    subject: IdentityId,
+    /// `None` for a `revoke`.
+    granted_role: Option<Role>,
+    /// The ID by which a copy names it.
+    dense_id: PostId,
+    /// The post of the predecessor that it copies.
+    source: Option<PostId>,
 }
 
 impl GrantSummary {
@@ -170,28 +185,77 @@ impl Graph {
         }
     }
 
-    /// Lists the grants that `author` has signed, each with its subject and role, and with the ID of its dense post unless that
-    /// is a copy.
-    pub fn list_issued_grants(&self, author: &IdentityId) -> Vec<(PostId, Member, Option<PostId>)> {
-        let describe_grant = |index: u32| {
+    /// Lists the grants and the `revoke` posts that `author` has signed in a successor.
+    pub fn list_issued_changes(&self, author: &IdentityId) -> Vec<IssuedChange> {
+        let describe_change = |index: u32| {
             let post = self.get_control_post(index)?;
-            let Kind::Grant { identities, role } = post.kind() else { return None };
-            let dense_post = self.get_control_post(self.get_original_grant(index))?;
-            let original = ControlField::Source.find_id(dense_post).is_none().then(|| dense_post.id());
-            Some((post.id(), Member { identity: identities[0], role: *role }, original))
+            let (subject, granted_role, dense_post) = match post.kind() {
+                Kind::Grant { identities, role } => {
+                    (identities[0], Some(*role), self.get_control_post(self.get_original_grant(index))?)
+                }
+                Kind::Revoke { identities, .. } if identities[0] != *author => (identities[0], None, post),
+                _ => return None,
+            };
+            let (dense_id, source) = (dense_post.id(), ControlField::Source.find_id(dense_post));
+            Some(IssuedChange { id: post.id(), author: *author, subject, granted_role, dense_id, source })
         };
-        self.iterate_posts_by(author).take_while(|_| self.has_been_admin(author)).filter_map(describe_grant).collect()
+        self.iterate_posts_by(author).take_while(|_| self.has_been_admin(author)).filter_map(describe_change).collect()
     }
 
-    /// Tells whether the past of entry `index` has a copy of `original`, a grant to `identity` in the other tangle.
-    pub fn has_copy_before(&self, index: u32, identity: &IdentityId, original: &PostId) -> bool {
-        let find_source = |copy: u32| ControlField::Source.find_id(self.get_control_post(copy)?);
-        let mut changes = self.list_role_changes(identity).into_iter();
-        changes.any(|copy| find_source(copy) == Some(*original) && self.is_in_past(copy, index))
+    /// Tells whether `change` stands despite entry `removal` of this predecessor, which has ended its author's role: the
+    /// removal has seen it, or its author has signed it here too, under a later grant.
+    pub fn is_change_upheld(&self, removal: u32, change: &IssuedChange) -> bool {
+        let is_partner = |&index: &u32| {
+            self.get_control_post(index).is_some_and(|post| {
+                Some(post.id()) == change.source || ControlField::Source.find_id(post) == Some(change.dense_id)
+            })
+        };
+        let partners = Vec::from_iter(self.list_role_changes(&change.subject).into_iter().filter(is_partner));
+        let is_partner_seen = partners.iter().any(|&index| self.is_in_past(index, removal));
+        let is_seen = match change.granted_role {
+            // The role that the removal saw may have ended in the successor before the grant.
+            Some(role) => {
+                self.find_role_before(removal, &change.subject) >= Some(role)
+                    && (change.source.is_some() || is_partner_seen)
+            }
+            // A copy repeats another admin's decision.
+            None => change.source.is_some() || is_partner_seen,
+        };
+        is_seen
+            || partners
+                .iter()
+                .any(|&index| self.is_in_past(removal, index) && self.get_author(index).0 == change.author)
+    }
+
+    /// Lists the `revoke` posts of this predecessor that name `identity`, that are no copies, and that `issuer` had not seen when it signed
+    /// an invite at `timestamp` in `successor`. The issuer shows what it has seen by a post here, in the invite's commit.
+    pub fn list_unseen_removals(
+        &self,
+        identity: &IdentityId,
+        successor: &TangleId,
+        (issuer, timestamp): ((IdentityId, PublicKey), u64),
+    ) -> Vec<&VerifiedPost> {
+        let is_original = |post: &&VerifiedPost| {
+            matches!(post.kind(), Kind::Revoke { .. }) && ControlField::Source.find_id(post).is_none()
+        };
+        let is_unseen = |&removal: &u32| {
+            let names_successor = |post: &&VerifiedPost| {
+                Some(post.identity()) == self.get_owner() && ControlField::Successor.find_id(post) == Some(*successor)
+            };
+            let notice = self.iterate_control_posts(0..self.len()).find(names_successor);
+            let issuer_posts = self.iterate_posts_by(&issuer.0).filter(|&index| {
+                index >= removal && self.get_author(index) == issuer && self.get_timestamp(index) <= timestamp
+            });
+            let mut observers = notice.and_then(|post| self.get_index(&post.id())).into_iter().chain(issuer_posts);
+            !observers.any(|observer| observer == removal || self.is_in_past(removal, observer))
+        };
+        let changes = self.list_role_changes(identity).into_iter();
+        let originals = changes.filter(|&index| self.get_control_post(index).filter(is_original).is_some());
+        originals.filter(is_unseen).filter_map(|index| self.get_control_post(index)).collect()
     }
 
     /// Returns the highest role of `identity` that is live in the past of entry `index`.
-    pub fn find_role_before(&self, index: u32, identity: &IdentityId) -> Option<Role> {
+    fn find_role_before(&self, index: u32, identity: &IdentityId) -> Option<Role> {
         let (authority, history) = (&self.authority, self.get_history(index));
         let grant =
             authority.find_highest_grant(authority.iterate_grants(&self.tangle, &identity.0, history), history)?;

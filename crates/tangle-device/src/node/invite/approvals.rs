@@ -3,12 +3,12 @@
 //! Every admin's device stores them, and leaves them in their mailbox. The device on which an admin approves one answers it
 //! like any other request, so the grant has that admin's signature. A decline is a post, so that all devices give it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tangle_core::{Graph, IdentityId, PublicKey, Role, TangleId};
+use tangle_core::{IdentityId, PublicKey, Role, TangleId};
 use tangle_store::Store;
 use tangle_sync::Time;
 
@@ -105,24 +105,22 @@ impl Approvals {
         messages
     }
 
-    /// Fails if the invite of `record` cannot admit the people of `keys` as well as those whose approvals await a use.
-    fn check_unspent_uses(&self, record: &InviteRecord, keys: &[ApplicationKey]) -> Result<()> {
-        let approved = self.iterate_invite(record.compute_id()).filter(|application| application.is_approved);
-        let identities = approved.map(|application| &application.key).chain(keys).map(|(_, identity)| *identity);
-        let approval_count = BTreeSet::from_iter(identities).difference(&record.admitted).count();
-        let unspent_count = record.terms.max_use_count.saturating_sub(record.count_uses()) as usize;
-        if approval_count > unspent_count {
-            let invite = record.format_short_id();
-            return Err(ModerationError::TooFewInviteUses { invite, unspent_count, approval_count }.into());
-        }
-        Ok(())
-    }
-
     fn iterate_invite(&self, id: InviteId) -> impl Iterator<Item = &Application> {
         let [first, last] =
             [[0; 32], [u8::MAX; 32]].map(|bytes| ((id, IdentityId::from_bytes(bytes)), PublicKey(bytes)));
         self.0.range(first..=last).map(|(_, (_, application))| application)
     }
+}
+
+/// Fails if the invite of `record` cannot admit all people of `keys`.
+fn check_unspent_uses(record: &InviteRecord, keys: &[ApplicationKey]) -> Result<()> {
+    let approval_count = keys.iter().filter(|(_, identity)| !record.admitted.contains(identity)).count();
+    let unspent_count = record.terms.max_use_count.saturating_sub(record.count_uses()) as usize;
+    if approval_count > unspent_count {
+        let invite = record.format_short_id();
+        return Err(ModerationError::TooFewInviteUses { invite, unspent_count, approval_count }.into());
+    }
+    Ok(())
 }
 
 fn get_person_range(key: ApplicationKey) -> RangeInclusive<(ApplicationKey, PublicKey)> {
@@ -187,7 +185,7 @@ impl DeviceNode {
         let (context, invites) = (&mut self.context, &mut self.invites);
         for keys in keys.chunk_by(|first, second| first.0 == second.0).filter(|_| is_approved) {
             let record = invites.ledger.refresh_record(context, keys[0].0)?;
-            invites.answerer.approvals.check_unspent_uses(record, keys)?;
+            check_unspent_uses(record, keys)?;
         }
         for keys in keys.chunk_by(|first, second| first.0 == second.0).filter(|_| !is_approved) {
             for keys in keys.chunks(TAGS_PER_POST) {
@@ -214,16 +212,15 @@ impl DeviceNode {
         let ids = ledger.iterate_feed_records(feed).map(|(id, _)| id);
         for id in Vec::from_iter(ids.filter(|id| approvals.iterate_invite(*id).next().is_some())) {
             let record = ledger.refresh_record(context, id)?;
-            let has_ended = |graph: &Graph, Application { key: (_, identity), reply_key, .. }: &Application| {
-                graph.get_role(identity) >= Some(record.terms.role)
-                    || is_excluded(graph, record, identity)
-                    || record.is_declined(identity)
-                    || record.cancelled_keys.contains(reply_key)
-            };
-            let ended = context.get_store_mut().read_uncommitted_graph(&feed, |graph| {
-                let ended = approvals.iterate_invite(id).filter(|application| has_ended(graph, application));
-                Vec::from_iter(ended.map(|application| (application.key, application.reply_key)))
-            })?;
+            let (store, mut ended) = (context.get_store_mut(), Vec::new());
+            for &Application { key: key @ (_, identity), reply_key, .. } in approvals.iterate_invite(id) {
+                let has_ended = store.read_uncommitted_graph(&feed, |graph| graph.get_role(&identity))?
+                    >= Some(record.terms.role)
+                    || is_excluded(store, record, &identity)?
+                    || record.is_declined(&identity)
+                    || record.cancelled_keys.contains(&reply_key);
+                ended.extend(has_ended.then_some((key, reply_key)));
+            }
             ended.iter().for_each(|(key, reply_key)| approvals.end_application(context, key, reply_key));
             let is_open = record.get_state(now_ms) == InviteState::Open;
             for application in approvals.iterate_invite(id).filter(|application| is_open && !application.is_approved) {

@@ -205,9 +205,10 @@ fn decide_request(
         tag: request_tag,
         ..
     } = verified;
-    let (role, is_excluded, departures) = context.get_store_mut().read_uncommitted_graph(&record.feed, |graph| {
-        (graph.get_role(&identity), is_excluded(graph, record, &identity), list_departures(graph, &identity))
-    })?;
+    let is_excluded = is_excluded(context.get_store_mut(), record, &identity)?;
+    let (role, departures) = context
+        .get_store_mut()
+        .read_uncommitted_graph(&record.feed, |graph| (graph.get_role(&identity), list_departures(graph, &identity)))?;
     let (tag, has_use) = (compute_person_tag(&record.compute_id(), &identity), record.admitted.contains(&identity));
     let decision = use_state.decide_use(&tag, has_use);
     let refusal = match record.state {

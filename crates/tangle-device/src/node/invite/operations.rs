@@ -51,6 +51,12 @@ impl DeviceNode {
         record.declined_tags = options.needs_approval.then(Default::default);
         let invite = record.describe_invite(now_ms, text);
         self.invites.ledger.announce_invite(&mut self.context, now, record)?;
+        if let Some(predecessor) = self.get_successors().find_predecessor(&feed) {
+            // This post shows which of the predecessor's removals the invite has seen, so it needs the invite's time.
+            self.run_step(now, predecessor, "anchor an invite", move |node, _| {
+                node.context.link_identity_log(now, predecessor)
+            });
+        }
         self.invites.sharing.schedule_feed(feed, true);
         self.propagate_changes(now);
         Ok(invite)
@@ -68,14 +74,13 @@ impl DeviceNode {
         for id in Vec::from_iter(records.map(|(id, _)| id)) {
             let record = ledger.refresh_record(context, id)?;
             let mut invite = record.describe_invite(now_ms, record.ticket.as_ref().map(FeedTicket::encode));
-            if invite.state == InviteState::Open {
-                invite.unconfirmed_identities = context.get_store_mut().read_graph(&feed, |graph| {
-                    let identities = record.unconfirmed_identities.iter().copied();
-                    let may_join = |identity: &_| {
-                        graph.get_role(identity) < Some(invite.role) && !is_excluded(graph, record, identity)
-                    };
-                    identities.filter(may_join).collect()
-                })?;
+            let store = context.get_store_mut();
+            for identity in record.unconfirmed_identities.iter().filter(|_| invite.state == InviteState::Open) {
+                if store.read_graph(&feed, |graph| graph.get_role(identity))? < Some(invite.role)
+                    && !is_excluded(store, record, identity)?
+                {
+                    invite.unconfirmed_identities.push(*identity);
+                }
             }
             invites.push(invite);
         }

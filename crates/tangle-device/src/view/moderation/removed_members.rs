@@ -29,9 +29,11 @@ pub(crate) struct ReinstatementPlan {
 }
 
 /// Returns the role of a reinstatement and the time of the removal, if an admin has removed `identity` since its last grant.
-fn describe_removal(graph: &Graph, identity: &IdentityId) -> Option<(Role, u64)> {
+/// With `includes_departures`, leaving counts too.
+fn describe_removal(graph: &Graph, identity: &IdentityId, includes_departures: bool) -> Option<(Role, u64)> {
     let describe_revocation = |index| {
-        let post = graph.get_control_post(index).filter(|post| !post.is_departure_of(identity))?;
+        let post =
+            graph.get_control_post(index).filter(|post| includes_departures || !post.is_departure_of(identity))?;
         let names_member = matches!(post.kind(), Kind::Revoke { identities, .. } if identities.contains(identity));
         names_member.then_some((index, post.header().timestamp))
     };
@@ -56,16 +58,17 @@ struct Absence {
 }
 
 /// Returns the present absence of `identity`, or the last one if it has a role again.
-fn find_absence(graph: &Graph, identity: &IdentityId) -> Option<Absence> {
+fn find_absence(graph: &Graph, identity: &IdentityId, includes_departures: bool) -> Option<Absence> {
     let Some(role) = graph.get_role(identity) else {
-        let (role, _) = describe_removal(graph, identity)?;
+        let (role, _) = describe_removal(graph, identity, includes_departures)?;
         return Some(Absence { role, revocation_index: find_removal(graph, identity)?, grant_index: None });
     };
     let compare = |left: &u32, right: &u32| graph.compare_display_order(*left, *right);
     let (mut revocations, grants) = partition_role_changes(graph, identity);
     revocations.retain(|&index| {
         graph.get_control_post(index).is_some_and(|post| {
-            matches!(post.kind(), Kind::Revoke { kept_role: None, .. }) && !post.is_departure_of(identity)
+            matches!(post.kind(), Kind::Revoke { kept_role: None, .. })
+                && (includes_departures || !post.is_departure_of(identity))
         })
     });
     let last = revocations.iter().copied().max_by(compare)?;
@@ -98,7 +101,9 @@ impl DeviceNode {
                     _ => &[],
                 });
                 let subjects = BTreeSet::from_iter(subjects.copied()).into_iter();
-                Vec::from_iter(subjects.filter_map(|identity| Some((identity, describe_removal(graph, &identity)?))))
+                Vec::from_iter(
+                    subjects.filter_map(|identity| Some((identity, describe_removal(graph, &identity, false)?))),
+                )
             })?;
             let mut members = Vec::new();
             for (identity, (role, removed_ms)) in removals {
@@ -119,13 +124,23 @@ impl DeviceNode {
     /// Covers both tangles of a converted feed.
     pub(crate) fn plan_reinstatement(&mut self, feed: TangleId, identity: IdentityId) -> Result<ReinstatementPlan> {
         let is_not_removed = |error: &Error| matches!(error, Error::Moderation(ModerationError::NotRemoved { .. }));
-        let result = self.plan_tangle_reinstatement(feed, identity);
+        let result = self.plan_tangle_reinstatement(feed, identity, None);
         let [predecessor, _] = self.list_feed_tangles(feed)[..] else { return result };
+        // The removal of a person who has left is not copied to the successor, although its purge applies there.
+        let removed_ms = self.get_store_mut().read_graph(&predecessor, |graph| {
+            find_absence(graph, &identity, false).map(|absence| graph.get_timestamp(absence.revocation_index))
+        })?;
+        let result = match result {
+            Err(error) if is_not_removed(&error) && removed_ms.is_some() => {
+                self.plan_tangle_reinstatement(feed, identity, removed_ms)
+            }
+            result => result,
+        };
         if result.as_ref().is_err_and(|error| !is_not_removed(error)) {
             return result;
         }
         // The person may have had a role in only one of the tangles.
-        match (result, self.plan_tangle_reinstatement(predecessor, identity)) {
+        match (result, self.plan_tangle_reinstatement(predecessor, identity, None)) {
             (Ok(plan), Ok(earlier)) => Ok(ReinstatementPlan {
                 role: plan.role,
                 removals: [earlier.removals, plan.removals].concat(),
@@ -136,14 +151,21 @@ impl DeviceNode {
         }
     }
 
-    fn plan_tangle_reinstatement(&mut self, feed: TangleId, identity: IdentityId) -> Result<ReinstatementPlan> {
+    /// With `removed_ms`, the timestamp of a removal in the predecessor, the person's absence from `feed` may be a departure.
+    fn plan_tangle_reinstatement(
+        &mut self,
+        feed: TangleId,
+        identity: IdentityId,
+        removed_ms: Option<u64>,
+    ) -> Result<ReinstatementPlan> {
         self.check_admin(feed)?;
         self.read_feed(feed, |reader| {
-            let absence = reader.read_graph(|graph| find_absence(graph, &identity))?;
+            let absence = reader.read_graph(|graph| find_absence(graph, &identity, removed_ms.is_some()))?;
             let Absence { role, revocation_index, grant_index } =
                 absence.ok_or(ModerationError::NotRemoved { identity })?;
             let is_selected = |graph: &Graph, change: &Change| {
                 change.kind == ChangeKind::Remove
+                    && removed_ms.is_none_or(|removed_ms| graph.get_timestamp(change.index) >= removed_ms)
                     && graph.compare_display_order(change.index, revocation_index).is_gt()
                     && grant_index.is_none_or(|grant| graph.compare_display_order(change.index, grant).is_lt())
             };

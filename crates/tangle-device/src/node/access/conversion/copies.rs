@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::Rng;
-use tangle_core::{ConversionPlan, GrantCopy, Graph, Member, PostId, RemovalCopy, Role, RoleCopies, TangleId};
+use tangle_core::{ConversionPlan, GrantCopy, Graph, PostId, RemovalCopy, Role, RoleCopies, TangleId};
 use tangle_sync::Time;
 
 use super::{Link, LinkState};
@@ -40,26 +40,20 @@ pub(super) fn sign_grant_copies(
     context.insert_composition(grants).map(drop)
 }
 
-/// Lists the grants in `successor` that the subjects of `copies` have signed, and that the original removals had not seen.
-fn list_dropped_grants(
+/// Lists the grants and removals in `successor` that the subjects of `copies` have signed, and that the original removals had not seen.
+fn list_dropped_changes(
     context: &mut Context,
     [predecessor, successor]: [TangleId; 2],
     copies: &[RemovalCopy],
 ) -> Result<BTreeSet<PostId>> {
     let (store, mut ids) = (context.get_store_mut(), BTreeSet::new());
     for copy in copies {
-        let grants = store.read_uncommitted_graph(&successor, |graph| graph.list_issued_grants(&copy.identity))?;
+        let changes = store.read_uncommitted_graph(&successor, |graph| graph.list_issued_changes(&copy.identity))?;
         ids.extend(store.read_uncommitted_graph(&predecessor, |graph| {
             let removal = graph.get_index(&copy.source);
-            // The role that the removal saw may have ended in the successor before the grant.
-            let is_seen = |Member { identity, role }: &Member, original: &Option<PostId>| {
-                removal.is_some_and(|index| {
-                    graph.find_role_before(index, identity) >= Some(*role)
-                        && original.is_none_or(|original| graph.has_copy_before(index, identity, &original))
-                })
-            };
-            let unseen_grants = grants.iter().filter(|(_, member, original)| !is_seen(member, original));
-            Vec::from_iter(unseen_grants.map(|(id, ..)| *id))
+            let dropped =
+                changes.iter().filter(|change| !removal.is_some_and(|index| graph.is_change_upheld(index, change)));
+            Vec::from_iter(dropped.map(|change| change.id))
         })?);
     }
     Ok(ids)
@@ -104,7 +98,7 @@ impl DeviceNode {
         conversions.store_link(self.context.get_store_mut(), predecessor, link);
         // Removals go first, in either tangle.
         if !plan.successor.removals.is_empty() || plan.predecessor.removals.is_empty() && !plan.successor.is_empty() {
-            let dropped_ids = list_dropped_grants(&mut self.context, tangles, &plan.successor.removals)?;
+            let dropped_ids = list_dropped_changes(&mut self.context, tangles, &plan.successor.removals)?;
             return self.sign_batch(now, (successor, predecessor), plan.successor, &dropped_ids);
         }
         self.sign_batch(now, (predecessor, successor), plan.predecessor, &BTreeSet::new())
