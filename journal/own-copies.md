@@ -33,6 +33,6 @@ So the device asks for retained bytes only in its requests for files, and stores
 
 ## What remains
 
-- A device that gets no deletion within the homes' period has the text without the files, and a restore needs both.
-- A leave deletes the feed on every device, and a full disk deletes a large unfollowed one. A thief's later deletion then has only the homes' period.
+- A device that gets no deletion within the homes' period has the text without the files, and an undo restores only that.
+- A full disk deletes a large unfollowed feed. A thief's later deletion then has only the homes' period.
 - Texts of the person's other keys that 5e1c89f8 has evicted return only with a read or a follow.

@@ -1,4 +1,3 @@
-# Expected failure: Ana still sees the earlier name
 # Variants: --unfollowed
 """A new display name never reaches a feed that the renaming device did not follow at that moment.
 

@@ -1,4 +1,3 @@
-# Expected failure: the saved post is deleted, expected original
 """A thief's deletion of a post with a file becomes final if the author's other device is off for the homes' whole period.
 
 That device retains the text, and fetches the file only when it gets the deletion. A restore needs both.

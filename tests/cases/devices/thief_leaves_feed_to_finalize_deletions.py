@@ -1,4 +1,3 @@
-# Expected failure: 5 of 5 saved posts have no text
 """A stolen `manage` device that leaves a feed makes the person's other devices erase their copies of deleted posts.
 
 Steps, with a retention period of 3 s instead of 7 days on the relays and the phone:

@@ -1,4 +1,3 @@
-# Expected failure: the undo has republished the thief's post
 """After a recovery, `undo --yes` republishes a thief's post that the owner had deleted.
 
 Steps: a stolen `manage` laptop posts a scam. Ana revokes it and deletes the post on her phone. She then recovers with

@@ -49,7 +49,10 @@ pub async fn list_revoked_changes(
         total_count += count;
     }
     let earlier_change_count = total_count.saturating_sub(changes.len()) as u64;
-    Ok(Json(RevokedChangeList { changes: convert_all(changes), earlier_change_count, unsynced_feeds }))
+    let (disputed_changes, changes): (Vec<_>, Vec<_>) =
+        changes.into_iter().partition(|change| change.is_disputed && filter.key.is_none());
+    let (changes, disputed_changes) = (convert_all(changes), convert_all(disputed_changes));
+    Ok(Json(RevokedChangeList { changes, disputed_changes, earlier_change_count, unsynced_feeds }))
 }
 
 /// Undoes changes by signing new ones: all of them or none, except those whose earlier texts or files are unreachable.
@@ -60,6 +63,7 @@ pub async fn undo_changes(caller: Caller, JsonBody(request): JsonBody<ReversalRe
     Ok(Json(Reversal {
         change_count: report.value_count as u64,
         missing_text_count: report.absent_posts.len() as u64,
+        missing_file_count: report.missing_file_count as u64,
         has_remaining_edits: !report.absent_texts.is_empty(),
         remaining_ids: format_ids(&report.deferred_ids),
     }))

@@ -22,6 +22,10 @@ pub struct RevokedChangeQuery {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct RevokedChangeList {
     pub changes: Vec<RevokedChange>,
+    /// The deletions and hidings of the person's posts whose own keys were already revoked. Undoing one may publish a thief's
+    /// post again. With `key`, they are in `changes`.
+    #[serde(default)]
+    pub disputed_changes: Vec<RevokedChange>,
     /// The further changes that an earlier `since` would list.
     #[serde(default)]
     pub earlier_change_count: u64,
@@ -72,6 +76,9 @@ pub struct Reversal {
     pub change_count: u64,
     /// The posts that stay deleted or removed, because no retained copy was reachable.
     pub missing_text_count: u64,
+    /// The restored posts that lack a file, of which no copy was reachable.
+    #[serde(default)]
+    pub missing_file_count: u64,
     /// Whether some of the edits stay in effect, because the device lacks the earlier texts.
     pub has_remaining_edits: bool,
     /// The IDs of those edits, deletions and removals.

@@ -56,7 +56,8 @@ async function runSearch({ query, state }) {
   const response = await callApi("GET", `/revoked-changes${query}`).catch(console.warn);
   const endTime = performance.now();
   const isSettled = previous?.state === state && response?.unsynced_feeds.length === 0;
-  const changes = response?.changes ?? previous?.changes ?? [];
+  const markDisputed = (/** @type {RevokedChange} */ change) => ({ ...change, isDisputed: true });
+  const changes = response?.changes.concat(response.disputed_changes.map(markDisputed)) ?? previous?.changes ?? [];
   initialResults.set(query, {
     state: response && state,
     stateTime: isSettled ? previous.stateTime : endTime,

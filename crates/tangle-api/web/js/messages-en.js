@@ -306,6 +306,10 @@ export const english = {
   recentChangesByPerson: (name, count) =>
     `Recent changes to posts by ${name}, whose device or admin role was then revoked: ${count}.`,
   keepWarning: "The deleted and removed posts among them are erased for good after 7 days, unless set otherwise.",
+  disputedChanges:
+    "These took down posts of a device that was already revoked. Undoing them may show a thief's posts again.",
+  /** @type {(count: number) => string} */
+  missingRestoredFiles: (count) => `Restored posts that lack a file, which no reachable relay or device has: ${count}.`,
   undoChanges: "Undo them",
   undoIncomplete: "Not everything was undone",
   remainingEdits: (/** @type {number} */ count) =>

@@ -256,6 +256,8 @@ export const chinese = {
   recentChanges: (device, count) => `已撤销的 ${device} 最近进行了 ${count} 次编辑、删除或隐藏。`,
   recentChangesByPerson: (name, count) => `${name} 最近对帖子做了 ${count} 次更改，之后其设备或管理员角色被撤销。`,
   keepWarning: "其中被删除或移除的帖子将在 7 天后永久清除，除非另有设置。",
+  disputedChanges: "这些操作撤下的帖子来自当时已被撤销的设备。还原后，盗用者的帖子可能会重新显示。",
+  missingRestoredFiles: (count) => `${count} 个已还原的帖子缺少文件，可连接的中继和设备上都没有。`,
   undoChanges: "全部还原",
   undoIncomplete: "未能全部还原",
   remainingEdits: (count) => `有 ${count} 项更改仍然有效，因为此设备没有之前的正文。请在能连上中继时再次还原。`,

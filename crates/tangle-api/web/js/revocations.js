@@ -33,22 +33,24 @@ export async function refreshChangeBanners(status, feeds) {
     revokedKeys.map(({ key }) => key),
   );
   /** @type {(change: RevokedChange) => KeyChanges} */
-  const createGroup = ({ key, identity, author_name }) => {
+  const createGroup = ({ key, identity, author_name, isDisputed }) => {
     const [keyChanges, device] = [
-      changes.filter((change) => change.key === key),
+      changes.filter((change) => change.key === key && change.isDisputed === isDisputed),
       revokedKeys.find((device) => device.key === key),
     ];
+    const text = device
+      ? messages.recentChanges(isolateText(getDeviceName(device)), keyChanges.length)
+      : messages.recentChangesByPerson(isolateText(author_name), keyChanges.length);
     return {
       key,
-      text: device
-        ? messages.recentChanges(isolateText(getDeviceName(device)), keyChanges.length)
-        : messages.recentChangesByPerson(isolateText(author_name), keyChanges.length),
+      text: isDisputed ? `${text} ${messages.disputedChanges}` : text,
       ids: keyChanges.map(({ id }) => id),
       isOwn: identity === status.identity,
       hasErasures: keyChanges.some(({ kind }) => kind === "delete" || kind === "remove"),
     };
   };
-  changeGroups = [...new Map(changes.map((change) => [change.key, change])).values()].map(createGroup);
+  const lastChanges = new Map(changes.map((change) => [`${change.key} ${change.isDisputed}`, change]));
+  changeGroups = [...lastChanges.values()].map(createGroup);
   const keptIds = new Set(listKeptIds());
   const groups = changeGroups.filter(({ ids }) => ids.some((id) => !keptIds.has(id)));
   renderIfChanged(changeBanners, groups, () =>
@@ -67,11 +69,12 @@ function renderKeepButton({ text, ids, hasErasures }) {
   );
 }
 
-/** @param {{missing_text_count: number, remaining_ids: string[]}} reversal */
-function reportIncompleteUndo({ missing_text_count, remaining_ids }) {
+/** @param {{missing_text_count: number, missing_file_count: number, remaining_ids: string[]}} reversal */
+function reportIncompleteUndo({ missing_text_count, missing_file_count, remaining_ids }) {
   const problems = [
     remaining_ids.length > 0 && html("p", {}, messages.remainingEdits(remaining_ids.length)),
     missing_text_count > 0 && html("p", {}, messages.missingRestoredTexts(missing_text_count)),
+    missing_file_count > 0 && html("p", {}, messages.missingRestoredFiles(missing_file_count)),
   ];
   if (problems.some(Boolean)) openDialog(messages.undoIncomplete, ...problems);
 }

@@ -169,6 +169,8 @@ export interface KeyRevocation {
 }
 
 export interface RevokedChange {
+  /** Set by the page for those of `disputed_changes`. */
+  isDisputed?: true;
   id: string;
   key: string;
   kind: "edit" | "restore" | "delete" | "show" | "hide" | "remove";

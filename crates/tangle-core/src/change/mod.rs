@@ -95,6 +95,19 @@ impl Change {
         graph.is_concurrent_with_loss_of_role(self.index, self.kind.get_value().get_required_role())
     }
 
+    /// Returns whether it is a deletion, and neither it nor a departure of its author from the feed has seen the other.
+    pub fn is_deletion_concurrent_with_departure(&self, graph: &Graph) -> bool {
+        let author = graph.get_author(self.index).0;
+        let is_concurrent_departure = |index: u32| {
+            graph.get_control_post(index).is_some_and(|post| post.is_departure_of(&author))
+                && !graph.has_seen(index, self.index)
+                && !graph.is_in_past(index, self.index)
+        };
+        self.kind == ChangeKind::Delete
+            && graph.get_cancelled_proofs(self.index, None).is_role_cancelled
+            && graph.list_role_changes(&author).into_iter().any(is_concurrent_departure)
+    }
+
     /// Returns whether the past of `observer`, or else the whole log, cancels its key or, for visibility, its role.
     pub fn is_signer_revoked(&self, graph: &Graph, observer: Option<u32>) -> bool {
         let proofs = graph.get_cancelled_proofs(self.index, observer);

@@ -92,7 +92,13 @@ impl Device {
         let repetition =
             self.call_and_commit(move |node, now| node.undo_changes(now, &ids)).await.map_err(mark_pending)?;
         let restored_posts = [report.restored_posts, repetition.restored_posts].concat();
-        Ok(UndoReport { value_count: report.value_count + repetition.value_count, restored_posts, ..repetition })
+        let missing_file_count = report.missing_file_count + repetition.missing_file_count;
+        Ok(UndoReport {
+            value_count: report.value_count + repetition.value_count,
+            restored_posts,
+            missing_file_count,
+            ..repetition
+        })
     }
 
     /// Runs `sign` once the requested `posts`, which ascend, have arrived or no more of them does. It then erases what was

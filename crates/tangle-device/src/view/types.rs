@@ -186,6 +186,9 @@ pub struct RevokedChange {
     pub key: PublicKey,
     pub timestamp: u64,
     pub is_concurrent_with_revocation: bool,
+    /// Whether it has erased or hidden a post of the same person whose key was revoked by then. Only the person can tell which
+    /// of the two keys was the thief's.
+    pub is_disputed: bool,
 }
 
 /// The result of [`DeviceNode::undo_changes`](crate::DeviceNode::undo_changes).
@@ -199,8 +202,10 @@ pub struct UndoReport {
     pub absent_texts: Vec<(TangleId, PostId)>,
     /// The posts whose deletions or removals were undone, with their feeds.
     pub restored_posts: Vec<(TangleId, PostId)>,
-    /// The posts that stay erased, because the device lacks their texts or files. `deferred_ids` has their changes.
+    /// The posts that stay erased, because the device lacks their texts, or files that the homes may have. `deferred_ids` has their changes.
     pub absent_posts: Vec<(TangleId, PostId)>,
+    /// How many of `restored_posts` lack a file, which neither this device nor the homes have.
+    pub missing_file_count: usize,
 }
 
 /// Where the text of a deleted or removed post can still be.

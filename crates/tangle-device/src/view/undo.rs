@@ -99,6 +99,8 @@ impl DeviceNode {
     /// for which this defers a change.
     pub fn undo_changes(&mut self, now: Time, ids: &[PostId]) -> Result<UndoReport> {
         let mut report = UndoReport::default();
+        let current_feeds =
+            BTreeSet::from_iter(self.list_feeds_with_posts().into_iter().filter(|feed| self.is_tangle_current(feed)));
         report.value_count = self.replace_changes(now, ids, |reader, replacement| {
             let Replacement { target_index, winner, other_changes, selected_ids, .. } = replacement;
             let value = winner.kind.get_value();
@@ -116,12 +118,18 @@ impl DeviceNode {
             };
             let mut draft = reader.draft_change(target_index, kind, text)?;
             if reader.is_restoring(&replacement)? {
-                if !reader.context.get_store_mut().has_all_bytes(&reader.feed, target_index)? {
+                let store = reader.context.get_store_mut();
+                let has_all_bytes = store.has_all_bytes(&reader.feed, target_index)?;
+                // A holder that is away serves its files again once it has the restored text.
+                let is_restorable = has_all_bytes
+                    || current_feeds.contains(&reader.feed) && store.has_text_bytes(&reader.feed, target_index)?;
+                if !is_restorable {
                     report.deferred_ids.extend(selected_ids);
                     report.absent_posts.push((reader.feed, draft.target));
                     return Ok(None);
                 }
                 report.restored_posts.push((reader.feed, draft.target));
+                report.missing_file_count += usize::from(!has_all_bytes);
             }
             if let Some(previous) = previous {
                 draft.records = encode_repetition(reader.get_original_id(previous)?, selected_ids);
@@ -206,7 +214,12 @@ impl FeedReader<'_> {
             result => result?,
         }
         let changes = self.list_changes(target_index)?.into_iter().filter(|change| change.kind.get_value() == value);
-        changes.filter_map(|change| self.describe_revoked_change(target_index, change, review).transpose()).collect()
+        let changes =
+            changes.filter_map(|change| self.describe_revoked_change(target_index, change, review).transpose());
+        let (mut changes, is_disputed) =
+            (changes.collect::<Result<Vec<_>>>()?, self.is_disputed(target_index, winner)?);
+        changes.iter_mut().for_each(|change| change.is_disputed = is_disputed);
+        Ok(changes)
     }
 
     /// Returns `None` unless the signer of `change` is revoked and `review` selects it.
@@ -229,6 +242,7 @@ impl FeedReader<'_> {
                 key,
                 timestamp: graph.get_timestamp(change.index),
                 is_concurrent_with_revocation: change.is_labelled(graph),
+                is_disputed: false,
             }
         })?;
         if !self.is_signer_revoked(change)? || !review.is_selected(&description, change.index) {

@@ -151,6 +151,7 @@ impl DeviceNode {
                     // An earlier restore that is still fetching must not override this change.
                     reader.context.get_store_mut().cancel_retained_requests(&feed, &[target].into());
                     reader.is_signer_revoked(winner)?
+                        || reader.read_graph(|graph| winner.is_deletion_concurrent_with_departure(graph))?
                 }
                 (ChangeKind::Delete, None) => true,
                 (ChangeKind::Restore, _) => outcome.is_deleted() || is_restore,

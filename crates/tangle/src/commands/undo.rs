@@ -1,5 +1,6 @@
 //! `tangle undo`.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use jiff::Timestamp;
@@ -82,7 +83,11 @@ pub async fn run(args: Args, context: &Context) -> anyhow::Result<()> {
             if session.device.is_some() && !list.changes.is_empty() {
                 wait_for_upload(session).await?;
             }
-            format!("Undid {}.", format_count((list.changes.len() - reversal.remaining_ids.len()) as u64, "change"))
+            let count = format_count((list.changes.len() - reversal.remaining_ids.len()) as u64, "change");
+            match reversal.missing_file_count {
+                0 => format!("Undid {count}."),
+                post_count => format!("Undid {count}. No reachable relay or device has all files of {}.", format_count(post_count, "restored post")),
+            }
         } else if args.confirm {
             let Confirmation { change_count } = session.client.post("/v1/confirmations", &request).await?;
             format!("Confirmed {}.", format_count(change_count, "erasure"))
@@ -114,11 +119,23 @@ fn format_changes(list: &RevokedChangeList, outcome: &str) -> String {
     let mut text = if !list.changes.is_empty() {
         let table = format_table(["TIME", "CHANGE", "POST", "BY", "KEY"], list.changes.iter().map(format_change));
         format!("{table}\n{outcome}")
+    } else if !list.disputed_changes.is_empty() {
+        "Found no change that is safe to undo.".to_owned()
     } else if list.earlier_change_count == 0 && list.unsynced_feeds.is_empty() {
         "No revoked device or admin has a change in effect that you can undo.".to_owned()
     } else {
         "Found no change in this period.".to_owned()
     };
+    let mut disputed_counts = BTreeMap::<&str, u64>::new();
+    list.disputed_changes.iter().for_each(|change| *disputed_counts.entry(&change.key).or_default() += 1);
+    for (key, count) in disputed_counts {
+        text += &format!(
+            "\nNot included: {} with which key {} took down posts of a device that was already revoked, and may have been a \
+             thief's. If that key was the thief's, add --key {key}",
+            format_count(count, "change"),
+            shorten_id(key),
+        );
+    }
     if list.earlier_change_count > 0 {
         text +=
             &format!("\nAn earlier --since lists up to {}.", format_count(list.earlier_change_count, "further change"));

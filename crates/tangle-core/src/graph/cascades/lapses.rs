@@ -3,7 +3,7 @@
 use super::records::KeySubjects;
 use super::{CascadePlan, CascadeRecord, RemovalCause};
 use crate::authorization::Subject;
-use crate::{Graph, IdentityId, Kind, LapseCause, LapsedGrant, PostId, Role};
+use crate::{ControlField, Graph, IdentityId, Kind, LapseCause, LapsedGrant, PostId, Role};
 
 /// A grant with several causes has the last of them in this list, which makes a restoration least automatic.
 const CAUSES: [LapseCause; 4] =
@@ -173,8 +173,14 @@ impl CascadePlan<'_> {
                 let endings = authority.list_ending_revocations(control.proofs, 0).into_iter();
                 let endings = endings.filter(|&ending| authority.sets.contains(feed.history, ending));
                 let indexes = endings.map(|ending| authority.get_control(ending).log_index);
-                let has_seen =
-                    |ending| feed.has_seen(ending, control.log_index) || feed.is_in_context(control.log_index, ending);
+                // The context of a copy from the other tangle of a converted feed is not that of its original.
+                let is_copy = |ending| {
+                    feed.get_control_post(ending).is_some_and(|post| ControlField::Source.find_id(post).is_some())
+                };
+                let has_seen = |ending| {
+                    feed.has_seen(ending, control.log_index)
+                        || !is_copy(ending) && feed.is_in_context(control.log_index, ending)
+                };
                 match indexes.min_by(|&first, &second| feed.compare_display_order(first, second)) {
                     Some(first_ending) if !has_seen(first_ending) => LapseCause::RevokerRevoked,
                     _ => LapseCause::RemovedEarlier,

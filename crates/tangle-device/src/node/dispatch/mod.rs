@@ -75,7 +75,7 @@ impl Node for DeviceNode {
             crate::view::Purges::flush(self, now);
             self.enforce_blocks(now);
             self.request_resumptions(now);
-            self.rename.link_next_batch(&mut self.context, now, &self.feed_list.followed);
+            self.flush_rename(now);
             self.propagate_changes(now);
             self.flush_deletion_checks(now);
             self.flush_stranded_uploads(now, io);
@@ -182,6 +182,7 @@ impl DeviceNode {
             self.update_withheld_feed(tangle, self.feed_list.unfollowed.contains(&tangle));
             if self.feed_list.is_followed(&tangle) {
                 self.read_state.handle_follow(&mut self.context, now, tangle.get_prefix());
+                self.rename.schedule_feed(self.context.get_store(), tangle);
             }
             let is_unfollowed = self.is_feed_evictable(&tangle);
             self.eviction.handle_following_change(self.context.get_store_mut(), tangle, is_unfollowed);

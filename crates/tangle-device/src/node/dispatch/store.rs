@@ -185,6 +185,7 @@ impl DeviceNode {
         self.subscriptions.retry_refused_tangle(now, tangle);
         if self.is_tangle_followed(&tangle) {
             self.access.notices.handle_control_posts(&mut self.context, now, tangle)?;
+            self.rename.schedule_feed(self.context.get_store(), tangle);
         }
         self.invites.handle_control_posts(tangle);
         self.continue_cascades(now, tangle, range, is_partial_download)

@@ -49,6 +49,17 @@ impl FeedReader<'_> {
         Ok(())
     }
 
+    /// See [`RevokedChange::is_disputed`](crate::view::RevokedChange::is_disputed).
+    pub(super) fn is_disputed(&mut self, target_index: u32, change: Change) -> Result<bool> {
+        let is_own_post =
+            self.read_graph(|graph| graph.get_author(target_index).0 == graph.get_author(change.index).0)?;
+        // The kind makes only the message's key count, and not its role.
+        let message = Change { index: target_index, kind: ChangeKind::Edit, is_legacy: false };
+        Ok(is_own_post
+            && change.kind != change.kind.get_value().get_initial_kind()
+            && self.was_revoked_before(message, change)?)
+    }
+
     /// A change that conceals a post never counts, nor one that its signer's revocation has not seen, so that a thief's stays listed.
     fn may_be_reversal(&mut self, change: Change) -> Result<bool> {
         Ok(change.kind == change.kind.get_value().get_initial_kind()

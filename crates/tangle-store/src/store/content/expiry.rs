@@ -157,7 +157,11 @@ impl Store {
     pub(super) fn check_suspension(&mut self, tangle: &TangleId, message: &MessageState) -> Result<Suspension> {
         let mut suspension = Suspension::None;
         for change in message.iterate_deciding_changes() {
-            if self.is_signer_revoked(tangle, change)? {
+            // Leaving deletes the feed on the author's devices, so only the relays can retain such a post.
+            if self.is_signer_revoked(tangle, change)?
+                || self.own_identity.is_none()
+                    && self.read_graph(tangle, |graph| change.is_deletion_concurrent_with_departure(graph))?
+            {
                 return Ok(Suspension::Suspended);
             }
             let (identity, chain) = self.read_graph(tangle, |graph| list_key_chain(graph, change.index))?;

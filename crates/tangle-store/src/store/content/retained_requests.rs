@@ -122,6 +122,11 @@ impl Store {
         Ok(self.read_state(tangle, index)?.is_some_and(|state| state.has_all_bytes()))
     }
 
+    /// Like [`has_all_bytes`](Self::has_all_bytes), without the files.
+    pub fn has_text_bytes(&mut self, tangle: &TangleId, index: u32) -> Result<bool> {
+        Ok(self.read_state(tangle, index)?.is_some_and(|state| state.has_text_bytes()))
+    }
+
     /// Requests what the store lacks of the message at `index` and of its edits, including the copies that others retain.
     pub fn request_retained_copy(&mut self, tangle: &TangleId, index: u32) -> Result<()> {
         self.apply_changes(tangle)?;

@@ -81,6 +81,10 @@ impl EntryState {
         !self.body.is_detached() && self.list_absent_slices().is_empty()
     }
 
+    pub fn has_text_bytes(&self) -> bool {
+        !self.body.is_detached() && !self.list_absent_slices().contains(&SliceId::COMMON)
+    }
+
     fn list_absent_slices(&self) -> Vec<SliceId> {
         let Some(root) = self.root else { return Vec::new() };
         let mut ids = list_needed_slices(&root, None, None);
