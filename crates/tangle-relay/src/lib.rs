@@ -12,6 +12,7 @@ mod context;
 mod enrolment;
 mod first_start;
 mod gateway;
+mod grouped_map;
 mod home;
 mod io;
 pub mod limits;

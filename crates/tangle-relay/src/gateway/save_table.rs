@@ -4,7 +4,6 @@
 //! number of saves, which notices expiry and changes of the fleet. So the work does not grow with the saves' latency.
 
 use std::collections::BTreeMap;
-use std::ops::{Bound, RangeInclusive};
 
 use tangle_core::{PostId, Receipt, TangleId};
 use tangle_fleet::Stamp;
@@ -15,6 +14,7 @@ use super::Gateway;
 use super::saves::{Action, Save};
 use super::session::send_request;
 use crate::context::Context;
+use crate::grouped_map::{GroupedMap, ScanCursor};
 use crate::limits::{
     GUARANTEED_SESSION_SAVES, MAX_BLOCKED_RECEIPTS, MAX_SESSION_SAVES, MAX_TRACKED_SAVES, RECEIPT_REQUEST_TIMEOUT,
     VISITED_SAVES_PER_TICK,
@@ -42,17 +42,43 @@ struct Entry {
     reference_count: u32,
 }
 
+impl Entry {
+    fn new(save: Save) -> Box<Self> {
+        Box::new(Self { save, blocked_receipts: Vec::new(), reference_count: 0 })
+    }
+}
+
 #[derive(Default)]
 pub(super) struct SaveTable {
-    entries: BTreeMap<SaveKey, Box<Entry>>,
-    /// The last key that a tick has visited.
-    cursor: Option<SaveKey>,
+    entries: GroupedMap<ConnectionId, PostId, Box<Entry>>,
+    /// The saves that the ticks have yet to visit.
+    cursor: ScanCursor,
     /// What the relays are told at the end of the present call.
     requests: BTreeMap<BatchKey, Vec<(TangleId, PostId)>>,
 }
 
-fn get_session_range(connection: ConnectionId) -> RangeInclusive<SaveKey> {
-    (connection, PostId([0; 32]))..=(connection, PostId([255; 32]))
+impl SaveTable {
+    fn count_session_saves(&self, connection: ConnectionId) -> usize {
+        self.entries.get_group(&connection).map_or(0, |entries| entries.len())
+    }
+
+    fn count_free_entries(&self, connection: ConnectionId) -> usize {
+        let session_count = self.count_session_saves(connection);
+        let shared_count = MAX_TRACKED_SAVES.saturating_sub(self.entries.len());
+        let guaranteed_count = GUARANTEED_SESSION_SAVES.saturating_sub(session_count);
+        MAX_SESSION_SAVES.saturating_sub(session_count).min(shared_count).max(guaranteed_count)
+    }
+
+    fn list_session_saves(&self, connection: ConnectionId, is_listed: impl Fn(&Entry) -> bool) -> Vec<SaveKey> {
+        let entries = self.entries.get_group(&connection).into_iter().flatten();
+        entries.filter(|(_, entry)| is_listed(entry)).map(|(post, _)| (connection, *post)).collect()
+    }
+
+    /// Tells whether a save that is answered may stay for its third receipt. Such saves get at most half of each limit, so
+    /// that a home which lags never makes the gateway refuse requests.
+    fn has_spare_capacity(&self, connection: ConnectionId) -> bool {
+        self.entries.len() <= MAX_TRACKED_SAVES / 2 && self.count_session_saves(connection) <= MAX_SESSION_SAVES / 2
+    }
 }
 
 impl Gateway {
@@ -64,39 +90,40 @@ impl Gateway {
         posts: &[(TangleId, PostId)],
     ) -> bool {
         let is_single_tangle = posts.iter().all(|(tangle, _)| *tangle == posts[0].0);
+        let (mut due_posts, mut free_count) = (Vec::new(), self.saves.count_free_entries(connection));
         let mut is_complete = true;
         for &(tangle, post) in posts.iter().take(MAX_RECEIPT_REQUEST_IDS) {
-            let key = (connection, post);
-            let is_due = match self.saves.entries.get_mut(&key) {
-                Some(entry) if entry.save.tangle != tangle => false,
-                Some(entry) => entry.save.record_request(context, is_single_tangle),
+            let is_due = match self.saves.entries.get_mut(&(connection, post)) {
+                Some(entry) => entry.save.tangle == tangle && entry.save.record_request(context, is_single_tangle),
+                None if free_count > 0 => {
+                    free_count -= 1;
+                    true
+                }
                 None => {
-                    let has_capacity = self.has_save_capacity(connection);
-                    is_complete &= has_capacity;
-                    has_capacity
-                        && self.get_or_add_save(context, key, tangle).save.record_request(context, is_single_tangle)
+                    is_complete = false;
+                    false
                 }
             };
-            if is_due {
-                self.advance_save(context, key);
+            due_posts.extend(is_due.then_some((tangle, post)));
+        }
+        // The posts of a tangle then share the ranking of its homes here, and its cached state at each home.
+        due_posts.sort_by_key(|(tangle, _)| *tangle);
+        for posts in due_posts.chunk_by(|left, right| left.0 == right.0) {
+            let mut new_save = None;
+            for &(tangle, post) in posts {
+                let create_save = || {
+                    let mut save = Save::new(tangle, context.now.monotonic);
+                    save.record_request(context, is_single_tangle);
+                    save.cache_homes(context.mesh);
+                    save
+                };
+                let create_entry = || Entry::new(new_save.get_or_insert_with(create_save).clone());
+                self.saves.entries.get_or_insert_with((connection, post), create_entry);
+                self.advance_save(context, (connection, post));
             }
         }
         self.send_save_requests(context);
         is_complete
-    }
-
-    fn has_save_capacity(&self, connection: ConnectionId) -> bool {
-        let is_full = self.saves.entries.len() >= MAX_TRACKED_SAVES;
-        let max_count = if is_full { GUARANTEED_SESSION_SAVES } else { MAX_SESSION_SAVES };
-        self.sessions.get(&connection).is_some_and(|session| session.save_count < max_count)
-    }
-
-    fn get_or_add_save(&mut self, context: &Context, key: SaveKey, tangle: TangleId) -> &mut Entry {
-        self.saves.entries.entry(key).or_insert_with(|| {
-            self.sessions.get_mut(&key.0).into_iter().for_each(|session| session.save_count += 1);
-            let save = Save::new(tangle, context.now.monotonic);
-            Box::new(Entry { save, blocked_receipts: Vec::new(), reference_count: 0 })
-        })
     }
 
     /// `tangles` are those of the receipt's posts. `is_watched` tells whether `relay` keeps their requests.
@@ -109,7 +136,7 @@ impl Gateway {
     ) {
         let keys = Vec::from_iter(receipt.post_ids.iter().map(|post| (connection, *post)));
         // The answer has crossed the end of its requests.
-        if keys.len() != tangles.len() || !keys.iter().any(|key| self.saves.entries.contains_key(key)) {
+        if keys.len() != tangles.len() || !keys.iter().any(|key| self.saves.entries.get(key).is_some()) {
             if is_watched {
                 let posts = tangles.into_iter().zip(receipt.post_ids).collect();
                 send_request(context, relay, connection, SessionRequest::UnwatchReceipts(posts));
@@ -118,7 +145,8 @@ impl Gateway {
         }
         self.sessions.get_mut(&connection).into_iter().for_each(|session| _ = session.receipt_relays.insert(relay));
         for (&key, tangle) in keys.iter().zip(tangles) {
-            let entry = self.get_or_add_save(context, key, tangle);
+            let create_entry = || Entry::new(Save::new(tangle, context.now.monotonic));
+            let entry = self.saves.entries.get_or_insert_with(key, create_entry);
             entry.reference_count += 1;
             entry.save.record_answer(context.mesh, relay, stamp, is_watched);
         }
@@ -180,10 +208,9 @@ impl Gateway {
     /// Follows the end of a held receipt. If that is dropped, the device's next request after the release replaces it.
     fn remove_references(&mut self, connection: ConnectionId, receipt: &Receipt) {
         for key in receipt.post_ids.iter().map(|post| (connection, *post)) {
-            let is_full = self.saves.entries.len() >= MAX_TRACKED_SAVES;
+            let is_full = !self.saves.has_spare_capacity(connection);
             let Some(entry) = self.saves.entries.get_mut(&key) else { continue };
             entry.reference_count -= 1;
-            // A third home that lags must not fill the table with posts that are saved.
             if entry.reference_count == 0 && (entry.save.is_finished() || (is_full && entry.save.is_answered())) {
                 self.remove_save(key);
             }
@@ -193,7 +220,6 @@ impl Gateway {
     /// Forgets a save and the receipts that it blocks, and ends its requests.
     fn remove_save(&mut self, key: SaveKey) {
         let Some(entry) = self.saves.entries.remove(&key) else { return };
-        self.sessions.get_mut(&key.0).into_iter().for_each(|session| session.save_count -= 1);
         for relay in entry.save.iterate_watching_relays() {
             let posts = self.saves.requests.entry((key.0, relay, Action::Unwatch, None)).or_default();
             posts.push((entry.save.tangle, key.1));
@@ -215,16 +241,14 @@ impl Gateway {
 
     /// Follows the device's answer to a probe.
     pub(super) fn advance_session_saves(&mut self, context: &mut Context, connection: ConnectionId) {
-        let entries = self.saves.entries.range(get_session_range(connection));
-        let blocking = entries.filter(|(_, entry)| entry.reference_count > 0);
-        for key in Vec::from_iter(blocking.map(|(key, _)| *key)) {
+        for key in self.saves.list_session_saves(connection, |entry| entry.reference_count > 0) {
             self.advance_save(context, key);
         }
         self.send_save_requests(context);
     }
 
     pub(super) fn remove_session_saves(&mut self, context: &mut Context, connection: ConnectionId) {
-        for key in Vec::from_iter(self.saves.entries.range(get_session_range(connection)).map(|(key, _)| *key)) {
+        for key in self.saves.list_session_saves(connection, |_| true) {
             self.remove_save(key);
         }
         self.send_save_requests(context);
@@ -232,11 +256,7 @@ impl Gateway {
 
     /// Runs once a tick.
     pub(super) fn visit_saves(&mut self, context: &mut Context) {
-        let start = self.saves.cursor.map_or(Bound::Unbounded, Bound::Excluded);
-        let keys = self.saves.entries.range((start, Bound::Unbounded)).map(|(key, _)| *key);
-        let keys = Vec::from_iter(keys.take(VISITED_SAVES_PER_TICK));
-        self.saves.cursor = keys.last().copied().filter(|_| keys.len() == VISITED_SAVES_PER_TICK);
-        for key in keys {
+        for key in self.saves.entries.scan_keys(&mut self.saves.cursor, VISITED_SAVES_PER_TICK) {
             let Some(entry) = self.saves.entries.get_mut(&key) else { continue };
             if context.now.monotonic < entry.save.request_time + RECEIPT_REQUEST_TIMEOUT {
                 if entry.reference_count > 0 || !entry.save.is_answered() {

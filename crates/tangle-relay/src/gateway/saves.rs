@@ -43,6 +43,7 @@ enum RequestState {
     Ended,
 }
 
+#[derive(Clone)]
 struct Signer {
     relay: RelayId,
     /// The peer connection to which the other fields refer.
@@ -85,6 +86,7 @@ enum Verdict {
     Uncountable(RelaySet),
 }
 
+#[derive(Clone)]
 pub(super) struct Save {
     pub tangle: TangleId,
     homes: CachedHomes,
@@ -95,6 +97,8 @@ pub(super) struct Save {
     /// Since when all reachable acting stores, and at least two, have signed as incomplete.
     incomplete_time: Option<Duration>,
     is_counted: bool,
+    /// Whether the roster had only one relay at the last evaluation. Its receipt is then all that the device can get.
+    has_single_relay: bool,
     /// Whether its receipts passed at the last evaluation.
     pub is_released: bool,
     /// Whether the device has asked for receipts that name no other tangle.
@@ -111,9 +115,14 @@ impl Save {
             request_time: now,
             incomplete_time: None,
             is_counted: false,
+            has_single_relay: false,
             is_released: false,
             is_single_tangle: false,
         }
+    }
+
+    pub fn cache_homes(&mut self, mesh: &Mesh) {
+        mesh.get_homes(&self.tangle.0, &mut self.homes);
     }
 
     fn iterate_stamps(&self) -> impl Iterator<Item = Stamp> {
@@ -122,12 +131,12 @@ impl Save {
 
     /// Tells whether the device has got enough receipts, or gets them once their other posts are released.
     pub fn is_answered(&self) -> bool {
-        self.is_released && self.iterate_stamps().count() >= QUORUM_COUNT
+        self.is_released && self.iterate_stamps().count() >= if self.has_single_relay { 1 } else { QUORUM_COUNT }
     }
 
-    /// Tells whether the save counts, and no relay will answer again.
+    /// Tells whether the save counts or never can, and no relay will answer again.
     pub fn is_finished(&self) -> bool {
-        self.is_counted
+        (self.is_counted || self.has_single_relay)
             && self.is_answered()
             && self
                 .signers
@@ -242,6 +251,7 @@ impl Save {
 
     /// Sets `is_released`. `probes` are those of the session, if its device answers any.
     pub fn update_release(&mut self, mesh: &Mesh, now: Duration, probes: Option<&mut RelayProbes>) {
+        self.has_single_relay = mesh.get_relay_count() == 1;
         if self.iterate_stamps().next().is_none() {
             return self.is_released = self.is_counted;
         }

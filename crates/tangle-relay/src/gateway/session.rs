@@ -56,8 +56,6 @@ pub(super) struct Session {
     pub receipt_relays: BTreeSet<RelayId>,
     /// The view at its last `Stalled`, if that was answered in a large partition.
     pub partition_view: Option<u64>,
-    /// Its entries in the table of saves.
-    pub save_count: usize,
     /// `None` if the device answers no `ProbeRelays`.
     pub relay_probes: Option<RelayProbes>,
     /// The watched mailboxes, with the relays that know of the watch.
@@ -110,7 +108,6 @@ impl Gateway {
             deferred_bytes: proof_bytes,
             receipt_relays: BTreeSet::new(),
             partition_view: None,
-            save_count: 0,
             relay_probes: features.contains(Features::RELAY_PROBES).then(RelayProbes::default),
             mailboxes: BTreeMap::new(),
             receipted_posts: Vec::new(),

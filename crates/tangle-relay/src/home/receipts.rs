@@ -66,8 +66,6 @@ pub(super) struct ReceiptIssuer {
     /// The requested tangles of which this relay is no home, and when it next renews its demand for their copies.
     substituted_tangles: BTreeSet<TangleId>,
     renewal_time: Duration,
-    /// The last tangle whose channels a tick has checked.
-    tangle_cursor: Option<TangleId>,
 }
 
 impl ReceiptIssuer {
@@ -81,7 +79,7 @@ impl ReceiptIssuer {
     ) {
         let is_shared = posts.iter().any(|(tangle, _)| *tangle != posts[0].0);
         let expiry_time = min_view.is_none().then_some(context.now.monotonic + RECEIPT_REQUEST_TIMEOUT);
-        let mut refused_posts = Vec::new();
+        let (mut refused_posts, mut prepared_tangle) = (Vec::new(), None);
         for (tangle, post) in posts {
             let key = (tangle, post, client);
             let previous_stage = self.requests.find_request(&key).map(|request| request.stage);
@@ -98,7 +96,9 @@ impl ReceiptIssuer {
                 key,
                 Request { stage, min_view, expiry_time, is_shared, answer: None, non_acting_view: None },
             );
-            self.prepare_tangle(context, replication, tangle);
+            if prepared_tangle.replace(tangle) != Some(tangle) {
+                self.prepare_tangle(context, replication, tangle);
+            }
         }
         if !refused_posts.is_empty() && min_view.is_some() {
             client.send_response(context, SessionResponse::ReceiptsRefused(refused_posts));
@@ -134,12 +134,10 @@ impl ReceiptIssuer {
             Poll::Ready(_) => (Stage::Blocked, vec![None]),
             Poll::Pending => (Stage::Loading, vec![None]),
         };
+        // The posts of one commit reach the other homes at different times, if there are any.
+        let may_share = context.mesh.get_relay_count() == 1;
         for post in posts {
-            for key in self.requests.list_missing(*tangle, post) {
-                // The posts of one commit reach the other homes at different times.
-                let request = self.requests.find_request(&key).expect("the key was just listed");
-                self.requests.insert_request(key, Request { stage, is_shared: false, ..request });
-            }
+            self.requests.advance_missing(*tangle, post, stage, may_share);
         }
     }
 
@@ -167,8 +165,12 @@ impl ReceiptIssuer {
             self.check_provisional_stamps(context, replication);
         }
         let mut drafts = BTreeMap::<DraftKey, Vec<_>>::new();
-        for key @ (tangle, post, client) in self.requests.take_batch(Stage::Due, usize::MAX) {
-            let request = self.requests.find_request(&key).expect("the key was just listed");
+        // The posts of a commit are consecutive, and share their tangle's stamp and acting stores.
+        let mut last_stamp: Option<(TangleId, Stamp, SmallVec<[StoreId; 3]>)> = None;
+        for key @ (tangle, post, client) in self.requests.take_due_keys() {
+            let Some(request) = self.requests.find_request(&key).filter(|request| request.stage == Stage::Due) else {
+                continue;
+            };
             let coverage = match self.poll_signable_coverage(context, (tangle, post)) {
                 Ok(coverage) => coverage,
                 Err(stage) => {
@@ -176,8 +178,12 @@ impl ReceiptIssuer {
                     continue;
                 }
             };
-            let intervals = replication.get_intervals(context.mesh, &tangle);
-            let stamp = replication.create_receipt_stamp(context.mesh, &tangle, &intervals);
+            last_stamp.take_if(|(last_tangle, ..)| *last_tangle != tangle);
+            let &mut (_, stamp, ref acting_stores) = last_stamp.get_or_insert_with(|| {
+                let intervals = replication.get_intervals(context.mesh, &tangle);
+                let stamp = replication.create_receipt_stamp(context.mesh, &tangle, &intervals);
+                (tangle, stamp, SmallVec::from_slice(intervals.get_acting_stores()))
+            });
             let is_new = request.answer.is_none_or(|(signed_coverage, signed_stamp)| {
                 signed_coverage != coverage || is_improvement(&signed_stamp, &stamp, request.min_view)
             });
@@ -201,7 +207,7 @@ impl ReceiptIssuer {
                     tangle: (!request.is_shared).then_some(tangle),
                     coverage,
                     stamp,
-                    acting_stores: SmallVec::from_slice(intervals.get_acting_stores()),
+                    acting_stores: SmallVec::from_slice(acting_stores),
                     is_watched: next_stage.is_some() && request.expiry_time.is_none(),
                 };
                 drafts.entry(draft_key).or_default().push((tangle, post));
@@ -272,9 +278,7 @@ impl ReceiptIssuer {
             }
         }
         // A new view can make a save depend on a channel that is in the background, and a roster can end a home's role.
-        for _ in 0..POLLED_RECEIPT_REQUESTS {
-            self.tangle_cursor = self.requests.find_next_tangle(self.tangle_cursor);
-            let Some(tangle) = self.tangle_cursor else { break };
+        for tangle in self.requests.take_tangle_batch(POLLED_RECEIPT_REQUESTS) {
             if !self.substituted_tangles.contains(&tangle) && self.requests.has_watch(&tangle) {
                 self.prepare_tangle(context, replication, tangle);
             }

@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tangle_core::PostId;
+use tangle_core::{Header, KeyProof, PostId, sign_post};
 use tangle_relay::RelayNode;
-use tangle_sync::{Event, Frame, Io, Node, Time};
+use tangle_relay::limits::MAX_SESSION_SAVES;
+use tangle_sync::limits::MAX_RECEIPT_REQUEST_IDS;
+use tangle_sync::{ControlMessage, Event, Frame, Hello, Io, Node, Time, send_control_message};
 use tangle_virtual::HostId;
 
-use crate::fleet::{CONVERGENCE_TIMEOUT, Fleet};
+use crate::fleet::{CONVERGENCE_TIMEOUT, Fleet, create_key, create_posts};
 
 /// The index of `RelayMessage::Request`, which `fixtures/relay-messages.txt` pins.
 const REQUEST_INDEX: u8 = 6;
@@ -95,4 +97,74 @@ fn a_home_forgets_the_watch_of_a_device_that_has_left() {
     fleet.network.run_for(CONVERGENCE_TIMEOUT);
     assert_eq!(fleet.get_post_count(2, &feed), fleet.get_post_count(0, &feed));
     assert_eq!(fleet.get_status(2).counters.receipt_count, initial_count);
+}
+
+/// A device that only counts the answers to its requests for receipts.
+#[derive(Default)]
+struct CountingDevice {
+    receipted_post_count: usize,
+    refusal_count: usize,
+}
+
+impl Node for CountingDevice {
+    fn handle_event(&mut self, _: Time, event: Event, _: &mut dyn Io) {
+        let Event::Frame { connection, frame } = event else { return };
+        match Frame::decode(connection, &frame).unwrap() {
+            Frame::Control(ControlMessage::Receipt(receipt)) => self.receipted_post_count += receipt.post_ids.len(),
+            Frame::Control(ControlMessage::Refused(_)) => self.refusal_count += 1,
+            _ => {}
+        }
+    }
+
+    fn flush(&mut self, _: Time, _: &mut dyn Io) {}
+
+    fn get_next_timeout(&self) -> Option<Duration> {
+        None
+    }
+}
+
+/// Has one session request receipts for more durable posts than it may await at once, in messages 50 ms apart. The last
+/// of three relays lacks the posts. Asserts that the gateway refuses none, and passes on the other relays' receipts.
+fn assert_receipts_beyond_session_limit(relay_count: usize) {
+    let mut fleet = Fleet::start(relay_count);
+    let (key, root) = (create_key(1, 0), create_posts(0, &[]).remove(0));
+    let mut posts = vec![root.clone()];
+    let template = create_posts(0, &[1]).remove(1);
+    for _ in 0..MAX_SESSION_SAVES + MAX_RECEIPT_REQUEST_IDS {
+        let header = Header { parents: vec![posts.last().unwrap().id()], ..template.header().clone() };
+        posts.push(sign_post(header, Bytes::new(), &key).unwrap());
+    }
+    let holders = Vec::from_iter(0..relay_count.min(2));
+    fleet.save_posts(&[0], vec![root.clone()]);
+    fleet.hosts.iter().skip(2).for_each(|&host| fleet.network.set_disk_delay(host, Duration::from_secs(2)));
+    holders.iter().for_each(|&index| fleet.insert_posts(index, posts.clone()));
+
+    let host = fleet.network.add_host("device:1");
+    fleet.network.start_node(host, key.public_key(), CountingDevice::default());
+    let connection = fleet.network.call_node(host, |_: &mut CountingDevice, _, io| {
+        let connection = io.connect("relay0:1", None);
+        let key_proof = KeyProof::from_posts(&[root.clone().into_post()], &key.public_key());
+        let hello = Hello::new(Some(root.id()), key_proof.as_ref(), u64::MAX, [0; 32]);
+        send_control_message(io, connection, &ControlMessage::Hello(hello));
+        connection
+    });
+    fleet.network.run_for(Duration::from_millis(300));
+    for chunk in posts[1..].chunks(MAX_RECEIPT_REQUEST_IDS) {
+        let request = ControlMessage::ReceiptRequest(chunk.iter().map(|post| (root.id(), post.id())).collect());
+        fleet.network.call_node(host, |_: &mut CountingDevice, _, io| send_control_message(io, connection, &request));
+        fleet.network.run_for(Duration::from_millis(50));
+    }
+    fleet.network.run_for(Duration::from_millis(300));
+    let device: &mut CountingDevice = fleet.network.get_node(host);
+    assert_eq!((device.refusal_count, device.receipted_post_count), (0, holders.len() * (posts.len() - 1)));
+}
+
+#[test]
+fn answered_saves_of_a_single_relay_do_not_fill_the_table() {
+    assert_receipts_beyond_session_limit(1);
+}
+
+#[test]
+fn answered_saves_that_await_a_slow_third_home_do_not_fill_the_table() {
+    assert_receipts_beyond_session_limit(3);
 }
