@@ -46,8 +46,8 @@ pub use paging::{PageFault, PageKey, PageSource, PostReferences, catch_page_faul
 pub use post::{
     BodyDigest, COMMON_PART, ClearBody, ContentExtension, ContentReferences, ControlField, ExtraParts, Format2Fields,
     FormatError, Header, KeyLevel, Kind, Order, PartSlice, PartsRoot, Post, PostBody, PostFormat, PostParts, Role,
-    SeenLists, SliceId, Span, UnknownFormat, VerifiedPost, create_identity_root, derive_identity_id, sign_consent,
-    sign_post, verify_consent, verify_post_signature,
+    SeenLists, SliceId, Span, UnknownFormat, VerifiedPost, create_identity_root, derive_identity_id, prefetch_posts,
+    sign_consent, sign_post, verify_consent, verify_post_signature,
 };
 pub use prefetch::{PREFETCH_COUNT, PrefetchBatch};
 pub use provisional_relay::{PROVISIONAL_ROSTER_VERSION, ProvisionalCertificate};

@@ -1,9 +1,13 @@
 //! Changes that await a commit. They are encoded into records on the disk lane.
 
-use bytes::Bytes;
-use tangle_core::{Post, PostId, Rejection, TangleId, VerifiedPost, encode_posts};
+use std::borrow::Cow;
 
-use crate::entry::{encode_payload, estimate_payload_bytes};
+use bytes::Bytes;
+use tangle_core::{Graph, Post, PostId, Rejection, TangleId, VerifiedPost, encode_posts};
+
+use crate::entry::{
+    encode_content_metadata, encode_control_metadata, encode_payload, estimate_control_bytes, estimate_payload_bytes,
+};
 use crate::index::schema::{Table, Truncations};
 use crate::limits::POST_OVERHEAD_BYTES;
 use crate::log::frame::FrameBuilder;
@@ -77,7 +81,7 @@ impl Operation {
                 }
                 let kind =
                     RecordKind::Entries { tangle, epoch, first_index, count: entries.posts.len() as u32, digest };
-                frame.add_record(kind, &[&entries.sequences.encode(), &entries.metadata]);
+                frame.add_record(kind, &[&entries.sequences.encode(), &entries.encode_metadata()]);
             }
             Self::Tangle { tangle, id, ref truncations } => {
                 frame.add_record(RecordKind::Tangle { tangle, id }, &[&encode_value(truncations)]);
@@ -105,7 +109,12 @@ pub(crate) struct PendingEntries {
     pub first_index: u32,
     pub digest: Option<[u8; 32]>,
     pub sequences: SequenceRuns,
-    pub metadata: Vec<u8>,
+    /// That of the `content` and `merge` posts, which needs their graph.
+    pub content_metadata: Vec<u8>,
+    /// For each control post, the offset in `content_metadata` at which its own metadata belongs.
+    pub control_offsets: Vec<u32>,
+    /// The estimated size of the control posts' metadata.
+    pub control_length: usize,
     pub posts: Vec<VerifiedPost>,
     pub payload_length: usize,
     /// Whether a post is of the store's owner. The end of its commit is then recorded outside the log.
@@ -114,10 +123,32 @@ pub(crate) struct PendingEntries {
 
 impl PendingEntries {
     pub fn get_length(&self) -> usize {
-        self.metadata.len() + self.payload_length
+        self.content_metadata.len() + self.control_length + self.payload_length
     }
 
-    pub fn push_post(&mut self, post: VerifiedPost, sequence: u64) {
+    fn encode_metadata(&self) -> Cow<'_, [u8]> {
+        if self.control_offsets.is_empty() {
+            return Cow::Borrowed(&self.content_metadata);
+        }
+        let (mut metadata, mut start) = (Vec::with_capacity(self.content_metadata.len() + self.control_length), 0);
+        let control_posts = (self.first_index..).zip(&self.posts).filter(|(_, post)| post.kind().is_control());
+        for ((index, post), &offset) in control_posts.zip(&self.control_offsets) {
+            metadata.extend_from_slice(&self.content_metadata[start..offset as usize]);
+            encode_control_metadata(index, post, &mut metadata);
+            start = offset as usize;
+        }
+        metadata.extend_from_slice(&self.content_metadata[start..]);
+        Cow::Owned(metadata)
+    }
+
+    /// Appends `post`, which is entry `index` of `graph`.
+    pub fn push_post(&mut self, (graph, index): (&Graph, u32), post: VerifiedPost, sequence: u64) {
+        if post.kind().is_control() {
+            self.control_offsets.push(self.content_metadata.len() as u32);
+            self.control_length += estimate_control_bytes(&post);
+        } else {
+            encode_content_metadata(graph, index, &post, &mut self.content_metadata);
+        }
         self.payload_length += estimate_payload_bytes(&post);
         self.sequences.push_run(sequence, 1);
         self.posts.push(post);

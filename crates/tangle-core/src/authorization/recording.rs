@@ -6,13 +6,15 @@ use smallvec::{SmallVec, smallvec};
 
 use super::seen::SetUpdate;
 use super::{Authority, Cancellers, Control, ControlSet, Grant, NONE, Proofs, Subject, get_control_key, get_present};
-use crate::{KeyLevel, Kind, Post, Role, VerifiedPost};
+use crate::{IdPrefix, KeyLevel, Kind, Post, Role, VerifiedPost};
+
+/// A key or identity that a post names, its hash, and its subject index if it has one.
+type NamedSubject = ([u8; 32], IdPrefix, Option<u32>);
 
 /// The next control post. No other may be added before it.
 pub(crate) struct PreparedControl {
     pub control: Control,
-    /// The keys or identities that the post names, each with its subject index if it has one.
-    subjects: SmallVec<[([u8; 32], Option<u32>); 1]>,
+    subjects: SmallVec<[NamedSubject; 1]>,
     /// What each subject is granted, apart from the field `subject`.
     grant: Option<Grant>,
     shielded_grants: Vec<(u32, u32)>,
@@ -49,7 +51,11 @@ impl Authority {
             first_grant: NONE,
             kept_rank: if let Kind::Revoke { kept_role: Some(role), .. } = post.kind() { *role as u8 } else { 0 },
         };
-        let find_subject = |name| (name, self.find_subject_index(&post.tangle(), &name));
+        let find_subject = |name| {
+            let hash = Subject::hash_name(&post.tangle(), &name);
+            let is_match = |subject| self.subjects.get(subject).name == (post.tangle(), name);
+            (name, hash, self.subject_names.find_index(hash, is_match))
+        };
         let shielded_grants = self.list_shielded_grants(post, index, past, proofs);
         shielded_grants.iter().for_each(|&(revoker, _)| _ = self.get_grant_subject(revoker));
         PreparedControl {
@@ -88,15 +94,19 @@ impl Authority {
         let PreparedControl { control, subjects, grant, shielded_grants, set_updates } = prepared;
         let first_grant = if grant.is_some() && !subjects.is_empty() { self.grants.len() } else { NONE };
         let index = self.controls.push(Control { first_grant, ..control });
-        self.posts.push(if post.body().is_empty() { post.clone() } else { post.with_slices(Vec::new()).detach() });
+        self.posts.push(match post.slices() {
+            _ if post.body().is_empty() => post.clone(),
+            [] => post.detach(),
+            _ => post.with_slices(Vec::new()).detach(),
+        });
         self.control_ids.insert_index(get_control_key(post.id().get_prefix()), index);
         self.record_shielded_grants(shielded_grants);
         if let Some(seen_index) = &mut self.seen_index {
             seen_index.apply_updates(set_updates);
         }
-        for (name, subject_index) in subjects {
+        for (name, hash, subject_index) in subjects {
             let subject_index = subject_index.unwrap_or_else(|| {
-                self.subject_names.insert_index(Subject::hash_name(&post.tangle(), &name), self.subjects.len());
+                self.subject_names.insert_index(hash, self.subjects.len());
                 self.subjects.push(Subject::new(&post.tangle(), &name))
             });
             let subject = self.subjects.get_mut(subject_index);

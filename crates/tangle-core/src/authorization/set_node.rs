@@ -35,17 +35,30 @@ fn compute_mask(left: &Node, right: &Node) -> u16 {
 }
 
 fn iterate_slots(mask: u16) -> impl Iterator<Item = usize> {
-    (0..FANOUT).filter(move |slot| mask >> slot & 1 == 1)
+    let masks = std::iter::successors(Some(mask), |mask| Some(mask & mask.wrapping_sub(1)));
+    masks.take_while(|mask| *mask != 0).map(|mask| mask.trailing_zeros() as usize)
+}
+
+/// Returns the code, the mask and the base with the fewest differing words, or the first base that differs in one.
+fn select_base<'a>(earlier: &'a [NodeRow], node: &Node) -> (u8, u16, &'a Node) {
+    let bases = (0..2 + MAX_BASE_DISTANCE as u8).map_while(|code| Some((code, get_base(earlier, code)?)));
+    let mut best = (0, u16::MAX, &[0; FANOUT]);
+    for (code, base) in bases {
+        let mask = compute_mask(node, base);
+        if mask & mask.wrapping_sub(1) == 0 {
+            return (code, mask, base);
+        } else if mask.count_ones() < best.1.count_ones() {
+            best = (code, mask, base);
+        }
+    }
+    best
 }
 
 /// A row is the code of its base, the mask, and each differing word's exclusive or with the base's.
 impl RowCodec for NodeRow {
     fn encode_rows(rows: &[Self], output: &mut Vec<u8>) {
         for (index, Self(node)) in rows.iter().enumerate() {
-            let bases =
-                (0..2 + MAX_BASE_DISTANCE as u8).map_while(|code| Some((code, get_base(&rows[..index], code)?)));
-            let bases = bases.map(|(code, base)| (code, compute_mask(node, base), base));
-            let (code, mask, base) = bases.min_by_key(|(_, mask, _)| mask.count_ones()).expect("code 0 has a base");
+            let (code, mask, base) = select_base(&rows[..index], node);
             append_serialized(&(code, mask), output);
             iterate_slots(mask).for_each(|slot| append_serialized(&(node[slot] ^ base[slot]), output));
         }

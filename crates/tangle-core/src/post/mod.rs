@@ -44,6 +44,8 @@ struct PostData {
     signature: Signature,
     header: Header,
     body: PostBody,
+    /// Whether `body` has a [`PartsRoot`]. Most users of a post read nothing else of its body, which is in another cache line.
+    has_parts: bool,
     slices: Box<[PartSlice]>,
 }
 
@@ -56,7 +58,8 @@ impl Post {
     }
 
     fn from_checked_parts(id: PostId, header: Header, body: PostBody, signature: Signature) -> Self {
-        Self(Arc::new(PostData { id, signature, header, body, slices: Box::default() }))
+        let has_parts = body.get_parts_root().is_some();
+        Self(Arc::new(PostData { id, signature, header, body, has_parts, slices: Box::default() }))
     }
 
     pub fn id(&self) -> PostId {
@@ -89,6 +92,11 @@ impl Post {
         &self.0.body
     }
 
+    /// Like [`PostBody::get_parts_root`], but reads the body only if it has one.
+    pub fn get_parts_root(&self) -> Option<PartsRoot> {
+        self.0.has_parts.then(|| self.0.body.get_parts_root())?
+    }
+
     pub fn signature(&self) -> Signature {
         self.0.signature
     }
@@ -105,7 +113,7 @@ impl Post {
     /// Returns a copy that carries `slices`, which must be of this post's parts.
     pub fn with_slices(&self, slices: Vec<PartSlice>) -> Self {
         let (header, body) = (self.header().clone(), self.body().clone());
-        Self(Arc::new(PostData { id: self.id(), signature: self.signature(), header, body, slices: slices.into() }))
+        Self(Arc::new(PostData { header, body, slices: slices.into(), ..*self.0 }))
     }
 
     /// Returns the bytes whose BLAKE3 hash is the ID.
@@ -133,7 +141,7 @@ impl Post {
                     PartSlice::from_trusted_storage(slice.id(), Bytes::copy_from_slice(slice.encoded()))
                 };
                 let slices = self.slices().iter().map(copy).collect();
-                Self(Arc::new(PostData { id: self.id(), signature: self.signature(), header, body, slices }))
+                Self(Arc::new(PostData { header, body, slices, ..*self.0 }))
             }
             PostBody::Detached(_) => self.clone(),
         }
@@ -153,6 +161,23 @@ impl fmt::Debug for Post {
             .field("body_size", &self.0.body.len())
             .finish()
     }
+}
+
+/// Loads `posts` into the CPU's cache. Another thread has decoded them, and the misses of this loop overlap, while those of
+/// their first use would each wait for the previous one.
+pub fn prefetch_posts<'a>(posts: impl IntoIterator<Item = &'a Post>) {
+    let read_cache_lines = |Post(data): &Post| {
+        let header = &data.header;
+        let ids =
+            [header.tangle, header.identity, header.key_proof, header.role_proof, header.parents.first().copied()];
+        let byte =
+            ids.iter().flatten().fold(data.id.0[0] ^ header.key.0[0] ^ header.kind.tag(), |byte, id| byte ^ id.0[0]);
+        usize::from(byte)
+            ^ Arc::strong_count(data)
+            ^ data.body.len()
+            ^ usize::from(header.get_order().is_some_and(|order| order.era > 0))
+    };
+    std::hint::black_box(posts.into_iter().map(read_cache_lines).fold(0, |left, right| left ^ right));
 }
 
 /// A well-formed post with valid signatures. Whether it is authorized depends on its causal past.

@@ -67,17 +67,20 @@ fn add_authors(store: &mut Store, feed: &TangleId, authors: &[IdentityId]) {
         return;
     }
     let key_prefix = [CHUNK_PREFIX, &feed.0].concat();
-    let chunks = store.list_values(&key_prefix);
+    let create_key = |number: usize| [&key_prefix[..], &(number as u32).to_be_bytes()].concat();
+    // Most feeds have one chunk, and listing the values takes ten times as long as getting one.
+    let first_chunk = store.get_value(&create_key(0)).unwrap_or_default();
+    let chunks = match first_chunk.len() / size_of::<AuthorPrefix>() + authors.len() <= CHUNK_AUTHOR_COUNT {
+        true => vec![(&[][..], first_chunk)],
+        false => store.list_values(&key_prefix),
+    };
     let mut prefixes = Vec::from_iter(chunks.iter().flat_map(|(_, chunk)| chunk.as_chunks().0).copied());
     let (stored_count, mut new_prefixes) = (prefixes.len(), BTreeSet::from_iter(authors.iter().map(get_author_prefix)));
     prefixes.iter().for_each(|prefix| _ = new_prefixes.remove(prefix));
     prefixes.extend(new_prefixes);
     for (number, chunk) in prefixes.chunks(CHUNK_AUTHOR_COUNT).enumerate().skip(stored_count / CHUNK_AUTHOR_COUNT) {
         // The record that these entries are unprocessed ends with the same commit.
-        store.put_value_deferred(
-            &[&key_prefix[..], &(number as u32).to_be_bytes()].concat(),
-            chunk.as_flattened().to_vec(),
-        );
+        store.put_value_deferred(&create_key(number), chunk.as_flattened().to_vec());
     }
 }
 

@@ -130,7 +130,7 @@ impl UploadSize {
             if post.body().is_detached() && class != PostClass::Other {
                 size.bytes_by_class[class as usize] += post.body().len() as u64;
             }
-            if let Some(root) = post.body().get_parts_root().filter(|_| post.tangle() == tangle) {
+            if let Some(root) = post.get_parts_root().filter(|_| post.tangle() == tangle) {
                 let carried_bytes = post.count_slice_bytes() as u64;
                 let declared_bytes = if class == PostClass::Other { 0 } else { root.get_max_total_bytes() };
                 size.bytes_by_class[class as usize] += carried_bytes.max(declared_bytes);

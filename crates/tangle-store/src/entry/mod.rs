@@ -18,8 +18,10 @@ use tangle_core::{
 pub(crate) use self::codec::{EntryDecoder, EntryEncoder};
 
 const SIGNATURE_BYTES: usize = 64;
-/// Holds most encoded control posts without their bodies.
-const CONTROL_HEADER_BYTES: usize = 448;
+/// About the size of an encoded control post without its body and its lists.
+const CONTROL_HEADER_BYTES: usize = 320;
+/// The most bytes of one entry of those lists.
+const LIST_ENTRY_BYTES: usize = 36;
 
 /// The start of a referenced post's ID. If damage takes that post, this recognizes it when it arrives again.
 pub(crate) type Hint = [u8; 2];
@@ -80,14 +82,23 @@ pub(crate) fn get_hint(id: &PostId) -> Hint {
     [id.0[0], id.0[1].max(1)]
 }
 
-/// Appends the metadata of `post`, which is entry `index` of `graph`.
-pub(crate) fn encode_metadata(graph: &Graph, index: u32, post: &Post, output: &mut Vec<u8>) {
+/// Returns about the size of a control post's entry, and of that post in a stream without shared values.
+pub(crate) fn estimate_control_bytes(post: &Post) -> usize {
     let header = post.header();
-    if header.kind.is_control() {
-        let mut encoded = Vec::with_capacity(CONTROL_HEADER_BYTES + post.body().bytes_or_empty().len());
-        PostEncoder::new().encode(post, &mut encoded);
-        return Entry::Control(&encoded).encode(index, output);
-    }
+    let id_count = header.parents.len() + header.links.len() + header.count_list_entries();
+    CONTROL_HEADER_BYTES + id_count * LIST_ENTRY_BYTES + post.body().len()
+}
+
+/// Appends the metadata of the control post `post`, which is entry `index`. It needs no graph, so any thread can do that.
+pub(crate) fn encode_control_metadata(index: u32, post: &Post, output: &mut Vec<u8>) {
+    let mut encoded = Vec::with_capacity(estimate_control_bytes(post));
+    PostEncoder::new().encode(post, &mut encoded);
+    Entry::Control(&encoded).encode(index, output);
+}
+
+/// Appends the metadata of the `content` or `merge` post `post`, which is entry `index` of `graph`.
+pub(crate) fn encode_content_metadata(graph: &Graph, index: u32, post: &Post, output: &mut Vec<u8>) {
+    let header = post.header();
     let (key_proof, role_proof) = graph.get_proof_indexes(index);
     let (parent_count, link_count) = (header.parents.len() as u16, header.links.len() as u16);
     let references = header.key_proof.iter().chain(&header.role_proof).chain(&header.parents).chain(&header.links);

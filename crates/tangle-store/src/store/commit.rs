@@ -5,7 +5,6 @@ use std::ops::Range;
 use tangle_core::{Post, TangleId, VerifiedPost};
 
 use super::Store;
-use crate::entry::encode_metadata;
 use crate::index::change::Change;
 use crate::index::schema::Truncations;
 use crate::job::{CommitOutcome, Task};
@@ -105,7 +104,7 @@ impl Store {
         commits.record_append(tangle, range.clone());
         let mut posts_with_parts = Vec::new();
         for (index, post) in range.zip(posts) {
-            posts_with_parts.extend(post.body().get_parts_root().map(|_| (index, post.clone())));
+            posts_with_parts.extend(post.get_parts_root().map(|_| (index, post.clone())));
             let source = get_source(&post);
             let sequence = former_sequences.next().flatten().unwrap_or_else(|| commits.allocate_sequences(1).start);
             commits.record_entry(tangle, index, (source, sequence), estimate_post_bytes(&post));
@@ -116,8 +115,7 @@ impl Store {
                 index,
                 (graph.len() - index).min(MAX_RESERVED_ENTRIES) as usize,
             );
-            encode_metadata(graph, index, &post, &mut record.metadata);
-            record.push_post(post, if self.options.tracks_arrivals { sequence } else { UNTRACKED });
+            record.push_post((graph, index), post, if self.options.tracks_arrivals { sequence } else { UNTRACKED });
         }
         posts_with_parts.into_iter().for_each(|(index, post)| self.queue_carried_slices(tangle, index, &post));
     }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use foldhash::HashSet;
-use tangle_core::{Graph, Post, PostId, TangleId, catch_page_fault};
+use tangle_core::{Graph, Post, PostId, TangleId, catch_page_fault, prefetch_posts};
 
 use super::Store;
 use super::submission::{Submission, get_id_prefix};
@@ -196,6 +196,7 @@ impl Store {
         let mut step_budget = MAX_INSERTION_STEPS;
         while let Some(submission) = queue.submissions.front_mut() {
             while let Some(mut chunk) = submission.chunks.front_mut().and_then(Option::take) {
+                prefetch_posts(chunk.valid.iter().map(|post| &**post));
                 submission.report.invalid_count += chunk.invalid.len() as u32;
                 for id in chunk.valid.iter().map(|post| post.id()).chain(chunk.invalid.drain(..)) {
                     queue.verifying.remove(&get_id_prefix(&id));

@@ -8,7 +8,7 @@ use tangle_core::{Graph, Post, PostBody, Signature, TangleId, visit_past_faults}
 
 use super::Store;
 use crate::Result;
-use crate::entry::{Entry, Payload};
+use crate::entry::{Entry, Payload, estimate_control_bytes};
 use crate::reader::TangleReader;
 
 /// What a post is counted as in `max_bytes` beyond its body: about its size in a stream.
@@ -54,6 +54,19 @@ fn complete_payloads(graph: &Graph, payloads: Vec<StoredPayload>, checks_first_i
     }
     let get_control_payload = |index| graph.get_control_post(index).map(|post| (post.signature(), post.body().clone()));
     payloads.into_iter().map(|(index, payload)| payload.or_else(|| get_control_payload(index))).collect()
+}
+
+/// Returns the first of the entries `indexes` if those are control posts that reach `max_bytes`. The graph has such posts
+/// whole, so the transfer of a large membership need not also read their records.
+fn select_control_entries(graph: &Graph, indexes: &[u32], max_bytes: usize) -> Option<Vec<StoredPayload>> {
+    let mut byte_count = 0;
+    for (position, &index) in indexes.iter().enumerate() {
+        byte_count += estimate_control_bytes(graph.get_control_post(index)?);
+        if byte_count >= max_bytes {
+            return Some(indexes[..=position].iter().map(|&index| (index, None)).collect());
+        }
+    }
+    None
 }
 
 impl Store {
@@ -124,10 +137,19 @@ impl Store {
         if !self.may_wait() {
             self.read_graph(tangle, |graph| prefetch(graph, &indexes[..indexes.len().min(MAX_PREFETCHED_ENTRIES)]))?;
         }
-        let result = self.read_or_park(tangle, move |may_wait| {
-            let reader = if may_wait { &reader } else { &reader.clone().without_blocking() };
-            read_stored_payloads(reader, &indexes, max_bytes)
-        });
+        // Any other read also serves to find damage in the records.
+        let control_entries = match self.options.refers_to_logged_posts && indexes.len() > max_bytes / POST_STREAM_BYTES
+        {
+            true => self.read_graph(tangle, |graph| select_control_entries(graph, &indexes, max_bytes))?,
+            false => None,
+        };
+        let result = match control_entries {
+            Some(entries) => Ok(Some(entries)),
+            None => self.read_or_park(tangle, move |may_wait| {
+                let reader = if may_wait { &reader } else { &reader.clone().without_blocking() };
+                read_stored_payloads(reader, &indexes, max_bytes)
+            }),
+        };
         let payloads = result?.ok_or_else(|| self.report_damage(tangle))?;
         let values = self.read_graph(tangle, |graph| build(graph, payloads));
         values?.ok_or_else(|| self.report_damage(tangle))

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tangle_core::{DecodeError, Dictionary, PostId};
+use tangle_core::{DecodeError, Dictionary, PostId, prefetch_posts};
 use tangle_store::{IngestReport, Priority};
 
 use super::answers::PeerRequest;
@@ -309,6 +309,7 @@ impl Channel {
 
     fn submit_posts(&mut self, context: &mut Context, input: DecodedPosts, admission: &mut Admission) -> Result {
         let DecodedPosts { mut posts, is_last, size, priority } = input;
+        prefetch_posts(&posts);
         self.receiver.is_in_stream = !is_last;
         self.receiver.backlog_count =
             if is_last { 0 } else { self.receiver.backlog_count.saturating_sub(posts.len() as u32) };
