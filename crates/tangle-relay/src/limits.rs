@@ -99,6 +99,11 @@ pub const MAX_ROUND_TRIP_MARGIN: Duration = Duration::from_millis(400);
 /// A slow relay is avoided even in a congested fleet if its round trips exceed this, and this many typical ones.
 pub const MIN_OUTLIER_ROUND_TRIP: Duration = Duration::from_millis(500);
 pub const OUTLIER_ROUND_TRIP_FACTOR: u32 = 4;
+/// A relay lags if the moving average of its delays exceeds twice the median by the margin. Each sample counts at most the
+/// maximum, and has the weight of one over the divisor.
+pub const LAG_MARGIN: Duration = Duration::from_millis(2);
+pub const MAX_LAG_SAMPLE: Duration = Duration::from_millis(250);
+pub const LAG_SAMPLE_DIVISOR: u32 = 16;
 /// A relay is slow once delays have recurred for this long, each within the gap of the one before.
 pub const SLOW_DETECTION_TIME: Duration = Duration::from_millis(600);
 pub const MAX_DELAY_GAP: Duration = Duration::from_millis(1200);

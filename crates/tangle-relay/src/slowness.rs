@@ -71,7 +71,12 @@ pub(crate) struct SlownessDetector {
 
 impl SlownessDetector {
     pub fn record_delay(&mut self, now: Duration) {
-        let series = self.series.filter(|_| self.has_recent_delay(now));
+        self.record_delay_since(now, now);
+    }
+
+    /// Records a delay that has lasted from `start_time` to `now`. However long it is, it leaves no gap in the series.
+    pub fn record_delay_since(&mut self, start_time: Duration, now: Duration) {
+        let series = self.series.filter(|_| self.has_recent_delay(start_time));
         let (first_time, _) = *self.series.insert((series.map_or(now, |(first_time, _)| first_time), now));
         if !self.is_slow(now) {
             if now < first_time + SLOW_DETECTION_TIME {

@@ -22,6 +22,8 @@ pub(super) struct Candidate {
     /// Whether it may still be fetching the tangle, and so may be incomplete.
     pub is_behind: bool,
     pub is_avoided: bool,
+    /// Whether its answers are often later than those of most relays.
+    pub is_lagging: bool,
     /// Whether its vote alone is expected to make a read current at another such relay, and to arrive at once.
     pub is_healthy: bool,
 }
@@ -50,7 +52,7 @@ pub(crate) enum Voters {
 pub(super) fn choose_server(candidates: impl IntoIterator<Item = Candidate>) -> Option<Candidate> {
     candidates.into_iter().min_by_key(|found| {
         let lacks_copy = (!found.is_home, !found.is_home && !found.is_acting);
-        let is_slow = (found.is_silent, found.is_behind, found.is_avoided);
+        let is_slow = (found.is_silent, found.is_behind, found.is_avoided, found.is_lagging);
         (found.get_impairment(), lacks_copy, is_slow, found.relay != RelayId::LOCAL)
     })
 }
@@ -70,7 +72,9 @@ pub(super) fn choose_voters(server: RelayId, homes: &[Candidate]) -> Voters {
     let voters = || homes.iter().filter(|home| home.relay != server && home.is_included);
     let healthy = RelaySet::from_iter(voters().filter(|home| home.is_healthy).map(|home| home.relay));
     if !healthy.is_empty() && homes.iter().any(|home| home.relay == server && home.is_healthy) {
-        return Voters::AnyOf(healthy);
+        let prompt =
+            RelaySet::from_iter(voters().filter(|home| home.is_healthy && !home.is_lagging).map(|home| home.relay));
+        return if prompt.is_empty() { Voters::AllOf(healthy) } else { Voters::AnyOf(prompt) };
     }
     // A server that does not act needs two votes.
     let is_spare = |home: &Candidate| {

@@ -7,6 +7,7 @@ mod connections;
 mod cuts;
 mod duplicates;
 mod impairment;
+mod lag;
 mod latency;
 mod queueing;
 mod roster_wait;

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 
+use super::lag::LagMeter;
 use crate::limits::{
     BASE_ROUND_TRIP_DRIFT_DIVISOR, MAX_QUEUEING_DELAY, MIN_QUEUEING_DELAY_SAMPLES, QUEUEING_DELAY_PERIOD,
 };
@@ -20,6 +21,7 @@ pub(crate) struct QueueingMeter {
     /// The time and the delay of each recent sample, oldest first.
     samples: VecDeque<(Duration, Duration)>,
     delay: Duration,
+    pub lag: LagMeter,
 }
 
 impl QueueingMeter {
@@ -27,9 +29,11 @@ impl QueueingMeter {
         let (base, time) = self.base_round_trips.entry(relay).or_insert((round_trip, now));
         *base = round_trip.min(*base + (now - std::mem::replace(time, now)) / BASE_ROUND_TRIP_DRIFT_DIVISOR);
         self.samples.push_back((now, round_trip - *base));
+        self.lag.record_delay(relay, round_trip - *base);
     }
 
     pub fn handle_tick(&mut self, now: Duration) {
+        self.lag.handle_tick();
         while self.samples.pop_front_if(|(time, _)| *time + QUEUEING_DELAY_PERIOD < now).is_some() {}
         let mut delays = Vec::from_iter(self.samples.iter().map(|(_, delay)| *delay));
         self.delay = match delays.len() {

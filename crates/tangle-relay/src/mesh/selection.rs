@@ -177,6 +177,7 @@ impl Mesh {
             is_silent: self.has_long_silence(relay),
             is_behind: self.is_behind(relay, name),
             is_avoided,
+            is_lagging: self.queueing.lag.is_lagging(relay),
             is_healthy: self.is_available(relay)
                 && is_included
                 && health.is_caught_up

@@ -97,7 +97,7 @@ impl ResourceMonitor {
         self.barrier = self.barrier.map(|(barrier, start_time)| (barrier, now.min(start_time + lateness)));
         self.check_commit_delay(now);
         if lateness >= LATE_TICK_TIME + self.tolerance.extra_delay {
-            self.cpu_detector.record_delay(now);
+            self.cpu_detector.record_delay_since(now - lateness, now);
         }
         if lateness >= STALL_LATENESS {
             self.record_stall(now);

@@ -13,6 +13,7 @@ mod disks;
 mod first_start;
 mod fleet;
 mod healed_reads;
+mod lagging_relays;
 mod link_writes;
 mod lost_rosters;
 mod lost_stores;

@@ -124,3 +124,11 @@ fn a_starved_relay_sheds_its_devices_and_is_excluded_while_all_others_are_busy()
     run_traffic(&mut fleet, 9);
     assert_eq!((list_excluded(&mut fleet), fleet.get_status(0).connection_count), (vec![0], 0));
 }
+
+#[test]
+fn a_relay_whose_stalls_exceed_the_gap_between_delays_is_starved_too() {
+    let mut fleet = start_fleet(RELAY_COUNT);
+    set_starvation(&mut fleet, 0, Some(1300));
+    fleet.network.run_for(Duration::from_secs(10));
+    fleet.assert_during(Duration::from_secs(20), |fleet| list_excluded(fleet) == [0]);
+}

@@ -8,6 +8,8 @@ const RELAY_COUNT: usize = 5;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum State {
     Included,
+    /// It is included, and answers late.
+    Lagging,
     /// It is included, but behind and avoided.
     Slow,
     /// It is excluded, and does not run.
@@ -28,7 +30,7 @@ struct World {
 
 impl World {
     fn is_included(&self, index: usize) -> bool {
-        matches!(self.states[index], State::Included | State::Slow)
+        matches!(self.states[index], State::Included | State::Lagging | State::Slow)
     }
 
     fn list_acting(&self) -> Vec<usize> {
@@ -54,9 +56,10 @@ impl World {
             lacks_voters: matches!(state, State::Cut(_)),
             is_starved: state == State::Starved,
             is_silent: false,
-            is_behind: state != State::Included,
+            is_behind: !matches!(state, State::Included | State::Lagging),
             is_avoided: matches!(state, State::Slow | State::Starved),
-            is_healthy: state == State::Included,
+            is_lagging: state == State::Lagging,
+            is_healthy: matches!(state, State::Included | State::Lagging),
         }
     }
 
@@ -73,7 +76,7 @@ fn get_index(relay: RelayId) -> usize {
 /// Yields the states in which the view has an acting pair, and the gateway reaches an acting relay.
 fn iterate_worlds() -> impl Iterator<Item = World> {
     use State::*;
-    let states = [Included, Slow, Down, Returning, Starved, Cut(0), Cut(0b01001), Cut(0b10110)];
+    let states = [Included, Lagging, Slow, Down, Returning, Starved, Cut(0), Cut(0b01001), Cut(0b10110)];
     let worlds = (0..states.len().pow(RELAY_COUNT as u32)).flat_map(move |number| {
         let states = std::array::from_fn(|index| states[number / states.len().pow(index as u32) % states.len()]);
         (0..1 << RELAY_COUNT).map(move |gateway_links| World { states, gateway_links })
