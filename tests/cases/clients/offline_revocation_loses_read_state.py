@@ -1,4 +1,3 @@
-# Expected failure: the laptop lacks the phone's read state
 """A device that revokes a key while offline never gets the marks and the muting that only the old mailbox has.
 
 Steps: while the laptop is offline, the person reads and mutes a feed on the phone, which is then lost. The laptop

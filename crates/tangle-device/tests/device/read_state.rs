@@ -149,6 +149,22 @@ fn a_revoked_device_neither_learns_nor_changes_the_state() {
 }
 
 #[test]
+fn an_offline_revocation_keeps_the_earlier_state_of_the_old_mailbox() {
+    let mut fixture = Fixture::start();
+    let Fixture { laptop, phone, .. } = fixture;
+    fixture.world.set_online(laptop, false);
+    fixture.mark_read(phone);
+    fixture.set_muted(phone, true);
+    fixture.world.network.run_for(5 * SECOND);
+    fixture.world.set_online(phone, false);
+    fixture.world.revoke_device(laptop, phone);
+    fixture.world.network.run_for(SECOND);
+    fixture.world.restart_device(laptop, true);
+    fixture.world.network.run_for(5 * SECOND);
+    assert_eq!(fixture.get_state(laptop), (0, true));
+}
+
+#[test]
 fn a_device_in_the_background_gets_the_state_on_its_return() {
     let mut fixture = Fixture::start();
     let Fixture { laptop, phone, .. } = fixture;

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use tangle_core::IdPrefix;
 use tangle_sync::{ConnectionId, ControlMessage, Io, MailboxId, Time, send_control_message};
 
-use super::mailbox::{MailboxContents, MailboxKey, Message, MessageHash};
+use super::mailbox::{MailboxContents, MailboxKey, Message, MessageHash, get_message_time};
 use super::records::FeedEntry;
 use crate::limits::READ_STATE_INTERVAL;
 use crate::node::{Context, take_due_timer};
@@ -29,11 +29,18 @@ struct Put {
     retry_interval: Duration,
 }
 
+/// The mailbox of an earlier epoch, in which a revoked key can still write.
+pub(super) struct EarlierMailbox {
+    pub key: MailboxKey,
+    /// Only the messages that claim an earlier Unix time count.
+    pub end_ms: u64,
+}
+
 pub(super) struct Exchange {
     pub connection: ConnectionId,
     pub key: MailboxKey,
-    /// The mailboxes of earlier epochs, which only a recovered device reads.
-    earlier_keys: Vec<MailboxKey>,
+    /// Only a recovered device reads those, and one that has revoked a key without having loaded the mailbox.
+    earlier_mailboxes: Vec<EarlierMailbox>,
     pub contents: MailboxContents,
     load_time: Option<Duration>,
     comparison_time: Option<Duration>,
@@ -58,16 +65,16 @@ impl Exchange {
         io: &mut dyn Io,
         (connection, round_trip): (ConnectionId, Duration),
         key: MailboxKey,
-        earlier_keys: Vec<MailboxKey>,
+        earlier_mailboxes: Vec<EarlierMailbox>,
     ) -> Self {
-        for key in std::iter::once(&key).chain(&earlier_keys) {
+        for key in std::iter::once(&key).chain(earlier_mailboxes.iter().map(|earlier| &earlier.key)) {
             send_control_message(io, connection, &ControlMessage::MailboxWatch { mailbox: key.id });
         }
         let load_time = now.monotonic + MIN_LOAD_TIME.max(LOAD_ROUND_TRIP_COUNT * round_trip);
         Self {
             connection,
             key,
-            earlier_keys,
+            earlier_mailboxes,
             contents: MailboxContents::default(),
             load_time: Some(load_time),
             comparison_time: Some(load_time + COMPARISON_DELAY),
@@ -84,7 +91,7 @@ impl Exchange {
     }
 
     pub fn unwatch_earlier_mailboxes(&mut self, io: &mut dyn Io) {
-        for key in self.earlier_keys.drain(..) {
+        for EarlierMailbox { key, .. } in self.earlier_mailboxes.drain(..) {
             send_control_message(io, self.connection, &ControlMessage::MailboxUnwatch { mailbox: key.id });
         }
     }
@@ -104,12 +111,13 @@ impl Exchange {
     }
 
     pub fn watches_mailbox(&self, mailbox: &MailboxId) -> bool {
-        std::iter::once(&self.key).chain(&self.earlier_keys).any(|key| key.id == *mailbox)
+        self.key.id == *mailbox || self.earlier_mailboxes.iter().any(|earlier| earlier.key.id == *mailbox)
     }
 
     pub fn handle_message(&mut self, mailbox: &MailboxId, bytes: &[u8]) -> Option<Arrival> {
-        if let Some(key) = self.earlier_keys.iter().find(|key| key.id == *mailbox) {
-            return Some(Arrival::Entries { entries: key.open_message(bytes)?.entries, is_from_earlier_epoch: true });
+        if let Some(earlier) = self.earlier_mailboxes.iter().find(|earlier| earlier.key.id == *mailbox) {
+            let message = earlier.key.open_message(bytes).filter(|_| get_message_time(bytes) < earlier.end_ms)?;
+            return Some(Arrival::Entries { entries: message.entries, is_from_earlier_epoch: true });
         }
         let message = (!self.contents.contains_message(bytes)).then(|| self.key.open_message(bytes))??;
         self.contents.add_message(bytes, &message);
@@ -150,7 +158,8 @@ impl Exchange {
             put.retry_time = now.monotonic + put.retry_interval;
         } else if unsent_feeds.len() > 0 && self.next_put_time <= now.monotonic {
             let (message, replaced) = self.contents.plan_message(unsent_feeds, |feed| find_entry(context, feed));
-            let (bytes, retry_interval) = (self.key.seal_message(&message, &mut context.rng), FIRST_RETRY_INTERVAL);
+            let bytes = self.key.seal_message(&message, context.clock.get_time_ms(now), &mut context.rng);
+            let retry_interval = FIRST_RETRY_INTERVAL;
             self.put = Some(Put { bytes, replaced, retry_time: now.monotonic + retry_interval, retry_interval });
             self.next_put_time = now.monotonic + READ_STATE_INTERVAL;
         }

@@ -19,6 +19,13 @@ use crate::node::values::encode_record;
 
 pub(super) type MessageHash = [u8; 32];
 
+const TIME_BYTES: usize = 6;
+
+/// Returns the time that the sealed message `bytes` claims. That of an earlier release is random.
+pub(super) fn get_message_time(bytes: &[u8]) -> u64 {
+    bytes.iter().take(TIME_BYTES).rfold(0, |time_ms, &byte| time_ms << 8 | u64::from(byte))
+}
+
 /// Derived from an identity epoch, so only the person's devices have it, and every revocation replaces it.
 #[derive(Clone)]
 pub(super) struct MailboxKey {
@@ -42,8 +49,10 @@ impl MailboxKey {
         Self { id: removal_key.public_key().0, removal_key, cipher }
     }
 
-    pub fn seal_message(&self, message: &Message, rng: &mut impl Rng) -> Bytes {
-        let nonce: [u8; 12] = rng.random();
+    /// The nonce starts with `time_ms`, the sender's Unix time, for [`get_message_time`].
+    pub fn seal_message(&self, message: &Message, time_ms: u64, rng: &mut impl Rng) -> Bytes {
+        let mut nonce: [u8; 12] = rng.random();
+        nonce[..TIME_BYTES].copy_from_slice(&time_ms.to_le_bytes()[..TIME_BYTES]);
         let ciphertext = self.cipher.encrypt(&nonce.into(), &encode_record(message)[..]);
         [&nonce[..], &ciphertext.expect("a message is far below the cipher's limit")].concat().into()
     }
@@ -148,7 +157,7 @@ mod tests {
             state.insert(feed, FeedEntry { feed, mute_count: 0, heads: vec![rng.random()] });
             assert_eq!(contents.list_missing_feeds(&Vec::from_iter(state.values().cloned())), [feed]);
             let (message, _) = contents.plan_message([feed], |feed| state.get(&feed).cloned());
-            let bytes = key.seal_message(&message, rng);
+            let bytes = key.seal_message(&message, 0, rng);
             assert_eq!(key.open_message(&bytes).as_ref(), Some(&message));
             contents.add_message(&bytes, &message);
             assert!(contents.0.len() <= 3 && bytes.len() < 640, "{} messages, {} bytes", contents.0.len(), bytes.len());
@@ -161,7 +170,7 @@ mod tests {
         let entries = vec![FeedEntry { feed: [1; 8], mute_count: 3, heads: vec![[2; 8]] }];
         let message = Message { entries, replaced: vec![[4; 8]] };
         assert_eq!(encode_record(&message), [&[1][..], &[1; 8], &[3, 1], &[2; 8], &[1], &[4; 8]].concat());
-        let bytes = key.seal_message(&message, &mut ChaCha8Rng::seed_from_u64(1));
+        let bytes = key.seal_message(&message, 0, &mut ChaCha8Rng::seed_from_u64(1));
         assert_eq!(MailboxKey::derive(&SecretKey::from_bytes([2; 32])).open_message(&bytes), None);
     }
 }

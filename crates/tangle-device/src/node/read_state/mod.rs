@@ -18,7 +18,7 @@ use tangle_core::{IdPrefix, TangleId};
 use tangle_store::Store;
 use tangle_sync::{ConnectionId, Io, MailboxId, Time};
 
-use self::exchange::{Arrival, Exchange};
+use self::exchange::{Arrival, EarlierMailbox, Exchange};
 use self::held_heads::HeldHeads;
 use self::mailbox::{MailboxContents, MailboxKey};
 pub(crate) use self::marker::ReadMarker;
@@ -31,6 +31,8 @@ use crate::limits::{MAX_INHERITED_MAILBOXES, MAX_READ_STATE_FEEDS};
 
 /// The key of a recovered device that has read the mailboxes of the earlier epochs. A revoked key can still write there.
 const INHERITING_KEY: Setting<tangle_core::PublicKey> = Setting::new("read-state-inherited/1");
+/// The mailbox that this device had not loaded when it revoked a key, with the timestamp of that revocation.
+const UNLOADED_MAILBOX: Setting<Option<(MailboxId, u64)>> = Setting::new("read-state-unloaded/1");
 
 pub(super) struct ReadState {
     /// The feeds that have a record.
@@ -86,7 +88,7 @@ impl ReadState {
         mailbox: &MailboxId,
         bytes: &[u8],
     ) -> Vec<IdPrefix> {
-        let is_key_replaced = self.update_key(context);
+        let is_key_replaced = self.update_key(context, now);
         match self.exchange.as_mut().filter(|_| !is_key_replaced).and_then(|found| found.handle_message(mailbox, bytes))
         {
             None => Vec::new(),
@@ -148,7 +150,7 @@ impl ReadState {
         feed_list: &FeedList,
         link: Option<RelayLink>,
     ) {
-        self.update_key(context);
+        self.update_key(context, now);
         let find_entry = |context: &Context, feed| find_entry(context, feed_list, feed);
         let is_busy = !self.unsent_feeds.is_empty();
         let Some(link) = link else { return self.exchange = None };
@@ -159,9 +161,12 @@ impl ReadState {
         }
         let Some(key) = key else { return };
         let exchange = self.exchange.get_or_insert_with(|| {
-            let earlier_keys = list_inherited_keys(context, key);
-            Exchange::start(now, io, (link.connection, link.round_trip), key.clone(), earlier_keys)
+            let earlier_mailboxes = list_earlier_mailboxes(context, key);
+            Exchange::start(now, io, (link.connection, link.round_trip), key.clone(), earlier_mailboxes)
         });
+        if exchange.is_loaded(now) && UNLOADED_MAILBOX.get(context.get_store()).flatten().is_some() {
+            UNLOADED_MAILBOX.put(context.get_store_mut(), &None);
+        }
         if exchange.take_due_comparison(now) {
             exchange.unwatch_earlier_mailboxes(io);
             if is_inheriting(context) {
@@ -216,10 +221,11 @@ impl ReadState {
     }
 
     /// Follows the identity log's last usable epoch. Returns whether the watched mailbox is that of another one.
-    fn update_key(&mut self, context: &mut Context) -> bool {
+    fn update_key(&mut self, context: &mut Context, now: Time) -> bool {
         let version = (context.identity.log.len(), context.identity.revocations.len());
         let previous_version = self.identity_version.replace(version);
         if previous_version.is_some_and(|(_, revocation_count)| revocation_count < version.1) {
+            self.record_unloaded_mailbox(context, now);
             self.handle_revocation(context);
         }
         if previous_version != Some(version) {
@@ -227,6 +233,18 @@ impl ReadState {
             self.key = key.as_ref().map(MailboxKey::derive);
         }
         self.exchange.as_ref().is_some_and(|exchange| self.key.as_ref().is_none_or(|key| key.id != exchange.key.id))
+    }
+
+    /// Keeps the present mailbox for the next connection, if this device has signed the last revocation without loading it.
+    fn record_unloaded_mailbox(&self, context: &mut Context, now: Time) {
+        let revocation = context.identity.log.find_last_revocation().map(|post| post.header());
+        if let Some(end_ms) = revocation.filter(|header| header.key == context.key).map(|header| header.timestamp)
+            && let Some(key) = &self.key
+            && self.exchange.as_ref().is_none_or(|exchange| !exchange.is_loaded(now))
+            && UNLOADED_MAILBOX.get(context.get_store()).flatten().is_none()
+        {
+            UNLOADED_MAILBOX.put(context.get_store_mut(), &Some((key.id, end_ms)));
+        }
     }
 
     /// Holds the pending heads back, and queues all records for the new mailbox, which starts empty.
@@ -270,8 +288,13 @@ fn is_inheriting(context: &Context) -> bool {
         && INHERITING_KEY.get(context.get_store()) != Some(context.key)
 }
 
-fn list_inherited_keys(context: &mut Context, present_key: &MailboxKey) -> Vec<MailboxKey> {
-    let keys = if is_inheriting(context) { context.list_decryption_keys() } else { Vec::new() };
+fn list_earlier_mailboxes(context: &mut Context, present_key: &MailboxKey) -> Vec<EarlierMailbox> {
+    let (is_inheriting, unloaded) = (is_inheriting(context), UNLOADED_MAILBOX.get(context.get_store()).flatten());
+    let keys = if is_inheriting || unloaded.is_some() { context.list_decryption_keys() } else { Vec::new() };
     let keys = keys.iter().skip(1).map(MailboxKey::derive).filter(|key| key.id != present_key.id);
-    keys.take(MAX_INHERITED_MAILBOXES).collect()
+    let select_mailbox = |key: MailboxKey| {
+        let end_ms = if is_inheriting { u64::MAX } else { unloaded.filter(|(id, _)| *id == key.id)?.1 };
+        Some(EarlierMailbox { key, end_ms })
+    };
+    keys.filter_map(select_mailbox).take(MAX_INHERITED_MAILBOXES).collect()
 }

@@ -165,7 +165,7 @@ impl DeviceNode {
     }
 
     pub(in crate::node) fn flush_read_state(&mut self, now: Time, io: &mut dyn Io) {
-        self.read_state.update_key(&mut self.context);
+        self.read_state.update_key(&mut self.context, now);
         self.resolve_held_heads(now);
         let Self { context, read_state, feed_list, gateway, subscriptions, peers, .. } = self;
         // The mailbox stays out of the first flight, and a revocation may have replaced it.
