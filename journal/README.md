@@ -58,6 +58,7 @@ code of its time; [docs/](../docs/README.md) describes the present. [bugs/](bugs
 
 - [The fleet log](fleet-log.md), which replaced [the inference of currentness](relay-currentness.md)
 - [Completeness for each tangle](complete-views.md)
+- [The last copy of a tangle](last-copies.md)
 - [Roster format 2: the log, weights and operator keys](roster-format-2.md)
 - [Regaining control with the backup key](key-recovery.md)
 - [One rule for "another relay may stop now"](stop-rule.md)

@@ -40,6 +40,10 @@ receivers have less to do. "Before" is the same build with every priority set to
 | 3 s apart | 45 | 0 | 1 before, 0 after |
 | 7 s apart | 45 | 0 | 0 |
 
+Real processes gave no clear result, since ten relays and the load shared two busy cores. With 871,000 entries and two relays killed, 566 second copies
+of 28 MiB ended after a median of 0.7 s, 90% after 1.9 s, and the largest, of 4.5 MB, after 7.2 s, with those cores saturated. A third death 3 or 6 s after
+the second still left a feed without a copy. That build had windows of 64 KiB for second copies, which now have the usual window. We have not measured that change.
+
 ## A whole copy that was not complete
 
 That measurement also found tangles that had a whole copy and were not current. We did not trace them, but the code had two ways to that. Only an acting

@@ -392,6 +392,8 @@ pub const LATE_RELAY_MEMORY: Duration = Duration::from_secs(60);
 /// How long the receipts of two acting stores wait for one of those to become complete, which takes a round trip after
 /// a new view unless a source is unreachable.
 pub const INCOMPLETE_SAVE_DELAY: Duration = Duration::from_secs(1);
+/// How long a save that cannot count waits for a connected relay that could still answer a read without it.
+pub const MAX_UNCOUNTED_SAVE_DELAY: Duration = Duration::from_secs(4);
 /// How long a gateway relies on a device's answer that it cannot reach a relay either.
 pub const RELAY_PROBE_LIFETIME: Duration = Duration::from_secs(10);
 /// How long a relay delays its answer to the operator's bootstrap, until the fleet log has recorded that.
@@ -439,6 +441,8 @@ pub const MAX_EARLY_VOTES: usize = MAX_UNREAD_OPENS;
 pub const MAX_PENDING_VOTES: usize = 64;
 /// A relay stops waiting for the inventories of relays that are not homes of a tangle after this long.
 pub const INVENTORY_TIMEOUT: Duration = Duration::from_secs(10);
+/// The time after the first reconnection across a healed partition in which reads wait for the other side's inventories.
+pub const FAR_SIDE_INVENTORY_DELAYS: std::ops::Range<Duration> = Duration::from_secs(6)..Duration::from_secs(60);
 /// A home that is catching up on a tangle answers devices with the posts that it has after this long.
 pub const SYNCING_TIMEOUT: Duration = Duration::from_secs(2);
 /// Posts from another relay are offered to the remaining homes after this long, by when those normally have them.

@@ -2,7 +2,7 @@
 //!
 //! A device calls a post saved by any two receipts. So this relay passes receipts on once two acting stores have signed in
 //! one interval, one of them complete. If the stores that it reaches cannot do so, it passes them on once the device has
-//! failed to reach the other acting relays too.
+//! failed to reach the other acting relays too, and no connected relay could answer a read without the post.
 //!
 //! A request is outstanding at most once at each relay, however often the device repeats it.
 
@@ -16,7 +16,9 @@ use tangle_sync::{ConnectionId, Features};
 use super::channels::has_queue_capacity;
 use super::relay_probes::RelayProbes;
 use crate::context::Context;
-use crate::limits::{INCOMPLETE_SAVE_DELAY, MAX_RECEIPT_REPEAT_INTERVAL, OFFER_QUEUE_BYTES, QUORUM_COUNT};
+use crate::limits::{
+    INCOMPLETE_SAVE_DELAY, MAX_RECEIPT_REPEAT_INTERVAL, MAX_UNCOUNTED_SAVE_DELAY, OFFER_QUEUE_BYTES, QUORUM_COUNT,
+};
 use crate::mesh::{CachedHomes, Mesh};
 use crate::placement::{RelayId, RelaySet};
 
@@ -92,6 +94,8 @@ pub(super) struct Save {
     homes: CachedHomes,
     signers: SmallVec<[Signer; 3]>,
     start_time: Duration,
+    /// Since when two relays have signed, and the save cannot count.
+    uncountable_time: Option<Duration>,
     /// When the device has last named the post.
     pub request_time: Duration,
     /// Since when all reachable acting stores, and at least two, have signed as incomplete.
@@ -112,6 +116,7 @@ impl Save {
             homes: CachedHomes::default(),
             signers: SmallVec::new(),
             start_time: now,
+            uncountable_time: None,
             request_time: now,
             incomplete_time: None,
             is_counted: false,
@@ -270,10 +275,18 @@ impl Save {
         if self.is_counted {
             return Verdict::Counted;
         }
+        let homes = RelaySet::from_slice(mesh.get_homes(&self.tangle.0, &mut self.homes));
+        let acting = mesh.list_acting_with_homes(&self.tangle.0, &homes);
+        let list_unconnected =
+            || acting.iter().copied().filter(|&relay| mesh.get_connection(relay).is_none()).collect();
         if !mesh.fleet.is_log_known() {
-            return Verdict::Uncountable(RelaySet::new());
+            // Unless this store is from before the log, the unconnected relays may have one.
+            return Verdict::Uncountable(if mesh.fleet.has_initial_store() {
+                RelaySet::new()
+            } else {
+                list_unconnected()
+            });
         }
-        let acting = mesh.list_acting_with_homes(&self.tangle.0, mesh.get_homes(&self.tangle.0, &mut self.homes));
         // The log is about to replace an acting store that was just lost.
         let is_awaited = |&relay: &RelayId| {
             mesh.has_included_store(relay) || mesh.fleet.is_exclusion_expected(&mesh.get_key(relay), now)
@@ -283,15 +296,26 @@ impl Save {
         let has_signed = |&relay: &RelayId| {
             self.signers.iter().any(|signer| signer.relay == relay && signer.stamp.is_some_and(|stamp| stamp.is_acting))
         };
-        let have_all_signed = is_save_counted(&as_complete)
-            && acting.iter().filter(|&&relay| mesh.has_included_store(relay)).all(has_signed);
-        self.incomplete_time = self.incomplete_time.or(Some(now)).filter(|_| have_all_signed);
-        let has_gap = || Intervals::new(mesh.fleet.get_history(), &self.tangle.0).has_gap();
+        let have_all_signed = acting.iter().filter(|&&relay| mesh.has_included_store(relay)).all(has_signed);
+        self.incomplete_time =
+            self.incomplete_time.or(Some(now)).filter(|_| have_all_signed && is_save_counted(&as_complete));
+        let has_gap = || mesh.get_intervals(&self.tangle.0, &homes).has_gap();
         let is_uncountable = self.incomplete_time.is_some_and(|time| now >= time + INCOMPLETE_SAVE_DELAY || has_gap())
             || acting.iter().filter(|relay| is_awaited(relay)).count() < QUORUM_COUNT;
-        if !is_uncountable || (mesh.fleet.is_learning() && now < self.start_time + INCOMPLETE_SAVE_DELAY) {
+        self.uncountable_time =
+            self.uncountable_time.or(Some(now)).filter(|_| is_uncountable && stamps.len() >= QUORUM_COUNT);
+        let is_hidden = self.uncountable_time.is_some_and(|time| now < time + MAX_UNCOUNTED_SAVE_DELAY)
+            && (!have_all_signed || has_unfenced_holder(mesh, &mesh.get_intervals(&self.tangle.0, &homes)));
+        if !is_uncountable || is_hidden || (mesh.fleet.is_learning() && now < self.start_time + INCOMPLETE_SAVE_DELAY) {
             return Verdict::Pending;
         }
-        Verdict::Uncountable(acting.into_iter().filter(|&relay| mesh.get_connection(relay).is_none()).collect())
+        Verdict::Uncountable(list_unconnected())
     }
+}
+
+/// Tells whether a connected holder of the tangle has yet to adopt the present interval, and so may vote in an earlier one.
+fn has_unfenced_holder(mesh: &Mesh, intervals: &Intervals) -> bool {
+    let is_unfenced =
+        |key| mesh.fleet.find_position(key).is_some_and(|position| position.view < intervals.get_first_view());
+    intervals.list_sources().0.iter().any(is_unfenced)
 }

@@ -1,5 +1,6 @@
 //! How long another relay has been unavailable, which decides the tangles that get a substitute.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tangle_core::PublicKey;
@@ -8,7 +9,7 @@ use tangle_sync::Io;
 use super::Mesh;
 use crate::limits::{ABSENCE_PERIOD, EARLY_INCLUSION_DELAY, SINGLE_COPY_DELAY, SMALL_COPY_DELAY, STARTUP_COPY_DELAY};
 use crate::message::RelayMessage;
-use crate::placement::RelayId;
+use crate::placement::{RelayId, RelaySet};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum AbsenceStage {
@@ -103,6 +104,11 @@ impl Mesh {
     /// Tells whether `relay` has timed out, or has just returned from that.
     pub fn has_timed_out(&self, relay: RelayId) -> bool {
         self.get_peer(relay).is_silent || self.get_peer(relay).rejoin_time.is_some()
+    }
+
+    /// Returns the relays that take the posts of `name` while only `relays` reach each other.
+    pub fn select_among_relays(&self, name: &[u8; 32], relays: &BTreeSet<RelayId>) -> RelaySet {
+        self.placement.select_relays(name, |relay| relays.contains(&relay))
     }
 
     pub fn announce_shutdown(&self, io: &mut dyn Io) {

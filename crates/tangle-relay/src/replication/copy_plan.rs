@@ -29,7 +29,7 @@ enum HomeState {
     CaughtUp,
     /// It has just connected, or the local relay has just started.
     Starting,
-    /// It is available, and may lack any part of the tangle.
+    /// It is available, but may lack any part of the tangle, or is excluded for starvation.
     CatchingUp,
     /// It may be running behind a partition, or may have just returned from one.
     TimedOut,
@@ -57,9 +57,10 @@ fn choose_priority(homes: &[HomeState], fleet: FleetState) -> CopyPriority {
         HomeState::TimedOut => is_partitioned,
         HomeState::CatchingUp | HomeState::Stopped => false,
     };
+    let is_running = |home: &&HomeState| **home == HomeState::CatchingUp || is_copy_expected(home);
     if homes.iter().filter(is_copy_expected).count() >= QUORUM_COUNT {
         CopyPriority::Deferred
-    } else if homes.contains(&HomeState::CatchingUp) || is_mass_failure(fleet.unavailable_count) {
+    } else if homes.iter().filter(is_running).count() >= QUORUM_COUNT || is_mass_failure(fleet.unavailable_count) {
         CopyPriority::Immediate
     } else {
         CopyPriority::SecondCopy
@@ -78,6 +79,7 @@ pub(super) fn get_copy_priority(
         return CopyPriority::Deferred;
     }
     let get_state = |&home: &RelayId| match mesh.is_available(home) {
+        true if mesh.is_excluded_for_starvation(home) => HomeState::CatchingUp,
         true if mesh.get_health(home).is_caught_up => HomeState::CaughtUp,
         _ if mesh.is_starting(home, context.now.monotonic) => HomeState::Starting,
         _ if mesh.has_timed_out(home) => HomeState::TimedOut,
@@ -148,7 +150,7 @@ mod tests {
                 assert!(priority <= CopyPriority::Immediate, "{state:?}");
             }
             let lost_count = count_homes(if fleet.is_healing { &[Stopped] } else { &[Stopped, TimedOut] });
-            if is_tenth_down && lost_count >= 2 && count_homes(&[CatchingUp]) == 0 {
+            if is_tenth_down && lost_count >= 2 {
                 assert_eq!(priority, CopyPriority::SecondCopy, "{state:?}");
             }
             let is_third_silent = 3 * fleet.silent_count >= fleet.relay_count;

@@ -62,6 +62,7 @@ impl Replication {
         let is_usable = self.can_vote()
             && !self.epoch.is_merging_fork
             && !self.lost_rosters.is_relay_awaited(mesh)
+            && !self.awaits_far_side(mesh, tangle)
             && mesh.is_available(RelayId::LOCAL)
             && !self.damaged_tangles.contains(tangle);
         is_usable && mesh.fleet.get_adopted_view().is_some() && !self.awaits_inventory_offer(mesh, tangle, votes) && {

@@ -19,6 +19,7 @@ mod copy_plan;
 mod currentness;
 mod disk;
 mod epoch;
+mod far_side;
 mod handoff;
 mod history;
 mod inventory;
@@ -60,6 +61,7 @@ pub(crate) use self::disk::{
     set_origin, set_recorded_adoption,
 };
 use self::epoch::Epoch;
+use self::far_side::FarSide;
 use self::history::DiskHistory;
 use self::legacy::create_legacy_stamp;
 use self::listings::Listings;
@@ -87,6 +89,7 @@ pub(crate) struct Replication {
     /// Indexed by [`RelayId`].
     peers: Vec<PeerState>,
     epoch: Epoch,
+    far_side: Option<FarSide>,
     listings: Listings,
     lost_rosters: LostRosters,
     sources: CopiedSources,
@@ -127,6 +130,7 @@ impl Replication {
             tangles,
             peers: Vec::new(),
             epoch: Epoch::default(),
+            far_side: None,
             listings: Listings::default(),
             lost_rosters: LostRosters::load(store),
             sources: CopiedSources::load(store),
@@ -154,6 +158,7 @@ impl Replication {
         let absences = context.mesh.list_absences().into_iter().filter(|(_, is_long)| *is_long);
         context.send_repair_message(relay, RepairMessage::LongAbsences(absences.map(|(key, _)| key).collect()));
         self.lost_rosters.send_unheard_relays(context, relay);
+        self.record_far_side(context, relay);
         self.request_inventory(context, relay, None);
     }
 
@@ -384,6 +389,7 @@ impl Replication {
         self.retained.handle_tick();
         self.check_early_inclusion(context);
         self.resume_handoffs(context.mesh);
+        self.update_far_side(context.now.monotonic);
         self.schedule_completeness_checks(context.mesh);
         // The tangles of a home may have arrived while those of a substitute have not.
         self.epoch.is_progress_stale |= self.peers.iter().any(|peer| !peer.inventory_content_tangles.is_empty());

@@ -46,6 +46,45 @@ fn no_read_is_current_while_its_home_fetches_an_inventory() {
     panic!("the feed is not current");
 }
 
+/// The narrow links of the two substitutes delay their inventories, as a saturated relay does.
+#[test]
+fn no_read_is_current_without_an_inventory_that_is_overdue_after_a_partition() {
+    let mut fleet = Fleet::start(RELAY_COUNT);
+    fleet.fill_relays(2000);
+    let (author, mut feeds) = fleet.start_author(30);
+    feeds.retain(|feed| fleet.rank_relays(feed)[..3].iter().all(|&home| home >= 2));
+    let follower = fleet.start_follower(&feeds);
+    fleet.wait_until_device_is_current(follower);
+    fleet.set_online(follower, false);
+    let substitutes = [fleet.hosts[0], fleet.hosts[1]];
+    fleet.network.partition_hosts(&[author, substitutes[0], substitutes[1]]);
+    fleet.network.run_for(CONVERGENCE_TIMEOUT);
+    feeds.iter().for_each(|&feed| _ = fleet.publish_post(author, feed, 100));
+    fleet.wait_until_saved(author);
+    fleet.set_online(author, false);
+
+    fleet.network.heal_links();
+    fleet.network.cut_links(substitutes.map(|substitute| (follower, substitute)));
+    substitutes.into_iter().for_each(|substitute| fleet.network.set_bandwidth(substitute, 8000));
+    fleet.network.run_for(CONVERGENCE_TIMEOUT);
+    let has_post = |fleet: &mut Fleet, feed| {
+        fleet.get_post_count(fleet.rank_relays(feed)[0], feed) == fleet.get_post_count(0, feed)
+    };
+    assert!(!feeds.iter().all(|feed| has_post(&mut fleet, feed)), "the inventories have arrived in time");
+    fleet.set_online(follower, true);
+    for step in 0..100 {
+        if step == 50 {
+            fleet.network.heal_links();
+        }
+        fleet.network.run_for(Duration::from_millis(100));
+        for &feed in &feeds {
+            let status = fleet.get_device(follower).get_feed(feed).unwrap();
+            assert!(!status.is_current || status.post_count == 1, "a current feed lacks its post in step {step}");
+        }
+    }
+    fleet.wait_until_device_is_current(follower);
+}
+
 /// Stops all relays but `side`, which recovers the log and adds `added_count` relays to the roster.
 fn fork_roster(fleet: &mut Fleet, side: [usize; 2], added_count: usize) {
     (0..fleet.hosts.len()).for_each(|index| fleet.kill_relay(index));

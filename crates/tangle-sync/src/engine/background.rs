@@ -285,8 +285,8 @@ impl Engine {
         if rank.is_some_and(|rank| !self.background.input.request_turn(key, rank)) {
             return;
         }
-        let has_small_window =
-            self.background.input.balance_bytes.is_some() && rank.is_some_and(|rank| rank.0 != Pacing::Urgent);
+        let has_small_window = self.background.input.balance_bytes.is_some()
+            && rank.is_some_and(|rank| matches!(rank.0, Pacing::Repair | Pacing::Background));
         let mut byte_count = 0;
         self.run_channel(io, key, |channel, context| {
             channel.set_paced_window(has_small_window);
