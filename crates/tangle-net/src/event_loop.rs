@@ -15,7 +15,7 @@ use crate::clock::{get_monotonic_time, get_time};
 use crate::handle::{Notification, Request};
 use crate::limits::{
     ACCEPT_BATCH_COUNT, ACCEPT_RETRY_DELAY, EXTRA_ACCEPT_RATE, LONG_ITERATION_TIME, MAX_IDLE_POOLED_BYTES,
-    MAX_PHASE_BUDGET, MIN_PHASE_BUDGET, SHUTDOWN_TIMEOUT,
+    MAX_PHASE_BUDGET, MIN_BACKLOG_READ_BUDGET, MIN_PHASE_BUDGET, SHUTDOWN_TIMEOUT,
 };
 use crate::listener::set_backlog;
 use crate::load::{LoadMeter, WakeUpLimiter};
@@ -146,12 +146,15 @@ impl<N: Node> EventLoop<N> {
         self.count_phase(LoopCounter::FlushTime, get_monotonic_time());
         self.has_pending_notifications = !self.repeat_step(budget, Self::receive_notification);
         self.count_phase(LoopCounter::ResultTime, get_monotonic_time());
-        let link_budget = self.network.cpu_share_meter.as_ref().map_or(budget, |meter| meter.scale_link_budget(budget));
-        self.read_connections(ReadQueue::RelayLink, link_budget);
-        self.read_connections(ReadQueue::Established, budget);
+        let has_live_backlog = self.network.jobs.take_live_backlog();
+        let read_budget = if has_live_backlog { budget.max(MIN_BACKLOG_READ_BUDGET) } else { budget };
+        let meter = self.network.cpu_share_meter.as_ref();
+        let link_budget = meter.map_or(read_budget, |meter| meter.scale_link_budget(read_budget));
+        self.read_connections(ReadQueue::RelayLink, link_budget, has_live_backlog);
+        self.read_connections(ReadQueue::Established, read_budget, has_live_backlog);
         self.accept_connections();
         // The handshakes that have started go first, so that an overloaded loop finishes all that it starts.
-        if self.read_connections(ReadQueue::Handshaking, budget) {
+        if self.read_connections(ReadQueue::Handshaking, budget, false) {
             self.repeat_step(budget, |this| this.network.admit_arrival());
         }
         self.network.refuse_expired_arrivals();
@@ -312,13 +315,13 @@ impl<N: Node> EventLoop<N> {
         }
     }
 
-    /// Gives each connection in `queue` one read, until `budget` is spent. If a backlog's results wait, it reads until
-    /// the sockets are empty, since one read for each of those would leave live posts queued in a socket.
+    /// Gives each connection in `queue` one read, until `budget` is spent. With `has_live_backlog`, or if a backlog's results
+    /// wait, it reads until the sockets are empty, since one read for each of those would leave live posts queued in a socket.
     /// Returns false if the budget did not suffice.
-    fn read_connections(&mut self, queue: ReadQueue, budget: Duration) -> bool {
+    fn read_connections(&mut self, queue: ReadQueue, budget: Duration, has_live_backlog: bool) -> bool {
         let mut end_time = None;
-        let max_count =
-            if self.bulk_results.is_empty() { self.network.count_scheduled_reads(queue) } else { usize::MAX };
+        let has_backlog = has_live_backlog || !self.bulk_results.is_empty();
+        let max_count = if has_backlog { usize::MAX } else { self.network.count_scheduled_reads(queue) };
         for _ in 0..max_count {
             let now = self.update_time();
             if now > *end_time.get_or_insert(now + budget) || self.network.count_scheduled_reads(queue) == 0 {

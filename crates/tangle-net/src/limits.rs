@@ -124,6 +124,8 @@ pub const MAX_IDLE_POOLED_BYTES: usize = 2 << 20;
 /// other reads, handshakes, and outside calls.
 pub const MIN_PHASE_BUDGET: Duration = Duration::from_millis(4);
 pub const MAX_PHASE_BUDGET: Duration = Duration::from_millis(50);
+/// The least time for reads while live posts await decoding. More of a channel's posts then share a submission and a record.
+pub const MIN_BACKLOG_READ_BUDGET: Duration = Duration::from_millis(16);
 /// A smaller share of a core scales the reads of relay links no further.
 pub const MIN_CPU_SHARE: f64 = 1.0 / 16.0;
 

@@ -46,6 +46,8 @@ pub(crate) struct JobRunner {
     notifier: LoopSender<Notification>,
     running_count: usize,
     may_run_inline: bool,
+    /// Whether live chunks have gone to a decoding job since the last input phase, which happens only under overload.
+    has_live_backlog: bool,
 }
 
 impl JobRunner {
@@ -62,6 +64,7 @@ impl JobRunner {
             notifier,
             running_count: 0,
             may_run_inline: true,
+            has_live_backlog: false,
         }
     }
 
@@ -72,6 +75,10 @@ impl JobRunner {
     /// Lets one more small job run inline. A busy loop keeps its thread for I/O, and its jobs form larger batches.
     pub fn start_iteration(&mut self, is_busy: bool) {
         self.may_run_inline = !is_busy;
+    }
+
+    pub fn take_live_backlog(&mut self) -> bool {
+        std::mem::take(&mut self.has_live_backlog)
     }
 
     /// Starts `job`. Returns its result if it was cheaper to run than two thread wake-ups.
@@ -85,6 +92,7 @@ impl JobRunner {
             Lane::Maintenance => &self.maintenance_pool,
         };
         self.running_count += 1;
+        self.has_live_backlog |= job.is_function() && !job.is_bulk();
         let notifier = self.notifier.clone();
         // The engine already bounds its decoding jobs of each priority.
         let priority = if job.is_bulk() && !job.is_function() { Priority::Background } else { Priority::Normal };

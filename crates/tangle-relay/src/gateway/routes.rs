@@ -410,6 +410,14 @@ fn search_channel(routes: &Routes, indexes: &[u32], device: ChannelId) -> Result
     match indexes.last().map(compare) {
         None | Some(Ordering::Less) => Err(indexes.len()),
         Some(Ordering::Equal) => Ok(indexes.len() - 1),
-        Some(Ordering::Greater) => indexes.binary_search_by(compare),
+        Some(Ordering::Greater) => {
+            // A device numbers its channels consecutively, and each step of a search would miss the CPU cache.
+            let distance = routes[indexes[indexes.len() - 1]].device.number - device.number;
+            let position =
+                usize::try_from(distance).ok().and_then(|distance| (indexes.len() - 1).checked_sub(distance));
+            position
+                .filter(|&position| compare(&indexes[position]).is_eq())
+                .map_or_else(|| indexes.binary_search_by(compare), Ok)
+        }
     }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use smallvec::SmallVec;
-use tangle_core::{Coverage, Graph, PostId, Receipt, SecretKey, TangleId};
+use tangle_core::{Coverage, Graph, PREFETCH_COUNT, PostId, PrefetchBatch, Receipt, SecretKey, TangleId};
 use tangle_fleet::{Stamp, StoreId};
 use tangle_store::Store;
 use tangle_sync::ConnectionId;
@@ -80,7 +80,12 @@ impl ReceiptIssuer {
         let is_shared = posts.iter().any(|(tangle, _)| *tangle != posts[0].0);
         let expiry_time = min_view.is_none().then_some(context.now.monotonic + RECEIPT_REQUEST_TIMEOUT);
         let (mut refused_posts, mut prepared_tangle) = (Vec::new(), None);
-        for (tangle, post) in posts {
+        for (position, &(tangle, post)) in posts.iter().enumerate() {
+            if is_shared && position.is_multiple_of(PREFETCH_COUNT) {
+                let tangles = PrefetchBatch::from_iter(posts[position..].iter().map(|(tangle, _)| *tangle));
+                replication.prefetch_states(&tangles);
+                context.engine.get_store().prefetch_tangles(&tangles);
+            }
             let key = (tangle, post, client);
             let previous_stage = self.requests.find_request(&key).map(|request| request.stage);
             let stage = match previous_stage {
