@@ -240,6 +240,25 @@ fn a_closure_applies_to_both_tangles_of_a_converted_conversation() {
     }
 }
 
+/// ```text
+/// conversation ─┬─ message (sender, offline)
+///               └─ closure (recipient)
+/// ```
+#[test]
+fn a_closure_in_format_2_causes_a_request_only_for_a_message_that_it_has_not_seen() {
+    for is_concurrent in [true, false] {
+        let (mut world, _, [sender, recipient]) = World::start_with_feed(PostFormat::V1);
+        let predecessor = start_accepted_conversation(&mut world, sender, recipient);
+        let feed = convert_feed(&mut world, sender, predecessor);
+        world.set_online(sender, !is_concurrent);
+        world.send_text(sender, feed, "text");
+        [predecessor, feed].into_iter().for_each(|tangle| unfollow_conversation(&mut world, recipient, tangle));
+        world.network.run_for(TIMEOUT);
+        world.set_online(sender, true);
+        assert_eq!(list_kinds(&mut world, recipient).len(), usize::from(is_concurrent));
+    }
+}
+
 #[test]
 fn a_block_suspends_the_conversation_in_an_app_until_the_unblock() {
     for (unfollows_first, is_converted) in [(false, false), (true, false), (false, true)] {

@@ -38,12 +38,6 @@ struct Closure {
     id: PostId,
 }
 
-/// Tells whether the signer of the annotation `closure` had the message `message`.
-fn has_seen(graph: &Graph, closure: u32, message: u32) -> bool {
-    // An annotation of format 2 has no messages in its past.
-    if graph.format() == PostFormat::V2 { message < closure } else { graph.is_in_past(message, closure) }
-}
-
 fn is_labelled(graph: &Graph, index: u32) -> bool {
     graph.is_concurrent_with_loss_of_role(index, Role::Reader)
 }
@@ -57,10 +51,14 @@ fn has_written_after(graph: &Graph, identity: &IdentityId, closure: u32) -> bool
     })
 }
 
-fn has_unseen_message(graph: &Graph, identity: &IdentityId, closure: u32) -> bool {
+/// Lists the log index and the ID of the last message of each key of `identity`, the latest first.
+fn list_last_messages(graph: &Graph, identity: &IdentityId) -> Vec<(u32, PostId)> {
     let mut keys = BTreeSet::new();
     let messages = graph.list_content_by(identity, 0).into_iter().rev();
-    messages.filter(|&message| keys.insert(graph.get_author(message).1)).any(|last| !has_seen(graph, closure, last))
+    messages
+        .filter(|&message| keys.insert(graph.get_author(message).1))
+        .map(|index| (index, graph.get_id(index)))
+        .collect()
 }
 
 impl DeviceNode {
@@ -94,10 +92,18 @@ impl DeviceNode {
 
     /// Signs a closure if `feed` is a conversation. The unfollow must follow in the same step.
     pub(crate) fn close_conversation(&mut self, now: Time, feed: TangleId) -> Result<()> {
-        if self.can_close_conversation(feed)? {
-            self.publish_annotations(now, feed, (&[Annotation::Dismissal(feed)], &[]), None)?;
-        }
-        Ok(())
+        let Some(peer) = (if self.can_close_conversation(feed)? { self.find_peer(feed)? } else { None }) else {
+            return Ok(());
+        };
+        // No annotation has a message of format 2 in its past, so dismissals say which the person has. The closure in a
+        // predecessor needs them too, because it can arrive before that in the successor.
+        let last_tangle = self.get_successors().resolve_feed(feed);
+        let messages = self.get_store_mut().read_graph(&last_tangle, |graph| match graph.format() {
+            PostFormat::V1 => Vec::new(),
+            PostFormat::V2 => list_last_messages(graph, &peer),
+        })?;
+        let ids = messages.into_iter().map(|(_, id)| id).take(MAX_ANSWERED_REQUESTS).chain([feed]);
+        self.publish_annotations(now, feed, (&Vec::from_iter(ids.map(Annotation::Dismissal)), &[]), None).map(drop)
     }
 
     /// Fails if no message in `feed` can reach the other person. Returns whether this person's closure is in force, in which
@@ -166,15 +172,35 @@ impl DeviceNode {
     fn request_resumption(&mut self, now: Time, feed: TangleId) -> Result<()> {
         let feed = self.get_successors().resolve_feed(feed);
         let Some(peer) = (if self.is_feed_left(&feed) { None } else { self.find_peer(feed)? }) else { return Ok(()) };
-        let Some(Closure { tangle, index, id }) = self.list_unlifted_closures(feed, peer)?.pop() else { return Ok(()) };
-        let (identity, store) = (self.get_identity(), self.get_store_mut());
-        // A closure that is only in the predecessor has seen nothing of the successor, which its signer may not know.
-        let needs_request = store.read_graph(&tangle, |graph| has_unseen_message(graph, &identity, index))?
-            || tangle != feed && store.read_graph(&feed, |graph| !graph.list_content_by(&identity, 0).is_empty())?;
+        let Some(closure @ Closure { tangle, id, .. }) = self.list_unlifted_closures(feed, peer)?.pop() else {
+            return Ok(());
+        };
+        let needs_request = self.has_unseen_message(tangle, peer, closure)?
+            || tangle != feed && self.has_unseen_message(feed, peer, closure)?;
         if needs_request && self.has_both_members(feed, peer)? && !self.list_blocked_people()?.contains_key(&peer) {
             self.send_request_once(now, peer, RequestKind::Resumption { feed: tangle, closure: id }, None)?;
         }
         Ok(())
+    }
+
+    /// Tells whether `peer` lacked one of this person's messages in `tangle` when they signed `closure`.
+    fn has_unseen_message(&mut self, tangle: TangleId, peer: IdentityId, closure: Closure) -> Result<bool> {
+        let identity = self.get_identity();
+        for (index, id) in self.get_store_mut().read_graph(&tangle, |graph| list_last_messages(graph, &identity))? {
+            let is_in_past = tangle == closure.tangle
+                && self.get_store_mut().read_graph(&tangle, |graph| graph.is_in_past(index, closure.index))?;
+            if !is_in_past && !self.has_dismissal(closure.tangle, id, peer)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn has_dismissal(&mut self, tangle: TangleId, id: PostId, signer: IdentityId) -> Result<bool> {
+        self.read_feed(tangle, |reader| {
+            let dismissals = reader.list_unlabelled_annotations(Subject::Dismissals(id))?;
+            reader.read_graph(|graph| dismissals.iter().any(|entry| graph.get_author(entry.index).0 == signer))
+        })
     }
 
     fn can_close_conversation(&mut self, feed: TangleId) -> Result<bool> {
@@ -190,14 +216,9 @@ impl DeviceNode {
         tangles.retain(|tangle| self.get_store().contains_tangle(tangle));
         for &tangle in &tangles {
             let Some((index, id)) = self.list_closures(tangle, identity)?.pop() else { continue };
-            let is_lifted = self
-                .get_store_mut()
-                .read_graph(&tangle, |graph| has_written_after(graph, &identity, index))?
-                || self.read_feed(tangles[tangles.len() - 1], |reader| {
-                    let dismissals = reader.list_unlabelled_annotations(Subject::Dismissals(id))?;
-                    reader
-                        .read_graph(|graph| dismissals.iter().any(|entry| graph.get_author(entry.index).0 == identity))
-                })?;
+            let is_lifted =
+                self.get_store_mut().read_graph(&tangle, |graph| has_written_after(graph, &identity, index))?
+                    || self.has_dismissal(tangles[tangles.len() - 1], id, identity)?;
             closures.extend((!is_lifted).then_some(Closure { tangle, index, id }));
         }
         Ok(closures)
