@@ -24,6 +24,10 @@ impl LoopbackQueue {
         self.frames.pop_front().inspect(|frame| self.byte_count -= frame.len())
     }
 
+    pub fn iterate_frames(&self) -> impl ExactSizeIterator<Item = &Bytes> {
+        self.frames.iter()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.frames.is_empty()
     }

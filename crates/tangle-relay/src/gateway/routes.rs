@@ -1,12 +1,14 @@
 //! The table of proxied channels, indexed by the home's channel, by the device's channel and by tangle.
 
+mod prefetch;
+
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;
-use tangle_core::{PrefetchBatch, TangleId};
+use tangle_core::TangleId;
 use tangle_sync::{ChannelId, ConnectionId, KeyedSlab, SequenceState};
 
 use super::rate_limit::Traffic;
@@ -129,22 +131,6 @@ impl RouteTable {
 
     pub fn get_route(&mut self, id: RouteId) -> Option<&mut Route> {
         self.routes.get_mut(&id)
-    }
-
-    /// Loads the routes that probably have `ids` into the CPU cache, and returns their devices' connections.
-    pub fn prefetch_routes(&self, ids: &PrefetchBatch<RouteId>) -> PrefetchBatch<ConnectionId> {
-        let entries = self.routes.prefetch_entries(&ids.filter_map(|id| Some((id, ()))));
-        entries.filter_map(|((_, route), ())| Some(route.device.connection))
-    }
-
-    /// Loads the subscriptions that probably have the tangles of `batch`, and returns those that the local home serves.
-    pub fn prefetch_subscriptions<T: Copy>(
-        &self,
-        batch: &PrefetchBatch<(TangleId, T)>,
-    ) -> PrefetchBatch<(TangleId, T)> {
-        let entries = self.subscriptions.prefetch_entries(batch);
-        entries.load_fields(|((_, found), _)| (found.server, found.urgent_count, found.followers.last().copied()));
-        entries.filter_map(|((tangle, found), value)| (found.server == RelayId::LOCAL).then_some((*tangle, value)))
     }
 
     pub fn find_device_route(&self, device: ChannelId) -> Option<RouteId> {

@@ -415,6 +415,7 @@ impl Gateway {
         self.resyncs.remove_connection(connection);
         self.remove_session_saves(context, connection);
         self.pending_bytes -= session.deferred_bytes + session.held_answers.byte_count;
+        self.routes.prefetch_device_routes(connection);
         for route in self.routes.list_device_routes(connection).into_iter().rev() {
             self.close_route(context, route, None, true);
         }

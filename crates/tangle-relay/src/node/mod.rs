@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use tangle_core::{PublicKey, RosterError, SecretKey, SignedRoster, TangleId};
+use tangle_core::{PREFETCH_COUNT, PublicKey, RosterError, SecretKey, SignedRoster, TangleId};
 use tangle_fleet::{Adoption, FleetLog, Stamp};
 use tangle_store::Store;
 use tangle_sync::limits::STORE_RETRY_DELAY;
@@ -305,8 +305,17 @@ impl RelayNode {
     }
 
     fn receive_loopback_frames(&mut self, now: Time, io: &mut dyn Io) {
-        while let Some(frame) = self.loopback.pop_frame() {
-            self.run_roles(now, io, |roles, context| roles.handle_frame(context, ConnectionId::LOOPBACK, &frame));
+        while !self.loopback.is_empty() {
+            let frame_count = self.loopback.iterate_frames().len().min(PREFETCH_COUNT);
+            // Fewer frames concern one channel, which is in the cache.
+            if frame_count > 3 {
+                let frames = self.loopback.iterate_frames().take(frame_count);
+                self.prefetch_frames(frames.map(|frame| (ConnectionId::LOOPBACK, frame)));
+            }
+            for _ in 0..frame_count {
+                let Some(frame) = self.loopback.pop_frame() else { return };
+                self.run_roles(now, io, |roles, context| roles.handle_frame(context, ConnectionId::LOOPBACK, &frame));
+            }
         }
     }
 
@@ -341,7 +350,13 @@ impl RelayNode {
 
 impl Node for RelayNode {
     fn prefetch_events(&self, events: &[Event]) {
-        self.prefetch_frames(events);
+        // A single frame has no other to overlap with.
+        if events.len() > 1 {
+            self.prefetch_frames(events.iter().filter_map(|event| match event {
+                Event::Frame { connection, frame } => Some((*connection, frame)),
+                _ => None,
+            }));
+        }
     }
 
     fn handle_event(&mut self, now: Time, event: Event, io: &mut dyn Io) {

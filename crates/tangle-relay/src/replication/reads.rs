@@ -7,7 +7,7 @@ use foldhash::HashMap;
 use smallvec::SmallVec;
 use tangle_core::TangleId;
 use tangle_fleet::Stamp;
-use tangle_sync::{ChannelId, Readiness};
+use tangle_sync::{ChannelId, Readiness, SequenceState};
 
 use super::message::{Ballot, Vote};
 use crate::limits::{MAX_EARLY_VOTES, MAX_PARKED_VOTES, VOTE_RETRY_DELAY, VOTE_RETRY_QUEUEING_FACTOR};
@@ -17,6 +17,7 @@ pub(super) type StampedVote = (Vote, Stamp);
 /// The stamps of the votes on one read, each with whether the voter's log is committed here.
 pub(super) type VoteList = SmallVec<[(Stamp, bool); 4]>;
 
+type ReadMap<T> = std::collections::HashMap<u64, T, SequenceState>;
 type EarlyVotes = SmallVec<[(RelayId, StampedVote); 1]>;
 
 pub(super) struct Read {
@@ -31,7 +32,7 @@ pub(super) struct Read {
     /// The readiness that the channel has.
     pub readiness: Readiness,
     /// The stamps of the votes, each with whether the voter's log is committed here. A voter has at most one of each kind.
-    votes: SmallVec<[(RelayId, Stamp, bool); 4]>,
+    votes: SmallVec<[(RelayId, Stamp, bool); 1]>,
 }
 
 impl Read {
@@ -68,7 +69,8 @@ pub(super) struct VoteRequest {
 
 #[derive(Default)]
 pub(super) struct TangleReads {
-    pub reads: BTreeMap<ChannelId, Read>,
+    /// Boxed, because most tangles have one, and a node has room for eleven.
+    pub reads: BTreeMap<ChannelId, Box<Read>>,
     /// The votes whose logs are not known to be committed here.
     pub pending_votes: Vec<(RelayId, StampedVote)>,
     /// When this relay last asked for votes.
@@ -80,9 +82,9 @@ pub(super) struct TangleReads {
 #[derive(Default)]
 pub(super) struct ReadTable {
     tangles: HashMap<TangleId, TangleReads>,
-    channels: HashMap<u64, ChannelId>,
+    channels: ReadMap<ChannelId>,
     /// The votes without a read, by its ID. They have overtaken it, or were not needed. A full first map replaces the second.
-    early_votes: [HashMap<u64, EarlyVotes>; 2],
+    early_votes: [ReadMap<EarlyVotes>; 2],
     /// [`VOTE_RETRY_DELAY`] is at least [`VOTE_RETRY_QUEUEING_FACTOR`] times this.
     pub queueing_delay: Duration,
     /// Ascending.
@@ -112,7 +114,7 @@ impl ReadTable {
             readiness,
             votes: SmallVec::new(),
         };
-        self.tangles.entry(*tangle).or_default().reads.insert(channel, read);
+        self.tangles.entry(*tangle).or_default().reads.insert(channel, Box::new(read));
         self.channels.insert(id, channel);
         self.start_retry_timer(now, tangle);
         self.early_votes.iter_mut().filter_map(|votes| votes.remove(&id)).flatten().collect()

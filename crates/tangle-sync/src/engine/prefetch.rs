@@ -21,6 +21,11 @@ impl Engine {
         subscribers.load_fields(|subscribers| subscribers.prefetch_groups());
     }
 
+    /// Precedes the ends of `channels`.
+    pub fn prefetch_closes(&self, channels: &PrefetchBatch<ChannelId>) {
+        self.subscribers.prefetch_members(&self.channels.prefetch_identities(channels));
+    }
+
     /// Precedes any call that names one of `channels`.
     pub fn prefetch_channels(&self, channels: &PrefetchBatch<ChannelId>) {
         self.channels.prefetch_slots(channels).load_fields(|channel| channel.prefetch_fields());

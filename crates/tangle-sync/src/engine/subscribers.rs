@@ -115,6 +115,16 @@ impl Subscribers {
         subscribers
     }
 
+    /// Precedes [`Self::remove_channel`] for each of `channels`.
+    pub fn prefetch_members(&self, channels: &PrefetchBatch<(TangleId, (ChannelKey, ConnectionId))>) {
+        let groups = self.tangles.prefetch_entries(channels).filter_map(|((_, subscribers), (key, connection))| {
+            let position = self.positions.0[key.get_slot_index() as usize];
+            Some((&subscribers.groups[subscribers.find_group(connection)?], position as usize))
+        });
+        let lists = groups.filter_map(|(group, position)| Some((&group.members[..], position)));
+        lists.load_fields(|(members, position)| (members.get(position).copied(), members.last().copied()));
+    }
+
     pub fn has_group_members(&self, tangle: &TangleId, min_count: usize) -> bool {
         let groups = self.tangles.get(tangle).into_iter().flat_map(|subscribers| &subscribers.groups);
         groups.flat_map(|group| &group.members).take(min_count).count() == min_count

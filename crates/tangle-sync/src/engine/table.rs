@@ -99,12 +99,27 @@ impl ChannelTable {
 
     /// Loads the slots that probably have `ids` into the CPU cache, and returns those of their channels that are not idle.
     pub fn prefetch_slots(&self, ids: &PrefetchBatch<ChannelId>) -> PrefetchBatch<&Channel> {
-        let hashes =
-            ids.filter_map(|id| Some((self.connections.get(&id.connection)?, self.hasher.hash_one(id.number))));
-        hashes.find_candidates().filter_map(|index| match self.slots.get(index as usize)? {
+        self.find_candidates(ids).filter_map(|index| match self.slots.get(index as usize)? {
             Slot { form: Form::Active(channel), number, .. } => Some(&**channel).inspect(|_| _ = black_box(*number)),
             Slot { form: Form::Idle(_), .. } => None,
         })
+    }
+
+    /// Like [`Self::prefetch_slots`], but returns the tangle, the key and the connection of each channel.
+    pub fn prefetch_identities(
+        &self,
+        ids: &PrefetchBatch<ChannelId>,
+    ) -> PrefetchBatch<(TangleId, (ChannelKey, ConnectionId))> {
+        let slots = self.find_candidates(ids).filter_map(|index| {
+            let slot = self.slots.get(index as usize)?;
+            Some((slot.tangle_index, (build_key(slot.generation, index), slot.connection)))
+        });
+        slots.filter_map(|(tangle_index, channel)| Some((*self.tangles.get_key(tangle_index), channel)))
+    }
+
+    fn find_candidates(&self, ids: &PrefetchBatch<ChannelId>) -> PrefetchBatch<u32> {
+        ids.filter_map(|id| Some((self.connections.get(&id.connection)?, self.hasher.hash_one(id.number))))
+            .find_candidates()
     }
 
     pub fn find_key(&self, id: ChannelId) -> Option<ChannelKey> {

@@ -10,6 +10,7 @@ use crate::node::{ConnectionId, Salt};
 /// The variant indexes of `ChannelMessage` and `Reader`.
 const OPEN_VARIANT: u8 = 0;
 const PROXIED_OPEN_VARIANT: u8 = 1;
+const CLOSE_VARIANT: u8 = 10;
 const KEY_READER_VARIANT: u8 = 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,6 +19,7 @@ pub enum FrameSubject {
     /// With the identity of its reader, whose key has no scope.
     ProxiedOpen(TangleId, IdentityId),
     Broadcast(TangleId),
+    Close(ChannelId),
     /// Any other message on a channel.
     Channel(ChannelId),
 }
@@ -30,6 +32,7 @@ impl FrameSubject {
             OPENER_TAG | ACCEPTOR_TAG => postcard::take_from_bytes(payload).ok()?,
             _ => return None,
         };
+        let channel = ChannelId { connection, is_opener: tag == ACCEPTOR_TAG, number };
         match body {
             [OPEN_VARIANT, open @ ..] => read_id(open).map(Self::Open),
             [PROXIED_OPEN_VARIANT, KEY_READER_VARIANT, principal @ ..] => {
@@ -38,7 +41,8 @@ impl FrameSubject {
                 let (_features, open) = postcard::take_from_bytes::<u64>(rest.get(size_of::<Salt>()..)?).ok()?;
                 Some(Self::ProxiedOpen(read_id(open)?, read_id(principal)?))
             }
-            _ => Some(Self::Channel(ChannelId { connection, is_opener: tag == ACCEPTOR_TAG, number })),
+            [CLOSE_VARIANT, ..] => Some(Self::Close(channel)),
+            _ => Some(Self::Channel(channel)),
         }
     }
 }
@@ -52,7 +56,7 @@ mod tests {
     use tangle_core::{KeyLevel, Principal, PublicKey};
 
     use super::*;
-    use crate::message::{ChannelMessage, Features, Open, Reader, encode_value};
+    use crate::message::{ChannelMessage, CloseReason, Features, Open, Reader, encode_value};
 
     #[test]
     fn subjects_follow_the_encoding_of_the_messages() {
@@ -68,6 +72,10 @@ mod tests {
             (encode_value(&(OPENER_TAG, channel.number, ChannelMessage::Open(open))), FrameSubject::Open(tangle)),
             (encode_value(&(OPENER_TAG, channel.number, proxied_open)), FrameSubject::ProxiedOpen(tangle, identity)),
             (encode_value(&(OPENER_TAG, channel.number, ChannelMessage::Live)), FrameSubject::Channel(channel)),
+            (
+                encode_value(&(OPENER_TAG, channel.number, ChannelMessage::Close(CloseReason::Finished))),
+                FrameSubject::Close(channel),
+            ),
             (encode_value(&(BROADCAST_TAG, tangle)), FrameSubject::Broadcast(tangle)),
         ] {
             assert_eq!(FrameSubject::from_frame(connection, &frame), Some(expected));
