@@ -81,6 +81,34 @@ fn revocation_closes_the_channel_before_any_broadcast() {
 }
 
 #[test]
+fn a_revocation_closes_exactly_its_members_channels_wherever_they_are_in_the_group() {
+    const CHANNEL_COUNT: u32 = 5;
+    // Each bit says whether one channel is the revoked member's.
+    for (member_bits, closed_index) in (0..1 << CHANNEL_COUNT).zip((0..CHANNEL_COUNT).cycle()) {
+        let (mut owner, member) = (Person::new(1), Person::new(2));
+        let (mut pair, feed) = create_home(&mut owner, &member);
+        let (mut channels, mut expected_numbers) = (Vec::new(), Vec::new());
+        for index in 0..CHANNEL_COUNT {
+            let is_member = member_bits >> index & 1 == 1;
+            pair.acceptor.peer = if is_member { member.to_reader() } else { owner.to_reader() };
+            let channel = connect(&mut pair, feed);
+            channels.push(channel);
+            expected_numbers.extend((!is_member && index != closed_index).then_some(channel.number));
+        }
+        pair.opener.engine.close_channel(&mut pair.opener.io, channels[closed_index as usize], CloseReason::Finished);
+        pair.run_until_idle();
+        pair.opener.received.clear();
+        owner.revoke(&mut pair.acceptor, feed, &member);
+        pair.run_until_idle();
+        let mut numbers = Vec::from_iter(pair.acceptor.engine.list_channels(&feed).iter().map(|id| id.number));
+        numbers.sort_unstable();
+        assert_eq!(numbers, expected_numbers, "member_bits {member_bits:b}");
+        let is_broadcast = |frame| matches!(Frame::decode(CONNECTION, frame), Ok(Frame::Broadcast { .. }));
+        assert!(pair.opener.received.iter().map(is_broadcast).is_sorted(), "a broadcast preceded a `Close`");
+    }
+}
+
+#[test]
 fn one_follower_at_a_time_refills_a_stale_relay() {
     let (mut pair, mut owner) = (create_pair(), Person::new(1));
     (pair.acceptor.is_home, pair.acceptor.readiness) = (true, Readiness::Stale);
