@@ -14,6 +14,8 @@ use super::backoff::{AttemptFailure, BACKGROUND_ATTEMPT_INTERVAL, Backoff, Backo
 const STAGGER: Duration = Duration::from_millis(250);
 /// After the address that last worked, the second attempt waits for two of its round trips, and at least this long.
 const MIN_STAGGER: Duration = Duration::from_millis(60);
+/// The same before the first connection. One in 20 first attempts may go to a starved relay, and so sets the tail.
+const INITIAL_STAGGER: Duration = Duration::from_millis(100);
 const MAX_STAGGER_STEPS: u32 = 3;
 /// An address gets no second attempt for this long, so that a busy relay is not given more handshakes.
 const PARALLEL_ATTEMPT_INTERVAL: Duration = Duration::from_millis(1500);
@@ -234,6 +236,7 @@ impl<Rule: BackoffRule> Dialer<Rule> {
         let delay = match self.round_trip.filter(|_| is_preferred && self.attempt_count == 1) {
             _ if self.is_backing_off() => BACKGROUND_ATTEMPT_INTERVAL,
             Some(round_trip) => (2 * round_trip).clamp(MIN_STAGGER, STAGGER),
+            None if self.round_trip.is_none() && self.attempt_count == 1 => INITIAL_STAGGER,
             None => STAGGER * self.attempt_count.min(MAX_STAGGER_STEPS),
         };
         self.next_attempt_time = Some(now.monotonic + delay.max(self.backoff.get_attempt_interval()));
