@@ -55,6 +55,12 @@ impl Gateway {
         let mut sessions = Vec::from_iter(sessions.map(|(id, session)| (session.pace != Pace::Foreground, *id)));
         sessions.sort_unstable();
         sessions.truncate(shedder.remaining_count);
+        // A starved relay cannot serve its devices until they have found another.
+        if context.mesh.is_starved(RelayId::LOCAL) {
+            context.counters.shed_session_count += sessions.len() as u64;
+            self.shedder.connections_to_reset.extend(sessions.iter().map(|(_, connection)| connection));
+            return self.reset_shed_connections(context);
+        }
         sessions.iter().for_each(|&(_, connection)| self.shed_session(context, connection));
         if context.mesh.get_health(RelayId::LOCAL).slow_resource == Some(SlowResource::Network) {
             // A reset may be lost, which a device in the background would notice only after two minutes.

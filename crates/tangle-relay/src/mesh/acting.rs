@@ -15,6 +15,7 @@ impl Mesh {
             peer.is_included = membership.find_member(&peer.key).is_some_and(|member| member.is_included);
         }
         self.logged_membership = (*membership.get_roster() == self.roster.roster).then(|| membership.clone());
+        self.update_overloaded_relays();
     }
 
     /// Tells whether the present view has this relay's roster, and so the same homes.

@@ -7,10 +7,10 @@ use tangle_fleet::get_max_starved_count;
 use tangle_sync::{Features, Io, send_relay_message};
 
 use super::{Mesh, MeshEvent};
-use crate::limits::{MAX_STARVATION_DOUBLINGS, MIN_STARVATION_TIME, STARVED_EXCLUSION_WINDOW};
+use crate::limits::{EXCLUDED_SERVER_TICKS, MAX_STARVATION_DOUBLINGS, MIN_STARVATION_TIME, STARVED_EXCLUSION_WINDOW};
 use crate::message::{Impairment, RelayMessage};
 use crate::placement::RelayId;
-use crate::slowness::LocalLoad;
+use crate::slowness::{LocalLoad, SlowResource};
 
 /// The times of the exclusions of starved relays within [`STARVED_EXCLUSION_WINDOW`], oldest first.
 #[derive(Default)]
@@ -41,13 +41,41 @@ impl Mesh {
             true if is_included => load.has_late_tick,
             true => load.is_cpu_slow,
             // If many relays are slow, the cause may be their load, which the others could not take either.
-            false => min_time.is_some_and(|time| load.late_tick_duration >= time) && self.has_few_slow_relays(),
+            false => {
+                min_time.is_some_and(|time| load.late_tick_duration >= time)
+                    && 4 * self.count_slow_relays() <= self.get_relay_count()
+            }
         };
         let has_last_copy = is_starved && is_included && has_last_copy(self);
         let has_cut_link = !is_included && self.has_cut_link(now);
         if self.set_impairment(RelayId::LOCAL, Impairment { is_starved, has_last_copy, has_cut_link }) {
             tracing::debug!(is_starved, has_last_copy, has_cut_link, "the impairment has changed");
             self.list_other_relays().for_each(|relay| self.send_impairment(io, relay));
+        }
+    }
+
+    /// Runs once a tick, and after each view. An excluded relay that is starved may take a minute to answer, although its
+    /// heartbeats go on. Like one with a disk fault, it then serves only as the last source of a copy.
+    ///
+    /// Its own word is not needed, if it is short of CPU and does not adopt the view of its exclusion.
+    pub fn update_overloaded_relays(&mut self) {
+        let is_large_fleet = get_max_starved_count(self.get_relay_count()) > 0;
+        for relay in self.list_other_relays() {
+            let peer = self.get_peer(relay);
+            let lacks_view = || {
+                let member = self.fleet.get_history().get_membership().find_member(&peer.key);
+                member
+                    .zip(self.fleet.find_position(&peer.key))
+                    .is_some_and(|(member, found)| found.view < member.change_view)
+            };
+            let is_late = is_large_fleet
+                && peer.health.slow_resource == Some(SlowResource::Cpu)
+                && (peer.is_overloaded || (peer.excluded_tick_count >= EXCLUDED_SERVER_TICKS && lacks_view()));
+            let is_overloaded = !peer.is_included && (peer.impairment.is_starved || is_late);
+            if std::mem::replace(&mut self.peers[relay.to_index()].is_overloaded, is_overloaded) != is_overloaded {
+                self.next_timeout = Some(Duration::ZERO);
+                self.events.push_back(MeshEvent::Changed(relay));
+            }
         }
     }
 

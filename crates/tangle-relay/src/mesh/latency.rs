@@ -143,12 +143,8 @@ impl Mesh {
         busy_count >= 2 && 3 * busy_count > count_peers(&|peer| now < peer.latency.answer_expiry_time)
     }
 
-    fn count_slow_relays(&self) -> usize {
+    pub(super) fn count_slow_relays(&self) -> usize {
         self.peers.iter().filter(|peer| peer.peer_connection.is_some() && peer.health.slow_resource.is_some()).count()
-    }
-
-    pub(super) fn has_few_slow_relays(&self) -> bool {
-        self.count_slow_relays() <= get_max_slow_count(self.get_relay_count())
     }
 
     fn update_congestion(&mut self, now: Duration) {
@@ -220,7 +216,9 @@ impl Mesh {
                 && (peer.health.slow_resource.is_some() || peer.latency.detector.is_slow(now))
         };
         self.update_congestion(now);
-        self.latency.is_outlier = load.is_stalling && load.has_late_tick && self.has_few_slow_relays();
+        self.latency.is_outlier = load.is_stalling
+            && load.has_late_tick
+            && self.count_slow_relays() <= get_max_slow_count(self.get_relay_count());
         let max_slow_count = get_max_slow_count(self.get_connected_count());
         let has_spare_capacity = self.peers.iter().filter(|peer| is_slow(peer)).count() <= max_slow_count;
         let can_move_work = has_spare_capacity && !self.is_congested(now);

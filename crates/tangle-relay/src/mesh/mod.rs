@@ -98,6 +98,8 @@ struct Peer {
     peer_connection: Option<PeerConnection>,
     health: Health,
     impairment: Impairment,
+    /// Whether this other relay counts as unavailable, since it is excluded and far behind with its input.
+    is_overloaded: bool,
     /// Whether the view of the fleet log includes a store of the relay.
     is_included: bool,
     /// The ticks for which the relay has been connected and excluded.
@@ -166,6 +168,7 @@ impl Peer {
             peer_connection: None,
             health: Health::default(),
             impairment: Impairment::default(),
+            is_overloaded: false,
             is_included: false,
             excluded_tick_count: 0,
             attempt: None,
@@ -367,10 +370,10 @@ impl Mesh {
         }
     }
 
-    /// Tells whether `relay` is reachable and can store posts.
+    /// Tells whether `relay` is reachable and can store posts in time.
     pub fn is_available(&self, relay: RelayId) -> bool {
         let peer = self.get_peer(relay);
-        peer.peer_connection.is_some() && peer.health.is_writable
+        peer.peer_connection.is_some() && peer.health.is_writable && !peer.is_overloaded
     }
 
     pub fn is_resolved(&self, relay: RelayId) -> bool {

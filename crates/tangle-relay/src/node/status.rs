@@ -67,10 +67,16 @@ impl Roles {
         mesh.set_health(context.io, RelayId::LOCAL, Health { slow_resource, ..health });
         mesh.update_avoided_relays(now, self.monitor.get_load(now));
         mesh.update_excluded_relays(now);
+        mesh.update_overloaded_relays();
+        let was_absent = mesh.is_excluded_for_starvation(RelayId::LOCAL);
         mesh.update_impairment(now, context.io, self.monitor.get_load(now), |mesh| {
             self.replication.has_last_copy(mesh)
         });
         mesh.fleet.set_steady(self.monitor.is_steady(now) && !mesh.is_starved(RelayId::LOCAL));
+        // The other relays have sent it no posts meanwhile.
+        if was_absent && !mesh.is_starved(RelayId::LOCAL) {
+            self.replication.forget_currentness(context);
+        }
     }
 
     fn list_reached_limits(&self, limits: &RelayLimits, send_queue_bytes: usize) -> Vec<String> {

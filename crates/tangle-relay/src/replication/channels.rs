@@ -61,7 +61,6 @@ impl Replication {
             if relays.iter().any(|relay| homes.contains(relay) && context.mesh.is_included(*relay)) {
                 // A home that is catching up would get its backlog from each substitute too.
                 relays.retain(|relay| homes.contains(relay) && !context.mesh.is_catching_up(*relay));
-                relays.retain(|relay| !context.mesh.is_excluded_for_starvation(*relay));
             }
             self.open_channels(context, tangle, &relays, None);
             self.schedule.mark_due(tangle);

@@ -180,8 +180,7 @@ impl Replication {
 
     /// Applies the rule to the votes that the connected relays would give, taking their live channels and offers as empty.
     pub(super) fn evaluate_readiness(&mut self, mesh: &Mesh, tangle: &TangleId) -> Readiness {
-        let is_syncing = self.is_syncing(mesh, tangle);
-        if is_syncing && !self.awaits_only_starved_homes(mesh, tangle) {
+        if self.is_syncing(mesh, tangle) {
             return Readiness::Syncing;
         }
         let state = self.tangles.get_or_add_state(tangle);
@@ -217,26 +216,6 @@ impl Replication {
         let acting =
             mesh.list_acting_with_homes(&tangle.0, &homes).into_iter().filter(|&relay| relay != RelayId::LOCAL);
         let votes: SmallVec<[_; 3]> = acting.filter_map(predict_vote).collect();
-        match self.is_answer_current(mesh, tangle, &votes) {
-            true => Readiness::Current,
-            false if is_syncing => Readiness::Syncing,
-            false => Readiness::Stale,
-        }
-    }
-
-    /// Tells whether this substitute is syncing only for lack of channels to homes that are excluded for starvation.
-    /// Those offer what they have, and no save counts by their receipts.
-    fn awaits_only_starved_homes(&self, mesh: &Mesh, tangle: &TangleId) -> bool {
-        let (Some(state), homes) = (self.tangles.find_state(tangle), self.tangles.list_homes(mesh, tangle)) else {
-            return false;
-        };
-        let is_awaited = |&home: &RelayId| {
-            mesh.is_available(home) && !state.is_synced_with(home) && !mesh.is_excluded_for_starvation(home)
-        };
-        !homes.contains(&RelayId::LOCAL)
-            && self.epoch.is_settled()
-            && !self.ingest_barriers.contains_key(tangle)
-            && !state.peers.iter().any(Replica::has_inventory_offer)
-            && !homes.iter().any(is_awaited)
+        if self.is_answer_current(mesh, tangle, &votes) { Readiness::Current } else { Readiness::Stale }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tangle_virtual::{DutyCycle, NetworkOptions};
+use tangle_virtual::{DutyCycle, NetworkOptions, WorkCost};
 
 use crate::fleet::Fleet;
 
@@ -131,4 +131,58 @@ fn a_relay_whose_stalls_exceed_the_gap_between_delays_is_starved_too() {
     set_starvation(&mut fleet, 0, Some(1300));
     fleet.network.run_for(Duration::from_secs(10));
     fleet.assert_during(Duration::from_secs(20), |fleet| list_excluded(fleet) == [0]);
+}
+
+#[test]
+fn a_starved_home_counts_as_absent_and_catches_up_after_its_recovery() {
+    let mut fleet = start_fleet(RELAY_COUNT);
+    let (author, feeds) = fleet.start_author(1);
+    let (reader, ranks) = (fleet.start_follower(&feeds), fleet.rank_relays(&feeds[0]));
+    fleet.wait_until_device_is_current(reader);
+    for &index in &ranks[..2] {
+        fleet.kill_relay(index);
+        fleet.network.run_for(Duration::from_secs(5));
+    }
+    set_starvation(&mut fleet, ranks[2], Some(STARVED_PERIOD_MS));
+    fleet.network.run_for(Duration::from_secs(5));
+    let post_count = fleet.get_post_count(ranks[2], &feeds[0]);
+    fleet.network.run_for(Duration::from_secs(3));
+    for _ in 0..10 {
+        fleet.set_online(reader, false);
+        fleet.publish_post(author, feeds[0], 100);
+        fleet.network.run_for(Duration::from_millis(150));
+        fleet.set_online(reader, true);
+        fleet.network.run_for(Duration::from_millis(150));
+        assert!(fleet.get_device(reader).is_current() && fleet.get_device(author).get_unsaved_count() == 0);
+    }
+    fleet.network.run_for(Duration::from_secs(5));
+    assert_eq!(fleet.get_post_count(ranks[2], &feeds[0]), post_count, "a starved relay must get no new posts");
+    set_starvation(&mut fleet, ranks[2], None);
+    fleet.network.run_for(Duration::from_secs(35));
+    assert!(fleet.get_status(ranks[2]).fleet.unwrap().is_included);
+    assert_eq!(fleet.get_post_count(ranks[2], &feeds[0]), post_count + 10);
+}
+
+#[test]
+fn a_substitute_serves_beside_a_starved_home_that_falls_behind_with_its_input() {
+    let mut fleet = start_fleet(RELAY_COUNT);
+    let (author, feeds) = fleet.start_author(1);
+    let (reader, ranks) = (fleet.start_follower(&feeds), fleet.rank_relays(&feeds[0]));
+    fleet.wait_until_device_is_current(reader);
+    for &index in &ranks[..2] {
+        fleet.kill_relay(index);
+        fleet.network.run_for(Duration::from_secs(5));
+    }
+    let cost = WorkCost { frame_time: Duration::from_millis(60), byte_time: Duration::ZERO, is_saturated: true };
+    fleet.network.set_work_cost(fleet.hosts[ranks[2]], Some(cost));
+    set_starvation(&mut fleet, ranks[2], Some(STARVED_PERIOD_MS));
+    for step in 0..100 {
+        fleet.set_online(reader, false);
+        fleet.publish_post(author, feeds[0], 100);
+        fleet.network.run_for(Duration::from_millis(150));
+        fleet.set_online(reader, true);
+        fleet.network.run_for(Duration::from_millis(150));
+        let is_served = fleet.get_device(reader).is_current() && fleet.get_device(author).get_unsaved_count() == 0;
+        assert!(is_served || step < 40, "step {step}");
+    }
 }
