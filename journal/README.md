@@ -73,6 +73,7 @@ code of its time; [docs/](../docs/README.md) describes the present. [bugs/](bugs
 - [A relay's steady state](wake-ups.md)
 - [A relay's writes](link-writes.md)
 - [Keeping the tail flat when a relay is slow](slow-relays.md)
+- [Taking starved relays out of reads and saves](starved-relays.md)
 - [Feedback loops under overload](overload.md)
 - [A fleet that does not amplify a shortage of CPU](metastability.md)
 - [Telling a waiting device to stay](queued-devices.md)

@@ -38,7 +38,10 @@ impl Mesh {
         let min_time = min_time.map(|time| if self.is_congested(now) { 2 * time } else { time });
         let is_included = self.is_included(RelayId::LOCAL);
         let is_starved = match self.is_starved(RelayId::LOCAL) {
-            true if is_included => load.has_late_tick,
+            // Until the checkpoint, a save may wait for the copy of a substitute.
+            true if is_included || self.fleet.get_history().count_pending_memberships() > 0 => {
+                load.has_late_tick || load.is_stalling
+            }
             true => load.is_cpu_slow,
             // If many relays are slow, the cause may be their load, which the others could not take either.
             false => {
@@ -70,7 +73,8 @@ impl Mesh {
             };
             let is_late = is_large_fleet
                 && peer.health.slow_resource == Some(SlowResource::Cpu)
-                && (peer.is_overloaded || (peer.excluded_tick_count >= EXCLUDED_SERVER_TICKS && lacks_view()));
+                && peer.excluded_tick_count >= EXCLUDED_SERVER_TICKS
+                && lacks_view();
             let is_overloaded = !peer.is_included && (peer.impairment.is_starved || is_late);
             if std::mem::replace(&mut self.peers[relay.to_index()].is_overloaded, is_overloaded) != is_overloaded {
                 self.next_timeout = Some(Duration::ZERO);

@@ -186,3 +186,22 @@ fn a_substitute_serves_beside_a_starved_home_that_falls_behind_with_its_input() 
         assert!(is_served || step < 40, "step {step}");
     }
 }
+
+#[test]
+fn a_recovered_home_returns_at_once_while_a_substitute_still_copies_its_feed() {
+    let mut fleet = start_fleet(RELAY_COUNT);
+    let (author, feeds) = fleet.start_author(1);
+    (0..400).for_each(|_| _ = fleet.publish_post(author, feeds[0], 10_000));
+    fleet.wait_until_saved(author);
+    let (ranks, substitutes) = (fleet.rank_relays(&feeds[0]), fleet.rank_substitutes(&feeds[0]));
+    substitutes.iter().for_each(|&index| fleet.network.set_bandwidth(fleet.hosts[index], 100_000));
+    fleet.kill_relay(ranks[0]);
+    fleet.network.run_for(Duration::from_secs(3));
+    set_starvation(&mut fleet, ranks[1], Some(STARVED_PERIOD_MS));
+    fleet.network.run_for(Duration::from_secs(6));
+    assert!(!fleet.get_status(ranks[1]).fleet.unwrap().is_included);
+    set_starvation(&mut fleet, ranks[1], None);
+    fleet.publish_post(author, feeds[0], 100);
+    fleet.network.run_for(Duration::from_secs(4));
+    assert_eq!(fleet.get_device(author).get_unsaved_count(), 0);
+}
