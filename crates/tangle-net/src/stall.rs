@@ -6,6 +6,8 @@
 use std::time::Duration;
 
 use mio::net::TcpStream;
+use tangle_sync::limits::WRITE_SLOT;
+use tangle_sync::round_down_time;
 
 use crate::limits::{STALL_CHECK_BYTES, STALL_CHECK_COUNT, STALL_CHECK_INTERVAL, UNSENT_STEP_BYTES};
 
@@ -27,9 +29,14 @@ impl StallDetector {
     pub fn record_write(&mut self, now: Duration, bytes_sent: u64) -> bool {
         let is_due = self.check_time.is_none() && bytes_sent >= self.checked_bytes + STALL_CHECK_BYTES;
         if is_due {
-            self.check_time = Some(now + STALL_CHECK_INTERVAL);
+            self.schedule_check(now);
         }
         is_due
+    }
+
+    /// Rounds to a slot, since a relay checks hundreds of sockets a second, and each other time would be a wake-up.
+    fn schedule_check(&mut self, now: Duration) {
+        self.check_time = Some(round_down_time(now + STALL_CHECK_INTERVAL, WRITE_SLOT));
     }
 
     /// Updates `transmitted_bytes` only if `is_measured`, since that takes 18 system calls.
@@ -41,7 +48,7 @@ impl StallDetector {
         let Some(socket) = socket.filter(|socket| kernel::has_unsent_data(socket).unwrap_or(false)) else {
             return (self.stalled_count, self.transmitted_offset) = (0, None);
         };
-        self.check_time = Some(now + STALL_CHECK_INTERVAL);
+        self.schedule_check(now);
         if is_measured && let Ok(unsent_bytes) = kernel::measure_unsent_bytes(socket) {
             self.record_transmission(bytes_sent.saturating_sub(unsent_bytes.into()));
         }
@@ -146,6 +153,16 @@ mod tests {
         }
         assert_eq!(socket2::SockRef::from(&socket).tcp_congestion().unwrap(), expected_name);
         assert_eq!(detector.transmitted_bytes, 0);
+    }
+
+    #[test]
+    fn checks_of_many_sockets_share_wake_ups() {
+        let get_check_time = |time_ms| {
+            let mut detector = StallDetector::default();
+            detector.record_write(Duration::from_millis(time_ms), STALL_CHECK_BYTES);
+            detector.check_time
+        };
+        assert_eq!(std::collections::BTreeSet::from_iter((0..1000).map(get_check_time)).len(), 8);
     }
 
     #[test]

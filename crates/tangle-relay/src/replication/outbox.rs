@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use tangle_core::TangleId;
 use tangle_fleet::Stamp;
+use tangle_sync::limits::WRITE_SLOT;
+use tangle_sync::round_down_time;
 
 use super::message::{Ballot, OfferKind, RepairMessage, Vote};
 use crate::context::Context;
@@ -59,7 +61,8 @@ pub(super) struct Outbox {
 impl Outbox {
     pub fn get_offer_queue(&mut self, relay: RelayId, now: Duration) -> &mut OfferQueue {
         self.offer_queues.entry(relay).or_insert_with(|| OfferQueue {
-            send_time: now + OFFER_DELAY,
+            // The queues of all relays then share their wake-ups.
+            send_time: round_down_time(now + OFFER_DELAY + WRITE_SLOT / 2, WRITE_SLOT),
             inventory: VecDeque::new(),
             inventory_end: None,
             listing_end: None,

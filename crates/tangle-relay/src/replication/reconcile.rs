@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use tangle_core::TangleId;
-use tangle_sync::Readiness;
-use tangle_sync::limits::BACKGROUND_WINDOW_BYTES;
+use tangle_sync::limits::{BACKGROUND_WINDOW_BYTES, WRITE_SLOT};
+use tangle_sync::{Readiness, round_down_time};
 
 use super::Replication;
 use super::copy_plan::{CopyPriority, SourceRank, get_copy_priority};
@@ -203,7 +203,9 @@ impl Replication {
             get_future(state.demand_time + HANDOFF_DELAY).filter(|_| is_stored && !is_home),
             (need == Need::Handoff && self.transfers.is_running(tangle)).then_some(now + REPLICA_RETRY_DELAY),
             (is_polled && !self.transfers.is_waiting(tangle))
-                .then(|| get_future(state.activity_time + REPLICA_IDLE_TIMEOUT).unwrap_or(now + REPLICA_IDLE_TIMEOUT)),
+                .then(|| get_future(state.activity_time + REPLICA_IDLE_TIMEOUT).unwrap_or(now + REPLICA_IDLE_TIMEOUT))
+                // Thousands of tangles have this timer, and then share their wake-ups.
+                .map(|time| round_down_time(time + WRITE_SLOT, WRITE_SLOT)),
         ];
         self.schedule.set_timer(tangle, times.into_iter().flatten().min());
         if !is_used {
