@@ -6,7 +6,8 @@ use tangle_core::append_serialized;
 use super::RowKey;
 use crate::serialization::take_value;
 
-const TARGET_BLOCK_BYTES: usize = 4 << 10;
+/// A block exceeds this by its last item and its offset table. Past 4 KiB, the allocator would give it 5 KiB in the cache.
+const TARGET_BLOCK_BYTES: usize = 3712;
 
 /// Collects items in ascending key order.
 #[derive(Default)]

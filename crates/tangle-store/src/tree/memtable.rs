@@ -52,7 +52,8 @@ impl Memtable {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    pub fn put_cell(&self, full_key: RowKey, cell: Cell) {
+    /// Returns the new result of [`Self::estimate_bytes`].
+    pub fn put_cell(&self, full_key: RowKey, cell: Cell) -> usize {
         let Contents { cells, value_bytes } = &mut *self.lock_contents();
         *value_bytes += cell.value.as_ref().map_or(0, Bytes::len);
         match cells.entry(full_key) {
@@ -64,6 +65,7 @@ impl Memtable {
                 }
             }
         }
+        *value_bytes + cells.len() * ROW_OVERHEAD_BYTES
     }
 
     pub(super) fn get_cell(&self, full_key: &[u8]) -> Option<Cell> {

@@ -65,6 +65,8 @@ pub(crate) struct Tree {
     reader: TreeReader,
     /// Its first memtable takes the writes. The others are frozen, and await a flush.
     version: Arc<Version>,
+    /// The size of that first memtable. A node asks in every turn.
+    unfrozen_bytes: usize,
     header: Vec<u8>,
     spaces: Arc<SpaceSet>,
     /// `spaces` at the last freeze, and at the last flushed one. A crash brings back a space that was removed later.
@@ -121,6 +123,7 @@ impl Tree {
             options,
             reader: TreeReader { runs, current: Arc::new(Mutex::new(version.clone())) },
             version,
+            unfrozen_bytes: 0,
             header: Vec::new(),
             spaces: Arc::default(),
             frozen_spaces: Arc::default(),
@@ -172,7 +175,7 @@ impl Tree {
 
     /// Returns the memory of the rows that were put since the last freeze.
     pub fn get_unfrozen_bytes(&self) -> usize {
-        self.version.memtables[0].estimate_bytes()
+        self.unfrozen_bytes
     }
 
     /// Merges keep only the rows of added spaces. The owner adds its spaces again after each `open`.
@@ -207,7 +210,7 @@ impl Tree {
     }
 
     pub fn put_cell(&mut self, space: Space, key: &[u8], cell: Cell) {
-        self.version.memtables[0].put_cell(build_key(space, key), cell);
+        self.unfrozen_bytes = self.version.memtables[0].put_cell(build_key(space, key), cell);
     }
 
     /// Forgets all rows. No task may be in flight.
@@ -340,6 +343,7 @@ impl Tree {
 
     fn install_version(&mut self, version: Version, obsolete_files: Vec<FileName>) {
         self.retired.push_back((Arc::downgrade(&self.version), obsolete_files));
+        self.unfrozen_bytes = version.memtables[0].estimate_bytes();
         (self.version, self.idle_max_bytes) = (Arc::new(version), None);
         *self.reader.current.lock().unwrap_or_else(PoisonError::into_inner) = self.version.clone();
     }
