@@ -91,6 +91,7 @@ impl Store {
         let end_index = self.get_loaded(tangle).expect("the graph is loaded").graph.len();
         let range = end_index - posts.len() as u32..end_index;
         self.record_append(tangle, range.start);
+        self.graph_cache.recent_payloads.add_posts(tangle, range.start, &posts);
         let graph = &self.get_loaded(tangle).expect("the graph is loaded").graph;
         if posts.iter().any(|post| post.kind().is_control())
             || range.clone().any(|index| graph.is_first_post_of_key(index))

@@ -12,6 +12,7 @@ use super::graph_queue::GraphQueue;
 use super::graph_writes::UnwrittenChanges;
 use super::held::StoredCounts;
 use super::page_source::RowPages;
+use super::recent_payloads::RecentPayloads;
 use super::{Store, TangleState};
 
 /// The most recently used graphs stay open whatever their size, so that many held posts are not read on every use.
@@ -85,6 +86,7 @@ pub(super) struct GraphCache {
     pub backlogs: GraphQueue,
     /// The graphs that got posts in this turn.
     changed_tangles: BTreeSet<TangleId>,
+    pub recent_payloads: RecentPayloads,
     pub use_count: u64,
     pub turn: u64,
 }
@@ -169,6 +171,7 @@ impl Store {
         self.graph_cache.turn += 1;
         self.discard_damaged_pages();
         self.expire_prefetched_reads();
+        self.expire_recent_payloads();
         while let Some(tangle) = self.graph_cache.changed_tangles.pop_first() {
             let Some(TangleState { loaded: Some(loaded), eviction_mark, .. }) = self.tangles.get_mut(&tangle) else {
                 continue;
@@ -304,6 +307,7 @@ impl Store {
         cache.resident_bytes -= loaded.resident_bytes;
         cache.page_bytes -= loaded.page_bytes;
         cache.tangles.remove(tangle);
+        cache.recent_payloads.remove_tangle(tangle);
         cache.cold.remove_graph(&mut loaded.coldness);
         cache.backlogs.remove_graph(&mut loaded.changes.backlog_position);
         if loaded.is_in_clock {

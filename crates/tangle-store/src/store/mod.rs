@@ -32,6 +32,7 @@ mod page_source;
 mod paged_entries;
 mod prefetch;
 mod read;
+mod recent_payloads;
 mod reclamation;
 mod repair;
 mod revocations;

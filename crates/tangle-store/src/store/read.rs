@@ -133,6 +133,14 @@ impl Store {
     ) -> Result<Vec<T>> {
         let indexes: Vec<u32> = indexes.take(max_bytes / POST_STREAM_BYTES + 1).collect();
         self.apply_changes(tangle)?;
+        let count_bytes =
+            |payloads: &[Payload]| payloads.iter().map(|(_, body)| POST_STREAM_BYTES + body.len()).sum::<usize>();
+        if let Some(payloads) = self.find_recent_payloads(tangle, &indexes)
+            && count_bytes(&payloads[..payloads.len() - 1]) < max_bytes
+        {
+            let payloads = indexes.into_iter().zip(payloads.into_iter().map(Some)).collect();
+            return self.read_graph(tangle, |graph| build(graph, payloads))?.ok_or_else(|| self.report_damage(tangle));
+        }
         let Some(reader) = self.get_reader(tangle).filter(|_| !indexes.is_empty()) else { return Ok(Vec::new()) };
         if !self.may_wait() {
             self.read_graph(tangle, |graph| prefetch(graph, &indexes[..indexes.len().min(MAX_PREFETCHED_ENTRIES)]))?;

@@ -340,3 +340,38 @@ fn a_transfer_scans_the_slices_of_a_post_once_and_sees_their_changes() {
     store.run_until_idle().unwrap();
     assert_eq!(store.count_parts(&feed.id, index, 1..u32::MAX).unwrap(), 0);
 }
+
+/// Commits the last post of `feed` after the others, and stops before the turn of that commit ends.
+fn commit_last_post(store: &mut Store, feed: &Feed) -> u32 {
+    let index = feed.posts.len() - 1;
+    ingest_posts(store, feed.id, feed.get_posts(..index));
+    store.insert_verified(feed.id, feed.posts[index..].to_vec(), SOURCE).unwrap();
+    while store.get_committed_log(&feed.id).len() as usize == index {
+        let job = store.poll_job().unwrap();
+        store.complete_job(job.run());
+    }
+    index as u32
+}
+
+#[test]
+fn a_live_post_is_read_from_memory_only_in_the_turn_of_its_commit() {
+    let (disk, feed) = (create_disk(), create_feed(2));
+    let mut store = open_store(&disk);
+    let index = commit_last_post(&mut store, &feed);
+    corrupt_bytes(&disk, &create_text("body", index as usize));
+    assert_eq!(store.read_posts(&feed.id, index..index + 1, 1).unwrap(), feed.get_posts(index as usize..));
+    store.run_until_idle().unwrap();
+    assert!(matches!(store.read_posts(&feed.id, index..index + 1, 1), Err(StoreError::Damaged { .. })));
+}
+
+#[test]
+fn a_live_post_that_is_erased_in_the_turn_of_its_commit_is_read_without_its_body() {
+    let (disk, feed) = (create_disk(), create_feed(2));
+    let mut store = open_store(&disk);
+    let index = commit_last_post(&mut store, &feed);
+    store.erase_bodies(&feed.id, &[index]).unwrap();
+    let expected = [Post::without_body(&feed.posts[index as usize])];
+    assert_eq!(store.read_posts(&feed.id, index..index + 1, 1).unwrap(), expected);
+    store.run_until_idle().unwrap();
+    assert_eq!(store.read_posts(&feed.id, index..index + 1, 1).unwrap(), expected);
+}
