@@ -410,6 +410,8 @@ pub const MAX_BLOCKED_RECEIPTS: usize = 8;
 /// The saves that a gateway evaluates in a tick, and the requests for receipts that a home looks up again at one time.
 pub const VISITED_SAVES_PER_TICK: usize = 4096;
 pub const POLLED_RECEIPT_REQUESTS: usize = 256;
+/// A request for a receipt waits for up to this long for the write of its post, if the gateway is the home that gets that first.
+pub const MAX_WATCH_DEFERRAL: Duration = Duration::from_millis(25);
 /// A home of an earlier release gets a device's repeated request for a receipt at intervals of a third of its age, up to
 /// this long.
 pub const MAX_RECEIPT_REPEAT_INTERVAL: Duration = Duration::from_secs(4);

@@ -206,6 +206,8 @@ pub const MAX_CHUNK_DEFERRAL: Duration = Duration::from_millis(50);
 /// A home defers its `Ack`s to another home for up to this time, until they cover this many bytes.
 pub const MAX_ACK_DEFERRAL: Duration = Duration::from_millis(250);
 pub const MAX_DEFERRED_ACK_BYTES: u64 = MIN_WINDOW_BYTES / 2;
+/// A home defers the live posts that it passes from a second home to the third for up to this time.
+pub const MAX_ECHO_DEFERRAL: Duration = Duration::from_millis(125);
 /// Heartbeats and the batches for devices in the background leave at multiples of this time, so that they share wake-ups.
 pub const WRITE_SLOT: Duration = Duration::from_millis(125);
 /// The time between two deliveries of live posts to a device in the background, and the longest for which a post waits.

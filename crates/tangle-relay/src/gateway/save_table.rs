@@ -4,9 +4,11 @@
 //! number of saves, which notices expiry and changes of the fleet. So the work does not grow with the saves' latency.
 
 use std::collections::BTreeMap;
+use std::task::Poll;
 
 use tangle_core::{PostId, Receipt, TangleId};
 use tangle_fleet::Stamp;
+use tangle_store::Store;
 use tangle_sync::ConnectionId;
 use tangle_sync::limits::MAX_RECEIPT_REQUEST_IDS;
 
@@ -16,10 +18,10 @@ use super::session::send_request;
 use crate::context::Context;
 use crate::grouped_map::{GroupedMap, ScanCursor};
 use crate::limits::{
-    GUARANTEED_SESSION_SAVES, MAX_BLOCKED_RECEIPTS, MAX_SESSION_SAVES, MAX_TRACKED_SAVES, RECEIPT_REQUEST_TIMEOUT,
-    VISITED_SAVES_PER_TICK,
+    GUARANTEED_SESSION_SAVES, MAX_BLOCKED_RECEIPTS, MAX_SESSION_SAVES, MAX_TRACKED_SAVES, MAX_WATCH_DEFERRAL,
+    RECEIPT_REQUEST_TIMEOUT, VISITED_SAVES_PER_TICK,
 };
-use crate::message::{SessionRequest, SessionResponse};
+use crate::message::{RelayMessage, SessionRequest, SessionResponse};
 use crate::placement::RelayId;
 
 /// A session and a post.
@@ -229,14 +231,30 @@ impl Gateway {
     fn send_save_requests(&mut self, context: &mut Context) {
         for ((connection, relay, action, _), posts) in std::mem::take(&mut self.saves.requests) {
             for posts in posts.chunks(MAX_RECEIPT_REQUEST_IDS).map(<[_]>::to_vec) {
+                let may_wait = matches!(action, Action::Watch { .. })
+                    && relay != RelayId::LOCAL
+                    && matches!(&posts[..], [post] if self.awaits_local_commit(context, post));
                 let request = match action {
                     Action::Unwatch => SessionRequest::UnwatchReceipts(posts),
                     Action::Watch { min_view } => SessionRequest::WatchReceipts { posts, min_view },
                     Action::Poll => SessionRequest::Receipts(posts),
                 };
-                send_request(context, relay, connection, request);
+                if may_wait {
+                    let message = RelayMessage::Request { session: connection.0, request };
+                    context.send_deferred_to_relay(relay, &message, MAX_WATCH_DEFERRAL);
+                } else {
+                    send_request(context, relay, connection, request);
+                }
             }
         }
+    }
+
+    /// Tells whether the upload of `post` goes to this relay's own store, which has yet to commit it and to write it to the
+    /// other homes.
+    fn awaits_local_commit(&mut self, context: &mut Context, (tangle, post): &(TangleId, PostId)) -> bool {
+        let lacks_post = |store: &mut Store| store.read_graph(tangle, |graph| graph.get_index(post).is_none());
+        self.routes.find_relays(context.mesh, tangle).is_some_and(|(server, _)| server == RelayId::LOCAL)
+            && matches!(context.engine.get_store_mut().try_read(lacks_post), Poll::Ready(Ok(true)))
     }
 
     /// Follows the device's answer to a probe.

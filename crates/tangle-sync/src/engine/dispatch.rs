@@ -221,9 +221,14 @@ impl Engine {
             }
         }
         let may_change_access = has_control_post || self.withholding.get_first_index(tangle) == Some(range.start);
+        let is_from_home =
+            priority == Priority::Live && self.channels.get_active(source).is_some_and(Channel::is_live_home_channel);
         for key in self.subscribers.list_ungrouped(tangle) {
             self.update_channel(io, key, |channel, _| {
-                channel.handle_commit(range, key == source, may_change_access, priority)
+                channel.handle_commit(range, key == source, may_change_access, priority);
+                if is_from_home {
+                    channel.record_home_commit(range);
+                }
             });
         }
         if !matches!(self.store.try_read(|store| store.apply_changes(tangle)), std::task::Poll::Ready(Ok(()))) {

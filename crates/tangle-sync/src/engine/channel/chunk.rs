@@ -6,8 +6,9 @@ use tangle_store::{Audience, PostWithParts, Store, StoreError};
 use super::sender::Announcement;
 use super::{Channel, Context, Result, Scope};
 use crate::engine::ChannelError;
-use crate::limits::{MAX_CHUNK_ID_COUNT, MAX_UNDEFERRED_BODY_BYTES, MIN_ANNOUNCED_BACKLOG_POSTS};
-use crate::message::{ChannelMessage, Features, Reader};
+use crate::limits::{MAX_CHUNK_ID_COUNT, MAX_ECHO_DEFERRAL, MAX_UNDEFERRED_BODY_BYTES, MIN_ANNOUNCED_BACKLOG_POSTS};
+use crate::message::{ChannelMessage, Features, Reader, send_channel_message};
+use crate::node::DeferringIo;
 
 /// The most bytes by which a typical post exceeds its body in a chunk. It only sizes buffers.
 const POST_OVERHEAD_BYTES: usize = 132;
@@ -181,7 +182,11 @@ impl Channel {
         sender.credit.sent_bytes += data.len() as u64;
         let ends_stream = sender.get_active_queue().is_empty() || sender.is_paused();
         let is_last = sender.encoder.take_if(|_| ends_stream).is_some();
-        self.send_message(context, &ChannelMessage::Posts { is_last, data: &data });
+        let message = ChannelMessage::Posts { is_last, data: &data };
+        match is_first && is_last && self.sender.is_echo(&indexes) {
+            true => send_channel_message(&mut DeferringIo(context.io, MAX_ECHO_DEFERRAL), self.id, &message),
+            false => self.send_message(context, &message),
+        }
         if is_first && self.delivery == super::Delivery::Proxied && !self.sender.is_sending_page() {
             let backlog_count = self.sender.count_backlog_entries();
             if backlog_count >= MIN_ANNOUNCED_BACKLOG_POSTS {

@@ -28,6 +28,19 @@ impl Channel {
         }
     }
 
+    /// Tells whether the channel links two homes of its tangle, and has completed its first transfer.
+    pub fn is_live_home_channel(&self) -> bool {
+        self.receiver.credit.undeferred_ack_bytes.is_some() && self.is_finished()
+    }
+
+    /// Records that the live posts `range` came from another home. That home sends them to this channel's peer as well, so
+    /// their chunk is needed only after a fault, and may wait for another write.
+    pub fn record_home_commit(&mut self, range: &Range<u32>) {
+        if self.is_live_home_channel() {
+            self.sender.record_echo(range);
+        }
+    }
+
     pub fn raise_readiness(&mut self, readiness: Readiness) {
         if self.readiness < readiness {
             self.readiness = readiness;

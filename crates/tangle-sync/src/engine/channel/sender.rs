@@ -81,6 +81,8 @@ pub(super) struct Sender {
     pub first_full_index: u32,
     /// The queued entries below this index are bulk: a difference, or posts that arrived as such.
     bulk_end_index: u32,
+    /// The last consecutive entries that came from a third home, which sends them to the peer too.
+    echo_range: Range<u32>,
     pub access: AccessCheck,
     /// Part of the read check: a starting relay withholds the entries from this index on.
     pub first_withheld_index: Option<u32>,
@@ -122,7 +124,17 @@ impl Sender {
         self.queue.push(range);
     }
 
+    pub fn record_echo(&mut self, range: &Range<u32>) {
+        let start = if self.echo_range.end == range.start { self.echo_range.start } else { range.start };
+        self.echo_range = start..range.end;
+    }
+
+    pub fn is_echo(&self, indexes: &[u32]) -> bool {
+        indexes.iter().all(|index| self.echo_range.contains(index))
+    }
+
     pub fn queue_ranges(&mut self, ranges: impl IntoIterator<Item = Range<u32>>) {
+        self.echo_range = 0..0;
         self.bulk_end_index = self.cursor;
         self.queue = std::mem::take(&mut self.queue).union(ranges.into_iter().collect());
     }
