@@ -19,6 +19,8 @@ pub struct Upload {
     pub entries: Range<u32>,
     /// Whether the chunk ends its stream.
     pub is_last: bool,
+    /// Whether it has saved posts that the home of the present channel lacks. The next channel compares the logs again.
+    pub is_refill: bool,
 }
 
 impl Upload {
@@ -29,7 +31,7 @@ impl Upload {
     }
 
     pub(super) fn from_chunk(feed: usize, chunk: Bytes, id: PostId) -> Self {
-        Self { feed, offset: None, id, chunk, entries: 0..0, is_last: true }
+        Self { feed, offset: None, id, chunk, entries: 0..0, is_last: true, is_refill: false }
     }
 
     pub(super) fn from_entries(feed: usize, entries: Range<u32>, id: PostId) -> Self {
@@ -79,11 +81,13 @@ impl Outbox {
         }
     }
 
-    /// Puts the sent uploads of the feeds that are `is_selected` at the front of the queue, in their order.
+    /// Puts the sent uploads of the feeds that are `is_selected` at the front of the queue, in their order. Their refills
+    /// end, as those of a real device do with their channel.
     pub fn requeue_sent(&mut self, is_selected: impl Fn(usize) -> bool) {
         let mut uploads = Vec::from_iter(self.sent.extract_if(.., |_, sent| is_selected(sent.upload.feed)));
         uploads.sort_unstable_by_key(|(_, sent)| sent.sequence_number);
         uploads.into_iter().rev().for_each(|(_, sent)| self.queue.push_front(sent.upload));
+        self.queue.retain(|upload| !(upload.is_refill && is_selected(upload.feed)));
     }
 
     /// Removes and returns the uploads for which `receipt` is from the last of `required_count` relays.
@@ -95,5 +99,21 @@ impl Outbox {
             self.sent.remove(id).map(|sent| sent.upload)
         };
         receipt.post_ids.iter().filter_map(apply).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_end_of_a_channel_keeps_its_unsaved_posts_and_drops_its_refills() {
+        let mut outbox = Outbox::default();
+        for (index, (feed, is_refill)) in (0..).zip([(0, true), (0, false), (1, true), (0, true), (0, false)]) {
+            outbox.queue.push_back(Upload { is_refill, ..Upload::from_entries(feed, 0..1, PostId([index; 32])) });
+        }
+        (0..2).for_each(|_| outbox.mark_first_sent());
+        outbox.requeue_sent(|feed| feed == 0);
+        assert_eq!(Vec::from_iter(outbox.iterate_unsaved().map(|upload| upload.id.0[0])), [1, 2, 4]);
     }
 }

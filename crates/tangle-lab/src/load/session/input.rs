@@ -14,6 +14,7 @@ use tangle_sync::{
 use super::{Presence, Session};
 use crate::load::client::Context;
 use crate::load::feed::{Delivery, FeedLog};
+use crate::load::outbox::Upload;
 use crate::load::progress::Metric;
 
 const SAVED_RECEIPT_COUNT: usize = 2;
@@ -139,7 +140,7 @@ impl Session {
                 let indexes = ids.iter().filter_map(|id| log.graph.get_index(id));
                 let entries = indexes.filter(|index| subscription.posts.contains(*index)).map(|index| index..index + 1);
                 let uploads = entries.flat_map(|entries| log.list_uploads(feed_index, entries));
-                uploads.for_each(|upload| self.outbox.queue.push_front(upload));
+                uploads.for_each(|upload| self.outbox.queue.push_front(Upload { is_refill: true, ..upload }));
             }
             ChannelMessage::OfferLinks(_) => send_channel_message(
                 context.io,
@@ -174,7 +175,7 @@ impl Session {
             self.outbox.requeue_sent(|other| other == feed);
         }
         let uploads = Vec::from_iter(difference.into_iter().flat_map(|entries| log.list_uploads(feed, entries)));
-        uploads.into_iter().rev().for_each(|upload| self.outbox.queue.push_front(upload));
+        uploads.into_iter().rev().for_each(|upload| self.outbox.queue.push_front(Upload { is_refill: true, ..upload }));
     }
 
     fn record_deliveries(&mut self, context: &mut Context, index: usize, deliveries: &[Delivery]) {
@@ -184,7 +185,7 @@ impl Session {
         for &(entry, offset) in deliveries {
             recorder.progress.counts.duplicate_count += u64::from(channel.record_arrival(entry));
             let is_own =
-                |upload: &crate::load::Upload| upload.feed == subscription.feed && upload.entries.contains(&entry);
+                |upload: &Upload| upload.feed == subscription.feed && upload.entries.contains(&entry);
             if subscription.posts.insert(entry) && !self.outbox.iterate_unsaved().any(is_own) {
                 new_count += 1;
                 match offset.filter(|offset| *offset >= self.first_live_offset) {
