@@ -52,6 +52,11 @@ impl CpuShareMeter {
         (length as f64 * self.cpu_share.max(MIN_CPU_SHARE)) as usize
     }
 
+    /// Returns how many such reads move as many bytes as `read_count` full ones.
+    pub fn scale_link_read_count(&self, read_count: usize) -> usize {
+        (read_count as f64 / self.cpu_share.max(MIN_CPU_SHARE)) as usize
+    }
+
     pub fn scale_link_budget(&self, budget: Duration) -> Duration {
         budget.div_f64(self.cpu_share.max(MIN_CPU_SHARE).sqrt())
     }

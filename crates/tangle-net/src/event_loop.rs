@@ -320,8 +320,11 @@ impl<N: Node> EventLoop<N> {
     /// Returns false if the budget did not suffice.
     fn read_connections(&mut self, queue: ReadQueue, budget: Duration, has_live_backlog: bool) -> bool {
         let mut end_time = None;
-        let has_backlog = has_live_backlog || !self.bulk_results.is_empty();
-        let max_count = if has_backlog { usize::MAX } else { self.network.count_scheduled_reads(queue) };
+        let max_count = match (self.network.count_scheduled_reads(queue), queue, &self.network.cpu_share_meter) {
+            _ if has_live_backlog || !self.bulk_results.is_empty() => usize::MAX,
+            (count, ReadQueue::RelayLink, Some(meter)) => meter.scale_link_read_count(count),
+            (count, ..) => count,
+        };
         for _ in 0..max_count {
             let now = self.update_time();
             if now > *end_time.get_or_insert(now + budget) || self.network.count_scheduled_reads(queue) == 0 {

@@ -512,6 +512,8 @@ pub const BATCH_TANGLES: usize = 1024;
 /// While devices have traffic, such a batch has one tangle for each such idle time before it, and at least the minimum.
 pub const IDLE_TIME_PER_TANGLE: Duration = Duration::from_micros(2);
 pub const BUSY_BATCH_TANGLES: usize = 64;
+/// A scan and the offers also get this rate, which takes up to about a fifth of a core.
+pub const MIN_SCANNED_TANGLES_PER_SECOND: f64 = 20_000.0;
 /// The bounds of the bytes that background channels then move in each direction for each second of the event loop's
 /// idle time. Between them, the rate leaves the loop this share of idle time. A byte takes an unstarved relay about 100 ns.
 pub const BACKGROUND_BYTES_PER_IDLE_SECOND: RangeInclusive<f64> = 2e6..=64e6;

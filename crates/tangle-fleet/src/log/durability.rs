@@ -79,7 +79,11 @@ impl FleetLog {
 
     pub fn finish_write(&mut self) {
         let Some((position, messages)) = self.running_write.take() else { return };
-        (self.durable_position, self.write_tick_count, self.has_input) = (Some(position), 0, true);
+        let previous = self.durable_position.replace(position).filter(|found| found.log == position.log);
+        (self.write_tick_count, self.has_input) = (0, true);
+        if let Some(previous) = previous.filter(|found| found.view < position.view) {
+            self.push_views(previous.view);
+        }
         self.update_announcement();
         if (position.log, position.member) == (self.get_log_id(), self.member) {
             self.send_raft_messages(messages);

@@ -69,6 +69,16 @@ impl FleetLog {
         self.send_message(key, message);
     }
 
+    /// The leader sends the views that it has adopted after `known_view` to all relays. An announcement waits behind posts,
+    /// and the request that follows it takes another round trip.
+    pub(super) fn push_views(&mut self, known_view: u64) {
+        let Some(log) = self.log.as_ref().filter(|log| log.group.is_leader()) else { return };
+        if self.history.get_view() - known_view <= log.recent_changes.len() as u64 {
+            let keys = Vec::from_iter(self.peers.keys().copied().filter(|key| self.find_position(key).is_some()));
+            keys.into_iter().for_each(|key| self.send_views(key, self.get_log_id(), known_view));
+        }
+    }
+
     /// Returns the local views for the relay `key`, unless that has announced the local log. They accompany a roster.
     pub fn export_views(&self, key: &PublicKey) -> Option<FleetMessage> {
         let log = self.log.as_ref().filter(|_| self.find_position(key).is_none())?;

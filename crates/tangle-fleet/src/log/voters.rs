@@ -165,11 +165,20 @@ impl FleetLog {
         self.get_voters().iter().filter_map(get_rank).min().map(|rank| rank.3).filter(|voter| *voter != self.member)
     }
 
+    /// Tells whether an excluded relay needs only its links to be included again.
+    fn is_inclusion_expected(&self, now: Duration) -> bool {
+        self.history.get_membership().iterate_members().any(|(relay, member)| {
+            !member.is_included
+                && self.find_available(&relay.key).is_some_and(|found| found.is_caught_up)
+                && !self.is_damped(&relay.key, now)
+        })
+    }
+
     /// Changes one voter at a time. A replacement removes first, so that the quorum never grows by an absent voter.
     /// Three voters add first instead: two would need each other, whereas with four the return of the absent one restores a quorum.
     pub(super) fn choose_voter_change(&self, now: Duration) -> Option<Command> {
         let (voters, target_count) = (self.get_voters(), self.choose_voter_count(now));
-        let candidate = self.choose_candidate(voters);
+        let (candidate, is_inclusion_expected) = (self.choose_candidate(voters), self.is_inclusion_expected(now));
         let rank_voter = |&voter: &MemberId| {
             let Some(relay) = self.find_voter_relay(voter).filter(|_| !self.is_voter_destroyed(voter)) else {
                 return (Defect::Destroyed, 0, voter);
@@ -178,6 +187,8 @@ impl FleetLog {
             let defect = match () {
                 _ if self.is_absence_lasting(&relay.key, now) => Defect::Absent,
                 _ if relay.is_draining => Defect::Draining,
+                // No view can be proposed during the two entries of a replacement.
+                _ if is_inclusion_expected => Defect::None,
                 _ if candidate.is_some_and(|(count, _)| zone_count > count + 1) => Defect::CrowdedZone,
                 _ => Defect::None,
             };

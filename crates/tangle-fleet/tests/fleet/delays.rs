@@ -90,3 +90,32 @@ fn a_silent_leader_is_excluded_within_three_seconds_again_after_the_delay_has_en
     network.isolate_hosts(&[leader]);
     network.wait_until(3.0, |network| network.list_excluded((leader + 1) % 7) == [leader]);
 }
+
+#[test]
+fn every_relay_learns_a_view_one_delay_after_the_leader() {
+    let mut network = Network::start(12, 4, 0);
+    let leader = network.find_leader();
+    let learner = (0..12).find(|index| !network.list_voters(leader).contains(index)).unwrap();
+    network.message_delay = Duration::from_millis(200);
+    network.kill_host(learner);
+    network.wait_until(10.0, |network| network.list_excluded(leader) == [learner]);
+    network.run_for(0.3);
+    assert!((0..12).all(|index| index == learner || network.list_excluded(index) == [learner]));
+}
+
+#[test]
+fn no_voter_changes_for_its_zone_while_an_inclusion_waits_for_a_link() {
+    let mut network = Network::start(12, 3, 0);
+    let leader = network.find_leader();
+    let zone = Vec::from_iter(((leader + 1) % 3..12).step_by(3));
+    network.isolate_hosts(&zone);
+    network.run_for(10.0);
+    let voters = network.list_voters(leader);
+    assert!(voters.len() == 7 && voters.iter().all(|voter| !zone.contains(voter)));
+    let late_relay = (leader + 2) % 3;
+    network.cut_times.retain(|(first, second), _| ![*first, *second].iter().all(|index| *index != late_relay));
+    network.run_for(3.0);
+    assert_eq!((network.list_excluded(leader), network.list_voters(leader)), (zone.clone(), voters));
+    network.cut_times.clear();
+    network.wait_until(3.0, |network| network.list_voters(leader).iter().any(|voter| zone.contains(voter)));
+}

@@ -173,6 +173,11 @@ impl Client {
         (self.get_progress(), self.recorder.timeline.take().unwrap_or_default())
     }
 
+    /// Ends the measurement without the operations that are running.
+    pub fn take_results(&mut self) -> (Progress, Timeline) {
+        (self.recorder.progress.clone(), self.recorder.timeline.take().unwrap_or_default())
+    }
+
     fn call_session<T>(
         &mut self,
         (now, io): (Time, &mut dyn Io),

@@ -180,8 +180,18 @@ impl Load {
 
     /// Ends the load. Operations that are incomplete have an infinite latency.
     pub fn finish(self) -> Result<(Progress, Timeline)> {
+        self.collect_results(Client::finish)
+    }
+
+    /// Ends a load whose schedule has ended, and whose last progress had nothing incomplete or stale. A move that has
+    /// begun since then is not part of it.
+    pub fn finish_settled(self) -> Result<(Progress, Timeline)> {
+        self.collect_results(Client::take_results)
+    }
+
+    fn collect_results(self, finish: fn(&mut Client) -> (Progress, Timeline)) -> Result<(Progress, Timeline)> {
         let (mut progress, mut timeline) = (Progress::default(), Timeline::default());
-        for result in self.call_clients(Client::finish)? {
+        for result in self.call_clients(finish)? {
             progress.merge(&result.0);
             timeline.merge(&result.1);
         }

@@ -4,7 +4,8 @@
 //! would be answered even for devices that have left. The excess waits here instead, and ends with its channel.
 //!
 //! After the loss of a zone, most of it is the channels that devices in the background open again. Those have a queue of
-//! their own, which takes turns with the other, and alone fills only a part of the window.
+//! their own, which takes turns with the other, and alone fills only a part of the window. That part follows the home's
+//! speed: it grows with each prompt answer, and shrinks with each late one.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -24,6 +25,9 @@ use crate::limits::{
 use crate::mesh::Mesh;
 
 const BACKGROUND_WINDOW_DIVISOR: usize = 3;
+const INITIAL_BACKGROUND_WINDOW: usize = 4;
+/// An answer is late if it takes this much longer than the fastest one on its connection.
+const LATE_ANSWER_MARGIN: Duration = Duration::from_millis(250);
 
 struct WaitingOpen {
     device_connection: ConnectionId,
@@ -33,7 +37,6 @@ struct WaitingOpen {
 }
 
 /// That of one peer connection.
-#[derive(Default)]
 struct Window {
     /// The channel number and the send time of each `Open` that the home may not have read, oldest first.
     unread: VecDeque<(u64, Duration)>,
@@ -42,6 +45,17 @@ struct Window {
     background_waiting: BTreeMap<u64, WaitingOpen>,
     is_background_next: bool,
     answer_time: Duration,
+    min_answer_delay: Duration,
+    /// The unread `Open`s from which those of the background wait.
+    background_size: usize,
+}
+
+impl Default for Window {
+    fn default() -> Self {
+        let (unread, waiting, background_waiting, is_background_next, answer_time) = Default::default();
+        let (min_answer_delay, background_size) = (Duration::MAX, INITIAL_BACKGROUND_WINDOW);
+        Self { unread, waiting, background_waiting, is_background_next, answer_time, min_answer_delay, background_size }
+    }
 }
 
 impl Window {
@@ -56,7 +70,12 @@ impl Window {
             // An `Open` that bypassed the window has followed those with lower numbers, whose devices may have left.
             None => self.unread.iter().take_while(|(number, _)| *number < channel_number).count(),
         };
-        self.unread.drain(..read_count);
+        let Some((_, send_time)) = self.unread.drain(..read_count).next_back() else { return };
+        self.min_answer_delay = self.min_answer_delay.min(now - send_time);
+        self.background_size = match now - send_time > self.min_answer_delay + LATE_ANSWER_MARGIN {
+            true => self.background_size.saturating_sub(read_count).max(1),
+            false => self.background_size + read_count,
+        };
     }
 
     fn get_queue(&mut self, is_background: bool) -> &mut BTreeMap<u64, WaitingOpen> {
@@ -76,7 +95,8 @@ impl Window {
     fn has_room(&mut self, now: Duration, (size, timeout): (usize, Duration), is_background: bool) -> bool {
         // A home answers nothing on a channel that lacks its votes. One that still answers others is only behind.
         while self.unread.pop_front_if(|(_, time)| self.answer_time.max(*time) + timeout <= now).is_some() {}
-        self.unread.len() < if is_background { size.div_ceil(BACKGROUND_WINDOW_DIVISOR) } else { size }
+        self.background_size = self.background_size.min(size.div_ceil(BACKGROUND_WINDOW_DIVISOR));
+        self.unread.len() < if is_background { self.background_size } else { size }
     }
 }
 
@@ -255,6 +275,29 @@ mod tests {
         window.answer_time = OPEN_WINDOW_TIMEOUT;
         assert!(window.pop_waiting(OPEN_WINDOW_TIMEOUT * 3 / 2, limits).is_none());
         assert!(window.pop_waiting(OPEN_WINDOW_TIMEOUT * 2, limits).is_some());
+    }
+
+    #[test]
+    fn the_background_window_follows_the_homes_queue_and_not_the_networks_delay() {
+        // Returns the mean of the unread `Open`s in the last 10 s, at a home that reads one in each `service_time`.
+        let get_unread_count = |round_trip: Duration, service_time: Duration| {
+            let (mut window, mut answers, mut free_time) = (Window::default(), VecDeque::new(), Duration::ZERO);
+            add_opens(&mut window, 0..100_000, true);
+            let counts = (0..20_000).map(Duration::from_millis).map(|now| {
+                while let Some((_, number)) = answers.pop_front_if(|(time, _)| *time <= now) {
+                    window.record_answer(now, number);
+                }
+                while let Some((number, _)) = window.pop_waiting(now, (408, Duration::from_secs(60))) {
+                    free_time = free_time.max(now) + service_time;
+                    answers.push_back((free_time + round_trip, number));
+                }
+                window.unread.len()
+            });
+            Vec::from_iter(counts)[10_000..].iter().sum::<usize>() / 10_000
+        };
+        let [fast, slow] = [100, 40_000].map(Duration::from_micros);
+        assert_eq!([40, 1000].map(|ms| get_unread_count(Duration::from_millis(ms), fast)), [136, 136]);
+        assert!(get_unread_count(Duration::from_millis(40), slow) <= 12);
     }
 
     #[test]

@@ -157,7 +157,7 @@ impl Mesh {
     }
 
     /// Tells whether the other relays may have no capacity for work that moves to them.
-    pub(super) fn is_congested(&self, now: Duration) -> bool {
+    pub fn is_congested(&self, now: Duration) -> bool {
         now < self.latency.congestion_end_time || !self.latency.tolerance.extra_delay.is_zero()
     }
 

@@ -43,6 +43,10 @@ impl Roles {
         } else if self.dial_check.finish_dial(context, connection, Ok(())) {
             return;
         }
+        // Behind the devices' input, its `PeerHello` could wait until the other end has given the attempt up.
+        if context.mesh.find_listed_relay(&info.peer_key).is_some() {
+            context.io.mark_relay_link(connection);
+        }
         context.mesh.handle_connected(context.now.monotonic, context.io, context.options, connection);
         if let Err(refusal) = self.connections.add_connection(context, connection, info) {
             send_control_message(context.io, connection, &ControlMessage::Refused(refusal));

@@ -24,6 +24,7 @@ pub(super) enum DiskState {
 pub(super) struct ResourceMonitor {
     pub disk_state: DiskState,
     pub tolerance: DelayTolerance,
+    pub is_fleet_congested: bool,
     /// The barrier behind the oldest uncommitted write, and the time of its request plus the lateness of later ticks.
     barrier: Option<(BarrierId, Duration)>,
     disk_detector: SlownessDetector,
@@ -99,7 +100,8 @@ impl ResourceMonitor {
         if lateness >= LATE_TICK_TIME + self.tolerance.extra_delay {
             self.cpu_detector.record_delay_since(now - lateness, now);
         }
-        if lateness >= STALL_LATENESS {
+        // All relays of a congested fleet are late at times. There a stall counts only if the others took it for a silence.
+        if lateness >= STALL_LATENESS * if self.is_fleet_congested { 2 } else { 1 } {
             self.record_stall(now);
         }
         let new_count = counters.session_count - std::mem::replace(&mut self.session_count, counters.session_count);
@@ -157,5 +159,22 @@ impl ResourceMonitor {
             None => DiskState::Writable,
         };
         (state != self.disk_state).then(|| std::mem::replace(&mut self.disk_state, state))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn in_a_congested_fleet_only_a_silence_is_a_stall() {
+        for (is_fleet_congested, lateness_ms, expected) in [(false, 800, false), (true, 800, true), (true, 1500, false)]
+        {
+            let mut monitor = ResourceMonitor { is_fleet_congested, ..ResourceMonitor::default() };
+            for now in [10, 20].map(Duration::from_secs) {
+                monitor.handle_tick(now, Duration::from_millis(lateness_ms), &Counters::default());
+            }
+            assert_eq!(monitor.is_steady(Duration::from_secs(21)), expected, "{is_fleet_congested}, {lateness_ms} ms");
+        }
     }
 }

@@ -49,7 +49,8 @@ impl Roles {
     /// Runs once a tick, which is `lateness` behind its time.
     pub(super) fn update_slowness(&mut self, context: &mut Context, lateness: Duration) {
         let (now, counters, mesh) = (context.now.monotonic, &*context.counters, &mut *context.mesh);
-        self.monitor.tolerance = mesh.get_delay_tolerance();
+        (self.monitor.tolerance, self.monitor.is_fleet_congested) =
+            (mesh.get_delay_tolerance(), mesh.is_congested(now));
         self.monitor.handle_tick(now, lateness, counters);
         if self.monitor.has_traffic(now) {
             mesh.probe_relays(now, context.io);

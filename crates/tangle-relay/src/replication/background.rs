@@ -24,13 +24,14 @@ impl Replication {
         self.transfers.slots.is_paced = self.pacer.is_pacing();
         let has_work = self.schedule.has_background_tangles() || self.get_batch_time().is_some_and(|time| time <= now);
         let batch_size = self.pacer.take_batch_size(has_work);
-        self.advance_scan(context, batch_size);
+        let scan_batch_size = batch_size.max(self.pacer.get_min_scan_batch_size());
+        self.advance_scan(context, scan_batch_size);
         for _ in 0..batch_size {
             let Some(tangle) = self.scan.retried_tangles.pop_tangle() else { break };
             self.retry_reads(context, &tangle);
         }
         self.queue_listings(context);
-        self.send_offers(context, batch_size);
+        self.send_offers(context, scan_batch_size);
         self.run_completeness_checks(context, batch_size);
         self.retained.send_due_offers(context, &self.tangles);
         self.start_transfers(context);

@@ -14,8 +14,8 @@ use super::message::RepairMessage;
 use crate::context::Context;
 use crate::limits::{
     BACKGROUND_BYTES_PER_IDLE_SECOND, BACKGROUND_GRANT_INTERVAL, BATCH_TANGLES, BUSY_BATCH_TANGLES,
-    IDLE_TIME_PER_TANGLE, MIN_BACKGROUND_BYTES_PER_SECOND, MIN_SECOND_COPY_BYTES_PER_SECOND,
-    MIN_URGENT_BYTES_PER_SECOND, QUORUM_COUNT, TARGET_IDLE_SHARE, TICK_INTERVAL,
+    IDLE_TIME_PER_TANGLE, MIN_BACKGROUND_BYTES_PER_SECOND, MIN_SCANNED_TANGLES_PER_SECOND,
+    MIN_SECOND_COPY_BYTES_PER_SECOND, MIN_URGENT_BYTES_PER_SECOND, QUORUM_COUNT, TARGET_IDLE_SHARE, TICK_INTERVAL,
 };
 use crate::mesh::Mesh;
 use crate::placement::RelayId;
@@ -35,12 +35,15 @@ pub(super) struct Pacer {
     bytes_per_idle_second: f64,
     /// The idle time that no batch of tangles has used.
     unused_idle_time: Duration,
+    /// The time between the last two grants.
+    iteration_time: Duration,
 }
 
 impl Default for Pacer {
     fn default() -> Self {
         let bytes_per_idle_second = *BACKGROUND_BYTES_PER_IDLE_SECOND.end();
-        Self { last_grant: None, period_start: None, bytes_per_idle_second, unused_idle_time: Duration::ZERO }
+        let (last_grant, period_start, unused_idle_time, iteration_time) = Default::default();
+        Self { last_grant, period_start, bytes_per_idle_second, unused_idle_time, iteration_time }
     }
 }
 
@@ -67,7 +70,8 @@ impl Pacer {
             true => MIN_URGENT_BYTES_PER_SECOND,
             false => MIN_BACKGROUND_BYTES_PER_SECOND,
         };
-        let elapsed_seconds = (sample.time - previous.time).as_secs_f64();
+        self.iteration_time = sample.time - previous.time;
+        let elapsed_seconds = self.iteration_time.as_secs_f64();
         let cpu_seconds = elapsed_seconds * context.io.get_cpu_share();
         context.engine.grant_background_bytes(Some(BackgroundGrant {
             shared_bytes: (idle_time.as_secs_f64() * self.bytes_per_idle_second).ceil() as u64,
@@ -86,6 +90,12 @@ impl Pacer {
         }
         let idle_time = if has_work { std::mem::take(&mut self.unused_idle_time) } else { self.unused_idle_time };
         ((idle_time.as_nanos() / IDLE_TIME_PER_TANGLE.as_nanos()) as usize).max(BUSY_BATCH_TANGLES)
+    }
+
+    /// Returns the least batch of a scan and of the offers. Every catch-up waits for those, so their rate must not fall
+    /// as the iterations of a saturated loop get longer.
+    pub fn get_min_scan_batch_size(&self) -> usize {
+        ((self.iteration_time.as_secs_f64() * MIN_SCANNED_TANGLES_PER_SECOND) as usize).min(BATCH_TANGLES)
     }
 
     pub fn is_pacing(&self) -> bool {

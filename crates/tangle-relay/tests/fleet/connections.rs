@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use tangle_sync::{ChannelMessage, ConnectionId, Event, Open};
+use tangle_core::PublicKey;
+use tangle_sync::{ChannelMessage, ConnectionId, ConnectionInfo, Event, Io, Keepalive, Node, Open};
 
-use crate::fleet::{CONVERGENCE_TIMEOUT, Fleet, create_posts, get_tangle};
+use crate::fleet::{CONVERGENCE_TIMEOUT, Fleet, create_key, create_posts, get_tangle};
 
 /// More steps than a relay needs to establish its peer connections to two others.
 const HANDSHAKE_STEP_COUNT: usize = 60;
@@ -82,4 +83,36 @@ fn an_open_with_a_number_in_use_does_not_block_later_repairs() {
     fleet.save_posts(&[1, 2], create_posts(2, &[1]));
     fleet.network.heal_links();
     fleet.wait_until(|fleet| fleet.get_post_count(0, &get_tangle(2)) == 2);
+}
+
+/// Keeps the connections that are marked as relay links.
+#[derive(Default)]
+struct LinkRecorder(Vec<ConnectionId>);
+
+impl Io for LinkRecorder {
+    fn connect(&mut self, address: &str, _: Option<PublicKey>) -> ConnectionId {
+        panic!("the relay has dialled {address}")
+    }
+    fn send(&mut self, _: ConnectionId, _: &[&[u8]]) {}
+    fn get_queued_bytes(&self, _: ConnectionId) -> usize {
+        0
+    }
+    fn set_keepalive(&mut self, _: ConnectionId, _: Keepalive) {}
+    fn mark_relay_link(&mut self, connection: ConnectionId) {
+        self.0.push(connection);
+    }
+    fn close(&mut self, _: ConnectionId) {}
+    fn spawn_job(&mut self, _: tangle_store::Job) {}
+}
+
+#[test]
+fn the_hello_of_a_relay_does_not_wait_behind_the_input_of_devices() {
+    let (mut fleet, mut io) = (Fleet::start(3), LinkRecorder::default());
+    let now = fleet.network.get_time(fleet.hosts[0]);
+    for (number, peer_key) in [(1000, fleet.keys[1]), (1002, create_key(3, 0).public_key())] {
+        let (remote_ip, handshake_time) = ([127, 0, 0, 1].into(), Duration::ZERO);
+        let info = ConnectionInfo { peer_key, is_outbound: false, remote_ip, salt: [0; 32], handshake_time };
+        fleet.get_node(0).handle_event(now, Event::Connected { connection: ConnectionId(number), info }, &mut io);
+    }
+    assert_eq!(io.0, [ConnectionId(1000)]);
 }

@@ -1,6 +1,5 @@
 //! What a reconnect costs the relays, and the limits on what a gateway sends to one home.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tangle_core::TangleId;
@@ -36,29 +35,25 @@ fn start_offline_follower(
     (fleet, device, feeds)
 }
 
-/// Reconnects `device`. Returns the time until it is current, and the number of times at which further feeds became so.
-fn reconnect_device(fleet: &mut Fleet, device: HostId, feeds: &[TangleId]) -> (Duration, usize) {
-    let (start_time, mut counts) = (fleet.network.get_elapsed(), BTreeSet::new());
+/// Reconnects `device`, and returns the time until it is current.
+fn reconnect_device(fleet: &mut Fleet, device: HostId) -> Duration {
+    let start_time = fleet.network.get_elapsed();
     fleet.set_online(device, true);
-    while !fleet.get_device(device).is_current() {
-        assert!(fleet.network.get_elapsed() < start_time + Duration::from_secs(10));
-        fleet.network.run_for(Duration::from_millis(1));
-        counts
-            .insert(feeds.iter().filter(|&&feed| fleet.get_device(device).get_feed(feed).unwrap().is_current).count());
-    }
-    (fleet.network.get_elapsed() - start_time, counts.range(1..).count())
+    fleet.wait_until_device_is_current(device);
+    fleet.network.get_elapsed() - start_time
 }
 
 #[test]
 fn a_read_takes_one_vote_and_the_device_gets_all_answers_together() {
     let (mut fleet, device, feeds) = start_offline_follower(12, |node| node, |relays| !relays[..3].contains(&0));
     fleet.network.take_traffic();
-    let (_, step_count) = reconnect_device(&mut fleet, device, &feeds);
+    reconnect_device(&mut fleet, device);
     let traffic = fleet.network.take_traffic();
     let byte_count = (traffic.frame_bytes - traffic.count_crossing_bytes(&[device])) as usize;
     // The device also reads its identity log and its feed list. A second vote with its request would add over 150 bytes.
     assert!(byte_count / (feeds.len() + 2) < 460, "{byte_count} bytes for {} feeds", feeds.len());
-    assert!(step_count <= 2, "{step_count}");
+    let write_count = traffic.count_channel_writes(fleet.hosts[0], device);
+    assert!(write_count <= 2, "{write_count}");
 }
 
 #[test]
@@ -88,6 +83,6 @@ fn a_slow_home_gets_one_window_of_opens_and_none_of_a_device_that_has_left() {
 
     fleet.network.set_extra_delay(fleet.hosts[1], Duration::ZERO);
     fleet.network.run_for(Duration::from_secs(1));
-    let (duration, _) = reconnect_device(&mut fleet, device, &feeds);
+    let duration = reconnect_device(&mut fleet, device);
     assert!(duration < Duration::from_millis(500), "{duration:?}");
 }

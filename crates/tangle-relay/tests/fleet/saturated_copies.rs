@@ -5,7 +5,7 @@ use std::time::Duration;
 use tangle_core::TangleId;
 use tangle_device::PublishRequest;
 use tangle_device::view::{PostChange, encode_message};
-use tangle_virtual::{HostId, WorkCost};
+use tangle_virtual::{DutyCycle, HostId, WorkCost};
 
 use crate::fleet::Fleet;
 
@@ -144,4 +144,25 @@ fn a_saturated_gateway_reopens_fewer_channels_of_devices_in_the_background() {
     };
     assert_eq!(count_closed_channels(false), 0);
     assert!(count_closed_channels(true) >= DEVICE_COUNT / 2);
+}
+
+/// Its scan would take 47 iterations of 64 tangles.
+#[test]
+fn a_relay_with_long_iterations_sends_its_inventory_within_the_time_of_convergence() {
+    let mut fleet = Fleet::start(3);
+    fleet.fill_relays(3000);
+    let (author, feeds) = fleet.start_author(8);
+    fleet.kill_and_exclude_relay(2);
+    let duty_cycle = DutyCycle { run_time: Duration::from_micros(500), period: Duration::from_millis(250) };
+    let cost = WorkCost { frame_time: Duration::ZERO, byte_time: Duration::ZERO, is_saturated: true };
+    fleet.network.set_work_cost(fleet.hosts[0], Some(cost));
+    fleet.network.set_duty_cycle(fleet.hosts[0], Some(duty_cycle));
+    for step in 0..40 {
+        if step == 8 {
+            fleet.start_relay(2);
+        }
+        feeds.iter().for_each(|&feed| _ = fleet.publish_post(author, feed, 100));
+        fleet.network.run_for(Duration::from_millis(250));
+    }
+    assert_eq!(fleet.get_node(2).find_problem(), None);
 }

@@ -184,8 +184,7 @@ impl Session {
         let Some(channel) = &mut subscription.channel else { return };
         for &(entry, offset) in deliveries {
             recorder.progress.counts.duplicate_count += u64::from(channel.record_arrival(entry));
-            let is_own =
-                |upload: &Upload| upload.feed == subscription.feed && upload.entries.contains(&entry);
+            let is_own = |upload: &Upload| upload.feed == subscription.feed && upload.entries.contains(&entry);
             if subscription.posts.insert(entry) && !self.outbox.iterate_unsaved().any(is_own) {
                 new_count += 1;
                 match offset.filter(|offset| *offset >= self.first_live_offset) {

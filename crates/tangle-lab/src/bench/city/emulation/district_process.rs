@@ -76,16 +76,17 @@ fn measure_load(load: Load, assignment: &Assignment, clock: LoadClock, result: &
     while clock.get_time_s() < (duration + assignment.drain_timeout).as_secs_f64() && !is_complete()? {
         std::thread::sleep(DRAIN_POLL_INTERVAL);
     }
-    // Channels move between homes at any time. Such a move gets its time, but one that is overdue fails the check.
-    let is_moving = |counts: Counts| counts.stale_count > 0 && counts.overdue_count == 0;
+    // Channels and devices move at any time. Such a move gets its time, but one that is overdue fails the check.
+    let is_settled = |counts: Counts| counts.incomplete_count + counts.stale_count == 0;
     let mut counts = load.get_progress()?.counts;
-    while clock.get_time_s() < (duration + assignment.drain_timeout).as_secs_f64() && is_moving(counts) {
+    while clock.get_time_s() < (duration + assignment.drain_timeout).as_secs_f64()
+        && !is_settled(counts)
+        && counts.overdue_count == 0
+    {
         std::thread::sleep(DRAIN_POLL_INTERVAL);
         counts = load.get_progress()?.counts;
     }
-    (result.progress, result.timeline) = load.finish()?;
-    (result.progress.counts.stale_count, result.progress.counts.overdue_count) =
-        (counts.stale_count, counts.overdue_count);
+    (result.progress, result.timeline) = if is_settled(counts) { load.finish_settled()? } else { load.finish()? };
     // Until the load has ended, its connections may hold every file descriptor.
     result.usage.add_process(cpu_s, read_process_usage(std::process::id())?.peak_rss_bytes);
     Ok(())
