@@ -86,6 +86,7 @@ code of its time; [docs/](../docs/README.md) describes the present. [bugs/](bugs
 - [Which copies a device must keep](own-copies.md)
 - [Elections under delay](election-backoff.md)
 - [Healing a partition on saturated relays](saturated-healing.md)
+- [Reads whose cost does not depend on the delay](delayed-reads.md)
 - [The city after the fixes of overload and completeness](city-speed.md)
 
 ## Devices
