@@ -7,7 +7,9 @@ use tangle_core::PublicKey;
 use tangle_sync::Io;
 
 use super::Mesh;
-use crate::limits::{ABSENCE_PERIOD, EARLY_INCLUSION_DELAY, SINGLE_COPY_DELAY, SMALL_COPY_DELAY, STARTUP_COPY_DELAY};
+use crate::limits::{
+    ABSENCE_PERIOD, EARLY_INCLUSION_DELAY, SINGLE_COPY_DELAY, SMALL_COPY_DELAY, STARTUP_COPY_DELAY, TICK_INTERVAL,
+};
 use crate::message::RelayMessage;
 use crate::placement::{RelayId, RelaySet};
 
@@ -87,13 +89,23 @@ impl Mesh {
         if self.is_available(relay) { AbsenceStage::None } else { self.get_peer(relay).absence.stage }
     }
 
-    /// Tells whether `relay` may be starting with the local one, or has just connected and has yet to catch up.
+    /// Tells whether `relay` may be starting with the local one, or has just connected or been excluded.
     pub fn is_starting(&self, relay: RelayId, now: Duration) -> bool {
         let peer = self.get_peer(relay);
         match self.is_available(relay) {
-            true => !peer.health.is_caught_up && now < peer.connect_time + EARLY_INCLUSION_DELAY,
+            true => {
+                // The exclusion of a silent relay precedes the timeout of its connection.
+                let is_just_excluded =
+                    !peer.is_included && peer.excluded_tick_count * TICK_INTERVAL < 2 * SINGLE_COPY_DELAY;
+                is_just_excluded || now < peer.connect_time + EARLY_INCLUSION_DELAY
+            }
             false => peer.absence.is_start_awaited && peer.absence.stage == AbsenceStage::None,
         }
+    }
+
+    /// Tells whether a fetch from `relay` can be expected to end.
+    pub fn is_responsive(&self, relay: RelayId) -> bool {
+        self.is_available(relay) && !self.is_excluded_for_starvation(relay)
     }
 
     /// Tells whether `relay` is excluded, and has yet to fetch the inventories.

@@ -27,13 +27,13 @@ pub(super) enum CopyPriority {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum HomeState {
     CaughtUp,
-    /// It has just connected, or the local relay has just started.
+    /// It has just connected or been excluded, or the local relay has just started.
     Starting,
-    /// It is available, but may lack any part of the tangle, or is excluded for starvation.
+    /// It is available, but may lack any part of the tangle, or is excluded and so passes no completeness on.
     CatchingUp,
     /// It may be running behind a partition, or may have just returned from one.
     TimedOut,
-    /// It has closed its connection, or cannot write.
+    /// It has closed its connection, cannot write, or is excluded for starvation.
     Stopped,
 }
 
@@ -79,8 +79,8 @@ pub(super) fn get_copy_priority(
         return CopyPriority::Deferred;
     }
     let get_state = |&home: &RelayId| match mesh.is_available(home) {
-        true if mesh.is_excluded_for_starvation(home) => HomeState::CatchingUp,
-        true if mesh.get_health(home).is_caught_up => HomeState::CaughtUp,
+        true if mesh.is_excluded_for_starvation(home) => HomeState::Stopped,
+        true if mesh.get_health(home).is_caught_up && mesh.is_included(home) => HomeState::CaughtUp,
         _ if mesh.is_starting(home, context.now.monotonic) => HomeState::Starting,
         _ if mesh.has_timed_out(home) => HomeState::TimedOut,
         true => HomeState::CatchingUp,
@@ -99,6 +99,8 @@ pub(super) fn get_copy_priority(
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct SourceRank {
     is_fallback: bool,
+    /// Such a relay may never answer, and its time belongs to the tangles that only it has.
+    is_starved: bool,
     /// Sources that have failed take turns, since each may have the only readable copy.
     failure_time: Option<Duration>,
     has_disk_fault: bool,
@@ -111,6 +113,7 @@ impl SourceRank {
     pub fn new(mesh: &Mesh, homes: &[RelayId], source: &Replica) -> Self {
         Self {
             is_fallback: source.is_fallback_source(mesh),
+            is_starved: mesh.is_starved(source.relay),
             failure_time: source.failure_time,
             has_disk_fault: !mesh.is_available(source.relay),
             is_catching_up: !mesh.get_health(source.relay).is_caught_up,

@@ -75,14 +75,14 @@ impl Replication {
     /// Tells whether an inventory or a listing has offered posts of `tangle` that are not here yet. Their save may not
     /// count, so no vote need show them. One of `votes` that comes with its posts replaces the offer of its store.
     ///
-    /// The fetch from a relay with a disk fault may never end, and is not awaited.
+    /// The fetch from a relay with a disk fault, or from a starved one, may never end, and is not awaited.
     pub(super) fn awaits_inventory_offer(&self, mesh: &Mesh, tangle: &TangleId, votes: &[(Stamp, bool)]) -> bool {
         let has_voted = |relay| {
             let store = mesh.fleet.find_position(&mesh.get_key(relay)).map(|position| position.store);
             votes.iter().any(|(stamp, has_posts)| *has_posts && Some(stamp.store) == store)
         };
         let mut replicas = self.tangles.find_state(tangle).into_iter().flat_map(|state| &state.peers);
-        replicas.any(|found| found.has_inventory_offer() && mesh.is_available(found.relay) && !has_voted(found.relay))
+        replicas.any(|found| found.has_inventory_offer() && mesh.is_responsive(found.relay) && !has_voted(found.relay))
     }
 
     /// Returns the readiness for a device's new channel. If it is not `Current`, the tangle catches up ahead of others.

@@ -55,9 +55,15 @@ impl Replication {
         let deferral_end_time = state
             .find_deferral_end(context, tangle)
             .filter(|time| need == Need::Repair && context.now.monotonic < *time);
+        // A substitute takes a starved relay's time only for a listing, which names the tangles that it acts for.
+        let is_home = context.mesh.get_homes(&tangle.0, &mut state.homes).contains(&RelayId::LOCAL);
+        let is_source = |peer: &Replica| {
+            peer.needs_transfer()
+                && (is_home || peer.has_inventory_offer() || !context.mesh.is_excluded_for_starvation(peer.relay))
+        };
         let has_slot = match need {
             // Large files must not keep the slots from the posts of other tangles.
-            Need::Repair if deferral_end_time.is_none() && state.peers.iter().any(Replica::needs_transfer) => {
+            Need::Repair if deferral_end_time.is_none() && state.peers.iter().any(is_source) => {
                 let stored_count = context.engine.get_store().get_committed_log(tangle).len();
                 let (kind, byte_count) = state.classify_repair(context, tangle, stored_count);
                 self.transfers.request_slot(tangle, kind, byte_count)
@@ -71,13 +77,18 @@ impl Replication {
         // One source at a time: after the first has been fetched, the other offers usually match.
         let is_idle = !state.is_fetching(context.mesh);
         let homes = context.mesh.get_homes(&tangle.0, &mut state.homes);
-        let sources = state.peers.iter().filter(|peer| peer.needs_transfer() && peer.channel.is_none() && is_idle);
+        let sources = state.peers.iter().filter(|peer| is_source(peer) && peer.channel.is_none() && is_idle);
+        // A starved relay's channel holds up no other source, except another starved one.
+        let is_starved = |peer: &&Replica| context.mesh.is_excluded_for_starvation(peer.relay);
+        let has_starved_fetch = state.peers.iter().filter(is_starved).any(Replica::has_running_fetch);
+        let sources = sources.filter(|peer| !has_starved_fetch || !is_starved(peer));
         let source = sources.min_by_key(|peer| SourceRank::new(context.mesh, homes, peer)).map(|peer| peer.relay);
+        let has_offer = state.peers.iter().any(|peer| peer.offer.is_some() && !is_starved(&peer));
         let open_relays =
             RelaySet::from_iter(state.peers.iter().filter(|peer| peer.channel.is_some()).map(|peer| peer.relay));
         match (need, source) {
             (Need::Serving, Some(relay)) => _ = self.open_channel(context, tangle, relay, None),
-            (Need::Serving, None) if state.peers.iter().all(|peer| peer.offer.is_none()) => {
+            (Need::Serving, None) if !has_offer => {
                 self.open_serving_channels(context, tangle);
             }
             (Need::Repair, Some(relay)) if has_slot => _ = self.open_channel(context, tangle, relay, None),

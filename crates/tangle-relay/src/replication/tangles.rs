@@ -173,12 +173,12 @@ impl TangleState {
         self.find_replica(relay).is_some_and(|replica| replica.is_synced)
     }
 
-    /// Tells whether a channel is still in its first transfer to this relay. One from a relay with a disk fault may
-    /// never end, and does not count.
+    /// Tells whether a channel is still in its first transfer to this relay. One from a relay with a disk fault, or
+    /// from a starved one, may never end, and does not count.
     pub fn is_fetching(&self, mesh: &Mesh) -> bool {
         self.peers
             .iter()
-            .filter(|peer| mesh.is_available(peer.relay))
+            .filter(|peer| mesh.is_responsive(peer.relay))
             .any(|peer| peer.channel.is_some() && !peer.is_synced && peer.direction != Direction::Outbound)
     }
 

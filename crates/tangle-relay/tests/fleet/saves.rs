@@ -120,7 +120,7 @@ fn incomplete_stores_save_no_post_while_an_earlier_pair_is_connected_and_not_fen
     let mut fleet = Fleet::start(9);
     let (author, feed) = start_author_at_first_relay(&mut fleet);
     let pair = fleet.rank_relays(&feed)[..2].to_vec();
-    pair.iter().for_each(|&home| fleet.network.set_disk_delay(fleet.hosts[home], Duration::from_millis(2800)));
+    pair.iter().for_each(|&home| fleet.network.set_disk_delay(fleet.hosts[home], Duration::from_secs(2)));
     let others = Vec::from_iter((1..9).filter(|index| !pair.contains(index)));
     cut_relays(&mut fleet, &pair, &others);
     let get_history = |fleet: &mut Fleet| fleet.get_node(0).get_fleet_log().get_history().clone();

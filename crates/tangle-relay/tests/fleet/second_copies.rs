@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tangle_core::TangleId;
-use tangle_virtual::{HostId, NetworkOptions, WorkCost};
+use tangle_virtual::{DutyCycle, HostId, NetworkOptions, WorkCost};
 
 use crate::fleet::{CONVERGENCE_TIMEOUT, Fleet, create_posts, get_tangle};
 
@@ -136,6 +136,39 @@ fn a_refilling_home_is_included_once_no_save_would_wait_for_its_copy() {
         fleet.network.run_for(Duration::from_millis(500));
     }
     assert!(fleet.get_status(ranks[1]).fleet.unwrap().is_included);
+}
+
+/// The second substitute's copy from the last home has begun when that home stops answering.
+#[test]
+fn a_starved_home_that_answers_nothing_holds_up_no_substitute() {
+    let mut fleet = Fleet::start(20);
+    let (author, feeds) = fleet.start_author(1);
+    (0..200).for_each(|_| _ = fleet.publish_post(author, feeds[0], 16_000));
+    fleet.wait_until_saved(author);
+    fleet.set_online(author, false);
+    let (homes, substitutes) = (fleet.rank_relays(&feeds[0]), fleet.rank_substitutes(&feeds[0]));
+    fleet.network.set_bandwidth(fleet.hosts[substitutes[1]], 20_000);
+    fleet.network.set_bandwidth(fleet.hosts[substitutes[0]], 1_500_000);
+    homes[..2].iter().for_each(|&home| fleet.kill_and_exclude_relay(home));
+    let (host, key) = (fleet.hosts[homes[2]], fleet.keys[homes[2]]);
+    let cycle = DutyCycle { run_time: Duration::from_millis(50), period: Duration::from_millis(800) };
+    fleet.network.set_duty_cycle(host, Some(cycle));
+    fleet.wait_until(|fleet| {
+        let history = fleet.get_node(substitutes[0]).get_fleet_log().get_history();
+        !history.get_membership().find_member(&key).unwrap().is_included
+    });
+    fleet.network.set_work_cost(host, Some(WorkCost { frame_time: Duration::from_secs(2), ..SATURATED }));
+    fleet.network.heal_links();
+
+    let start_time = fleet.network.get_elapsed();
+    let post_count = fleet.get_post_count(substitutes[0], &feeds[0]);
+    fleet.wait_until(|fleet| fleet.get_post_count(substitutes[1], &feeds[0]) == post_count);
+    fleet.wait_until(|fleet| substitutes[..2].iter().all(|&index| fleet.is_current(index, &feeds[0])));
+    let duration = fleet.network.get_elapsed() - start_time;
+    assert!(duration <= FAILOVER_TIME, "the copy took {duration:?}");
+    let reader = fleet.start_follower(&feeds);
+    fleet.network.cut_links([(reader, host)]);
+    fleet.wait_until_device_is_current(reader);
 }
 
 #[test]
