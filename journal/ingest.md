@@ -123,3 +123,83 @@ Three alternating runs on that VM, in thousands of posts a second, and two of `b
 - **Field arithmetic of our own, eight signatures to an AVX-512 register.** Decompressing `R` is still 40% of
   verification, and curve25519-dalek does it serially. It would replace a reviewed library where a bug accepts forgeries,
   and would help only one family of CPUs.
+
+## The regression after 90e0eba8
+
+`bench ingest --core-counts 3 --post-count 150000`, Zipf. The figure is the event loop's CPU time for a post. The relay and the load generator
+shared three cores of a machine with a load average of 50 to 110, so single runs differ by 10%. The runs of a row alternated with those of another row.
+
+**The limit.** The loop must decrypt a frame (0.3 µs), append to the graph (about 2 µs with a cold one), and keep one request for a receipt.
+The hot feed, which has one frame and one request for 128 posts, takes 2.7 µs. A load from memory takes 140 to 200 ns here, so each further
+microsecond is six cache misses.
+
+| Version | µs a post, each run | Posts/s |
+| --- | --- | --- |
+| 90e0eba8 | 11.0, 9.4, 11.4, 11.7, 10.1 | 54,000 to 81,000 |
+| 5e1c89f8 | 32.0 | 21,000 |
+| 8695c04b, with [watches](receipt-watches.md) | 33.4 | 6,800: [a stall of 12 s](bugs/answered-saves-fill-the-table.md) |
+| No stall; hash maps instead of B-trees for saves and watches; a single relay signs once for each client | 23.8, 24.4, 22.6 | 36,000 to 39,000 |
+| Requests sorted by tangle; posts prefetched in groups, and with a flag for parts; one lookup for a feed's authors | 22.5 | 39,000 |
+| Reads last 16 ms while live posts await decoding | 18.3, and 19.1 and 19.0 with others' changes | 32,000 to 46,000 |
+
+**The cause that was not isolated** is 73c4cc4b. Before it, a busy relay moved its connections to the shards, which read all uploads at once. Afterwards the loop
+read for 4 ms at a time. It then visited a feed 15,700 times instead of 12,000, at about 60 µs each. And the generator's repeated requests waited in the
+sockets until their answers had left, so the home took up to 225,000 watches for 150,000 posts. Both grow as the loop slows down. A real device paces its
+repetitions while its send queue is not empty, which the generator does not.
+
+| Tried | µs a post, against its own baseline | Verdict |
+| --- | --- | --- |
+| Shards for any busy relay, as before 73c4cc4b | 17.3 against 22.5 | Not kept: it costs a fleet's reconnects [their wake-ups](relay-shards.md) |
+| Four channels in a decoding job; no decoding on the loop | 21.1 and 20.7 against 22.5 | Within the noise. The first triples the commits |
+| 200 MiB for pages instead of 32 | 22.4, 25.5 against 25.8, 25.3 | Within the noise. Most loads are a graph's first |
+| That, and 280 MiB for graphs | 22.2, 22.9 | A tenth, for 130 MB more. Not kept |
+| No pages for logs of under 32 entries | 26.0, 24.2 | No gain |
+| Huge pages; no purging | 20.3, 21.4; 25.0, 23.2 against 24.4, 22.6 | A tenth at most, for more memory; none |
+
+We guessed that the graph budget was the largest cause, and that sorting the requests would save several microseconds. Neither held.
+
+**What stands in the way.** 90e0eba8 is not reached. Of the remaining 8 µs, by the profile, pages take 3: they keep 10,000 feeds in 130 MB instead of 250. The gateway's
+entry for each save takes about 2.5, the index of authors 0.7, and the sockets, which shards read then, 1. One entry for all posts of a tangle in a request would
+remove most of the second, but it must split whenever a receipt covers a part of them.
+
+A watch still opens its tangle's graph, which takes 3% of the loop. The upload opens the same graph a moment later, and a receipt's coverage needs it too.
+Deferring the lookup until the tangle's next commit would help only while its posts await decoding.
+
+## Uploads to three homes
+
+The set-up of `bench city --relays 5 --zones 5 --devices 5 --feeds 30 --people 3000 --duration-s 5` stores 654,000 entries three times, nearly all of them control
+posts. Three alternating runs on the same three cores, with the sums of the five relays:
+
+| | 8695c04b | With these changes |
+| --- | --- | --- |
+| Event loops, CPU-seconds | 32.6, 31.4, 34.6 | 27.4, 28.8, 27.1 |
+| All threads | 53.5, 51.5, 56.3 | 48.3, 49.8, 47.9 |
+| Upload, s | 18.4, 17.1, 19.1 | 16.0, 16.4, 16.2 |
+
+The changes were not timed apart. These are their shares of the loop in one profile before and one after:
+
+| Change | Before | After |
+| --- | --- | --- |
+| The disk thread encodes the log entries of control posts | 2.8% | 0 |
+| A full chunk of control posts comes from the graph alone, without a read of its records | 3.5% | 1.5% |
+| A set node takes the first base that differs in one word | 1.4% | 0.6% |
+| Posts are prefetched; a subject's name is hashed once; a post with a body is copied once | 19.7% for all insertion | 18.3% |
+
+The loop still takes 14 µs an entry, and no function has over 2.5% of it: a fifth is insertion, a seventh encodes chunks for the other homes, and a tenth
+writes and evicts pages. Only insertion on the workers would change that much. With 40 relays, decompressing points took 23% of a relay's CPU time.
+curve25519-dalek has no constructor for a point from both coordinates, so it cannot check a faster square root of our own.
+
+## Past the capacity
+
+A channel's window is the backpressure: a device keeps what exceeds it. A refusal would add a reopening and a second upload, so the relay refuses only at
+128 MiB of undecoded posts. One run each of `bench share --background-share 0.9 --connection-count 4`, with the relay on one core:
+
+| Feeds with posts | Offered posts/s | Posts per CPU-second | Peak RSS, MB | p99 to saved |
+| --- | --- | --- | --- | --- |
+| 200 | 15,000 for 5 s, which takes the whole core | 15,600 | 81 | 55 ms |
+| 200 | 75,000 for 8 s | 31,800 | 216 | 13 s |
+| 4,000, by a patch to the benchmark | 8,000 for 5 s, which takes the whole core | 7,700 | 200 | 62 ms |
+| 4,000 | 75,000 for 12 s | 24,900 | 521 | 32 s |
+
+The goodput rises with the load, since batches grow. No run reached the limit of 128 MiB, so the goodput beyond that is not measured. With 2,000 connections
+and 24,000 posts/s, the generator's one thread did not take all deliveries within 170 s.
