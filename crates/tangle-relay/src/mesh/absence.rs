@@ -103,11 +103,6 @@ impl Mesh {
         }
     }
 
-    /// Tells whether a fetch from `relay` can be expected to end.
-    pub fn is_responsive(&self, relay: RelayId) -> bool {
-        self.is_available(relay) && !self.is_excluded_for_starvation(relay)
-    }
-
     /// Tells whether `relay` is excluded, and has yet to fetch the inventories.
     pub fn is_catching_up(&self, relay: RelayId) -> bool {
         !self.is_included(relay) && !self.get_health(relay).is_caught_up

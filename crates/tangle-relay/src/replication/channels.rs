@@ -62,7 +62,6 @@ impl Replication {
                 // A home that is catching up would get its backlog from each substitute too.
                 relays.retain(|relay| homes.contains(relay) && !context.mesh.is_catching_up(*relay));
             }
-            relays.retain(|relay| !context.mesh.is_excluded_for_starvation(*relay));
             self.open_channels(context, tangle, &relays, None);
             self.schedule.mark_due(tangle);
         }
@@ -92,10 +91,6 @@ impl Replication {
             let needs_source = !is_complete && !self.epoch.is_isolated && !homes.iter().any(is_source);
             let substitutes = context.mesh.list_acting_substitutes(&tangle.0, &homes);
             relays.retain(|relay| homes.contains(relay) || (needs_source && substitutes.contains(relay)));
-        }
-        // A starved home offers what it has. It is the source only if no other relay is.
-        if relays.iter().any(|&relay| relay != RelayId::LOCAL && context.mesh.is_responsive(relay)) {
-            relays.retain(|relay| !context.mesh.is_excluded_for_starvation(*relay));
         }
         for relay in relays {
             self.open_channel(context, tangle, relay, None);

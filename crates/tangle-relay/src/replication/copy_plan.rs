@@ -79,7 +79,6 @@ pub(super) fn get_copy_priority(
         return CopyPriority::Deferred;
     }
     let get_state = |&home: &RelayId| match mesh.is_available(home) {
-        true if mesh.is_excluded_for_starvation(home) => HomeState::Stopped,
         true if mesh.get_health(home).is_caught_up && mesh.is_included(home) => HomeState::CaughtUp,
         _ if mesh.is_starting(home, context.now.monotonic) => HomeState::Starting,
         _ if mesh.has_timed_out(home) => HomeState::TimedOut,

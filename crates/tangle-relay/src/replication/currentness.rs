@@ -82,7 +82,7 @@ impl Replication {
             votes.iter().any(|(stamp, has_posts)| *has_posts && Some(stamp.store) == store)
         };
         let mut replicas = self.tangles.find_state(tangle).into_iter().flat_map(|state| &state.peers);
-        replicas.any(|found| found.has_inventory_offer() && mesh.is_responsive(found.relay) && !has_voted(found.relay))
+        replicas.any(|found| found.has_inventory_offer() && mesh.is_available(found.relay) && !has_voted(found.relay))
     }
 
     /// Returns the readiness for a device's new channel. If it is not `Current`, the tangle catches up ahead of others.

@@ -178,7 +178,7 @@ impl TangleState {
     pub fn is_fetching(&self, mesh: &Mesh) -> bool {
         self.peers
             .iter()
-            .filter(|peer| mesh.is_responsive(peer.relay))
+            .filter(|peer| mesh.is_available(peer.relay))
             .any(|peer| peer.channel.is_some() && !peer.is_synced && peer.direction != Direction::Outbound)
     }
 
