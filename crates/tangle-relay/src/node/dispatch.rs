@@ -266,6 +266,8 @@ impl Roles {
                 let state = get_state(&context.mesh.fleet);
                 context.mesh.fleet.handle_message(context.now.monotonic, key, message);
                 self.apply_fleet_changes(context);
+                self.replication
+                    .record_peer_view(relay, context.mesh.fleet.find_position(&key).map(|found| found.view));
                 if get_state(&context.mesh.fleet) != state {
                     self.replication.handle_position_change(relay);
                 }

@@ -135,7 +135,21 @@ impl Replication {
         if self.tangles.find_state(tangle).is_none() {
             self.schedule.mark_due_in_background(tangle);
         }
-        self.epoch.number > 0 && self.evaluate_readiness(mesh, tangle) == Readiness::Current
+        self.epoch.number > 0
+            && self.evaluate_readiness(mesh, tangle) == Readiness::Current
+            && !self.has_voter_in_later_view(mesh, tangle)
+    }
+
+    /// Tells whether an acting relay was ahead of the present local view when it connected. It may long have left the interval
+    /// that its predicted vote confirms. A view that it announces later is on its way here too, like a new post.
+    fn has_voter_in_later_view(&self, mesh: &Mesh, tangle: &TangleId) -> bool {
+        let view = mesh.fleet.get_history().get_view();
+        let is_ahead = |relay: RelayId| {
+            let position = mesh.fleet.find_position(&mesh.get_key(relay));
+            position.is_some_and(|found| found.view > view)
+                && self.peers[relay.to_index()].first_view.is_none_or(|first_view| first_view > view)
+        };
+        mesh.list_acting_with_homes(&tangle.0, &self.tangles.list_homes(mesh, tangle)).into_iter().any(is_ahead)
     }
 
     /// Tells whether this relay is a home that has every post of `tangle` that all homes once had.

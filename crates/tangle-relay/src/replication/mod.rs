@@ -204,6 +204,13 @@ impl Replication {
         self.scan.add_changed_voter(relay);
     }
 
+    /// Follows each message of `relay` about the fleet log, with the view that it has announced in the local log.
+    pub fn record_peer_view(&mut self, relay: RelayId, view: Option<u64>) {
+        if let Some(peer) = self.peers.get_mut(relay.to_index()) {
+            peer.first_view = peer.first_view.into_iter().chain(view).min();
+        }
+    }
+
     /// Follows any change of the availability of `relay`.
     pub fn handle_relay_change(&mut self, context: &mut Context, relay: RelayId) {
         self.scan.add_changed_relay(relay);

@@ -33,6 +33,8 @@ pub(super) struct PeerState {
     /// The tangles of which the relay may have content that this one lacks, and those that came in an inventory or a listing.
     pub content_tangles: BTreeSet<TangleId>,
     pub inventory_content_tangles: BTreeSet<TangleId>,
+    /// The lowest view that the relay has announced while it had the local log.
+    pub first_view: Option<u64>,
     /// The tangle that the relay's next `Open` hands off.
     pub announced_handoff: Option<TangleId>,
 }

@@ -307,3 +307,10 @@ fn a_drain_during_a_cut_hides_no_post_of_the_smaller_side() {
     use Action::{Cut, Drain, Save};
     run_actions(5, &[Save, Cut(3), Save, Drain(0), Save]).unwrap();
 }
+
+#[test]
+fn a_home_whose_partner_has_a_later_view_is_not_current() {
+    use Action::{Cut, Save, Start, Stop, WaitMs};
+    let history = [Stop(0), Save, Stop(1), Stop(2), Start(0)];
+    run_actions(5, &[&history[..], &[Cut(2), Save, WaitMs(4000), Start(1), Save, WaitMs(4000)]].concat()).unwrap();
+}
