@@ -35,11 +35,38 @@ In three of these five runs, emulated devices ended with missing deliveries. In 
 | All budgets and the links' reads shrink with the share of a core | Iterations of 0.15 s, but no lasting leader, and no full inclusion after 70 s |
 | The links' reads shrink, and their budget grows | Kept. A lasting leader, and iterations of 0.5 s. Two stalls then keep a home excluded for 15 s |
 
+## The second attempt
+
+[Requests for votes](delayed-reads.md) became outstanding at most once. Each row is again one run, with 50 s of load instead of 70, at 66% to 76% of one core on a busy machine.
+Before it, the same runs took 25 and 28 s, and one with 70 s took 32 s.
+
+| Change | All included after | Converged after |
+| --- | --- | --- |
+| Those votes; [the leader sends each view, and stalls delay no inclusion](bugs/every_relay_learns_a_view_one_delay_after_the_leader.md); smaller slices on a shared core | 19 s | 33 s |
+| Whole reads from links instead of smaller batches | 29 s | 34 s |
+| [Links count as such from the handshake](bugs/the_hello_of_a_relay_does_not_wait_behind_the_input_of_devices.md); repeated small reads; a pause of all background work and moves while an inclusion is imminent | 15 and 16 s | 36 and 32 s |
+| Emulated devices end a refill with its channel | 43 s, and 31 s without the pause | 35 s, and 29 s without the pause |
+| [The background's window follows its home](bugs/the_background_window_follows_the_homes_queue_and_not_the_networks_delay.md) | 12 s | 18 s |
+| [Scans keep their rate](bugs/a_relay_with_long_iterations_sends_its_inventory_within_the_time_of_convergence.md); no pause, and no smaller slices. Kept | 25 and 22 s | 24 and 21 s |
+
+The unchanged case then took 25 s. So the kept changes have removed one limit, and the gain in the case is within the noise.
+
+More wrong guesses:
+
+- **That the inclusion was the only limit.** With all relays included after 15 s, convergence still waited for the inventories, whose scans had 128 tangles a second.
+- **That the 3 MB/s on the links after the healing were copies.** They were emulated devices that went on uploading whole feeds, which an empty substitute had asked for.
+- **That smaller slices shorten the iterations.** They stayed at 0.5 s, since each reads what the windows have let in.
+
+The missing deliveries of the first attempt fit [lost resets](bugs/a_device_in_the_background_that_is_shed_during_its_outage_converges.md).
+
 ## What is left
 
-The target of 10 s needs the inclusion within about 5 s. The returning homes' announcements and reports wait behind their own requests for
-votes, at relays that are past their capacity. Not tried:
+Convergence now follows the last inclusion within a second, and that waits for the links. Without the pause they take 12 to 16 s, and with it 3 to 5 s: the first links
+start so much work that the later handshakes need over their 3 s, and begin again. Each view then takes 2 to 4 s to commit.
 
+The pause was not kept. It helps only if the excluded relays have nothing to catch up, and a relay that keeps returning would stop all copies. It was not tried together with the
+faster scans. Also not tried:
+
+- An attempt that lasts while its handshake advances.
+- Pacing the refills by devices, which saturate the included side during the partition with 3 MB/s.
 - A connection of its own for the fleet log. Announcements must stay in order with `Synced`.
-- Requests for votes that are outstanding at most once. They are repeated after 1 s without an answer.
-- Pacing the first window of a copy that a save awaits. Those were 5,000 to 30,000 commits a second during the partition.

@@ -63,7 +63,7 @@ impl Gateway {
         }
         sessions.iter().for_each(|&(_, connection)| self.shed_session(context, connection));
         if context.mesh.get_health(RelayId::LOCAL).slow_resource == Some(SlowResource::Network) {
-            // A reset may be lost, which a device in the background would notice only after two minutes.
+            // The devices in the background can wait for the request.
             let foreground = sessions.iter().filter(|(is_background, _)| !is_background);
             self.shedder.connections_to_reset.extend(foreground.map(|(_, connection)| connection));
         }
@@ -76,7 +76,10 @@ impl Gateway {
     /// The request to leave may wait for seconds behind queued or lost posts.
     fn reset_shed_connections(&mut self, context: &mut Context) {
         for connection in std::mem::take(&mut self.shedder.connections_to_reset) {
-            context.io.reset(connection);
+            // A reset may be lost, which a device in the background would notice only after two minutes.
+            if self.sessions.get(&connection).is_some_and(|session| session.pace == Pace::Foreground) {
+                context.io.reset(connection);
+            }
             self.close_session(context, connection);
         }
     }

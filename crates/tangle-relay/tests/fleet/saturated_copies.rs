@@ -157,7 +157,7 @@ fn a_relay_with_long_iterations_sends_its_inventory_within_the_time_of_convergen
     let cost = WorkCost { frame_time: Duration::ZERO, byte_time: Duration::ZERO, is_saturated: true };
     fleet.network.set_work_cost(fleet.hosts[0], Some(cost));
     fleet.network.set_duty_cycle(fleet.hosts[0], Some(duty_cycle));
-    for step in 0..40 {
+    for step in 0..24 {
         if step == 8 {
             fleet.start_relay(2);
         }

@@ -215,17 +215,17 @@ impl Transport {
 
     /// A reset is sent once, so a peer behind a cut link notices only the silence.
     pub fn reset_connection(&mut self, id: ConnectionId) {
-        if let Some(&Endpoint { host, peer_host: Some(peer_host), dial: None, .. }) = self.endpoints.get(&id)
-            && !self.is_link_up(host, peer_host)
-        {
-            self.endpoints.remove(&id);
-            return self.refresh_endpoint(get_peer_id(id));
-        }
         if self.endpoints.contains_key(&id)
             && let Some(peer) = self.endpoints.get_mut(&get_peer_id(id))
         {
             peer.inbox.retain(|(_, packet)| !matches!(packet, Packet::Frame(_)));
             (peer.inbox_bytes, peer.is_receive_scheduled) = (0, false);
+        }
+        if let Some(&Endpoint { host, peer_host: Some(peer_host), dial: None, .. }) = self.endpoints.get(&id)
+            && !self.is_link_up(host, peer_host)
+        {
+            self.endpoints.remove(&id);
+            return self.refresh_endpoint(get_peer_id(id));
         }
         self.close_connection(id);
     }
