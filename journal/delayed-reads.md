@@ -43,5 +43,6 @@ A device leaves a gateway whose `Welcome` takes 0.75 s, and would meet the same 
 | --- | --- | --- |
 | None | 26,168 | 400 |
 | 1 s | 26,196 | 400 |
+| 1 s, with the fixed times for late and lost votes, and without the transit time | 29,243 | 435 |
 
 The effect on a saturated fleet of real machines has not been measured by itself.

@@ -38,7 +38,7 @@ In three of these five runs, emulated devices ended with missing deliveries. In 
 ## The second attempt
 
 [Requests for votes](delayed-reads.md) became outstanding at most once. Each row is again one run, with 50 s of load instead of 70, at 66% to 76% of one core on a busy machine.
-Before it, the same runs took 25 and 28 s, and one with 70 s took 32 s.
+Before it, runs with 45, 50 and 70 s of load took 25, 28 and 32 s.
 
 | Change | All included after | Converged after |
 | --- | --- | --- |
@@ -61,7 +61,7 @@ The missing deliveries of the first attempt fit [lost resets](bugs/a_device_in_t
 
 ## What is left
 
-Convergence now follows the last inclusion within a second, and that waits for the links. Without the pause they take 12 to 16 s, and with it 3 to 5 s: the first links
+The devices now converge with the last inclusions, which wait for the links. Without the pause those take 14 to 16 s, and with it 3 to 5 s: the first links
 start so much work that the later handshakes need over their 3 s, and begin again. Each view then takes 2 to 4 s to commit.
 
 The pause was not kept. It helps only if the excluded relays have nothing to catch up, and a relay that keeps returning would stop all copies. It was not tried together with the
