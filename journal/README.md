@@ -72,6 +72,7 @@ code of its time; [docs/](../docs/README.md) describes the present. [bugs/](bugs
 - [Fan-out under overload](fan-out.md)
 - [A relay's steady state](wake-ups.md)
 - [A relay's writes](link-writes.md)
+- [The cost of a delivery](delivery-cost.md)
 - [Keeping the tail flat when a relay is slow](slow-relays.md)
 - [Taking starved relays out of reads and saves](starved-relays.md)
 - [Feedback loops under overload](overload.md)
