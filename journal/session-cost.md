@@ -7,8 +7,8 @@ set the rate, and not the limit of setups or the windows of `Open`s. Handshakes 
 
 ## Method
 
-The machine was shared, at a load average of 50 to 130, and one build's cost varied by 30% between runs. So most figures here are shares of a profile, or multiples of the
-samples in the handshake's vector multiplications, whose work is constant. Even that multiple varied from 7.6 to 10.2 for one build. Each is **one run** of an incremental build.
+The machine was shared, at a load average of 50 to 130, and one build's cost varied by 30% between runs. So the figures of single changes are shares of a profile, or multiples of the
+samples in the handshake's vector multiplications, whose work is constant. Even that multiple varied from 7.6 to 10.2 for one build. Each of them is **one run** of an incremental build.
 
 ## The limit
 
@@ -18,7 +18,16 @@ samples in the handshake's vector multiplications, whose work is constant. Even 
 | Transport and kernel, on QUIC and then TCP | 200 | 80 | The system calls of a connection that starts on TCP |
 | 30 channels' starts and ends | 490 | 60 | An estimate: about 40 cache misses each, overlapped, and as much time for instructions |
 
-Twice the rate needs 450 µs. **That is not reached.**
+Twice the rate is not reached. These are three alternating runs of `bench storm --person-count 1500 --rates 1000,2200,3000 --step-s 3 --thread-count 3` on four cores, of which the relay
+had one. The new build also has the other changes of that hour. Past the capacity, connections start on TCP, which is cheaper.
+
+| | 8695c04b | With the changes below |
+| --- | --- | --- |
+| CPU time of a reconnect at 1,000 a second, µs | 834, 829, 760 | 680, 754, 687 |
+| Current per second, of 2,200 offered | 1,731, 1,465, 1,657 | 2,196, 2,156, 1,331 |
+| The same, of 3,000 | 1,637, 1,633, 925 | 2,896, 2,095, 1,784 |
+
+The generator's three cores could not offer three times the capacity.
 
 ## Changes
 
