@@ -40,7 +40,9 @@ receivers have less to do. "Before" is the same build with every priority set to
 | 3 s apart | 45 | 0 | 1 before, 0 after |
 | 7 s apart | 45 | 0 | 0 |
 
-Real processes gave no clear result, since ten relays and the load shared two busy cores. With 871,000 entries and two relays killed, 566 second copies
+On 40 machines at fd626e23, the same four deaths lost no feed, and the slowest reconnect took 3.5 s. That is one run. The p99 stayed at 60 s once two more relays were starved.
+
+Processes on one machine gave no clear result, since ten relays and the load shared two busy cores. With 871,000 entries and two relays killed, 566 second copies
 of 28 MiB ended after a median of 0.7 s, 90% after 1.9 s, and the largest, of 4.5 MB, after 7.2 s, with those cores saturated. A third death 3 or 6 s after
 the second still left a feed without a copy. That build had windows of 64 KiB for second copies, which now have the usual window. We have not measured that change.
 

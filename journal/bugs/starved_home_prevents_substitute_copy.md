@@ -12,6 +12,6 @@ another source or a read. Substitutes fetch only the offers of its listings.
 
 **Cost.** A read can be current without a post that only such a relay has. No save with its receipt counts.
 
-**Tests.** The case, and `a_starved_home_that_answers_nothing_holds_up_no_substitute`.
+**Tests.** The case. `a_starved_home_that_answers_nothing_holds_up_no_substitute` also passed without the fix, so the hanging fetch is known only from the code.
 
 **Not covered.** Two homes that stop answering together block their tangles until one has adopted the view and sent its listing.

@@ -138,7 +138,7 @@ fn a_refilling_home_is_included_once_no_save_would_wait_for_its_copy() {
     assert!(fleet.get_status(ranks[1]).fleet.unwrap().is_included);
 }
 
-/// The second substitute's copy from the last home has begun when that home stops answering.
+/// The second substitute lacks most of the feed when the last home stops answering.
 #[test]
 fn a_starved_home_that_answers_nothing_holds_up_no_substitute() {
     let mut fleet = Fleet::start(20);
@@ -148,7 +148,7 @@ fn a_starved_home_that_answers_nothing_holds_up_no_substitute() {
     fleet.set_online(author, false);
     let (homes, substitutes) = (fleet.rank_relays(&feeds[0]), fleet.rank_substitutes(&feeds[0]));
     fleet.network.set_bandwidth(fleet.hosts[substitutes[1]], 20_000);
-    fleet.network.set_bandwidth(fleet.hosts[substitutes[0]], 1_500_000);
+    fleet.network.set_bandwidth(fleet.hosts[substitutes[0]], 1_000_000);
     homes[..2].iter().for_each(|&home| fleet.kill_and_exclude_relay(home));
     let (host, key) = (fleet.hosts[homes[2]], fleet.keys[homes[2]]);
     let cycle = DutyCycle { run_time: Duration::from_millis(50), period: Duration::from_millis(800) };
@@ -157,11 +157,12 @@ fn a_starved_home_that_answers_nothing_holds_up_no_substitute() {
         let history = fleet.get_node(substitutes[0]).get_fleet_log().get_history();
         !history.get_membership().find_member(&key).unwrap().is_included
     });
-    fleet.network.set_work_cost(host, Some(WorkCost { frame_time: Duration::from_secs(2), ..SATURATED }));
+    fleet.network.set_work_cost(host, Some(WorkCost { frame_time: Duration::from_secs(60), ..SATURATED }));
     fleet.network.heal_links();
 
     let start_time = fleet.network.get_elapsed();
     let post_count = fleet.get_post_count(substitutes[0], &feeds[0]);
+    assert!(fleet.get_post_count(substitutes[1], &feeds[0]) < post_count / 2);
     fleet.wait_until(|fleet| fleet.get_post_count(substitutes[1], &feeds[0]) == post_count);
     fleet.wait_until(|fleet| substitutes[..2].iter().all(|&index| fleet.is_current(index, &feeds[0])));
     let duration = fleet.network.get_elapsed() - start_time;
