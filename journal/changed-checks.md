@@ -140,4 +140,32 @@ After this review, CI also runs the burst of posts with devices of 5e1c89f8, and
 
 The test of the substitutes has its earlier text again. It and the chaos run wait for a repair by `is_fully_replicated`, which now stays false while an
 absent relay may have an only copy. Chaos seed 1, with a relay that never returns, timed out on that condition. So the status lists its `stop_blockers`, and the
-harness waits for all but `unreachable_copies` and `damped_relay`: what it waited for at 5e1c89f8, and the tables. These three changes were not reviewed.
+harness waits for all but `unreachable_copies` and `damped_relay`: what it waited for at 5e1c89f8, and the tables. The last rows of the next table review these three changes.
+
+## Checks changed after 8695c04b
+
+A model that wrote none of the changes compared each with the code before it, up to 5e945de6. It read the code and ran no test.
+The verdicts are model-labelled. The corrections are proposals.
+
+| Check | Change | Verdict | Reason | Correction |
+| --- | --- | --- | --- | --- |
+| `incomplete_stores_save_no_post_while_an_earlier_pair_is_connected_and_not_fenced`, added after 8695c04b | 9ceb4f7b: a disk delay of 2 s, not 2.8 s | Weaker | The fault was shortened after the test failed. The save's limit of 4 s may explain that failure, but nobody traced it | Keep 2.8 s as a second test, and as an expected failure if the save is released unfenced |
+| `damped_home_delays_save_of_large_feed` | One attempt, not four | Weaker | All four had to pass. By its deleted comment, one attempt in ten misses the bug | Restore the loop |
+| The drain of `bench city` | e75ba719, 5ba9b43f: it waits for a sample with nothing stale or incomplete, and ignores later moves | Looser, by the rule | The documented limit was always the drain timeout, which is unchanged. But both changes followed failed runs whose causes were only inferred. A fleet that keeps moving channels now passes on one clean sample. A device that is stale for 10 s is noticed only once nothing is incomplete | Report the first sample's stale count and the further wait. Fail on any overdue device in the drain |
+| The load generator's refills | 588e506e: a refill ends with its channel | Lighter workload | That matches the shipped device, and scheduled posts still need their receipts. `partition_collapses_loaded_fleet` remains an expected failure, but its earlier times are not comparable | |
+| The load generator's dialer | It shares the device's new backoff and first stagger | Heavier, but not comparable | It dials stopped relays more often. The emulated devices of 5e1c89f8 also get the stagger of 100 ms, where real ones have 250 ms | Move that stagger into `BackoffRule` |
+| `a_clean_restart_copies_no_idle_tangle_even_while_another_home_is_absent` | Replaced by `a_clean_shutdown_beside_an_absent_home_delays_no_copy` | Changed rule, and lost coverage | The old expectation was the bug of `stopped_homes_get_no_substitute_copy`. But the new test accepts two or more copies, so nothing checks the 10 s that `replication.md` still gives the third | Also assert exactly two copies after 8 s |
+| `a_home_that_lacks_few_posts_is_included_while_their_bytes_are_still_on_their_way` | 0.9 MB at 70 kB/s, not 10 MB at 500 kB/s | As strict, for a changed rule | The limit is now 1 MiB, and the assertions are unchanged. `second_copies.rs` tests a larger backlog | |
+| The tests in `completeness.rs` | The large feed has 30 MB, not 1 MiB | As strict | They need a copy that prevents checkpoints, and still assert that it does | |
+| `a_read_takes_one_vote_and_the_device_gets_all_answers_together` | It counts the gateway's writes, not the times of arrival | As strict for its claim | The old count failed with 3, but depended on each frame's random latency. The bound is still 2, and now includes the identity log and the feed list | |
+| `gateway_backs_off_with_jitter_after_every_kind_of_failed_attempt` | 150 to 310 ms between 40 stopped relays | As strict, for a changed rule | Both bounds remain, and a pass must take under 10 s. The other 11 combinations are unchanged | |
+| `post_exits_before_wake_is_delivered` | a409057c: 100 attempts, not 25 | Stricter | Each attempt must give a notification. A run without the bug now needs all 100 within the runner's 600 s | |
+| `tests/cases/run` | e48775b7: two jobs for five cores, not one for three | As strict | No timeout changed, and cases with `# Cores` keep their own | |
+| `a_starved_home_that_answers_nothing_holds_up_no_substitute`, added after 8695c04b | ace40ff6: a longer stall, a slower first copy, and a further assertion | Stricter | Its author reports that it passes without the fix, so it is no regression test of that | |
+| The virtual network | A reset on a cut link is lost | Stricter | The further delay defaults to none and draws no random number | |
+| 30 other cases | No longer expected failures | Stricter | Only their headers changed | |
+| `next-release.patch`, and the helpers of other tests | They follow the code | As strict | The patch sends the same unknown messages. No assertion changed | |
+| The lint `unsafe_code` | 6a04690b: `retransmission.rs` calls nix's `sockopt_impl!` | Unchanged, with an undocumented exception | The macro expands to `unsafe` blocks in `tangle-net`, and the lint skips other crates' macros. It is nix's public way to define an option, and a `u32` fits this one. But `CONTRIBUTING.md` names no exception, and `stall.rs` does without an `ioctl` for that rule | Name the exception in `CONTRIBUTING.md` and in the module |
+| `stop_blockers` | f8b71d48: the status lists all blockers | As strict | `is_fully_replicated` still requires that there is none | |
+| The harness's `wait_until_replicated`, and `bench fleet` | f8b71d48: they ignore `unreachable_copies` and `damped_relay` | As strict as at 5e1c89f8, but too wide | The reason is a relay that never returns. Yet every caller now accepts a gap or an excluded relay, even while all relays answer | Ignore them only while a relay is unreachable |
+| `substitutes_take_over_from_two_homes_and_then_from_the_third` | f8b71d48: its text of 5e1c89f8 | As strict as at 5e1c89f8 | It no longer asserts that a gap fails the status. `status_wait_passes_with_gap` does | |
