@@ -1,4 +1,3 @@
-# Expected failure: the unfollow has caused a request
 """Unfollowing a conversation of post format 2 brings a request for it at once, although no message is new.
 
 Steps: Bo converts his conversation with Ana, and writes 3,000 messages while she is offline. She downloads all of them, and

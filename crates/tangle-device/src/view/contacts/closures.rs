@@ -53,9 +53,12 @@ fn has_written_after(graph: &Graph, identity: &IdentityId, closure: u32) -> bool
 
 /// Lists the log index and the ID of the last message of each key of `identity`, the latest first.
 fn list_last_messages(graph: &Graph, identity: &IdentityId) -> Vec<(u32, PostId)> {
-    let mut keys = BTreeSet::new();
-    let messages = graph.list_content_by(identity, 0).into_iter().rev();
-    messages
+    let (mut keys, mut messages) = (BTreeSet::new(), graph.list_content_by(identity, 0));
+    if graph.format() == PostFormat::V2 {
+        // The log has the order of the download, which starts with the newest page.
+        messages.sort_by(|&left, &right| graph.compare_display_order(left, right));
+    }
+    (messages.into_iter().rev())
         .filter(|&message| keys.insert(graph.get_author(message).1))
         .map(|index| (index, graph.get_id(index)))
         .collect()
