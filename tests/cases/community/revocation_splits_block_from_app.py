@@ -1,4 +1,3 @@
-# Expected failure: the app stays suspended after the unblock|the app reads the blocked person
 # Variants: --block
 """If the device that unblocked someone is revoked offline, the unblock counts on all devices, but never in the person's app.
 

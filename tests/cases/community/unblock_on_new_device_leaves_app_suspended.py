@@ -1,4 +1,3 @@
-# Expected failure: the app stays suspended after the unblock
 """An unblock on a newly paired device does not give a converted conversation back to the person's app.
 
 Steps: Ana gives her conversation with Bo to an app with its own data directory. Bo converts it to post format 2. Ana

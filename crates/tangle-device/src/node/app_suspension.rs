@@ -3,12 +3,13 @@
 //! A device signs a record in the identity log, sealed to the apps whose scope has the conversation. An app does not follow a
 //! feed whose last record suspends it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tangle_core::{Graph, IdentityId, KeyLevel, Kind, TangleId, decode_ticket, encode_ticket};
 use tangle_sync::Time;
 
+use super::values::Table;
 use super::{Context, DeviceNode};
 use crate::Result;
 use crate::profile::ProfileRecord;
@@ -16,6 +17,8 @@ use crate::view::SealedValue;
 
 const PURPOSE: &str = "tangle v1 app access";
 const TICKET_PREFIX: &str = "sealed";
+/// By conversation: the number of ignored records, and the access, when this device last replaced those records.
+const REPLACEMENTS: Table<(usize, AppAccess)> = Table::new("app-access-replacement/1/");
 
 /// It is sent by its index, so new variants go last.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,14 +44,18 @@ pub(super) fn list_suspended_tangles(context: &Context) -> BTreeSet<TangleId> {
     let mut records = Vec::from_iter(iterate_records(log, &identity));
     records.retain(|(index, _)| !log.is_concurrent_with_key_revocation(*index));
     records.sort_by(|left, right| log.compare_display_order(left.0, right.0));
-    let (keys, mut states) = ([context.secret_key.clone()], BTreeMap::new());
+    let (keys, mut suspensions) = ([context.secret_key.clone()], BTreeSet::<Vec<TangleId>>::new());
     for (_, sealed) in records {
-        let value = sealed.open::<(Vec<TangleId>, AppAccess)>((PURPOSE, identity, identity), &keys, 1);
-        if let Some((tangles, access)) = value.filter(|(_, access)| *access != AppAccess::Unchanged) {
-            states.extend(tangles.into_iter().map(|tangle| (tangle, access)));
+        match sealed.open::<(Vec<TangleId>, AppAccess)>((PURPOSE, identity, identity), &keys, 1) {
+            Some((tangles, AppAccess::Suspended)) => _ = suspensions.insert(tangles),
+            // The signer may know only one tangle of a converted conversation.
+            Some((tangles, AppAccess::Resumed)) => {
+                suspensions.retain(|suspended| !suspended.iter().any(|tangle| tangles.contains(tangle)));
+            }
+            Some((_, AppAccess::Unchanged)) | None => {}
         }
     }
-    states.into_iter().filter(|(_, access)| *access == AppAccess::Suspended).map(|(tangle, _)| tangle).collect()
+    suspensions.into_iter().flatten().collect()
 }
 
 impl DeviceNode {
@@ -64,6 +71,49 @@ impl DeviceNode {
     /// Signs a record for the conversation `feed`, in the commit of the present step.
     pub(crate) fn set_app_access(&mut self, now: Time, feed: TangleId, access: AppAccess) {
         self.run_step(now, feed, "tell apps of a block", move |node, now| node.sign_app_access(now, feed, access));
+    }
+
+    /// Apps ignore the records that are concurrent with their key's revocation, but the block or follow of such a record can
+    /// count in the feed list. So if there are any, this keeps the apps' conversations in the state that the feed list has.
+    pub(crate) fn replace_ignored_app_access(&mut self, now: Time) {
+        let (identity, log) = (self.get_identity(), &self.context.identity.log);
+        let apps = log
+            .list_keys(&identity)
+            .into_iter()
+            .filter(|info| info.level == KeyLevel::App && info.revoked_by.is_none());
+        let feeds =
+            BTreeSet::from_iter(apps.flat_map(|info| info.scope).map(|feed| self.get_successors().resolve_feed(feed)));
+        if feeds.is_empty() {
+            return;
+        }
+        let ignored_count =
+            iterate_records(log, &identity).filter(|(index, _)| log.is_concurrent_with_key_revocation(*index)).count();
+        for feed in feeds.into_iter().filter(|_| ignored_count > 0) {
+            self.run_step(now, feed, "replace a revoked key's record for apps", move |node, now| {
+                let Some(access) = node.find_app_access(feed)? else { return Ok(()) };
+                if REPLACEMENTS.get(node.get_store(), &feed.0) != Some((ignored_count, access)) {
+                    node.sign_app_access(now, feed, access)?;
+                    REPLACEMENTS.put(node.get_store_mut(), &feed.0, &(ignored_count, access));
+                }
+                Ok(())
+            });
+        }
+    }
+
+    /// Returns the access that the feed list implies, or `None` if `feed` is no stored conversation or awaits a block's unfollow.
+    fn find_app_access(&mut self, feed: TangleId) -> Result<Option<AppAccess>> {
+        let tangles = self.get_successors().list_tangles(feed);
+        if !tangles.iter().all(|tangle| self.get_store().contains_tangle(tangle)) {
+            return Ok(None);
+        }
+        let Some(peer) = self.find_peer(feed)? else { return Ok(None) };
+        let is_followed = tangles.iter().any(|tangle| self.is_feed_followed(tangle));
+        Ok(match (is_followed, self.list_blocked_people()?.contains_key(&peer)) {
+            (true, true) => None,
+            (true, false) => Some(AppAccess::Resumed),
+            (false, true) => Some(AppAccess::Suspended),
+            (false, false) => Some(AppAccess::Unchanged),
+        })
     }
 
     /// Tells whether any app may be suspended.

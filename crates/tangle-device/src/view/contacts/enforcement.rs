@@ -27,6 +27,8 @@ pub(crate) struct BlockEnforcement {
     blocked_people: BTreeSet<IdentityId>,
     /// Whether `blocked_people` has been read since the last change of the feed lists or of the keys.
     is_list_current: bool,
+    /// Whether the apps' records have been compared with the feed lists since that change.
+    is_app_access_current: bool,
     due_feeds: BTreeSet<TangleId>,
     /// Nothing is enforced before this time. A start has no delay, because a command may exit earlier.
     start_time: Option<Duration>,
@@ -52,7 +54,7 @@ impl DeviceNode {
     /// Takes a `tangle` that has new posts or bodies. Following a feed changes a feed list.
     pub(crate) fn schedule_block_check(&mut self, now: Time, tangle: TangleId) {
         if tangle == self.get_identity() || self.is_feed_list(&tangle) {
-            self.blocks.is_list_current = false;
+            (self.blocks.is_list_current, self.blocks.is_app_access_current) = (false, false);
         } else {
             self.blocks.schedule_feeds(now, [tangle]);
         }
@@ -68,10 +70,13 @@ impl DeviceNode {
         }
         (self.blocks.is_list_current, self.blocks.has_started) = (true, true);
         // The rest of a download may have an unblock or a removal.
-        if self.blocks.due_feeds.is_empty()
+        if self.blocks.due_feeds.is_empty() && self.blocks.is_app_access_current
             || self.list_stored_feed_lists().iter().any(|list| self.is_downloading(list))
         {
             return;
+        }
+        if self.is_feed_list_read() && !std::mem::replace(&mut self.blocks.is_app_access_current, true) {
+            self.replace_ignored_app_access(now);
         }
         for feed in self.blocks.due_feeds.clone() {
             if self.blocks.start_time.is_some() || self.is_feed_followed(&feed) && self.is_downloading(&feed) {
