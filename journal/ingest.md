@@ -144,7 +144,7 @@ microsecond is six cache misses.
 
 **The cause that was not isolated** is 73c4cc4b. Before it, a busy relay moved its connections to the shards, which read all uploads at once. Afterwards the loop
 read for 4 ms at a time. It then visited a feed 15,700 times instead of 12,000, at about 60 µs each. And the generator's repeated requests waited in the
-sockets until their answers had left, so the home took up to 225,000 watches for 150,000 posts. Both grow as the loop slows down. A real device paces its
+sockets until their answers had left, so the home took up to 235,000 watches for 150,000 posts. Both grow as the loop slows down. A real device paces its
 repetitions while its send queue is not empty, which the generator does not.
 
 | Tried | µs a post, against its own baseline | Verdict |
