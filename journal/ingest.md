@@ -202,4 +202,4 @@ A channel's window is the backpressure: a device keeps what exceeds it. A refusa
 | 4,000 | 75,000 for 12 s | 24,900 | 521 | 32 s |
 
 The goodput rises with the load, since batches grow. No run reached the limit of 128 MiB, so the goodput beyond that is not measured. With 2,000 connections
-and 24,000 posts/s, the generator's one thread did not take all deliveries within 170 s.
+and 24,000 posts/s, the generator's one thread did not take all deliveries within 170 s, and the relay reached 583 MB.
