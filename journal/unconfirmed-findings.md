@@ -19,3 +19,6 @@ Models that tested the fixes saw these. None has a short script, and few have a 
 | An own post stayed unsaved although three relays had signed receipts that name it. It is probably an offline edit of a post that another device had deleted weeks before | Seed 50037019 at 3da8562b |
 | A feed waited for an absent relay, although the simulator counted its partners as intact. A view had excluded four of six relays and left a gap, so the check may be wrong | Seed 50037630 at 3da8562b, in post format 2 |
 | With `absent-relays`, `firewalls` and `read-errors`, a feed was not current 10 s after healing. The log had a gap | Seed 50039665 at 3da8562b. Not traced |
+| After the homes' retention period, a person's other device could not restore a deleted post with a file: `NoRetainedCopy`. It had the text before the deletion, which came 250 ms after the post. Why it lacked bytes is not traced | Seeds 53001311 and 53002819 at 8cc05553, both with `local-network`. With only `encryption`, `own-copies`, `local-network`, `changes` and `two-homes`, 2 of the 120 seeds from 55000000 fail so, and 1 at 8695c04b (55000021) |
+| `publish` signed a post and then returned a read error. The read that failed is `list_heads` in `find_usable_epoch`, which `encrypt_bodies` repeats after it announces an epoch. So the signed post is probably that announcement, and no message | Seed 53000155 at 8cc05553. It passes at 8695c04b, but the keyring's code is the same |
+| A read marker did not reach the person's other devices 10 s after healing. The commit after the marking failed once. The device was connected and watched the mailbox, but no `MailboxPut` of it reached its gateway. Why is not traced | Seed 53000019, at 8cc05553 and at 8695c04b |

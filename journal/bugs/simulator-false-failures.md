@@ -14,3 +14,4 @@
 | 11056349 | Damage cost a device five posts | Its person had left the feed. The repair took those posts from the log, and the device then deleted the feed. It had signed none of them, and five relays had stored each | Such a post counts as deleted with its feed if three relays have stored it |
 | 11411461 at 31b5169 | An own post stayed unsaved | A removal took its header past a quota, and damage then destroyed the only body. `a_lost_text_is_reported_until_its_post_is_deleted` shows that the status names the remedy | None. An exemption for damaged bodies also excused a byte that must be corrected, so a reviewing model rejected it |
 | 12030043 at 31b5169 | A pairing failed without faults, as expired | The clocks of two of the three relays were 23 hours ahead, and healing resets no clock | None |
+| 52000014, 53000120, 53000356 at 8cc05553 | A `revoke` had not seen a held post of its subject | It was a converted feed's copy of a removal, which [lists no message](copied-removal-counts-late-acts-as-seen.md) since 9bc478be. The check still had the earlier rule | Such a copy must have no span. The rules for its grants and for all other revocations are unchanged |

@@ -79,6 +79,11 @@ impl ReferenceModel {
         std::iter::successors(Some(revocation), get_adopted).filter_map(get_lists)
     }
 
+    /// Returns whether the lists of `revocation`, or those that it adopts, have a span.
+    pub fn has_spans(&self, revocation: &Post) -> bool {
+        self.iterate_lists(revocation).any(|lists| !lists.spans.is_empty())
+    }
+
     /// Returns whether `revocation` has `post` in its past or in its lists.
     pub fn has_seen(&self, revocation: &Post, post: &Post) -> bool {
         self.has_seen_with(revocation, post, |_| true)

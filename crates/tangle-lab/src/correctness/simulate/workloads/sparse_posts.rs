@@ -63,8 +63,12 @@ fn check_post(model: &ReferenceModel, post: &Post, held: &History, has_floods: b
                 other.identity() == post.identity() && model.iterate_key_revocations(other).any(|id| past.contains(id))
             }
         };
-        let is_listed = |other: &&Post| {
-            other.tangle() == feed && matches!(other.kind(), Kind::Content | Kind::Merge | Kind::Grant { .. })
+        // The original of a copy is in the predecessor, so it has seen no message of this tangle.
+        let is_copy = is_removal_copy(post);
+        ensure!(!is_copy || !model.has_spans(post), "it copies a removal, and lists messages as seen");
+        let is_listed = |other: &&Post| match other.kind() {
+            Kind::Content | Kind::Merge => other.tangle() == feed && !is_copy,
+            kind => other.tangle() == feed && matches!(kind, Kind::Grant { .. }),
         };
         let mut listed_posts = held_posts().filter(is_by_subject).filter(is_listed);
         let unseen = listed_posts.find(|other| !model.has_seen(post, other) && !is_dropped_by_copy(model, post, other));
@@ -79,6 +83,13 @@ fn check_post(model: &ReferenceModel, post: &Post, held: &History, has_floods: b
         ensure!(uncited.is_none(), "its past lacks the held revocations of the admin grant {uncited:?}");
     }
     Ok(())
+}
+
+/// Tells whether `removal` is an automatic copy in a converted feed, whose operation is the ID of its original. An admin's
+/// removal in both tangles also has a source, but a random operation.
+fn is_removal_copy(removal: &Post) -> bool {
+    let operation = removal.header().format_2.as_ref().and_then(|fields| fields.operation);
+    ControlField::Source.find_id(removal).is_some_and(|source| operation == Some(source.0))
 }
 
 /// Tells whether `removal` is a copy in a converted feed, and `grant` gives a role that the past of its original lacks.
