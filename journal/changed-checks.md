@@ -144,7 +144,7 @@ harness waits for all but `unreachable_copies` and `damped_relay`: what it waite
 
 ## Checks changed after 8695c04b
 
-A model that wrote none of the changes compared each with the code before it, up to 5e945de6. It read the code and ran no test.
+A model that wrote none of the changes compared each with the code before it, up to 9063b759. It read the code and ran no test.
 The verdicts are model-labelled. The corrections are proposals.
 
 | Check | Change | Verdict | Reason | Correction |
@@ -162,8 +162,9 @@ The verdicts are model-labelled. The corrections are proposals.
 | `post_exits_before_wake_is_delivered` | a409057c: 100 attempts, not 25 | Stricter | Each attempt must give a notification. A run without the bug now needs all 100 within the runner's 600 s | |
 | `tests/cases/run` | e48775b7: two jobs for five cores, not one for three | As strict | No timeout changed, and cases with `# Cores` keep their own | |
 | `a_starved_home_that_answers_nothing_holds_up_no_substitute`, added after 8695c04b | ace40ff6: a longer stall, a slower first copy, and a further assertion | Stricter | Its author reports that it passes without the fix, so it is no regression test of that | |
+| The simulator's `sparse-posts` | 9063b759: a copied removal need not have seen its subject's messages, and must list none | As strict, for a changed rule | Three seeds failed, because 9bc478be had changed that rule in `format-2.md`. The opposite is now asserted. Grants and all other revocations are checked as before | |
 | The virtual network | A reset on a cut link is lost | Stricter | The further delay defaults to none and draws no random number | |
-| 30 other cases | No longer expected failures | Stricter | Only their headers changed | |
+| 33 other cases | No longer expected failures | Stricter | Only their headers changed | |
 | `next-release.patch`, and the helpers of other tests | They follow the code | As strict | The patch sends the same unknown messages. No assertion changed | |
 | The lint `unsafe_code` | 6a04690b: `retransmission.rs` calls nix's `sockopt_impl!` | Unchanged, with an undocumented exception | The macro expands to `unsafe` blocks in `tangle-net`, and the lint skips other crates' macros. It is nix's public way to define an option, and a `u32` fits this one. But `CONTRIBUTING.md` names no exception, and `stall.rs` does without an `ioctl` for that rule | Name the exception in `CONTRIBUTING.md` and in the module |
 | `stop_blockers` | f8b71d48: the status lists all blockers | As strict | `is_fully_replicated` still requires that there is none | |
