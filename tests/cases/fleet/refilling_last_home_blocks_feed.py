@@ -1,5 +1,4 @@
 # Requires: root nft tc
-# Expected failure: the reader has \d+ of 4000 posts
 """Gateways prefer a home that is still catching up to two acting substitutes that have the whole feed.
 
 Steps: with one home of seven relays down, 4,000 posts of 2 kB are saved. The two other homes are killed 5 s apart, and

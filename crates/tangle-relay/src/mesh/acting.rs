@@ -3,7 +3,7 @@
 use tangle_fleet::Intervals;
 use tangle_sync::Features;
 
-use super::Mesh;
+use super::{Mesh, MeshEvent};
 use crate::limits::QUORUM_COUNT;
 use crate::placement::{RelayId, RelaySet};
 
@@ -11,8 +11,10 @@ impl Mesh {
     /// Must follow each change of the log's membership, and of the roster.
     pub fn index_membership(&mut self) {
         let membership = self.fleet.get_history().get_membership();
-        for peer in &mut self.peers {
-            peer.is_included = membership.find_member(&peer.key).is_some_and(|member| member.is_included);
+        for (peer, relay) in self.peers.iter_mut().zip((0..).map(RelayId)) {
+            let is_included = membership.find_member(&peer.key).is_some_and(|member| member.is_included);
+            let was_included = std::mem::replace(&mut peer.is_included, is_included);
+            self.events.extend((is_included && !was_included).then_some(MeshEvent::Included(relay)));
         }
         self.logged_membership = (*membership.get_roster() == self.roster.roster).then(|| membership.clone());
         self.update_overloaded_relays();

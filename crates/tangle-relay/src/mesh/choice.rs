@@ -17,6 +17,8 @@ pub(super) struct Candidate {
     pub lacks_voters: bool,
     /// Whether it is excluded for a lack of CPU.
     pub is_starved: bool,
+    /// Whether it is excluded, and has yet to fetch what it has missed.
+    pub is_catching_up: bool,
     /// Whether its connection is silent, and may last for seconds all the same.
     pub is_silent: bool,
     /// Whether it may still be fetching the tangle, and so may be incomplete.
@@ -32,6 +34,11 @@ impl Candidate {
     /// A greater value calls for a move even to a relay that must first copy the tangle.
     fn get_impairment(&self) -> (bool, bool) {
         (self.lacks_voters, self.is_starved)
+    }
+
+    /// Tells whether it serves better than an acting substitute, unless it is impaired.
+    pub fn is_ready_home(&self) -> bool {
+        self.is_home && !self.is_catching_up
     }
 
     pub fn is_impaired(&self) -> bool {
@@ -51,20 +58,20 @@ pub(crate) enum Voters {
 /// then one that has the tangle or must get it anyway, then one that is not slow, then the local relay.
 pub(super) fn choose_server(candidates: impl IntoIterator<Item = Candidate>) -> Option<Candidate> {
     candidates.into_iter().min_by_key(|found| {
-        let lacks_copy = (!found.is_home, !found.is_home && !found.is_acting);
+        let lacks_copy = (!found.is_ready_home(), !found.is_ready_home() && !found.is_acting, !found.is_home);
         let is_slow = (found.is_silent, found.is_behind, found.is_avoided, found.is_lagging);
         (found.get_impairment(), lacks_copy, is_slow, found.relay != RelayId::LOCAL)
     })
 }
 
 /// Tells whether open channels must leave `server` for `best`, a result of [`choose_server`]. They stay at a relay that
-/// is merely not the best, and at a working substitute until a home returns: the substitutes change with each return.
+/// is merely not the best, and at a working substitute until a home has caught up: the substitutes change with each return.
 pub(super) fn is_move_needed(server: &Candidate, best: &Candidate) -> bool {
     if server.get_impairment() != best.get_impairment() {
         return server.get_impairment() > best.get_impairment();
     }
     let is_better = !best.is_behind && (!server.is_included || (server.is_avoided && !best.is_avoided));
-    best.is_home && (!server.is_home || is_better)
+    best.is_ready_home() && (!server.is_home || is_better)
 }
 
 /// Returns the voters for a read at `server`, among `homes`. Only the votes of included ones count.

@@ -71,6 +71,8 @@ pub(crate) enum MeshEvent {
     Changed(RelayId),
     /// The relay is slow or excluded, so the gateway should move its work to other homes.
     Avoided(RelayId),
+    /// A view has included the relay, so the gateway should move its work back from substitutes.
+    Included(RelayId),
 }
 
 /// An outbound connection that is no peer connection yet.

@@ -174,6 +174,7 @@ impl Mesh {
             is_acting: (is_home && is_included) || substitutes.contains(&relay),
             lacks_voters: self.lacks_voters(relay, name, homes),
             is_starved: self.is_excluded_for_starvation(relay),
+            is_catching_up: self.is_catching_up(relay),
             is_silent: self.has_long_silence(relay),
             is_behind: self.is_behind(relay, name),
             is_avoided,
@@ -192,7 +193,7 @@ impl Mesh {
     fn choose_candidate(&self, name: &[u8; 32], cache: &mut CachedHomes) -> Candidate {
         let homes = RelaySet::from_slice(self.get_homes(name, cache));
         let best_home = self.choose_home(name, &homes);
-        if let Some(home) = best_home.filter(|home| !home.is_impaired()) {
+        if let Some(home) = best_home.filter(|home| home.is_ready_home() && !home.is_impaired()) {
             return home;
         }
         let substitutes = self.list_acting_substitutes(name, &homes);
@@ -211,7 +212,7 @@ impl Mesh {
         choice::choose_server(relays.into_iter().map(create_candidate)).unwrap_or(local)
     }
 
-    /// An unimpaired result is the best of all relays, and needs no ranking of those.
+    /// A result that is ready and unimpaired is the best of all relays, and needs no ranking of those.
     fn choose_home(&self, name: &[u8; 32], homes: &[RelayId]) -> Option<Candidate> {
         let available = homes.iter().filter(|&&home| self.is_available(home));
         choice::choose_server(available.map(|&home| self.create_candidate(home, name, homes, &[])))

@@ -390,7 +390,7 @@ impl Roles {
                     relay
                 }
                 MeshEvent::Changed(relay) => relay,
-                MeshEvent::Avoided(relay) => {
+                MeshEvent::Avoided(relay) | MeshEvent::Included(relay) => {
                     self.gateway.handle_relay_change(relay);
                     continue;
                 }

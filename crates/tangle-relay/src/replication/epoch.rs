@@ -42,6 +42,8 @@ pub(super) struct Epoch {
     has_fetched_content: bool,
     /// Whether the fleet log may include the store before that.
     is_nearly_caught_up: bool,
+    /// Whether the excluded relay has lost the source of a large backlog, and has not caught up since.
+    has_interrupted_backlog: bool,
     fetched_roster_version: u64,
     /// Whether something has changed that `update_progress` depends on.
     pub is_progress_stale: bool,
@@ -93,6 +95,35 @@ impl Replication {
         } else {
             self.handle_relay_change(context, RelayId::LOCAL);
         }
+    }
+
+    /// Must precede the removal of the offers of `source`, whose connection has ended. Without them, the relay would
+    /// appear caught up. Substitutes may have copied the backlog since their inventories, so those are requested again.
+    pub(super) fn record_interrupted_backlog(&mut self, context: &mut Context, source: RelayId) {
+        let has_large_backlog = |tangle| {
+            let replica = self.tangles.find_state(tangle).and_then(|state| state.find_replica(source));
+            replica.is_some_and(|found| found.has_large_backlog(context.engine.get_store().get_stored_bytes(tangle)))
+        };
+        if !context.mesh.is_catching_up(RelayId::LOCAL)
+            || !self.peers[source.to_index()].inventory_tangles.iter().any(has_large_backlog)
+        {
+            return;
+        }
+        self.epoch.has_interrupted_backlog = true;
+        for relay in context.mesh.list_other_relays() {
+            let peer = &self.peers[relay.to_index()];
+            if peer.has_inventory && (peer.is_inventory_fetched || peer.inventory_tangles.is_empty()) {
+                self.request_inventory(context, relay, None);
+            }
+        }
+    }
+
+    /// Tells whether an included relay that has sent no inventory may have an interrupted backlog. The log includes
+    /// only a relay that reaches all of those, so this delays an inclusion by no more than their inventories.
+    fn is_backlog_unknown(&self, mesh: &Mesh) -> bool {
+        self.epoch.has_interrupted_backlog
+            && !mesh.is_included(RelayId::LOCAL)
+            && mesh.list_peers().any(|relay| mesh.is_included(relay) && !self.peers[relay.to_index()].has_inventory)
     }
 
     /// Follows an announcement that may let the store take its initial ID, before a log exists.
@@ -180,6 +211,7 @@ impl Replication {
         };
         if missing_count <= MAX_EARLY_INCLUSION_POSTS
             && !tangles.into_iter().any(has_large_backlog)
+            && !self.is_backlog_unknown(context.mesh)
             && context.mesh.is_available(RelayId::LOCAL)
         {
             (self.epoch.is_nearly_caught_up, self.epoch.is_progress_stale) = (true, true);
@@ -194,7 +226,7 @@ impl Replication {
             Some(_) => Scope::All,
             None => Scope::Awaited,
         });
-        if !context.mesh.is_available(RelayId::LOCAL) {
+        if !context.mesh.is_available(RelayId::LOCAL) || self.is_backlog_unknown(context.mesh) {
             return;
         }
         if self.peers.iter().all(|peer| peer.inventory_content_tangles.is_empty()) {
@@ -211,6 +243,7 @@ impl Replication {
         }
         if self.peers.iter().all(|peer| peer.is_inventory_fetched || peer.inventory_tangles.is_empty()) {
             (self.epoch.is_caught_up, self.epoch.fetched_roster_version) = (true, context.mesh.get_roster_version());
+            self.epoch.has_interrupted_backlog = false;
             self.publish_health(context);
         }
     }

@@ -171,6 +171,7 @@ impl Replication {
                 self.ingest_barriers.insert(tangle, submission);
             }
         }
+        self.record_interrupted_backlog(context, relay);
         // A new connection starts with inventories.
         for tangle in self.peers[relay.to_index()].disconnect() {
             self.discard_offer(relay, &tangle, |_| true);

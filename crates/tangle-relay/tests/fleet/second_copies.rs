@@ -138,6 +138,31 @@ fn a_refilling_home_is_included_once_no_save_would_wait_for_its_copy() {
     assert!(fleet.get_status(ranks[1]).fleet.unwrap().is_included);
 }
 
+#[test]
+fn a_refilling_home_that_loses_its_connections_stays_excluded_while_its_backlog_is_large() {
+    let (mut fleet, _, feed, ranks) = start_with_large_feed();
+    fleet.kill_and_exclude_relay(ranks[1]);
+    fleet.wipe_relay(ranks[1]);
+    fleet.network.set_bandwidth(fleet.hosts[ranks[1]], 50_000);
+    fleet.start_relay(ranks[1]);
+    fleet.network.run_for(Duration::from_secs(5));
+    fleet.partition_relays(&[ranks[1]]);
+    fleet.network.run_for(Duration::from_secs(10));
+    fleet.network.heal_links();
+    fleet.network.set_bandwidth(fleet.hosts[ranks[1]], 50_000);
+    fleet.network.run_for(Duration::from_secs(25));
+
+    let key = fleet.keys[ranks[1]];
+    let is_included = |fleet: &mut Fleet| {
+        let history = fleet.get_node(ranks[2]).get_fleet_log().get_history();
+        history.get_membership().find_member(&key).unwrap().is_included
+    };
+    assert!(fleet.get_post_count(ranks[1], &feed) < fleet.get_post_count(ranks[2], &feed) / 2);
+    assert!(!is_included(&mut fleet));
+    fleet.network.set_bandwidth(fleet.hosts[ranks[1]], 10_000_000);
+    fleet.wait_until(is_included);
+}
+
 /// The second substitute lacks most of the feed when the last home stops answering.
 #[test]
 fn a_starved_home_that_answers_nothing_holds_up_no_substitute() {

@@ -16,6 +16,8 @@ enum State {
     Down,
     /// It is excluded, and reaches all included relays.
     Returning,
+    /// Like `Returning`, but it may lack any part of the tangle.
+    CatchingUp,
     Starved,
     /// It is excluded, and reaches only those included relays whose bits are set.
     Cut(u8),
@@ -55,6 +57,7 @@ impl World {
             is_acting: self.list_acting().contains(&index),
             lacks_voters: matches!(state, State::Cut(_)),
             is_starved: state == State::Starved,
+            is_catching_up: state == State::CatchingUp,
             is_silent: false,
             is_behind: !matches!(state, State::Included | State::Lagging),
             is_avoided: matches!(state, State::Slow | State::Starved),
@@ -76,7 +79,7 @@ fn get_index(relay: RelayId) -> usize {
 /// Yields the states in which the view has an acting pair, and the gateway reaches an acting relay.
 fn iterate_worlds() -> impl Iterator<Item = World> {
     use State::*;
-    let states = [Included, Lagging, Slow, Down, Returning, Starved, Cut(0), Cut(0b01001), Cut(0b10110)];
+    let states = [Included, Lagging, Slow, Down, Returning, CatchingUp, Starved, Cut(0), Cut(0b01001), Cut(0b10110)];
     let worlds = (0..states.len().pow(RELAY_COUNT as u32)).flat_map(move |number| {
         let states = std::array::from_fn(|index| states[number / states.len().pow(index as u32) % states.len()]);
         (0..1 << RELAY_COUNT).map(move |gateway_links| World { states, gateway_links })
@@ -93,7 +96,7 @@ fn the_server_reaches_an_acting_pair_and_open_channels_leave_any_that_does_not()
     for world in iterate_worlds() {
         let candidates = world.list_candidates();
         let best = choose_server(candidates.iter().copied()).unwrap();
-        assert!(world.can_serve(get_index(best.relay)) && !best.is_starved, "{world:?}");
+        assert!(world.can_serve(get_index(best.relay)) && !best.is_starved && !best.is_catching_up, "{world:?}");
         assert!(best.is_home || best.is_acting, "the server must copy the tangle: {world:?}");
         assert!(!is_move_needed(&best, &best), "{world:?}");
         for server in &candidates {
