@@ -1,5 +1,6 @@
 # Requires: root
 # Expected failure: the feed of three healthy homes is not current
+# Racy: 3 of 17 runs under load passed.
 """One relay that returns over a slow link stops the currentness of every feed, if another relay is still unreachable.
 
 Steps: five relays store 2,000 feeds. Two relays hang, neither of them a home of the reader or of its feed. One resumes after
