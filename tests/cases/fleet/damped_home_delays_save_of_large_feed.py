@@ -21,6 +21,8 @@ from lan import CLONE_NEWNET, LIBC, Namespace, Relay, check_result, poll_until
 from relays import run_network_command
 
 IS_CONTROL = "--control" in sys.argv
+# In about one attempt of ten, the log includes the home before its delay ends. Each attempt has a new network.
+ATTEMPT_COUNT = 1 if IS_CONTROL else 4
 
 
 class RoutedNetwork(Network):
@@ -105,25 +107,28 @@ def crash_home():
     return crash_time
 
 
-with RoutedNetwork(5) as network:
-    author = network.create_person("Author")
-    feed = author.create_feed("Garden")
-    posts = [{"text": os.urandom(25_000).hex()} for _ in range(200)]
-    author.call("POST", f"/feeds/{feed}/posts/batch", {"posts": posts})
-    wait_until_saved(author, timeout=120)
-    run_network_command(network, "status", "--wait", "2m")
-    damped_home, stopped_home, stable_home = homes = network.list_homes(feed)
-    network.move_device(author, stable_home)
-    for relay in network.relays:
-        if relay not in homes:
-            network.limit_rate(relay, "1mbit")
+for _ in range(ATTEMPT_COUNT):
+    with RoutedNetwork(5) as network:
+        author = network.create_person("Author")
+        feed = author.create_feed("Garden")
+        posts = [{"text": os.urandom(25_000).hex()} for _ in range(200)]
+        author.call("POST", f"/feeds/{feed}/posts/batch", {"posts": posts})
+        wait_until_saved(author, timeout=120)
+        run_network_command(network, "status", "--wait", "2m")
+        damped_home, stopped_home, stable_home = homes = network.list_homes(feed)
+        network.move_device(author, stable_home)
+        for relay in network.relays:
+            if relay not in homes:
+                network.limit_rate(relay, "1mbit")
 
-    for _ in range(1 if IS_CONTROL else 6):
-        crash_time = crash_home()
-    # At least 10 s of the delay must remain. A seventh crash doubles it to 40 s.
-    if not IS_CONTROL and time.monotonic() - crash_time > 8:
-        crash_home()
-    stopped_home.kill()
-    post_id = author.publish_post(feed, "Tomatoes are in")
-    save_delay_s = poll_until(lambda: get_post(author, post_id)["is_saved"], 10)
-    require(save_delay_s is not None, "the post is unsaved after 10 s, although two running homes have the whole feed")
+        for _ in range(1 if IS_CONTROL else 6):
+            crash_time = crash_home()
+        # At least 10 s of the delay must remain. A seventh crash doubles it to 40 s.
+        if not IS_CONTROL and time.monotonic() - crash_time > 8:
+            crash_home()
+        stopped_home.kill()
+        post_id = author.publish_post(feed, "Tomatoes are in")
+        save_delay_s = poll_until(lambda: get_post(author, post_id)["is_saved"], 10)
+        require(
+            save_delay_s is not None, "the post is unsaved after 10 s, although two running homes have the whole feed"
+        )

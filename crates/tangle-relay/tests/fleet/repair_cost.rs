@@ -107,17 +107,32 @@ fn a_relay_that_returns_gets_the_new_posts_of_the_tangles_whose_first_substitute
     }
 }
 
-#[test]
-fn a_clean_shutdown_beside_an_absent_home_delays_no_copy() {
+/// Kills one home of the returned feed, and shuts another down. Also returns the other relays.
+fn stop_two_homes() -> (Fleet, TangleId, Vec<usize>) {
     let (mut fleet, _, feeds) = start_with_large_feeds();
     let ranked = fleet.rank_relays(&feeds[0]);
     fleet.kill_relay(ranked[0]);
     fleet.network.call_node(fleet.hosts[ranked[1]], |node: &mut RelayNode, _, io| node.announce_shutdown(io));
     fleet.network.run_for(Duration::from_millis(50));
     fleet.kill_relay(ranked[1]);
+    (fleet, feeds[0], ranked[2..].to_vec())
+}
+
+#[test]
+fn a_clean_shutdown_beside_an_absent_home_delays_no_copy() {
+    let (mut fleet, feed, relays) = stop_two_homes();
     fleet.network.run_for(Duration::from_secs(1));
-    assert!(count_copies(&mut fleet, ranked[2..].iter().copied(), &feeds[0]) >= 2);
-    fleet.wait_until(|fleet| count_copies(fleet, ranked[2..].iter().copied(), &feeds[0]) == 3);
+    assert!(count_copies(&mut fleet, relays.iter().copied(), &feed) >= 2);
+    fleet.wait_until(|fleet| count_copies(fleet, relays.iter().copied(), &feed) == 3);
+}
+
+/// An expected failure: the third copy starts before the 10 s that a restart may take.
+#[test]
+#[should_panic(expected = "the third copy is not deferred")]
+fn a_clean_shutdown_defers_the_third_copy() {
+    let (mut fleet, feed, relays) = stop_two_homes();
+    fleet.network.run_for(Duration::from_secs(8));
+    assert!(count_copies(&mut fleet, relays.into_iter(), &feed) < 3, "the third copy is not deferred");
 }
 
 #[test]

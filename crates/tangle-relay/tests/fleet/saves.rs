@@ -114,13 +114,22 @@ fn an_author_who_reaches_the_homes_gets_no_save_from_two_wiped_relays_without_a_
     assert!(homes.iter().filter(|&&home| fleet.get_post_count(home, &feed) > post_count).count() >= 2);
 }
 
-/// Two homes reach only each other and the gateway, and their disks delay the adoption of their exclusion.
 #[test]
 fn incomplete_stores_save_no_post_while_an_earlier_pair_is_connected_and_not_fenced() {
+    check_save_awaits_fence(Duration::from_secs(2));
+}
+
+#[test]
+fn incomplete_stores_save_no_post_while_an_earlier_pair_is_fenced_late() {
+    check_save_awaits_fence(Duration::from_millis(2800));
+}
+
+/// Two homes reach only each other and the gateway, and their disks delay the adoption of their exclusion.
+fn check_save_awaits_fence(disk_delay: Duration) {
     let mut fleet = Fleet::start(9);
     let (author, feed) = start_author_at_first_relay(&mut fleet);
     let pair = fleet.rank_relays(&feed)[..2].to_vec();
-    pair.iter().for_each(|&home| fleet.network.set_disk_delay(fleet.hosts[home], Duration::from_secs(2)));
+    pair.iter().for_each(|&home| fleet.network.set_disk_delay(fleet.hosts[home], disk_delay));
     let others = Vec::from_iter((1..9).filter(|index| !pair.contains(index)));
     cut_relays(&mut fleet, &pair, &others);
     let get_history = |fleet: &mut Fleet| fleet.get_node(0).get_fleet_log().get_history().clone();
@@ -133,7 +142,7 @@ fn incomplete_stores_save_no_post_while_an_earlier_pair_is_connected_and_not_fen
     fleet.publish_post(author, feed, 100);
     fleet.wait_until_saved(author);
     let is_fenced = |&home: &usize| fleet.get_node(home).get_fleet_log().get_adopted_view() >= Some(view);
-    assert!(pair.iter().any(is_fenced));
+    assert!(pair.iter().any(is_fenced), "the post is saved before the fence");
 }
 
 /// An expected failure: the author gets the same bytes as if the first relay had only stopped.
