@@ -38,3 +38,22 @@ So completeness for each tangle did not move the first number, although we had e
    The copies ran at 2,800 entries a second a relay, for 80 s.
 2. **Slow relays** set the p99 even without a fault.
 3. **Opening a channel** bounds a lost zone. The handshakes had 7% of that profile, and hash tables the most.
+
+## Forty relays with faster copies
+
+**One run** of fd626e23, which adds [the last copies](last-copies.md) and a first [exclusion of starved relays](starved-relays.md), on other VMs of the same kind. Their stolen CPU time was about 15%.
+
+| Median and p99 | 8695c04b | fd626e23 |
+| --- | --- | --- |
+| Reconnect, no fault | 121, 1,525 ms | 106, 444 ms |
+| Reconnect, in the 14 s after the fourth death | 171 ms, 69 s | 175 ms, 2.5 s |
+| Reconnect, with two starved relays too | 183 ms, 62 s | 294 ms, 61 s |
+| A lost zone's devices | 9.8, 19 s | 8.3, 17 s |
+| Real devices converge after the partition | 16.7 s | 9.5 s |
+
+The second row is the gain of the copies. The others are within what the machines vary. Our first reading of the third row was wrong: we had blamed feeds with all three homes among the six relays.
+The starved relays' samples showed one iteration of the loop in 2 to 4 s, and the same view for 55 s, while their heartbeats went on. A tangle with both as homes waits until one of them
+adopts the view, and 14% of the devices have such a tangle. One machine had not shown that, since its starved relay had a tenth of the devices.
+
+The history's check again found no violation. The benchmark's own failed, with 315 subscriptions that were not current and 2 incomplete operations at the end. Both are probably moves that were
+in flight at its last sample. That is not traced, and [the drain has changed](changed-checks.md) since.
