@@ -1,6 +1,6 @@
 # The whole city before release 0.2
 
-[Performance](../docs/performance.md#the-whole-city) has this run's machines and latencies. It is **one run** of fc7fb21d. Both the build and the machines differ from
+[The last section](#machines-and-latencies) has this run's machines and latencies. It is **one run** of fc7fb21d. Both the build and the machines differ from
 [the first](city-time.md), so the gain from a median reconnect of 7.4 s to 150 ms, and from 130 to 87 cores, is not separated. With a VM for each relay, the older build
 [already served 40 relays well](city-rehearsals.md#the-builds), so much of it is the machines.
 
@@ -44,3 +44,48 @@ So the run does not show whether the fleet would have recovered from the zone al
 3. **Rejoining.** Excluded relays catch up too slowly while the fleet is saturated, and their absence keeps it so.
 4. **Feeds whose three homes die in turn.** A substitute starts its copy only when two are absent. With a tenth down, copying after the first absence would cost a tenth of all data.
 5. **The machines.** The tunnel took about as much CPU time as the relay, and the two shared two cores with other guests. The next run needs four cores for each relay.
+
+## Machines and latencies
+
+**200 relays carry the city's peak, but miss its latency targets, and did not recover from the loss of a zone.**
+
+This is **one run** of `bench city`, with one minute between most faults, at fc7fb21d. Four later fixes of relays have not run at this size. It has 2 million
+emulated devices and 2,000 real ones, 296,500 encrypted feeds with 56 million memberships, and 5,000 posts, 1.4 million deliveries and 1,000 reconnects a second.
+Each relay had a VM of two cores, and the devices had 100 VMs of four, 40 ms away. Their AMD EPYC processors lack AVX-512, and vary by up to 2x. A tunnel
+on the same cores carried all packets, and other guests took 6% to 20% of the CPU time. One relay stayed down, since its VM was too slow for the setup.
+
+Each cell is the emulated devices' median and p99. The last column is a separate run of 40 relays with the same load on each, at 8f39ae2c, on faster VMs.
+
+| Measure | Target for the p99 | 200 relays | 40 relays |
+| --- | --- | --- | --- |
+| **No fault** | | | |
+| Reconnect to current | 200 ms | 150, 1,311 ms | 78, 171 ms |
+| Publish to saved | 100 ms | 75, 539 ms | 57, 102 ms |
+| Publish to shown | 120 ms | 72, 516 ms | 54, 102 ms |
+| Relay cores in all | 50 for 200 relays | 87 | 15 |
+| A relay's RSS | 300 MB | 650 MB | 520 MB |
+| **One relay dies** | | | |
+| Its devices are current again | 3 s | 1.0, 2.3 s | 1.8, 3.6 s |
+| Publish to saved, and p99 to shown | 3 s | 0.07, 0.8 s; 0.7 s | 0.09, 1.0 s; 0.9 s |
+| **A tenth have died in turn, and 5% are starved** | | | |
+| Reconnect to current | 200 ms | 4.5, 54 s | 0.4, 49 s |
+| Publish to saved | 100 ms | 0.6, 22 s | 0.09, 9.2 s |
+| Publish to shown | 120 ms | 0.4, 6.8 s | 0.08, 3.1 s |
+| **A carrier returns** | | | |
+| Its 600,000 devices | 15 s for all | 21, 44 s | Not run |
+| The others' reconnects | Twice the normal p99 | Up to 17, 43 s | Not run |
+| **A zone is lost** | | | |
+| Its devices are current again | 3 s | 88 s, infinite | 21, 31 s |
+| **Real devices have converged after** | | | |
+| One relay's return | 10 s | 1.0 s | Not run |
+| The carrier's return, and the backlog of 40,000 posts in its wake | 10 s | 34 and 43 s | Backlog: 7.7 s |
+| The tenth's return | 10 s | 17 s | 2.5 s |
+| The zone's return | 10 s | Never | 3.9 s |
+| A partition of 20 s | 10 s | Never | 17 s |
+| A rolling restart of 20 relays, or of 8 | 10 s | Never | 0.7 s |
+
+The relays of the tenth died 3 s apart, or 7 s among 40. That is too fast for substitutes to copy every feed whose homes die in turn. The partition and the
+restart of the large run met a fleet that had not recovered.
+
+The large run **failed** its own check, and the small one passed. No device got a post twice or a wrong one. In 134,761 records of real devices, the checker found no
+unauthorized post and no difference in order. It found 1,259 violations of convergence, and 12 posts without an event. It could not read the saved posts back from the overloaded relays.

@@ -57,3 +57,47 @@ adopts the view, and 14% of the devices have such a tangle. One machine had not 
 
 The history's check again found no violation. The benchmark's own failed, with 315 subscriptions that were not current and 2 incomplete operations at the end. Both are probably moves that were
 in flight at its last sample. That is not traced, and [the drain has changed](changed-checks.md) since.
+
+## The whole city
+
+**One run** of 9ceb4f7b. [Performance](../docs/performance.md#the-whole-city) has its machines and latencies. [The run before](city-release.md) had older code, two cores for each relay,
+more stolen CPU time and less time between the faults, so the gains over it are not separated. Unlike that one, this fleet recovered from every fault.
+
+| Phase | Limit | Half / 90% / last | Thread runs | Waits for a core | For the disk | For input | Cores a relay, and the kernel's share | Why the last were last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Upload of 6.6 million entries to each relay | 22 s | 305 / 313 / 485 s | 79% | 11% | 0% | 9% | 1.60, 14% | A slower machine: 38% of its CPU time was stolen |
+| Connecting 10,000 devices to each | 5 s | 29 / 29 / 33 s | 77% | 11% | 0% | 12% | 0.92, 20% | A slower machine: 42% |
+| The peak, its first minute | 0.06 cores | | 44% | 7% | 0% | 49% | 0.51, 35% | |
+| The peak, after the tenth's return | 0.06 cores | | 35% | 4% | 0% | 60% | 0.39, 32% | Up to 17 relays called themselves slow |
+| A tenth down and 5% starved | 82 ms | Median 373 ms, p99 66 s | 70% | 10% | 0% | 20% | 0.89, 25% | A fault: see below |
+| A carrier's 600,000 devices return | 10 s of arrivals | Median 2.7 s, p99 9.5 s, last 30 s | 52% | 5% | 0% | 42% | 0.60, 26% | Not traced. The shares are those of 38 s, and the threads ran 71% of the first 12 |
+| A zone is lost, the first 24 s | 3 s | Median 13 s, p99 21 s, last 31 s | 85% | 8% | 0% | 7% | 0.94, 22% | Busy threads. The devices had a gateway within 9 s, and then waited for their channels |
+| The 49 s after the partition | 10 s | Background: median 11 s, p99 47 s, last 56 s | 64% | 9% | 0% | 27% | 0.74, 27% | 27 relays were still excluded after 11 s. The smaller side's gateways then reopened their channels |
+
+## Each change's gain
+
+Changes landed too close together for a run of the fleet after each. Their own entries have what was measured alone.
+
+| Change | Gain | Measured on |
+| --- | --- | --- |
+| [Last copies](last-copies.md) | The p99 of a reconnect after four deaths, from 69 s to 2.5 s | 40 relays, one run each |
+| [Starved relays](starved-relays.md) | With two dead and one starved, the median from 227 to 9 ms, and the p99 of saves from 539 to 74 ms. The p99 of reconnects rose from 759 to 968 ms | 20 relays on one machine, all changes together |
+| [Votes under delay](delayed-reads.md) | The same frames at 0 and 1 s of delay, where there were 12% more | Virtual time |
+| [Sessions](session-cost.md) | 12% more reconnects a second, within the noise | One relay |
+| [Uploads](ingest.md) | From 42,000 to 62,000 posts a second | One relay |
+| [Deliveries](delivery-cost.md) | 8% at the city's rates in one pair of runs, and none in a small fleet | One machine |
+
+## What stands in the way
+
+1. **Two homes that starve together.** 13,071 of 66,000 reconnects waited for the fault's end. Ten relays of 200 are two homes of 0.6% of the tangles, so of one tangle on 17% of the devices.
+   Such a tangle's third home is complete only once one of the two has adopted the view that excludes it, and those did not while they were starved. We did not trace single feeds.
+   `a_feed_is_current_after_two_homes_vanish_together` is the same wait on one machine. A starved relay must read the log's messages before its other input, for example from a connection of their own.
+   Without the starved relays, the same fleet had a p99 of 796 ms.
+2. **Noisy machines.** Without a fault, the p99 of a single second was 154 ms at best, and 247 to 539 ms in the median second. A reconnect waits for the slowest of about 60 relays.
+   Relays that called themselves slow shed up to 2,000 devices a second, and the frames between relays then doubled.
+3. **The cost of opening a channel,** on one thread. A lost zone reopens 24 million channels, and the threads ran 85% of the time. [Prefetching](session-cost.md) did not change that by much.
+   Half of those channels belong to devices that have lost only a home.
+4. **The first seconds of a starvation.** Detection takes 3 to 5 s, which is over 1% of any short phase.
+5. **CPU time and memory.** The profile is flat, and a relay's [live data alone](delivery-cost.md#memory) has 300 MB.
+
+`partition_collapses_loaded_fleet` reproduces the late convergence after the partition, and `healed_partition_leaves_false_current` the false `is_current`, although only now and then.
