@@ -89,15 +89,15 @@ Changes landed too close together for a run of the fleet after each. Their own e
 
 ## What stands in the way
 
-1. **Two homes that starve together.** 13,071 of 66,000 reconnects waited for the fault's end. Ten relays of 200 are two homes of 0.6% of the tangles, so of one tangle on 17% of the devices.
+1. **Two homes that starve together.** 13,071 of 66,000 reconnects waited for the fault's end. Ten relays of 200 are two homes of 0.75% of the tangles, so of one tangle on 20% of the devices.
    Such a tangle's third home is complete only once one of the two has adopted the view that excludes it and has sent its listing. All ten starved relays took over 35 s to adopt
    a view that excluded all of them, three never did, and dropping their devices took 35 to 55 s. We did not trace single feeds.
    `a_feed_is_current_after_two_homes_vanish_together` is the same wait on one machine. A starved relay must read the log's messages before its other input, for example from a connection of their own.
    Without the starved relays, the same fleet had a p99 of 796 ms.
 2. **Noisy machines.** Without a fault, the p99 of a single second was 154 ms at best, and 247 to 539 ms in the median second. A reconnect waits for the slowest of about 60 relays.
    Relays that called themselves slow shed up to 2,000 devices a second, and the frames between relays then doubled.
-3. **The cost of opening a channel,** on one thread. A lost zone reopens 24 million channels, and the threads ran 85% of the time. [Prefetching](session-cost.md) did not change that by much.
-   Half of those channels belong to devices that have lost only a home.
+3. **The cost of opening a channel,** on one thread. A lost zone reopens about 22 million channels, and the threads ran 85% of the time. [Prefetching](session-cost.md) did not change that by much.
+   Nearly half of those channels belong to devices that have lost only a home.
 4. **The first seconds of a starvation.** Detection takes 3 to 5 s, which is over 1% of any short phase.
 5. **CPU time and memory.** The profile is flat, and a relay's [live data alone](delivery-cost.md#memory) has 300 MB.
 
