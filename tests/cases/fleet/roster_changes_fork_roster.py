@@ -1,4 +1,4 @@
-# Variants: --overwrite
+# Variants: --overwrite --reported
 """Roster changes from two copies of the network directory both succeed with one version, and the roster stays forked.
 
 Steps: 4 relays, and two copies of the network directory, as with two operators or a restored backup. Relays 2 and 3
@@ -9,6 +9,7 @@ With the bug: both exit 0 with roster version 2. Each copy lists another fifth r
 passes.
 --overwrite makes the first change `remove-relay --force` of relay 3, and runs `add-relay` three times from the
 second copy. The removed relay is then a member of the roster again, and the check passes.
+--reported is the same, once a device has reported the first copy's roster to relay 2 or 3.
 --control leaves all relays running.
 """
 
@@ -16,11 +17,13 @@ import json
 import shutil
 import subprocess
 import sys
+import time
 
-from harness import Network, Node, allocate_address, find_binary, require
+from harness import Network, Node, allocate_address, find_binary, require, wait_until
 
 IS_CONTROL = "--control" in sys.argv
-IS_OVERWRITE = "--overwrite" in sys.argv
+IS_REPORTED = "--reported" in sys.argv
+IS_OVERWRITE = IS_REPORTED or "--overwrite" in sys.argv
 
 
 def run_network_command(directory, *arguments):
@@ -68,7 +71,12 @@ with Network(4) as network:
             expected_addresses.remove(removed_address)
     else:
         expected_addresses.add(add_relay(network, first_directory))
+    if IS_REPORTED:
+        # The device gets the new roster at the relay's next tick.
+        time.sleep(2)
     run_only(network, network.relays[2:4])
+    if IS_REPORTED:
+        wait_until(lambda: "newer roster" in (author.get_status()["relay_refusal"] or ""), "the roster is reported", 30)
     expected_addresses.update(add_relay(network, second_directory) for _ in range(3 if IS_OVERWRITE else 1))
     expected_addresses.discard(None)
     run_only(network, network.relays)

@@ -55,6 +55,10 @@ impl NetworkDirectory {
         proposed_version: &mut Option<u64>,
     ) -> Result<bool, OperatorError> {
         let status = self.begin_change()?;
+        // A roster that only devices report is not known to be lost until a majority of the relays lacks it.
+        if status.lost_roster_version.is_some() {
+            self.check_majority(&status, lost_key)?;
+        }
         status.check_roster()?;
         // The renumbered roster bypasses the log, and would replace a successor of the present one.
         if self.needs_renumbering() {
